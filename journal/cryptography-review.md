@@ -13,7 +13,7 @@ beside [protocol.md](../docs/protocol.md). It was one reading by one reviewer fr
 | 4 | The threat model said that injected cells die at the next honest hop. On the way back they are sealed and carried to the user, who drops them | corrected |
 | 5 | It did not say that paths lack forward secrecy from relays, that an introduction point with the link knows the collection, or that a link follows from the files | added |
 | 6 | The protocol said that every key is retired after 2^32 cells. Links never check; they rely on the initiator's new keys, and a link without circuits gets none. No nonce repeats either way | corrected |
-| 11 | RESET tokens depended only on the index, for ever, and are given to anybody. By calculation, a day at a 100 Mbit/s relay's ration collects 0.4% of them. An observer who sees one of those indices can end that link | they lapse each day, so 0.4% is the most. A restart in the day's first ten minutes may be noticed only by silence (`link/test_gate.py`) |
+| 11 | RESET tokens depended only on the index, for ever, and are given to anybody. By calculation, a day at a 100 Mbit/s relay's ration collects 0.4% of them. An observer who sees one of those indices can end that link | they lapse each day, so 0.4% is the most. A restart in the day's first ten minutes may be noticed only by silence (`link/test_acceptor.py`) |
 | 15 | A relay can claim any public IPv6 address as its second. Directories with IPv6 then sent 28 HELLOs there at each probe: under 8 kB/s from each, by calculation | after eleven silent tries, a sixteenth of that, whatever addresses it goes on to claim, unless one answers (`directory/test_attackers.py`) |
 | 16 | A PROBE, GAUGE or GOSSIP from any neighbour cost a signature check, with no ration | four failures a second for each address and port (`directory/test_attackers.py`) |
 

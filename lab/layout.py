@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from random import Random
 
 from lab.workload import Cast, Fault, Member, Role
-from lanternfish.directory import Network, public_word, show_address
+from lanternfish.directory import Network, format_address, public_key_text
 from lanternfish.wire import Address
 
 FIRST_PORT = 10_000
@@ -43,7 +43,7 @@ class Layout:
 
     def network(self, hosts: Sequence[str]) -> Network:
         words = [
-            f"{public_word(secret(member))}@{show_address(address(host, index))}"
+            f"{public_key_text(secret(member))}@{format_address(address(host, index))}"
             for host, members in zip(hosts, self.machines, strict=True)
             for index, member in enumerate(members)
             if member.role == "directory"

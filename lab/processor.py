@@ -17,7 +17,7 @@ from lab.simulator import SOCKET_BUFFER, Machine, N
 from lanternfish.crypto import PrivateKey, SigningKey, hybrid
 from lanternfish.host import Host
 from lanternfish.runtime.loop_pacer import LoopPacer
-from lanternfish.runtime.udp import BATCH
+from lanternfish.runtime.udp import MAX_RECEIVE_BATCH
 from lanternfish.wire import Address
 
 # Seconds on one core of a server. journal/overload-at-scale.md says how they were measured.
@@ -99,7 +99,7 @@ class Computer(Machine):
         if now >= pacer.review_at:
             pacer.review(0, now)
         _Meter.seconds = 0.0
-        batch = min(len(socket), BATCH)
+        batch = min(len(socket), MAX_RECEIVE_BATCH)
         for _ in range(batch):
             datagram, source, _destination = socket.popleft()
             self.node.receive(datagram, source, now)

@@ -18,7 +18,7 @@ from lab.internet import MBIT, Weather
 from lab.memory_disk import MemoryDisk
 from lab.simulator import CALM, Machine, Nat, Simulator, Tap
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import Network, Side, public_word, show_address
+from lanternfish.directory import Network, Side, format_address, public_key_text
 from lanternfish.host import Event, Host, Node
 from lanternfish.manifest import ShareUri
 from lanternfish.node.authority import AuthorityNode
@@ -106,7 +106,8 @@ class World:
         ]
         secrets = {machine: self.sim.random.randbytes(32) for machine in self.authorities}
         words = [
-            f"{public_word(secret)}@{show_address(machine.address)}" for machine, secret in secrets.items()
+            f"{public_key_text(secret)}@{format_address(machine.address)}"
+            for machine, secret in secrets.items()
         ]
         self.network = Network.create(words, testing=True)
         for machine, secret in secrets.items():

@@ -37,13 +37,13 @@ def without_lasting_guards() -> Iterator[None]:
     with (
         mesh(),
         patch.object(PathSelector, "choose", freely(PathSelector.choose)),
-        patch.object(PathSelector, "towards", freely(PathSelector.towards)),
+        patch.object(PathSelector, "path_to_rendezvous", freely(PathSelector.path_to_rendezvous)),
     ):
         yield
 
 
 def without_padding() -> AbstractContextManager[object]:
-    return patch.object(padding, "PADDED_RTT", 0)
+    return patch.object(padding, "PADDED_RTT_S", 0)
 
 
 @contextmanager
@@ -59,9 +59,9 @@ WITHOUT = {
     "lanes": mesh,
     "entries": without_lasting_guards,
     "padding": without_padding,
-    "delay": lambda: patch.object(lanes, "MAX_DELAY", 0),
+    "delay": lambda: patch.object(lanes, "MAX_SECRET_DELAY_S", 0),
     "timing": without_timing_defences,
-    "rations": lambda: patch.object(admission, "MIN_UPLINK", 1e9),
+    "rations": lambda: patch.object(admission, "MIN_UPLINK_CELLS_PER_S", 1e9),
 }
 
 

@@ -16,9 +16,9 @@ import time
 from pathlib import Path
 
 from lab.options import new_parser
-from lanternfish.runtime import survey
+from lanternfish.runtime import running_commands
 from lanternfish.runtime.home import Home
-from lanternfish.runtime.pauses import MIN_PAUSE
+from lanternfish.runtime.pauses import MIN_PAUSE_S
 
 JUDGE = Path(__file__).parents[2] / "yardstick" / "judge.py"
 NAP = 0.005
@@ -30,7 +30,7 @@ def watch_core(core: int, pauses: multiprocessing.Queue) -> None:
     os.sched_setaffinity(0, {core})
     due = time.time()
     while True:
-        if (late := time.time() - due) >= MIN_PAUSE:
+        if (late := time.time() - due) >= MIN_PAUSE_S:
             pauses.put((due, late, core))
         due = time.time() + NAP
         time.sleep(NAP)
@@ -46,7 +46,7 @@ def recorded_pauses(run: Path, role: str, began: float) -> list[list]:
             pause["longest_step"],
         ]
         for home in run.glob(f"{role}*/home")
-        for status in survey(Home(home))
+        for status in running_commands(Home(home))
         for pause in status.get("pauses", {}).get("longest", [])
         if pause["at"] > began
     ]

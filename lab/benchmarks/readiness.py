@@ -31,7 +31,7 @@ def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
         preemptive_circuits.OF_EACH_KIND = of_each_kind
         user = world.seeder()  # of nothing: merely online
         user.wanted, machine = TAPE, user.machine
-        machine.node.stand_by(True, sim.now)
+        machine.node.keep_circuits_ready(True, sim.now)
         sim.run(10)
         before = machine.up.bytes + machine.down.bytes
         sim.run(IDLE_TIMEOUT)

@@ -15,7 +15,7 @@ from lab.options import new_parser
 from lab.rigs.directory import NETWORK, Kiosk, Newcomer, consensus_of, made_up, secret
 from lab.workload import percentile
 from lab.world import Original, World
-from lanternfish.directory.client.client import MEMORY
+from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.relays import ONION_KEY
 from lanternfish.link import uplink
 from lanternfish.wire.extensions import Extensions
@@ -53,7 +53,7 @@ def first_lists(count: int) -> list[float]:
     for name in "abc":
         authority = sim.machine(name, up=100 * MBIT, down=100 * MBIT)
         authority._move((f"30.{ord(name)}.0.1", 7000))
-        authority.memory = {MEMORY: document}
+        authority.memory = {SAVED_CONSENSUS_KEY: document}
         authority.start(partial(Kiosk, name, NETWORK, 100 * MBIT))
     sim.run(2)
     times = []

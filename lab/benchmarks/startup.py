@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 import lanternfish
-from lanternfish.directory import Network, public_word
+from lanternfish.directory import Network, public_key_text
 from lanternfish.manifest import ShareUri
 
 TRIALS = 21
@@ -23,7 +23,7 @@ def trial(program: list[str]) -> float:
     with socket.socket(type=socket.SOCK_DGRAM) as authority, tempfile.TemporaryDirectory() as folder:
         authority.bind(("127.0.0.1", 0))
         authority.settimeout(30)
-        member = f"{public_word(bytes(32))}@127.0.0.1:{authority.getsockname()[1]}"
+        member = f"{public_key_text(bytes(32))}@127.0.0.1:{authority.getsockname()[1]}"
         Path(folder, "net").write_text(Network.create([member], testing=True).to_toml())
         get = ["get", str(ShareUri.of(b"anything")), f"--to={folder}", "--json"]
         began = time.monotonic()

@@ -18,7 +18,7 @@ def one_source_at_a_time():
 
     def in_turn(self, now):
         begin(self, now)
-        self._thorough &= self._caches is None
+        self._asks_all_sources &= self._caches is None
 
     return patch.object(client.DirectoryClient, "_begin_round", in_turn)
 
@@ -53,14 +53,20 @@ OPTIONS = {
         patch.object(periods, "TESTING", replace(periods.TESTING, misses=4)),
         benchmarks.liveness,
     ),
-    "two copies of votes and signatures": (patch.object(gossip, "COPIES", 2), benchmarks.liveness),
+    "two copies of votes and signatures": (
+        patch.object(gossip, "COPIES_PER_MESSAGE", 2),
+        benchmarks.liveness,
+    ),
     "the train queues like any circuit": (fair_trains(), benchmarks.ratings),
     "no allowance for the directory's own link": (
-        patch.object(bandwidth, "OUR_LIMIT", 9),
+        patch.object(bandwidth, "DOWNLINK_SATURATION_FRACTION", 9),
         benchmarks.ratings,
     ),
-    "one attempt": (patch.object(bandwidth, "ATTEMPTS", 1), benchmarks.ratings),
-    "every position by plain capacity": (patch.object(weights, "GUARD_DUTY", 0), benchmarks.filling),
+    "one attempt": (patch.object(bandwidth, "MAX_TRAIN_ATTEMPTS", 1), benchmarks.ratings),
+    "every position by plain capacity": (
+        patch.object(weights, "GUARD_TRAFFIC_FRACTION", 0),
+        benchmarks.filling,
+    ),
     "entry duty in proportion to capacity": (even_guard_duty(), benchmarks.filling),
 }
 

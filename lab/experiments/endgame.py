@@ -56,7 +56,7 @@ def click(seed: int) -> tuple[float, float]:
     """A daemon that is standing by reads a collection's manifest, and then the start of a recording."""
     world, original = seeded(20_000_000, seed)
     sim, node = world.sim, world.seeder().machine.node
-    node.stand_by(True, sim.now)
+    node.keep_circuits_ready(True, sim.now)
     sim.run(5)
     began, before, viewer = sim.now, relayed(world), node.on_demand(original.uri, sim.now, lambda now: None)
     sim.run_until(lambda: viewer.manifest)

@@ -44,7 +44,7 @@ def draw_paths(listed: RelayList, seed: int, circuits: int) -> list[tuple[Relay,
     reader = Reader((), seed)
     reader.directory_client.current = listed
     paths = PathSelector(reader.host, reader.directory_client, Side.DOWNLOAD)
-    return [paths.offload(paths.choose(0), 0) for _ in range(circuits)]
+    return [paths.with_outbound_middle(paths.choose(0), 0) for _ in range(circuits)]
 
 
 def as_middle(relays: tuple[Relay, ...], readers: list[list[tuple[Relay, ...]]]) -> dict[str, float]:

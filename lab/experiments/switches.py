@@ -45,20 +45,30 @@ def edit(module: str, name: str, old: str, new: str) -> Switch:
 
 
 RULES: dict[str, Switch] = {
-    "try-out": edit(SCHEDULER, "Scheduler._share_out", "self._try_out(connection, now)", "pass"),
-    "stragglers": edit(SCHEDULER, "Scheduler._share_out", "self._chase_stragglers(connection, now)", "pass"),
-    "youth": constant(SCHEDULER, "YOUTH_DEPTH", 1),
-    "overdue": constant(SCHEDULER, "OVERDUE", math.inf),
-    "overloaded": edit(SCHEDULER, "Scheduler._relieve", "if connection.outstanding >", "if 0 >"),
-    "rarities": edit(PICKER, "Picker.has_rarities", "bool(self.in_swarm and", "bool(False and"),
+    "try-out": edit(
+        SCHEDULER, "Scheduler._distribute_requests", "self._probe_new_connection(connection, now)", "pass"
+    ),
+    "stragglers": edit(
+        SCHEDULER, "Scheduler._distribute_requests", "self._report_losses_early(connection, now)", "pass"
+    ),
+    "youth": constant(SCHEDULER, "STARTUP_DEPTH_FACTOR", 1),
+    "overdue": constant(SCHEDULER, "REQUEST_TIMEOUT_PIPELINES", math.inf),
+    "overloaded": edit(
+        SCHEDULER, "Scheduler._reclaim_excess_requests", "if connection.outstanding >", "if 0 >"
+    ),
+    "rarities": edit(PICKER, "PiecePicker.has_unique_pieces", "bool(self.in_swarm and", "bool(False and"),
     "taken": edit(UPLOAD, "UploadConnection._newly_taken", "self._watched", "False"),
-    "help": edit(ENDGAME, "end_game", "_help(table, connection, slowest, now)", "pass"),
-    "insurance": edit(ENDGAME, "end_game", "_insure(table, connections, partial_piece, now)", "pass"),
-    "make-way": edit(ENDGAME, "rush", "_make_way(table, connection, awaited)", "pass"),
+    "help": edit(ENDGAME, "end_game", "_steal_work(table, connection, slowest, now)", "pass"),
+    "insurance": edit(
+        ENDGAME, "end_game", "_request_redundant_chunks(table, connections, partial_piece, now)", "pass"
+    ),
+    "make-way": edit(
+        ENDGAME, "prioritise_playback", "_cancel_other_parcels(table, connection, awaited)", "pass"
+    ),
     "least-overlap": edit(SPARES, "CircuitPool.take", "for circuit in beside", "for circuit in ()"),
-    "slow-start": constant(CONNECTION, "PROVING_CHUNKS", 0),
-    "merits": constant(SEEDING, "CHOOSINESS", 0),
-    "missed-acks": constant(SEEDING, "MISSED_ACK", 1),
+    "slow-start": constant(CONNECTION, "SLOW_START_EXIT_CHUNKS", 0),
+    "merits": constant(SEEDING, "DELIVERY_WEIGHT_EXPONENT", 0),
+    "missed-acks": constant(SEEDING, "MISSED_ACK_WEIGHT_FACTOR", 1),
     "strained-lookups": edit(LOOKUP, "Lookup._is_sparing", "self._circuits.budget.strained(now)", "False"),
     "sparing-creates": edit("onion.circuits", "Circuits.build", "sparingly=sparingly", "sparingly=False"),
     "spread-middles": edit(PATHS, "PathSelector._draw", "min(1, part) ** 2", "1"),

@@ -14,7 +14,7 @@ from lab.rigs.directory import Federation, directory_client, listing, saturate
 from lab.simulator import Machine
 from lab.weather import ROUGH
 from lanternfish.directory.client.weights import Weights
-from lanternfish.directory.messages import Heading
+from lanternfish.directory.messages import MessageType
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.link import Kind
 from lanternfish.link.cell import KIND_SHIFT
@@ -35,7 +35,7 @@ def burst_when_tested(federation: Federation, relay: Machine) -> None:
                 link.transmit(Kind.DATA << KIND_SHIFT | circuit_id, bytes(sizes.BODY), now)
 
     answered: set[object] = set()
-    links.headings[Heading.GAUGE] = on_gauge
+    links.message_handlers[MessageType.GAUGE] = on_gauge
     links.uplink.ceiling = slow
 
 

@@ -8,10 +8,10 @@ from lab import MBIT, Simulator, Weather
 from lab.simulator import UNIX_TIME_AT_START, Machine
 from lab.weather import ROUGH
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import AuthoritySecret, Network, Relay, RelayList, Side, relay_id, show_address
+from lanternfish.directory import AuthoritySecret, Network, Relay, RelayList, Side, format_address, relay_id
 from lanternfish.directory.addresses import subnet
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.consensus import NO_COMMITMENT, Consensus, Header, Signed
+from lanternfish.directory.consensus import NO_COMMITMENT, Consensus, Header, SignedHeader
 from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.records import digest_records, encode_relay
 from lanternfish.directory.relay import DirectoryCache
@@ -29,7 +29,7 @@ def secret(name: object) -> bytes:
 
 
 def network_of(names: str, testing: bool = False) -> Network:
-    members = (f"{AuthoritySecret(secret(name)).public.word}@30.{ord(name)}.0.1:7000" for name in names)
+    members = (f"{AuthoritySecret(secret(name)).public.as_text}@30.{ord(name)}.0.1:7000" for name in names)
     return Network.create(members, testing)
 
 
@@ -60,7 +60,9 @@ def consensus_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK
     header = Header(serial, network, successor, commitments, digest_records(records_of(relays)))
     signers = [AuthoritySecret(secret(name)) for name in by]
     signatures = {network.seat(signer.public): signer.sign(header.statement) for signer in signers}
-    return (after or Consensus.blank(network)).followed_by(Signed(header, signatures), records_of(relays))
+    return (after or Consensus.blank(network)).followed_by(
+        SignedHeader(header, signatures), records_of(relays)
+    )
 
 
 class Reader:
@@ -93,9 +95,9 @@ class Federation:
             self.relay()
 
     def network_of(self, names: str, testing: bool = True) -> Network:
-        words = {name: AuthoritySecret(secret(name)).public.word for name in names}
+        words = {name: AuthoritySecret(secret(name)).public.as_text for name in names}
         return Network.create(
-            (f"{words[n]}@{show_address(self.machines[n].address)}" for n in names), testing
+            (f"{words[n]}@{format_address(self.machines[n].address)}" for n in names), testing
         )
 
     def start(self, name: str, network: Network, **options) -> None:
@@ -149,7 +151,7 @@ class Kiosk:
         self.host, self.links = host, Links(host, identity=key, ceiling=bandwidth)
         self.receive = self.links.receive
         directory_client = DirectoryClient(host, self.links, network, now, caches=None, authorities=list)
-        DirectoryCache(host, self.links, directory_client, rationed=True)
+        DirectoryCache(host, self.links, directory_client, sheds_load=True)
 
 
 class Newcomer:
@@ -187,7 +189,7 @@ def saturate(federation, relay, towards, flow_queues=200) -> None:
     """Gives a relay that many bulk circuits which never run dry."""
     node, now = relay.node, federation.sim.now
     link = node.links.connect(towards.address, key_of(towards), now)
-    towards.node.links.on_stray = lambda *_: None
+    towards.node.links.on_unknown_circuit = lambda *_: None
     for circuit_id in range(1, flow_queues + 1):
         flow_queue = link.flow_queue(circuit_id)
         flow_queue.source = lambda now: bytes(sizes.BODY)

@@ -192,7 +192,7 @@ class Attacker:
                     salts[intro_circuit] = proof_of_work.Price.read(Reader(reply[1:])).salt
 
             hello = messages.Hello(
-                self.random.randbytes(messages.TOKEN), 100, 1.0, True, True, False
+                self.random.randbytes(messages.DOWNLOAD_TOKEN_SIZE), 100, 1.0, True, True, False
             ).encode()
             rendezvous_point = self.random.choice(self.listed.relays)
             invitation = Invitation(day, rendezvous_point.id, self.random.randbytes(16), hello).encode()

@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import PathSelector
-from lanternfish.directory.client.path_selection import NOT_BUSY, SHUFFLE, Path
+from lanternfish.directory.client.path_selection import GUARD_RANKING_JITTER_FACTOR, NO_OPEN_CIRCUITS, Path
 from lanternfish.onion import Circuit, Circuits
 
 MESH_MIDDLES = 8
@@ -27,7 +27,7 @@ def lasting_middles(paths: PathSelector, now: float) -> list[Relay]:
 def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
     """Users of that side use any of their guards with any of eight lasting middles, as in Tor's vanguards."""
     create, review = PathSelector.__init__, PathSelector._review
-    along, towards, build = PathSelector.along, PathSelector.towards, Circuits.build
+    along, towards, build = PathSelector.path_from_guard, PathSelector.path_to_rendezvous, Circuits.build
 
     def create_without_lanes(paths: PathSelector, *arguments: Any) -> None:
         create(paths, *arguments)
@@ -40,7 +40,7 @@ def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
         if paths.side is side:
             middles = _meshes[paths] = [relay for old in _meshes[paths] if (relay := paths.listed(old.id))]
             while len(middles) < MESH_MIDDLES and (
-                new := paths._recruit(paths._weights.others[None], middles)
+                new := paths._draw_guard(paths._weights.others[None], middles)
             ):
                 middles.append(new)
 
@@ -49,7 +49,9 @@ def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
     ) -> Relay | None:
         return max(
             filter(partial(paths._unrelated, others), _meshes[paths]),
-            key=lambda relay: paths._promise(relay, busy, now) * paths._random.uniform(1, SHUFFLE),
+            key=lambda relay: (
+                paths._guard_score(relay, busy, now) * paths._random.uniform(1, GUARD_RANKING_JITTER_FACTOR)
+            ),
             default=None,
         )
 
@@ -57,11 +59,11 @@ def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
         path = along(paths, guard, now, **options)
         if path is None or paths.side is not side:
             return path
-        middle = best_middle(paths, [guard, path[-1]], options.get("busy", NOT_BUSY), now)
+        middle = best_middle(paths, [guard, path[-1]], options.get("busy", NO_OPEN_CIRCUITS), now)
         return (guard, middle, path[-1]) if middle else None
 
     def towards_by_mesh(
-        paths: PathSelector, point: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY
+        paths: PathSelector, point: Relay, now: float, busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS
     ) -> Path | None:
         if paths.side is not side:
             return towards(paths, point, now, busy)
@@ -80,8 +82,8 @@ def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
             PathSelector,
             __init__=create_without_lanes,
             _review=review_with_mesh,
-            along=along_mesh,
-            towards=towards_by_mesh,
+            path_from_guard=along_mesh,
+            path_to_rendezvous=towards_by_mesh,
         ),
         patch.object(Circuits, "build", build_padded),
     ):

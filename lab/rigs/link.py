@@ -16,7 +16,7 @@ class Neighbour:
     def __init__(self, host, key, ceiling):
         self.host = host
         self.links = Links(host, identity=key, ceiling=ceiling)
-        self.links.on_stray = self._adopt
+        self.links.on_unknown_circuit = self._adopt
         self.receive, self.status = self.links.receive, self.links.status
         self.sinks = {}
 

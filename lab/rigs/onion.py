@@ -92,7 +92,7 @@ class NotedPaths:
     def opened(self, path: Sequence[Relay], now: float) -> None:
         pass
 
-    def doubt(self, relay: Relay, now: float) -> None:
+    def penalise(self, relay: Relay, now: float) -> None:
         pass
 
     def cut(self, guard: Relay, life_left: float) -> None:

@@ -14,7 +14,7 @@ from unittest.mock import patch
 
 from lab.simulator import Machine
 from lanternfish.crypto import Opener, noise
-from lanternfish.link import Carried, Kind
+from lanternfish.link import CircuitEndpoint, Kind
 from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
 from lanternfish.wire import Address, Reader
 
@@ -53,7 +53,7 @@ class Trail:
 class _Timed:
     """Stands before a hop, and notes when it last had a cell."""
 
-    def __init__(self, hop: Carried, held: list[float]) -> None:
+    def __init__(self, hop: CircuitEndpoint, held: list[float]) -> None:
         self.on_link_lost = hop.on_link_lost
         self._hop, self._held = hop, held
 
@@ -100,9 +100,9 @@ class Auditor:
     def recruit(self, relay: Machine) -> None:
         """Needed again after each restart."""
         links = relay.node.links
-        honestly = links.on_stray
+        honestly = links.on_unknown_circuit
 
-        def on_stray(link, kind, circuit_id, body, now):
+        def on_unknown_circuit(link, kind, circuit_id, body, now):
             self._handshake = None
             honestly(link, kind, circuit_id, body, now)
             if kind is Kind.CREATE and (plain := self._handshake) is not None:
@@ -112,7 +112,7 @@ class Auditor:
                 if hop := link.circuits.get(circuit_id):
                     link.circuits[circuit_id] = _Timed(hop, held)
 
-        links.on_stray = on_stray
+        links.on_unknown_circuit = on_unknown_circuit
 
     def trails(self) -> list[Trail]:
         """Every circuit that reached its last hop."""

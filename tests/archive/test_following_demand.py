@@ -13,7 +13,7 @@ from lanternfish.rendezvous.client import Survey
 from lanternfish.rendezvous.messages import MAX_TALLIES
 from lanternfish.rendezvous.topic import REPLICAS
 from lanternfish.swarm import messages
-from lanternfish.swarm.download import witness
+from lanternfish.swarm.download import availability_check
 from tests.archive.test_catalogues import HOME, Person, signed
 
 SIZE = 300_000
@@ -80,7 +80,7 @@ def test_it_takes_up_what_becomes_popular_and_trades_it_for_what_becomes_more_so
 
 
 def test_seeders_that_only_claim_to_have_a_collection_do_not_make_it_delete_the_last_copy(world, monkeypatch):
-    monkeypatch.setattr(witness, "PATIENCE", 30)
+    monkeypatch.setattr(availability_check, "SEEDER_TIMEOUT_S", 30)
     origin = world.seeder(MAPS)
     world.seeder(TALK), world.seeder(TALK)
     world.settle()
@@ -108,7 +108,7 @@ def test_seeders_that_only_claim_to_have_a_collection_do_not_make_it_delete_the_
 def test_two_mirrors_that_give_up_a_collection_together_do_not_take_each_other_for_witness(
     world, monkeypatch
 ):
-    monkeypatch.setattr(witness, "PATIENCE", 30)
+    monkeypatch.setattr(availability_check, "SEEDER_TIMEOUT_S", 30)
     origin = world.seeder(MAPS)
     world.seeder(TALK), world.seeder(TALK)
     world.settle()

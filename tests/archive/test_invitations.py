@@ -13,7 +13,7 @@ from lanternfish.archive.invitation import (
     Invitation,
 )
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.directory import Network, public_word
+from lanternfish.directory import Network, public_key_text
 from lanternfish.manifest.share_uri import write_uri
 from lanternfish.wire.reader import sized
 
@@ -42,7 +42,7 @@ def test_every_cut_and_every_mistyped_letter_is_refused():
 
 
 def test_the_fingerprint_covers_the_name_the_network_and_the_catalogues():
-    other = Network.create([f"{public_word(bytes(32))}@8.8.8.8:7400"])
+    other = Network.create([f"{public_key_text(bytes(32))}@8.8.8.8:7400"])
     variants = [
         INVITATION,
         Invitation.create("Driftwood Federation.", NETWORK, INVITATION.catalogues),
@@ -54,7 +54,9 @@ def test_the_fingerprint_covers_the_name_the_network_and_the_catalogues():
 
 
 def test_what_a_stranger_can_put_in_one_is_bounded():
-    private = Network(Network.create([f"{public_word(bytes(32))}@192.168.1.1:53"], testing=True).authorities)
+    private = Network(
+        Network.create([f"{public_key_text(bytes(32))}@192.168.1.1:53"], testing=True).authorities
+    )
     for text, complaint in [
         (forged(name=b"x" * (MAX_NAME_BYTES + 1)), "too long"),
         (forged(catalogues=bytes([MAX_CATALOGUES + 1]) + bytes(34) * 17), "too many"),
@@ -68,7 +70,9 @@ def test_what_a_stranger_can_put_in_one_is_bounded():
 
 
 def test_the_largest_that_can_be_made_can_be_read_and_a_later_release_may_add_to_one():
-    members = [f"{public_word(bytes([n]) * 32)}@8.8.8.{n}:7400,[2001:4860::{n}]:7400" for n in range(1, 10)]
+    members = [
+        f"{public_key_text(bytes([n]) * 32)}@8.8.8.{n}:7400,[2001:4860::{n}]:7400" for n in range(1, 10)
+    ]
     titles = {CatalogueUri.of(bytes([n]) * 32): "é" * 200 for n in range(MAX_CATALOGUES)}
     largest = Invitation.create("x" * MAX_NAME_BYTES, Network.create(members), titles)
     assert Invitation.parse(largest.to_file()) == largest

@@ -8,7 +8,7 @@ from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import copy_folder
 from lanternfish.manifest import PIECE
 from lanternfish.store import SharedPath
-from lanternfish.swarm.download import witness
+from lanternfish.swarm.download import availability_check
 from tests.archive.test_catalogues import HOME, Person, signed
 
 VOICES = Original.make("voices", [40 * PIECE, 1000])
@@ -18,7 +18,7 @@ COPY = copy_folder(VOICES.uri, HOME) / VOICES.name
 
 @pytest.fixture
 def world(monkeypatch):
-    monkeypatch.setattr(witness, "PATIENCE", 30)
+    monkeypatch.setattr(availability_check, "SEEDER_TIMEOUT_S", 30)
     return World(1, ROUGH_WITHOUT_JITTER, relays=10)
 
 

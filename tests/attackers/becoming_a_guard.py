@@ -16,7 +16,7 @@ from types import SimpleNamespace
 from lab import MBIT
 from lab.options import new_parser
 from lanternfish.directory import Relay, RelayList, Side
-from lanternfish.directory.authority.history import ABSENCE_COSTS
+from lanternfish.directory.authority.history import DOWNTIME_PENALTY_FACTOR
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.periods import DAY, HOUR, REAL
 from lanternfish.host import Host, ignore
@@ -58,7 +58,7 @@ class Place:
         """The relay as the next list has it, or None if it is away."""
         if self._random.random() < self._leaves:
             if self._random.random() < self._returning:
-                self._service = max(0, self._service - ABSENCE_COSTS * STEP)
+                self._service = max(0, self._service - DOWNTIME_PENALTY_FACTOR * STEP)
                 return None
             self._relay = new_relay(self._random)
             self._service = -STEP
@@ -83,7 +83,11 @@ def exposure(
     rates = [churn.rates[number % len(churn.rates)] for number in range(RELAYS - 1)]
     places = [Place(random, rate, churn.returning, stable_after) for rate in rates]
     client = SimpleNamespace(
-        current=None, periods=REAL, on_answer=[], used=ignore, network=SimpleNamespace(testing=False)
+        current=None,
+        periods=REAL,
+        on_answer=[],
+        note_path_selection=ignore,
+        network=SimpleNamespace(testing=False),
     )
     users = [PathSelector(Host(Random(f"{seed} {n}"), 1.8e9), client, Side.SEED) for n in range(seeders)]
     as_guard, as_middle = set(), set()

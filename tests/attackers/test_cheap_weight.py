@@ -8,9 +8,9 @@ from lab import MBIT
 from lab.measurements.weights import burst_when_tested, is_guard_candidate, switch_scanners_off
 from lab.rigs.directory import Federation, listing, move_calendars
 from lanternfish.directory import Side, periods
-from lanternfish.directory.addresses import machine
+from lanternfish.directory.addresses import machine_prefix
 from lanternfish.directory.authority import reachability, votes
-from lanternfish.directory.authority.reachability import MAX_WEIGHT
+from lanternfish.directory.authority.reachability import MAX_LISTED_BYTES_PER_S
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, REAL
 
 on_and_off = pytest.mark.parametrize("defended", [True, False])
@@ -37,7 +37,7 @@ def cheat_in(federation: Federation):
 @on_and_off
 def test_neighbouring_addresses_cannot_hold_both_sides(defended, monkeypatch):
     if not defended:
-        monkeypatch.setattr(votes, "subnet", machine)
+        monkeypatch.setattr(votes, "subnet", machine_prefix)
     federation = Federation(relays=0, testing=False)
     first = federation.relay(side=Side.DOWNLOAD, address=("45.1.1.10", 7000))
     federation.sim.run(MINUTE)
@@ -64,10 +64,10 @@ def test_a_relay_that_is_fast_only_when_tested_loses_its_weight(defended, monkey
 @on_and_off
 def test_not_even_a_founder_weighs_more_than_the_cap(defended, monkeypatch):
     if not defended:
-        monkeypatch.setattr(reachability, "MAX_WEIGHT", 1000 * MBIT)
+        monkeypatch.setattr(reachability, "MAX_LISTED_BYTES_PER_S", 1000 * MBIT)
     federation = Federation(relays=0, testing=False)
     cheat = cheat_in(federation)
-    assert (listing(cheat, federation.a).capacity <= MAX_WEIGHT) is defended
+    assert (listing(cheat, federation.a).capacity <= MAX_LISTED_BYTES_PER_S) is defended
 
 
 @on_and_off

@@ -37,9 +37,9 @@ def encryptions(monkeypatch):
 
 
 def test_no_nonce_repeats_across_restarts_rekeys_and_repeated_handshakes(encryptions, monkeypatch):
-    monkeypatch.setattr(outgoing, "REKEY_AFTER", 1)
-    monkeypatch.setattr(outgoing, "KEEPALIVE_INTERVAL", 3)
-    monkeypatch.setattr(incoming, "MIN_REKEY_INTERVAL", 1)
+    monkeypatch.setattr(outgoing, "REKEY_AFTER_S", 1)
+    monkeypatch.setattr(outgoing, "KEEPALIVE_INTERVAL_S", 3)
+    monkeypatch.setattr(incoming, "MIN_REKEY_INTERVAL_S", 1)
     world = World(1, MANGLED, relays=8)
     seeder = world.seeder(TALK, up=1 * MBIT)
     world.settle()

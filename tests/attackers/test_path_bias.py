@@ -58,6 +58,6 @@ def test_it_gets_fewer_circuits_and_the_user_is_warned_but_not_herded(monkeypatc
 
 
 def test_without_the_count_it_gets_more(monkeypatch):
-    monkeypatch.setattr(path_bias, "NEWS_WEIGHT", 0)
+    monkeypatch.setattr(path_bias, "SUCCESS_EWMA_WEIGHT", 0)
     part, _, warnings = attack(monkeypatch, 1)
     assert part > 0.45 and not warnings

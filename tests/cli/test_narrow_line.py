@@ -36,7 +36,7 @@ def line_to(address, longest):
 def test_the_doctor_tells_a_narrow_line_from_blocked_udp(newcomer, network_file, longest, advice):
     [authority] = Network.parse(network_file.read_text()).authorities
     with line_to(authority.address, longest) as address:
-        network = Network.create([f"{authority.key.word}@{address}"], testing=True)
+        network = Network.create([f"{authority.key.as_text}@{address}"], testing=True)
         (newcomer.folder / "net").write_text(network.to_toml())
         done = newcomer.run("doctor", "--network", "net", "--patience", "10")
     assert done.returncode == 1

@@ -9,11 +9,11 @@ from lanternfish.cli import main
 from lanternfish.cli.doctor import check_clock, check_folder
 from lanternfish.cli.options import TESTING_WARNING
 from lanternfish.cli.output import printable
-from lanternfish.directory import Network, public_word
+from lanternfish.directory import Network, public_key_text
 from lanternfish.manifest import ShareUri
 
 LINK = str(ShareUri.of(b"a manifest"))
-NETWORK = Network.create([f"{public_word(bytes(32))}@127.0.0.1:9"], testing=True).to_toml()
+NETWORK = Network.create([f"{public_key_text(bytes(32))}@127.0.0.1:9"], testing=True).to_toml()
 RELAY = "relay --listen 127.0.0.1:9 --upload"
 
 
@@ -71,7 +71,7 @@ def refusal(tmp_path, monkeypatch, capsys):
         ("relay --listen example.org:1 --upload 1Mbit", "write 192.0.2.1:7400"),
         ("directory run --listen 127.0.0.1:9 --network net", "directory keygen"),
         ("network create --directory abc@192.0.2.1:1", "directory keygen"),
-        (f"network create --directory {public_word(bytes(32))}@10.0.0.1:1", "--testing"),
+        (f"network create --directory {public_key_text(bytes(32))}@10.0.0.1:1", "--testing"),
     ],
 )
 def test_bad_input(refusal, command, advice):

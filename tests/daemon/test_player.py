@@ -137,7 +137,7 @@ def test_a_collection_that_was_left_is_no_longer_sought_while_another_is_read(wo
 
 
 def test_what_was_fetched_ahead_for_a_slow_reader_is_kept_while_a_quick_one_reads(owner, reader, monkeypatch):
-    monkeypatch.setattr("lanternfish.swarm.download.on_demand.MAX_CACHED", 8)
+    monkeypatch.setattr("lanternfish.swarm.download.on_demand.MAX_CACHED_PIECES", 8)
     link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(20 * PIECE)})))["link"]
     player = reader.api.player
     manifest = reader.run(player.manifest(link))

@@ -9,13 +9,24 @@ from lab import MBIT, Weather
 from lab.rigs.directory import Federation, directory_client, key_of, listing, made_up, records_of
 from lanternfish.crypto import verify
 from lanternfish.directory import Network, Side
-from lanternfish.directory.authority.bandwidth import SLACK, SLACK_BEYOND_OUR_LIMIT, Train
+from lanternfish.directory.authority.bandwidth import (
+    CLAIM_TOLERANCE_FACTOR,
+    SATURATED_CLAIM_TOLERANCE_FACTOR,
+    PacketTrain,
+)
 from lanternfish.directory.authority.gossip import SignedMessage as Signed
 from lanternfish.directory.authority.known_relays import MAX_ADMISSIONS_PER_DAY, KnownRelays
-from lanternfish.directory.consensus import Subject, statement
+from lanternfish.directory.consensus import SignatureSubject, statement
 from lanternfish.directory.enrolment import encode_any_address
 from lanternfish.directory.keys import AuthorityKey
-from lanternfish.directory.messages import NAME_SIZE, PART_SIZE, Ask, Heading, Part, name_of
+from lanternfish.directory.messages import (
+    DOCUMENT_ID_SIZE,
+    PART_SIZE,
+    ConsensusPart,
+    ConsensusRequest,
+    MessageType,
+    document_id,
+)
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.directory.records import decode_relay
 from lanternfish.link import WIRE_BYTES, Kind
@@ -28,7 +39,7 @@ def only_to(cheat, victim, signed_message, now):
     private = type(gossip).__new__(type(gossip))
     private.__dict__.update(gossip.__dict__)
     private._locate = lambda member: member.address if member.address == victim.address else ("192.0.2.1", 9)
-    type(gossip).spread(private, signed_message, now)
+    type(gossip).broadcast(private, signed_message, now)
 
 
 def variant(cheat, signed_message):
@@ -55,11 +66,13 @@ def serve(machine, answer):
     """Replaces its cache."""
 
     def on_ask(link, body, now):
-        ask = Ask.read(Reader(body))
+        ask = ConsensusRequest.read(Reader(body))
         for part in answer(ask):
-            link.send_message(Heading.PART, replace(part, echo=ask.digest[:NAME_SIZE]).encode(), now)
+            link.send_message(
+                MessageType.PART, replace(part, echo=ask.digest[:DOCUMENT_ID_SIZE]).encode(), now
+            )
 
-    machine.node.links.headings[Heading.ASK] = on_ask
+    machine.node.links.message_handlers[MessageType.ASK] = on_ask
 
 
 def test_a_cheat_can_neither_add_nor_drop_nor_promote_a_relay():
@@ -71,7 +84,7 @@ def test_a_cheat_can_neither_add_nor_drop_nor_promote_a_relay():
     assert directory_client(federation.a).current.relays == honest
 
 
-@pytest.mark.parametrize("subject", Subject)
+@pytest.mark.parametrize("subject", SignatureSubject)
 def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_nothing(subject):
     federation = Federation(weather=Weather(rtt=0.2)).settled()
     cheat = federation.c
@@ -82,7 +95,7 @@ def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_noth
             only_to(cheat, federation.a, signed_message, now)
             only_to(cheat, federation.b, variant(cheat, signed_message), now)
 
-    cheat.node.authority.gossip.spread = two_faced
+    cheat.node.authority.gossip.broadcast = two_faced
     assert lists_signed(federation, 5) == 5
     key = federation.network.authorities[seat].key
     for witness in federation.a, federation.b:
@@ -90,7 +103,7 @@ def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_noth
         one, other = ((bytes.fromhex(p["statement"]), bytes.fromhex(p["signature"])) for p in report["proof"])
         assert verify(key.signing, *one) and verify(key.signing, *other)
         assert one[0] != other[0] and one[0][:-32] == other[0][:-32]
-        assert witness.node.status(federation.sim.now)["caught_cheating"] == [key.word]
+        assert witness.node.status(federation.sim.now)["caught_cheating"] == [key.as_text]
 
 
 @pytest.mark.parametrize("lateness", [0, 0.8, 0.9, 1.3, 1.75, 1.85])
@@ -100,10 +113,10 @@ def test_a_vote_slipped_to_one_authority_at_any_moment_does_not_split_the_other_
     seat = federation.network.seat(cheat.node.authority.voting._secret.public)
 
     def sly(signed_message, now):
-        if (signed_message.author, signed_message.subject) == (seat, Subject.VOTE):
+        if (signed_message.author, signed_message.subject) == (seat, SignatureSubject.VOTE):
             cheat.host.timer(lambda now: only_to(cheat, federation.a, signed_message, now), now + lateness)
 
-    cheat.node.authority.gossip.spread = sly
+    cheat.node.authority.gossip.broadcast = sly
     assert lists_signed(federation, 5) == 5
 
 
@@ -115,7 +128,7 @@ def test_an_old_list_rolls_nobody_back():
     warm = federation.user()
     federation.sim.run(3)
     for liar in federation.c, federation.relays[0]:  # the latter is the only guard
-        serve(liar, lambda ask: [Part(b"", 2**40, name_of(old), 1, 0, old)])
+        serve(liar, lambda ask: [ConsensusPart(b"", 2**40, document_id(old), 1, 0, old)])
     warm.restart()
     cold = federation.user()
     federation.sim.connect(cold, federation.c, Weather(rtt=0.01))
@@ -132,7 +145,7 @@ def test_a_new_client_never_draws_its_guards_from_a_very_old_list():
         authority.clock_error = 24 * HOUR
         authority.restart()
     federation.periods(5)
-    serve(federation.c, lambda ask: [Part(b"", 2**40, name_of(old), 1, 0, old)])
+    serve(federation.c, lambda ask: [ConsensusPart(b"", 2**40, document_id(old), 1, 0, old)])
     cold = federation.user(clock_error=24 * HOUR)
     federation.sim.connect(cold, federation.c, Weather(rtt=0.01))
     federation.sim.run_until(lambda: directory_client(cold).current)
@@ -150,11 +163,11 @@ def test_the_nearest_authority_cannot_keep_a_new_client_from_a_large_list(trick)
     federation.sim.run_until(lambda: directory_client(federation.a).consensus.records)
     random = federation.sim.random
     answers = {
-        "nothing newer": lambda ask: [Part(b"", 0)],
+        "nothing newer": lambda ask: [ConsensusPart(b"", 0)],
         "garbage": lambda ask: [
-            Part(b"", 2**40, b"12345678", 9, n, random.randbytes(PART_SIZE)) for n in ask.parts
+            ConsensusPart(b"", 2**40, b"12345678", 9, n, random.randbytes(PART_SIZE)) for n in ask.parts
         ],
-        "endless": lambda ask: [Part(b"", 2**40, random.randbytes(8), 900, 0, b"x")],
+        "endless": lambda ask: [ConsensusPart(b"", 2**40, random.randbytes(8), 900, 0, b"x")],
     }
     serve(federation.c, answers[trick])
     user = federation.user()
@@ -166,11 +179,13 @@ def test_the_nearest_authority_cannot_keep_a_new_client_from_a_large_list(trick)
 def test_an_authority_that_cries_wolf_does_not_keep_a_relay_from_newer_lists():
     federation = Federation(weather=Weather(rtt=0.1), relays=2).settled()
     cheat, victim = federation.c, federation.relays[0]
-    serve(cheat, lambda ask: [Part(b"", 0)])
-    probe = cheat.node.authority.reachability._badge(key_of(victim)) + (2**40).to_bytes(8)
+    serve(cheat, lambda ask: [ConsensusPart(b"", 0)])
+    probe = cheat.node.authority.reachability._signed_credential(key_of(victim)) + (2**40).to_bytes(8)
 
     def cry(now):
-        cheat.node.links.connect(victim.address, key_of(victim), now).send_message(Heading.PROBE, probe, now)
+        cheat.node.links.connect(victim.address, key_of(victim), now).send_message(
+            MessageType.PROBE, probe, now
+        )
         cheat.host.timer(cry, now + 0.02)
 
     cry(federation.sim.now)
@@ -183,11 +198,15 @@ def test_a_relay_gains_little_by_claiming_bandwidth_that_it_lacks(real_mbit):
     federation = Federation(relays=0)
     liar = federation.relay(real_mbit * MBIT, claim=80 * MBIT)
     federation.settled()
-    assert real_mbit * MBIT <= listing(liar, federation.a).capacity <= 1.1 * SLACK * real_mbit * MBIT
+    assert (
+        real_mbit * MBIT
+        <= listing(liar, federation.a).capacity
+        <= 1.1 * CLAIM_TOLERANCE_FACTOR * real_mbit * MBIT
+    )
 
 
 def test_a_few_cells_in_a_clump_prove_nothing():
-    train = Train()
+    train = PacketTrain()
     for _ in range(10):
         train.on_cell(Kind.DATA, b"", 5.0)
     assert train.rate < 200 * WIRE_BYTES
@@ -201,14 +220,14 @@ def test_a_relay_faster_than_the_authorities_links_is_believed_up_to_a_point():
     fast, boastful = federation.relay(30 * MBIT), federation.relay(30 * MBIT, claim=1000 * MBIT)
     federation.settled()
     assert listing(fast, federation.a).capacity == 30 * MBIT
-    assert listing(boastful, federation.a).capacity <= 1.1 * SLACK_BEYOND_OUR_LIMIT * 10 * MBIT
+    assert listing(boastful, federation.a).capacity <= 1.1 * SATURATED_CLAIM_TOLERANCE_FACTOR * 10 * MBIT
 
 
 def test_a_stranger_cannot_make_a_relay_send_a_train():
     federation = Federation(weather=Weather(), relays=1).settled()
     relay, stranger, now = federation.relays[0], federation.user(), federation.sim.now
     link = stranger.node.links.connect(relay.address, key_of(relay), now)
-    link.send_message(Heading.GAUGE, bytes(65) + b"\0\0\1\0\1\0", now)
+    link.send_message(MessageType.GAUGE, bytes(65) + b"\0\0\1\0\1\0", now)
     federation.sim.run(2)
     assert relay.host.drops["malformed gauge"] == 1 and not stranger.host.drops["unknown circuit"]
 
@@ -219,7 +238,7 @@ def test_a_knock_cannot_aim_an_authority_at_somebody_else():
     member = federation.network.authorities[0]
     link = stranger.node.links.connect(member.address, member.key.link, 0)
     for _ in range(5):
-        link.send_message(Heading.KNOCK, bytes(range(32)) + encode_any_address(victim.address), 0)
+        link.send_message(MessageType.KNOCK, bytes(range(32)) + encode_any_address(victim.address), 0)
     federation.sim.run(10)
     assert not victim.down.packets
 
@@ -271,12 +290,12 @@ def test_an_address_can_start_only_a_few_relays_a_day():
     assert admitted == MAX_ADMISSIONS_PER_DAY
 
 
-@pytest.mark.parametrize("heading", [Heading.PROBE, Heading.GAUGE, Heading.GOSSIP])
+@pytest.mark.parametrize("heading", [MessageType.PROBE, MessageType.GAUGE, MessageType.GOSSIP])
 def test_forged_signatures_soon_go_unchecked_and_shut_nobody_out(heading, monkeypatch):
     federation, checked, signed = Federation().settled(), [], AuthorityKey.signed
     forged, relay, member = b"f" * 64, federation.relays[0], federation.network.authorities[0]
     monkeypatch.setattr(AuthorityKey, "signed", lambda *said: checked.append(said[2]) or signed(*said))
-    if heading is Heading.GOSSIP:
+    if heading is MessageType.GOSSIP:
         victim, body = (member.address, member.key.link), forged + bytes([1, *bytes(8), 1, 1, 1, *bytes(105)])
     else:
         victim, body = (relay.address, key_of(relay)), b"\0" + forged + bytes(8)

@@ -10,7 +10,7 @@ from lab.processor import Computer, metered
 from lab.rigs.directory import NETWORK, consensus_of, made_up
 from lab.weather import ROUGH
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.client.client import MEMORY
+from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.link import Links
 from tests.directory.test_rush import Kiosk, Newcomer
 
@@ -20,7 +20,7 @@ def open_kiosks(sim, relays=300, bandwidth=100 * MBIT, **options):
     machines = [sim.machine(name, **options) for name in "abc"]
     for machine, name in zip(machines, "abc", strict=True):
         machine._move((f"30.{ord(name)}.0.1", 7000))
-        machine.memory = {MEMORY: document}
+        machine.memory = {SAVED_CONSENSUS_KEY: document}
         machine.start(partial(Kiosk, name, NETWORK, bandwidth))
     return machines
 
@@ -85,13 +85,13 @@ def test_failing_guards_cannot_hurry_a_user_to_silent_authorities():
             self._timer = host.timer(self._hurry, now)
 
         def _hurry(self, now):
-            self.client.hurry(now)
+            self.client.refresh_soon(now)
             self._timer.set(now + 1)
 
     sim, asked = Simulator(1), []
     sim.taps.append(lambda sender, to, datagram, now: to != made_up(0).address and asked.append(now))
     user = sim.machine("user")
-    user.memory = {MEMORY: consensus_of([made_up(0)]).document()}
+    user.memory = {SAVED_CONSENSUS_KEY: consensus_of([made_up(0)]).document()}
     user.start(Stranded)
     sim.run(300)
     assert 0 < len(asked) <= 5 * 9

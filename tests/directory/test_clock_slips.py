@@ -4,7 +4,7 @@ import pytest
 
 from lab.rigs.directory import Federation, listing
 from lanternfish.directory.authority.gossip import Gossip
-from lanternfish.directory.consensus import Subject
+from lanternfish.directory.consensus import SignatureSubject
 
 YEAR = 365 * 86400
 
@@ -31,15 +31,15 @@ def test_an_authority_whose_clock_goes_back_does_not_vote_twice_in_a_period(rest
     federation.a.kill()
     federation.b.kill()  # so that no list is made, whose serial would rule out the earlier periods
     serials = []
-    spread = Gossip.spread
+    spread = Gossip.broadcast
 
     def record(gossip, message, now):
-        if message.subject is Subject.VOTE:
+        if message.subject is SignatureSubject.VOTE:
             serials.append(message.serial)
         spread(gossip, message, now)
 
     federation.sim.run(30)
-    monkeypatch.setattr(Gossip, "spread", record)
+    monkeypatch.setattr(Gossip, "broadcast", record)
     federation.sim.run(60)
     before = len(serials)
     slipping.host.unix_offset -= 40

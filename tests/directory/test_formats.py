@@ -8,26 +8,26 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of, secret
-from lanternfish.directory import Network, Relay, Side, parse_address, public_word, relay_id
-from lanternfish.directory.consensus import Consensus, Signed, decode_records
+from lanternfish.directory import Network, Relay, Side, parse_address, public_key_text, relay_id
+from lanternfish.directory.consensus import Consensus, SignedHeader, decode_records
 from lanternfish.directory.enrolment import describe, read_description
 from lanternfish.directory.records import apply_difference, decode_relay, difference, encode_relay
 from lanternfish.wire import Malformed, Reader
 
 RELAYS = [made_up(number) for number in range(5)]
 BLANK = Consensus.blank(NETWORK)
-WORD = public_word(secret("a"))
+WORD = public_key_text(secret("a"))
 
 
 def test_the_vectors_of_the_protocol_document():
-    assert public_word(bytes(32))[:24] == "poumlasywp2jrx54d47hh2s6"
+    assert public_key_text(bytes(32))[:24] == "poumlasywp2jrx54d47hh2s6"
     assert relay_id(bytes(range(32))).hex() == "237fa1d94f90c2a86ccf235a0b16666d"
     relay = Relay(bytes(range(32)), ("192.0.2.1", 7400), Side.SEED, 2_500_000)
     assert encode_relay(relay).hex() == bytes(range(32)).hex() + "03002625a00102c00002011ce800"
 
 
 def test_a_network_survives_its_file_and_the_wire_in_any_order():
-    members = [f"{WORD}@20.0.0.1:7,[2600::1]:8", f"{public_word(secret('b'))}@20.0.0.2:7"]
+    members = [f"{WORD}@20.0.0.1:7,[2600::1]:8", f"{public_key_text(secret('b'))}@20.0.0.2:7"]
     network = Network.create(members)
     assert network == Network.create(members[::-1]) == Network.parse(network.to_toml())
     assert network == Network.read(Reader(network.encode()))
@@ -92,7 +92,7 @@ def test_a_list_needs_a_majority_of_our_own_authorities():
     [signature] = lone.signed.signatures.values()
     forgeries = [
         lone,
-        replace(lone, signed=Signed(lone.header, dict.fromkeys(range(3), signature))),
+        replace(lone, signed=SignedHeader(lone.header, dict.fromkeys(range(3), signature))),
         replace(consensus_of(RELAYS), records=records_of(RELAYS[1:])),
         consensus_of(RELAYS, by="axy", network=network_of("axy")),
         consensus_of(RELAYS, network=network_of("abc", testing=True)),

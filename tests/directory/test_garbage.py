@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from lab.rigs.directory import Federation, directory_client, listing
-from lanternfish.directory.consensus import Subject
+from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.link import MAX_MESSAGE, Link
 
 
@@ -24,7 +24,7 @@ def test_a_raving_authority_relay_and_user_harm_nobody_else(seed, monkeypatch):
     *honest, relay = federation.settled().relays
     raving = [machine.host for machine in (federation.c, relay, federation.user())]
     send, voting = Link.send_message, federation.c.node.authority.voting
-    testify = voting._testify
+    testify = voting._sign_and_broadcast
 
     def send_damaged(link, heading, body, now):
         for _ in range(6 if link._host in raving else 0):
@@ -32,13 +32,13 @@ def test_a_raving_authority_relay_and_user_harm_nobody_else(seed, monkeypatch):
         send(link, heading, body, now)
 
     def testify_damaged(voting_round, subject, digest, body, now):
-        if subject is Subject.VOTE:
+        if subject is SignatureSubject.VOTE:
             body = body[:40] + damage(body[40:], random)
             digest = hashlib.sha256(body).digest()
         testify(voting_round, subject, digest, body, now)
 
     monkeypatch.setattr(Link, "send_message", send_damaged)
-    voting._testify = testify_damaged
+    voting._sign_and_broadcast = testify_damaged
     user, newcomer = federation.user(), federation.relay()
     federation.periods(12)
     assert all(listing(machine, user) for machine in [*honest, newcomer])

@@ -7,7 +7,7 @@ from lab.rigs.directory import Federation, directory_client, listing, saturate
 from lab.weather import ROUGH, WORST_IN_PAIRS
 from lab.world import Original, World
 from lanternfish.directory import Network, Side
-from lanternfish.directory.client.client import MEMORY
+from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 
 
 def contacts(federation, machine):
@@ -90,7 +90,7 @@ def test_a_relay_can_withdraw_and_return():
 def test_a_relay_behind_a_firewall_is_told_so():
     federation = Federation(relays=0)
     relay = federation.relay()
-    relay.node.links._gate = None  # it accepts no links, but its own work
+    relay.node.links._acceptor = None  # it accepts no links, but its own work
     federation.sim.run(40)
     assert not listing(relay, federation.a)
     assert "cannot reach" in relay.reported("waiting")[-1]["cause"]
@@ -210,7 +210,7 @@ def test_two_wiped_authorities_wait_for_the_third_instead_of_founding_anew():
         authority.wipe()
         authority.restart()
     federation.periods(8)
-    assert MEMORY not in federation.a.memory
+    assert SAVED_CONSENSUS_KEY not in federation.a.memory
     federation.c.heal()
     federation.periods(8)
     assert directory_client(federation.a).current.relays == everyone

@@ -11,7 +11,11 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Side
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.relay import onion_keys
-from lanternfish.directory.relay.onion_keys import LIFETIME, MEMORY, OVERLAP
+from lanternfish.directory.relay.onion_keys import (
+    OLD_KEY_GRACE_S,
+    ONION_KEY_LIFETIME_RANGE_S,
+    SAVED_ONION_KEYS_KEY,
+)
 from lanternfish.onion import Closed
 from lanternfish.onion.handshake import Proposed
 from lanternfish.runtime.saved_state import SavedState
@@ -44,7 +48,7 @@ class Scene:
 
 def opens(machine, create: bytes) -> bool:
     """Whether somebody who seizes the relay can read it, with any 32 bytes of what it has saved."""
-    saved = machine.memory["identity"] + machine.memory[MEMORY]
+    saved = machine.memory["identity"] + machine.memory[SAVED_ONION_KEYS_KEY]
     for start in range(len(saved) - 31):
         try:
             return bool(Proposed(PrivateKey(saved[start : start + 32]), create))
@@ -56,24 +60,24 @@ def opens(machine, create: bytes) -> bool:
 @pytest.mark.parametrize("rotating", [True, False])
 def test_a_relay_seized_ten_days_later_opens_no_recorded_create(rotating, monkeypatch):
     if not rotating:
-        monkeypatch.setattr(onion_keys, "LIFETIME", (999 * DAY, 999 * DAY))
+        monkeypatch.setattr(onion_keys, "ONION_KEY_LIFETIME_RANGE_S", (999 * DAY, 999 * DAY))
     scene = Scene()
     recorded = scene.begin(scene.path).circuit._proposal.create
     assert opens(scene.relays[0], recorded)
-    scene.wait(LIFETIME[1])
-    scene.wait(OVERLAP)
+    scene.wait(ONION_KEY_LIFETIME_RANGE_S[1])
+    scene.wait(OLD_KEY_GRACE_S)
     assert opens(scene.relays[0], recorded) is not rotating
 
 
 def test_an_older_list_builds_circuits_through_the_overlap_and_through_restarts():
     scene = Scene()
     old = scene.path
-    scene.wait(LIFETIME[1])
+    scene.wait(ONION_KEY_LIFETIME_RANGE_S[1])
     new = scene.path
     assert all(
         before.onion_key != after.onion_key != after.key for before, after in zip(old, new, strict=True)
     )
-    scene.wait(OVERLAP - 100)
+    scene.wait(OLD_KEY_GRACE_S - 100)
     # The jump left the user's links with lapsed tokens for resets, so it opens new ones beforehand.
     scene.user.restart()
     scene.sim.run(5)
@@ -92,7 +96,7 @@ def test_the_listed_key_stays_good_while_the_authorities_are_down():
     for authority in scene.federation.a, scene.federation.b, scene.federation.c:
         authority.kill()
     for _ in range(3):
-        scene.wait(LIFETIME[1])
+        scene.wait(ONION_KEY_LIFETIME_RANGE_S[1])
     assert scene.builds(old)
 
 
@@ -101,7 +105,7 @@ def test_a_relay_that_lost_its_onion_key_is_not_ready_until_the_list_has_one_tha
     scene = Scene()
     relay = scene.relays[1]
     backup = dict(relay.memory) if disk == "old" else {"identity": relay.memory["identity"]}
-    scene.wait(LIFETIME[1])
+    scene.wait(ONION_KEY_LIFETIME_RANGE_S[1])
     relay.kill()
     relay.memory = backup
     relay.events.clear()
@@ -127,7 +131,7 @@ def test_an_unusable_onion_key_is_never_listed(claimed):
 
 def test_a_secret_that_was_replaced_is_not_left_in_the_file(tmp_path):
     state, old, new = SavedState(tmp_path / "home.db"), b"old secret" * 4, b"new secret" * 4
-    for values in {MEMORY: old + new, "after": b"it"}, {MEMORY: new}:
+    for values in {SAVED_ONION_KEYS_KEY: old + new, "after": b"it"}, {SAVED_ONION_KEYS_KEY: new}:
         state.note(values)
         state.save()
     assert not any(b"old secret" in file.read_bytes() for file in tmp_path.iterdir())

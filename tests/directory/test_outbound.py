@@ -12,21 +12,21 @@ from lab.weather import ROUGH
 from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import RelayList, Side, relay_id
-from lanternfish.directory.anchors import ANCHORS, Anchors
+from lanternfish.directory.anchors import MEAN_ANCHORS_PER_RELAY, Anchors
 from lanternfish.directory.client import client
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
-from lanternfish.directory.client.weights import MIDDLE_DUTY
+from lanternfish.directory.client.weights import MIDDLE_TRAFFIC_FRACTION
 from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.identities import identity_message
-from lanternfish.directory.messages import Heading
+from lanternfish.directory.messages import MessageType
 from lanternfish.directory.periods import MINUTE, REAL
 from lanternfish.directory.relays import SUBNET
 from lanternfish.directory.versions import Protocols
 from lanternfish.link import links
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.node.relay import RelayNode
-from lanternfish.relay.admission import RELAY
-from lanternfish.relay.forwarding import Transit
+from lanternfish.relay.admission import RELAY_LIMITS
+from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.rendezvous.messages import Request
 
 TALK = Original.make("talk", [2_000_000])
@@ -108,12 +108,12 @@ def test_a_last_hop_gives_an_outbound_relay_the_ration_of_a_relay():
     reader = world.downloader(TALK)
     world.sim.run_until(lambda: reader.verified, 60)
     rations = [
-        source.ration
+        source.limits
         for relay in world.relays
         for hop, source in relay.node.circuit_table._admission.hops.items()
-        if hop._link.neighbour_key and not isinstance(hop, Transit)
+        if hop._link.neighbour_key and not isinstance(hop, ForwardingHop)
     ]
-    assert rations and set(rations) == {RELAY}
+    assert rations and set(rations) == {RELAY_LIMITS}
 
 
 def test_a_user_of_the_first_protocol_does_not_see_outbound_relays_and_finds_the_same_ring(monkeypatch):
@@ -154,7 +154,7 @@ def test_nobody_else_can_take_the_place_of_an_outbound_relay():
     genuine = anchor.node.links.standing[key_of(hidden)]
     seen_by_other = identity_message(PrivateKey(hidden.memory["identity"]), key_of(other_anchor), True)
     link = other_anchor.node.links.connect(anchor.address, key_of(anchor), sim.now)
-    link.send_message(Heading.IDENTITY, seen_by_other, sim.now)
+    link.send_message(MessageType.IDENTITY, seen_by_other, sim.now)
     sim.run(2)
     assert anchor.node.links.standing[key_of(hidden)] is genuine
     assert anchor.host.drops["malformed identity"] == 1
@@ -200,9 +200,9 @@ def test_one_authority_cannot_move_a_relay_or_make_it_outbound_only():
     relay = federation.relay()
 
     def lie(link, body, now):
-        link.send_message(Heading.RULING, b"\2" + body[32:] + b"\0\x63\0\0\1\0\1", now)
+        link.send_message(MessageType.RULING, b"\2" + body[32:] + b"\0\x63\0\0\1\0\1", now)
 
-    federation.a.node.links.headings[Heading.KNOCK] = lie
+    federation.a.node.links.message_handlers[MessageType.KNOCK] = lie
     federation.settled().periods(10)
     assert listing(relay, federation.b).address == relay.address and not relay.reported("reach")
 
@@ -247,7 +247,7 @@ def test_anchors_are_few_and_a_relay_holds_all_that_an_older_list_names():
     outbound = [as_outbound_only(made_up(number)) for number in range(3000, 3050)]
     older, newer = (Anchors(RelayList(0, relays + outbound)) for relays in (reachable[150:], reachable))
     held = {relay.id: newer.of(relay.id) for relay in outbound}
-    assert ANCHORS < sum(map(len, held.values())) / len(held) < 1.2 * ANCHORS
+    assert MEAN_ANCHORS_PER_RELAY < sum(map(len, held.values())) / len(held) < 1.2 * MEAN_ANCHORS_PER_RELAY
     assert {guard.side for guards in held.values() for guard in guards} == {Side.DOWNLOAD}
     assert all(guard in held[relay.id] for guard in reachable[150:] for relay in older.anchored_at(guard))
 
@@ -267,7 +267,7 @@ def test_an_outbound_relay_cannot_hide_that_it_has_left_its_address(trick):
     if trick == "a broken description":
         publisher._outbound_description = b"\xff"
     else:
-        relay.node.links.headings[Heading.PROBE] = lambda *_: None
+        relay.node.links.message_handlers[MessageType.PROBE] = lambda *_: None
     for _ in range(60):
         for contact in publisher._all_contacts():
             publisher._describe(contact.probe_link, sim.now, bytes(8))
@@ -287,7 +287,7 @@ def test_a_slow_outbound_relay_that_is_alone_at_its_anchors_gets_only_what_it_ca
     others = [made_up_outbound(number, capacity=100 * MBIT) for number in range(3000, 3010)]
     middles = OutboundMiddles(RelayList(0, [*guards, slow, *others]))
     drawn = [middles.draw(guard, last, random, lambda _: 1) for guard in guards * 100]
-    due = len(drawn) * 2 / (20 * 1000 + 100 * 10) / MIDDLE_DUTY
+    due = len(drawn) * 2 / (20 * 1000 + 100 * 10) / MIDDLE_TRAFFIC_FRACTION
     assert due / 2 < drawn.count(slow) < due * 2
 
 
@@ -297,7 +297,7 @@ def test_newcomers_do_not_push_out_the_standing_links_of_a_listed_relay(monkeypa
     sim, tables = federation.settled().sim, [federation.a.node.links, federation.relays[0].node.links]
     sim.run(20)
     before = [table.standing[key_of(relay)] for table in tables]
-    monkeypatch.setattr(links, "MAX_INCOMING", 8)
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 8)
     for _ in range(20):
         newcomer = federation.user()
         newcomer.node.links.connect(federation.relays[0].address, key_of(federation.relays[0]), sim.now)
@@ -376,7 +376,7 @@ def test_standing_links_leave_room_for_an_authoritys_colleagues_and_for_newcomer
     for _ in range(24):
         federation.relay(nat="firewall")
     sim = federation.settled(300).sim
-    monkeypatch.setattr(links, "MAX_INCOMING", 24)
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 24)
     for authority in federation.a, federation.b, federation.c:
         authority.node.links.fit(sim.now)
     serial, newcomer = directory_client(federation.a).consensus.serial, federation.user()
@@ -396,14 +396,18 @@ def test_a_nonce_that_was_heard_at_one_address_does_not_vouch_for_a_link_from_an
     federation = Federation(weather=Weather(rtt=0.1), testing=False)
     relay = federation.relay(nat="firewall", address=("60.0.9.9", 7000))
     sim, table = federation.settled(30 * MINUTE).sim, relay.node.links
-    standing, answer, old_links = relay.node.publisher._standing_links, table.headings[Heading.PROBE], {}
+    standing, answer, old_links = (
+        relay.node.publisher._standing_links,
+        table.message_handlers[MessageType.PROBE],
+        {},
+    )
     for member in federation.network.authorities:
-        whereabouts = member.address, member.key.link
-        link = old_links[member.address] = table._outgoing.pop(whereabouts)
+        address_and_key = member.address, member.key.link
+        link = old_links[member.address] = table._outgoing.pop(address_and_key)
         link.__class__ = Deaf
-        link._watch.close()
+        link._liveness_timer.close()
         link._timer.close()
-        standing._neighbours[whereabouts].link = None
+        standing._neighbours[address_and_key].link = None
 
     def answer_over_the_old_link(link, probe, now):
         old = old_links[link.address]
@@ -411,7 +415,7 @@ def test_a_nonce_that_was_heard_at_one_address_does_not_vouch_for_a_link_from_an
         sim.after(REAL.retry + 1, lambda: answer(old, probe, sim.now))
         sim.after(REAL.retry + 2, lambda: standing._identify(link, link.key, sim.now))
 
-    table.headings[Heading.PROBE] = answer_over_the_old_link
+    table.message_handlers[MessageType.PROBE] = answer_over_the_old_link
     relay.node.publisher._knock = lambda *_: None
     relay._move(("99.0.0.1", 7000))
     sim.run(3 * REAL.consensus)
@@ -437,4 +441,4 @@ def test_relays_whose_subnet_is_not_agreed_do_not_swell_the_share_of_the_others(
     decoys = [as_outbound_only(made_up(number)) for number in range(3000, 3050)]
     middles = OutboundMiddles(RelayList(0, [*guards, slow, *decoys]))
     drawn = [middles.draw(guard, last, random, lambda _: 1) for guard in guards * 100]
-    assert drawn.count(slow) < 2 * len(drawn) * 2 / (20 * 1000) / MIDDLE_DUTY
+    assert drawn.count(slow) < 2 * len(drawn) * 2 / (20 * 1000) / MIDDLE_TRAFFIC_FRACTION

@@ -10,8 +10,8 @@ from lab.weather import ROUGH
 from lab.world import World
 from lanternfish.directory import RelayList
 from lanternfish.directory.periods import DAY, HOUR, REAL
-from lanternfish.directory.relays import MIN_RING
-from lanternfish.directory.shared_random import NO_SHARED_RANDOM, NOTICE, SharedRandom
+from lanternfish.directory.relays import MIN_RING_RELAYS
+from lanternfish.directory.shared_random import MIN_LEAD_TIME_S, NO_SHARED_RANDOM, SharedRandom
 from lanternfish.rendezvous.topic import CLOCK_SLACK, REPLICAS, RESERVES, Topic, day_of
 
 TODAY = 20_000
@@ -31,7 +31,7 @@ def test_the_ring_wraps_and_a_departure_moves_nothing_else():
 def test_relays_that_are_not_stable_only_make_up_the_number():
     relays = [replace(relay, stable=number < 3) for number, relay in enumerate(HONEST)]
     ring = RelayList(1, relays).ring(TODAY, b"", 100)
-    assert len(ring) == MIN_RING >= REPLICAS + RESERVES and set(ring) > set(relays[:3])
+    assert len(ring) == MIN_RING_RELAYS >= REPLICAS + RESERVES and set(ring) > set(relays[:3])
 
 
 def replicas_taken(foreseen: SharedRandom, drawn: SharedRandom, stable: bool) -> int:
@@ -64,7 +64,7 @@ def test_lists_hours_apart_agree_on_every_ring_in_use_whenever_the_authorities_r
             shared = shared.drawn(secret(hour)[:16], time)
             drawn_at.setdefault(shared.values[-1][1], time)
         lists.append(shared)
-        older = lists[max(0, hour - (NOTICE - CLOCK_SLACK) // HOUR)]
+        older = lists[max(0, hour - (MIN_LEAD_TIME_S - CLOCK_SLACK) // HOUR)]
         for uri in map(uri_for, range(20)):
             for day in day_of(uri, time - CLOCK_SLACK), day_of(uri, time + CLOCK_SLACK):
                 assert older.of(day) == shared.of(day)

@@ -17,9 +17,9 @@ from lab.rigs.directory import (
     secret,
 )
 from lanternfish.directory import periods
-from lanternfish.directory.client.client import MEMORY
+from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.consensus import Consensus
-from lanternfish.directory.messages import MAX_PARTS_ASKED, NO_NAME, Ask, Heading
+from lanternfish.directory.messages import MAX_PARTS_ASKED, NO_DOCUMENT_ID, ConsensusRequest, MessageType
 from lanternfish.directory.relays import ONION_KEY
 from lanternfish.link import WIRE_BYTES, Links
 from lanternfish.wire import NO_EXTENSIONS
@@ -30,7 +30,9 @@ class Glutton:
 
     def __init__(self, network, host, now):
         self.host, self._network, self._tables = host, network, [Links(host) for _ in range(8)]
-        self._ask = Ask(0, Consensus.blank(network).header.digest, NO_NAME, (0,) * MAX_PARTS_ASKED).encode()
+        self._ask = ConsensusRequest(
+            0, Consensus.blank(network).header.digest, NO_DOCUMENT_ID, (0,) * MAX_PARTS_ASKED
+        ).encode()
         self._timer = host.timer(self._ask_all, now)
 
     def receive(self, datagram, source, now):
@@ -40,7 +42,9 @@ class Glutton:
     def _ask_all(self, now):
         for links in self._tables:
             for member in self._network.authorities:
-                links.connect(member.address, member.key.link, now).send_message(Heading.ASK, self._ask, now)
+                links.connect(member.address, member.key.link, now).send_message(
+                    MessageType.ASK, self._ask, now
+                )
         self._timer.set(now + 0.1)
 
 
@@ -64,7 +68,7 @@ def rush(users, mbit, over_s, seed=1):
     authorities = [federation.machines[name] for name in "abc"]
     for machine in authorities:
         machine.up.rate = machine.down.rate = mbit * MBIT
-        machine.memory = {MEMORY: document}
+        machine.memory = {SAVED_CONSENSUS_KEY: document}
         machine.start(partial(Kiosk, machine.name, network, mbit * MBIT))
     served, queues = [], []
 
@@ -114,7 +118,9 @@ def test_a_long_first_list_comes_in_growing_windows_that_a_thin_modem_can_bear(m
     sim, network = federation.sim, federation.network
     relays = [made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY: secret(-n)}) for n in range(3000)]
     for name in "abc":
-        federation.machines[name].memory = {MEMORY: consensus_of(relays, network=network).document()}
+        federation.machines[name].memory = {
+            SAVED_CONSENSUS_KEY: consensus_of(relays, network=network).document()
+        }
         federation.machines[name].start(partial(Kiosk, name, network, 100 * MBIT))
     user = sim.machine("user", up=5 * MBIT, down=mbit * MBIT, buffer=0.25)
     user.start(partial(Newcomer, network))
@@ -136,15 +142,15 @@ def test_a_relay_that_the_authorities_turn_away_gets_the_list_from_other_relays(
     federation = Federation().settled()
     late = federation.relays[0]
     for authority in federation.a, federation.b, federation.c:
-        headings = authority.node.links.headings
+        message_handlers = authority.node.links.message_handlers
 
-        def on_ask(link, body, now, serve=headings[Heading.ASK]):
+        def on_ask(link, body, now, serve=message_handlers[MessageType.ASK]):
             if link.address == late.address:
-                link.send_message(Heading.BUSY, b"\x01", now)
+                link.send_message(MessageType.BUSY, b"\x01", now)
             else:
                 serve(link, body, now)
 
-        headings[Heading.ASK] = on_ask
+        message_handlers[MessageType.ASK] = on_ask
     federation.periods(1)
     newcomer = federation.relay()
     federation.sim.run_until(lambda: listing(newcomer, late), 30)
@@ -159,7 +165,7 @@ def test_a_first_list_of_3000_relays_with_onion_keys_costs_under_400_kb(more):
     relays = [made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY: secret(-n)}, **more) for n in range(3000)]
     document = consensus_of(relays, network=network).document()
     for machine in federation.a, federation.b, federation.c:
-        machine.memory = {MEMORY: document}
+        machine.memory = {SAVED_CONSENSUS_KEY: document}
         machine.start(partial(Kiosk, machine.name, network, 100 * MBIT))
     sizes = []
     for n in range(20):

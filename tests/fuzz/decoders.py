@@ -15,11 +15,11 @@ from lanternfish.archive.search import SearchIndex, count_facets
 from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
 from lanternfish.crypto.sealing import REPLAY_WINDOW
 from lanternfish.directory import Network, Relay, Side
-from lanternfish.directory.addresses import parse_address, show_address
+from lanternfish.directory.addresses import format_address, parse_address
 from lanternfish.directory.authority.votes import Vote, merge
-from lanternfish.directory.consensus import Consensus, Signed, decode_records
+from lanternfish.directory.consensus import Consensus, SignedHeader, decode_records
 from lanternfish.directory.enrolment import describe, read_description
-from lanternfish.directory.messages import Ask, Part
+from lanternfish.directory.messages import ConsensusPart, ConsensusRequest
 from lanternfish.directory.records import decode_relay, encode_relay
 from lanternfish.link import handshake
 from lanternfish.link.meters import DelayMeter
@@ -118,7 +118,9 @@ def _set(data: bytes) -> None:
 
 def _spans(data: bytes) -> None:
     spans = messages.read_spans(Reader(data))
-    written = b"".join(message[1:] for message in messages.span_messages(messages.Up.WANT, spans))
+    written = b"".join(
+        message[1:] for message in messages.span_messages(messages.DownloaderMessage.WANT, spans)
+    )
     assert written == data
 
 
@@ -137,10 +139,10 @@ def _catalogue(data: bytes) -> None:
 
 
 directory_formats = _formats(
-    (_stable(Ask), Ask(1, bytes(32), bytes(8), (1, 2)).encode()),
-    (_stable(Part), Part(bytes(8), 1, bytes(8), 2, 1, b"data").encode()),
+    (_stable(ConsensusRequest), ConsensusRequest(1, bytes(32), bytes(8), (1, 2)).encode()),
+    (_stable(ConsensusPart), ConsensusPart(bytes(8), 1, bytes(8), 2, 1, b"data").encode()),
     (_stable(Network), NETWORK.encode()),
-    (_stable(Signed), HANDOVER.signed.encode()),
+    (_stable(SignedHeader), HANDOVER.signed.encode()),
     *((_record, encode_relay(relay)) for relay in RELAYS),
     (lambda data: read_description(Reader(data)), describe(RELAYS[0], "a family")),
     (_document, LATER.document(CONSENSUS.serial, CONSENSUS.records)),
@@ -149,7 +151,7 @@ directory_formats = _formats(
 )
 texts = _formats(
     (_text(Network.parse, Network.to_toml), NETWORK.to_toml().encode()),
-    (_text(parse_address, show_address), b"[2001:db8::1]:7400"),
+    (_text(parse_address, format_address), b"[2001:db8::1]:7400"),
     (_text(ShareUri.parse), str(URI).encode()),
     (_text(CatalogueUri.parse), str(PUBLISHER).encode()),
     refusal=ValueError,
@@ -184,9 +186,13 @@ archive_formats = _formats(
 
 def link_formats(script: Script) -> None:
     """The datagrams outside a session, and the delay reports inside."""
-    hello = handshake.hello(KEY.public, bytes(handshake.MESSAGE), bytes(handshake.COOKIE))
+    hello = handshake.hello(KEY.public, bytes(handshake.NOISE_MESSAGE_SIZE), bytes(handshake.COOKIE_SIZE))
     genuine = script.pick(
-        (hello, handshake.cookie_reply(hello, bytes(handshake.COOKIE)), handshake.reset(bytes(4), bytes(16)))
+        (
+            hello,
+            handshake.cookie_reply(hello, bytes(handshake.COOKIE_SIZE)),
+            handshake.reset(bytes(4), bytes(16)),
+        )
     )
     datagram = script.spoil(genuine).ljust(sizes.CELL, b"\0")
     handshake.read_hello(KEY.public, datagram)

@@ -7,15 +7,21 @@ from random import Random
 from lab.rigs.directory import consensus_of, network_of, records_of, secret
 from lanternfish.crypto import PrivateKey, Sealer, hybrid
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side
-from lanternfish.directory.authority.gossip import _addressed
+from lanternfish.directory.authority.gossip import _bytes_to_sign
 from lanternfish.directory.authority.votes import Vote
 from lanternfish.directory.client import client as following
-from lanternfish.directory.consensus import Subject, statement
+from lanternfish.directory.consensus import SignatureSubject, statement
 from lanternfish.directory.enrolment import credential, describe, encode_any_address
-from lanternfish.directory.messages import NO_NAME, Ask, Heading, Part, name_of
+from lanternfish.directory.messages import (
+    NO_DOCUMENT_ID,
+    ConsensusPart,
+    ConsensusRequest,
+    MessageType,
+    document_id,
+)
 from lanternfish.host import Host
 from lanternfish.link import MAX_MESSAGE, Kind, Link, Links, handshake
-from lanternfish.link.cell import KIND_SHIFT, STAMPED
+from lanternfish.link.cell import KIND_SHIFT, TIMESTAMP_FLAG
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
@@ -49,7 +55,7 @@ class Siege:
 
     def __init__(self, script: Script, make, address: Address, key: bytes | None) -> None:
         self.script, self.address, self.key = script, address, key
-        self.host = Host(Random(1), START, {following.MEMORY: CONSENSUS.document()})
+        self.host = Host(Random(1), START, {following.SAVED_CONSENSUS_KEY: CONSENSUS.document()})
         self.victim = make(self.host)
         self.random = Random(2)
         self.foes = {at: Links(Host(self.random), identity=own, ceiling=1e7) for at, own in FOES.items()}
@@ -58,7 +64,7 @@ class Siege:
         self.sent = [bytes(sizes.CELL)]
         self.deaf = False
         for foe in self.foes.values():
-            foe.on_stray = lambda *cell: self.cells.append(cell[:4])
+            foe.on_unknown_circuit = lambda *cell: self.cells.append(cell[:4])
         self.loop.run()
 
     def _carry(self) -> bool:
@@ -90,7 +96,7 @@ class Siege:
         if link and link.is_open:
             link.transmit(kind << KIND_SHIFT | circuit_id, body[: sizes.BODY], self.loop.now)
 
-    def say(self, heading: Heading, genuine: bytes) -> None:
+    def say(self, heading: MessageType, genuine: bytes) -> None:
         if link := self.link():
             link.send_message(heading, self.script.spoil(genuine, MAX_MESSAGE), self.loop.now)
 
@@ -107,7 +113,7 @@ class Siege:
     def any_cell(self) -> None:
         script = self.script
         if link := self.link():
-            head = script.byte() % 14 << KIND_SHIFT | script.number(3) | STAMPED * script.flag()
+            head = script.byte() % 14 << KIND_SHIFT | script.number(3) | TIMESTAMP_FLAG * script.flag()
             link.meter.report = script.number(4, link.meter.report)
             link._host.outbox.append((link._seal(head, script.blob()), self.address))
 
@@ -117,7 +123,9 @@ class Siege:
 
     def hello(self) -> None:
         message = hybrid.Initiator(self.key, handshake.PROLOGUE, self.random).message
-        message = self.script.spoil(message, handshake.MESSAGE).ljust(handshake.MESSAGE, b"\0")
+        message = self.script.spoil(message, handshake.NOISE_MESSAGE_SIZE).ljust(
+            handshake.NOISE_MESSAGE_SIZE, b"\0"
+        )
         self.sent.append(handshake.hello(self.key, message, b"").ljust(sizes.CELL, b"\0"))
         self.victim.receive(self.sent[-1], THEIRS.address, self.loop.now)
 
@@ -133,7 +141,7 @@ class Siege:
 
     def ask(self) -> None:
         held = self.script.pick((CONSENSUS.rank, (0, bytes(32))))
-        self.say(Heading.ASK, Ask(*held, NO_NAME, (0, 1, 4)).encode())
+        self.say(MessageType.ASK, ConsensusRequest(*held, NO_DOCUMENT_ID, (0, 1, 4)).encode())
 
     def answer_ask(self) -> None:
         script = self.script
@@ -141,10 +149,10 @@ class Siege:
         document = script.spoil(consensus.document(CONSENSUS.serial, script.pick((None, CONSENSUS.records))))
         count = script.number(2, 1)
         echo = script.pick((CONSENSUS, NEXT)).header.digest[:8]
-        part = Part(
-            echo, script.number(8, consensus.serial), name_of(document), count, script.number(2), document
+        part = ConsensusPart(
+            echo, script.number(8, consensus.serial), document_id(document), count, script.number(2), document
         )
-        self.say(script.pick((Heading.PART,) * 5 + (Heading.BUSY,)), part.encode())
+        self.say(script.pick((MessageType.PART,) * 5 + (MessageType.BUSY,)), part.encode())
 
     def answer_cell(self) -> None:
         """As the next hops of a circuit that the victim began or extended."""
@@ -223,8 +231,8 @@ def relay(script: Script) -> None:
 
     def as_authority() -> None:
         badge = bytes([SEAT]) + SECRETS["c"].sign(credential(OURS.key))
-        heading = script.pick((Heading.PROBE, Heading.GAUGE, Heading.RULING))
-        siege.say(heading, badge * (heading is not Heading.RULING) + script.take(8))
+        heading = script.pick((MessageType.PROBE, MessageType.GAUGE, MessageType.RULING))
+        siege.say(heading, badge * (heading is not MessageType.RULING) + script.take(8))
 
     def leave() -> None:
         script.pick((siege.victim.leave, siege.victim.rejoin))(siege.loop.now)
@@ -244,7 +252,7 @@ def authority(script: Script) -> None:
         name = relay.key + encode_any_address(relay.address)
         address6 = script.pick((None, ("2001:db8::1", 1)))
         relay = replace(relay, capacity=script.number(4, 9), side=script.pick(list(Side)), address6=address6)
-        heading = script.pick((Heading.KNOCK, Heading.DESCRIPTION))
+        heading = script.pick((MessageType.KNOCK, MessageType.DESCRIPTION))
         siege.say(heading, name + describe(relay, None) * (script.byte() < 230))
 
     def train() -> None:
@@ -258,10 +266,10 @@ def authority(script: Script) -> None:
         directory_client, signer = siege.victim.authority.directory_client, SECRETS[script.pick("cb")]
         network, seat = directory_client.network, NETWORK.seat(signer.public)
         serial = (START + int(siege.loop.now)) // 3 * 3 + script.pick((0, 0, 3, -3))
-        subject = script.pick(list(Subject))
+        subject = script.pick(list(SignatureSubject))
         body, digest = b"", script.take(1) * 32
         voting_round = siege.victim.authority.voting._voting_rounds.get(serial)
-        if subject is Subject.VOTE:
+        if subject is SignatureSubject.VOTE:
             successor: Network | None = script.pick((None, None, network_of("abd", True), network_of("d")))
             vote = Vote(records_of(RELAYS[: script.byte() % 4]), bytes(16), bytes(16), successor)
             body = script.spoil(vote.encode(directory_client.consensus), 1000)
@@ -271,7 +279,7 @@ def authority(script: Script) -> None:
         label = bytes([subject, seat, 1]) + serial.to_bytes(8) + digest
         label += signer.sign(statement(subject, network, serial, digest))
         content = script.spoil(bytes([seat]) + script.number(8, serial).to_bytes(8) + label + b"\0" + body)
-        siege.say(Heading.GOSSIP, signer.sign(_addressed(ours, content)) + content)
+        siege.say(MessageType.GOSSIP, signer.sign(_bytes_to_sign(ours, content)) + content)
 
     siege.play(enrol, enrol, train, gossip, gossip, siege.ask, siege.wait, siege.forget)
 

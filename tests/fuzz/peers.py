@@ -24,7 +24,7 @@ from lanternfish.rendezvous.proof_of_work import Price
 from lanternfish.rendezvous.topic import Topic, day_of
 from lanternfish.store import Destination, SharedPath
 from lanternfish.swarm import messages
-from lanternfish.swarm.messages import Down, Hello, Share, Up
+from lanternfish.swarm.messages import DownloaderMessage, FirstPieceShare, Hello, SeederMessage
 from lanternfish.transport import Receiver, Sender, frames
 from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
@@ -194,10 +194,10 @@ class Puppet(Circuit):
 class Stage:
     def __init__(self, script: Script) -> None:
         self.script, self.random = script, Random(2)
-        self.host = Host(Random(1), START, {following.MEMORY: LIST})
+        self.host = Host(Random(1), START, {following.SAVED_CONSENSUS_KEY: LIST})
         self.node = UserNode(self.host, NETWORK, 0)
         self.node.directory_client._timer.cancel()
-        self.node.directory_client.hurry = lambda *_: None
+        self.node.directory_client.refresh_soon = lambda *_: None
         self.node.links.connect = lambda *_: None
         self.puppets: list[Puppet] = []
         self.loop = Loop(self.host, carry=self._carry)
@@ -306,7 +306,7 @@ def downloader(script: Script, stage: Stage) -> None:
 
     def say() -> None:
         if puppet := stage.connection():
-            news = bytes([script.pick(list(Down))]) + messages.write_set(script.number(8), 9)[0]
+            news = bytes([script.pick(list(SeederMessage))]) + messages.write_set(script.number(8), 9)[0]
             puppet.deliver(CARRY, puppet.foe.data(script.spoil(news)), loop.now)
 
     def serve() -> None:
@@ -344,7 +344,7 @@ def seeder(script: Script, stage: Stage) -> None:
             script.take(1) * 8, script.number(2, 200), script.byte() / 10, *(flags >> n & 1 for n in range(3))
         )
         if flags & 8:
-            hello = replace(hello, share=Share(script.number(3), script.byte() % 8))
+            hello = replace(hello, share=FirstPieceShare(script.number(3), script.byte() % 8))
         invitation = Invitation(DAY, script.pick(RELAYS).id, bytes(16), hello.encode()).encode()
         key = offer._seeder_keys.connection_key.public
         latest.append(initiate(URI, offer.key, key, script.spoil(invitation, 500), stage.random))
@@ -364,9 +364,11 @@ def seeder(script: Script, stage: Stage) -> None:
         stage.open(Request.JOIN)
 
     def message() -> bytes:
-        kind = script.pick([Up.WANT, *Up])
+        kind = script.pick([DownloaderMessage.WANT, *DownloaderMessage])
         span = script.number(3, 1).to_bytes(3) + bytes([script.number(1), script.byte()])
-        return script.spoil(bytes([kind]) + (introduction() if kind is Up.INTRODUCE else span), 250)
+        return script.spoil(
+            bytes([kind]) + (introduction() if kind is DownloaderMessage.INTRODUCE else span), 250
+        )
 
     def ask() -> None:
         if puppet := stage.connection():

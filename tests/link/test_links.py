@@ -23,7 +23,7 @@ def test_cells_pushed_before_the_link_opens_arrive_one_round_trip_later():
 def test_messages_keep_their_length():
     rig, user, relay = pair()
     heard, messages = [], [b"", b"a\0", b"b" * MAX_MESSAGE]
-    relay.node.links.headings[7] = lambda link, body, now: heard.append(body)
+    relay.node.links.message_handlers[7] = lambda link, body, now: heard.append(body)
     link = user.node.links.connect(relay.address, relay.key.public, rig.now)
     for message in messages:
         link.send_message(7, message, rig.now)
@@ -59,7 +59,7 @@ def test_a_link_survives_bursts_of_loss_and_mangling_and_delivers_nothing_twice(
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_link_that_reorders_delivers_every_cell_exactly_once_across_changes_of_keys(monkeypatch, seed):
-    monkeypatch.setattr(outgoing, "REKEY_AFTER", 40)
+    monkeypatch.setattr(outgoing, "REKEY_AFTER_S", 40)
     rig, user, relay = pair(seed=seed, reorder=0.25, max_hold=0.5, duplicate=0.05)
     end = rig.circuit(user, relay)
     end.flow_queue.push(Kind.CREATE, b"", rig.now)
@@ -158,7 +158,7 @@ def test_a_restarted_neighbours_new_clock_is_not_taken_for_a_queue(seed):
 
 
 def test_new_keys_lose_no_cell(monkeypatch):
-    monkeypatch.setattr(outgoing, "REKEY_AFTER", 40)
+    monkeypatch.setattr(outgoing, "REKEY_AFTER_S", 40)
     rig, user, relay = pair()
     indices = set()
     rig.taps.append(lambda sender, to, datagram, now: (sender is user and indices.add(datagram[:4])) or None)
@@ -173,7 +173,7 @@ def test_new_keys_lose_no_cell(monkeypatch):
 
 @pytest.mark.parametrize("trouble", ["first half lost", "second half lost", "reply lost", "reordered"])
 def test_new_keys_come_despite_trouble_with_their_cells(monkeypatch, trouble):
-    monkeypatch.setattr(outgoing, "REKEY_AFTER", 100)
+    monkeypatch.setattr(outgoing, "REKEY_AFTER_S", 100)
     rig, user, relay = pair()
     end = rig.steady(user, relay, 20)
     rig.run(1)
@@ -243,7 +243,7 @@ def test_a_user_keeps_its_nat_open_and_unused_links_expire():
     rig.run(1)
     assert len(end.cells) == 2
     end.link.circuits.clear(), relay.node.sinks[end.id].link.circuits.clear()
-    rig.run(2 * incoming.IDLE_TIMEOUT)
+    rig.run(2 * incoming.IDLE_TIMEOUT_S)
     assert user.node.status(rig.now)["links"] == relay.node.status(rig.now)["links"] == 0
 
 
@@ -260,7 +260,7 @@ def test_a_relay_reaches_itself_without_the_network():
 def test_a_saturated_uplink_does_not_hold_up_pings(seed):
     rig = Rig(seed, rtt=0.3, loss=0.05, burst=2)
     relay, other = rig.relay(5), rig.relay(100)
-    other.node.links.on_stray = lambda *_: None  # so nothing comes back but answers to pings
+    other.node.links.on_unknown_circuit = lambda *_: None  # so nothing comes back but answers to pings
     ends = [rig.bulk(relay, other) for _ in range(200)]
     rig.run(40)
     assert ends[0].lost_at is None

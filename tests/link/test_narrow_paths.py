@@ -50,7 +50,7 @@ def test_a_flood_of_probes_is_not_amplified_and_takes_little_of_the_uplink():
     rig, answers = Rig(), []
     relay = rig.relay(20)
     rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
-    question = probe.question(relay.key.public, bytes(probe.NONCE))
+    question = probe.question(relay.key.public, bytes(probe.NONCE_SIZE))
     for _ in range(1000):
         rig.inject(question, ("192.0.2.1", 1), relay)
     rig.run(1)

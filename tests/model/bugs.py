@@ -22,7 +22,7 @@ from lanternfish.node.user import UserNode
 from lanternfish.store import pieces
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.update import EditionUpdate
-from lanternfish.swarm.download import Witness
+from lanternfish.swarm.download import AvailabilityCheck
 from tests.model.mirroring import AMPLE, TOO_SMALL
 from tests.model.sharing import COMPLETED
 from tests.promises.bugs import around
@@ -136,8 +136,8 @@ def mirror_deletes_last_whole_copy():
             witness._missing = 0
 
     return [
-        around(Witness, "_choose_seeder", choose_seeder),
-        patch.object(Witness, "_claims_everything", lambda _, peer: peer.has),
+        around(AvailabilityCheck, "_choose_seeder", choose_seeder),
+        patch.object(AvailabilityCheck, "_claims_everything", lambda _, peer: peer.has),
     ]
 
 

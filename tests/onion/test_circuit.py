@@ -9,8 +9,8 @@ from lanternfish.directory import RelayList
 from lanternfish.link import Kind
 from lanternfish.onion import MAX_REQUEST, Closed
 from lanternfish.onion.handshake import Progress
-from lanternfish.relay.forwarding import Transit
-from lanternfish.relay.hop import IDLE_LIMIT
+from lanternfish.relay.forwarding import ForwardingHop
+from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S
 from lanternfish.relay.last_hop import LastHop
 from lanternfish.wire import sizes
 
@@ -60,7 +60,7 @@ def test_a_destroy_that_overtakes_its_create_leaves_nothing_behind(seed):
         attempt = bed.begin()
         bed.sim.run(0.02 * number)
         attempt.circuit.close(bed.sim.now)
-    bed.sim.run(IDLE_LIMIT + 5)
+    bed.sim.run(CIRCUIT_IDLE_TIMEOUT_S + 5)
     assert bed.held == [0, 0, 0]
     assert len(bed.machines[2].node.requests) == bed.machines[2].node.ends_closed <= 40
 
@@ -142,7 +142,7 @@ def test_a_hostile_hop_cannot_get_a_guard_blamed(monkeypatch, position, misdeed)
     bed = Bed()
     bed.user.paths.in_use = [bed.relays[0], bed.relays[2]]
     culprit = bed.machines[position].node.circuit_table
-    for cls, method in (Transit, "_repeat"), (LastHop, "_repeat"), (LastHop, "serve"):
+    for cls, method in (ForwardingHop, "_repeat"), (LastHop, "_repeat"), (LastHop, "serve"):
         honest = getattr(cls, method)
         monkeypatch.setattr(
             cls, method, lambda hop, *args, f=honest: (misdeed if hop._table is culprit else f)(hop, *args)
@@ -179,7 +179,7 @@ def test_spliced_circuits_pass_cells_and_close_together():
 def test_a_quiet_circuit_stays_open_on_lossy_links():
     bed = Bed(weather=WORST)
     attempt = bed.build()
-    bed.sim.run(4 * IDLE_LIMIT)
+    bed.sim.run(4 * CIRCUIT_IDLE_TIMEOUT_S)
     assert attempt.circuit.is_open
     assert (bed.held, attempt.cells) == ([1, 1, 1], [])
 
@@ -206,6 +206,6 @@ def test_a_lost_destroy_is_made_up_for():
     attempt.circuit.send(SAY, b"anyone?", bed.sim.now)
     bed.sim.run(0.3)
     assert attempt.why is Closed.DESTROYED
-    bed.sim.run(IDLE_LIMIT + 5)
+    bed.sim.run(CIRCUIT_IDLE_TIMEOUT_S + 5)
     assert bed.held == [0, 0, 0]
     assert bed.machines[2].node.ends_closed == 1

@@ -10,7 +10,7 @@ STRANGERS = 4
 
 
 def test_idle_connections_get_no_thread_each_and_are_hung_up_on(monkeypatch):
-    monkeypatch.setattr(metrics, "SCRAPE_TIMEOUT", 1)
+    monkeypatch.setattr(metrics, "SCRAPE_TIMEOUT_S", 1)
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
     with contextlib.ExitStack() as stack:

@@ -18,10 +18,10 @@ from random import Random
 from types import SimpleNamespace
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import Network, Relay, RelayList, Side, public_word
+from lanternfish.directory import Network, Relay, RelayList, Side, public_key_text
 from lanternfish.host import Host, ignore
 from lanternfish.link import Links
-from lanternfish.link.links import MAX_INCOMING
+from lanternfish.link.links import MAX_INCOMING_LINKS
 from lanternfish.node.relay import RelayNode
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING
@@ -46,7 +46,7 @@ def serve(pipe: Connection, listed: list[Relay]) -> None:
 
     proof_of_work.score = lambda *_: proof_of_work.MAX_SCORE
     host = Host(Random(1))
-    network = Network.create([f"{public_word(bytes(32))}@21.0.0.1:7400"], testing=False)
+    network = Network.create([f"{public_key_text(bytes(32))}@21.0.0.1:7400"], testing=False)
     node = RelayNode(host, network, KEY, VICTIM.address, UPLOAD, VICTIM.side, 0)
     node.directory_client.current = RelayList(1, listed)
     ring = next(each for each in gc.get_objects() if isinstance(each, DescriptorStore))
@@ -60,7 +60,7 @@ def serve(pipe: Connection, listed: list[Relay]) -> None:
         fill = {
             "peak_mib": int(re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0]) // 1024,
             "links": node.links.status(now)["links"],
-            "half_open": len(node.links._gate.half_open),
+            "half_open": len(node.links._acceptor.half_open),
             "circuits": node.circuit_table.circuit_count,
             "announcements": ring.slot_count,
             "queued": node.links.uplink.queued,
@@ -77,7 +77,7 @@ class Attackers:
         self.sent: list = []
         self.bots: dict[tuple[str, int], Links] = {}
         self.listed = [VICTIM]
-        for number in range(MAX_INCOMING):
+        for number in range(MAX_INCOMING_LINKS):
             key, address = PrivateKey.generate(self.random), (f"30.{number // 250}.{number % 250}.1", 7400)
             self.bots[address] = self._links_at(address, key if number < LISTED else None)
             self.listed += [Relay(key.public, address, Side.SEED, 10**6)] * (number < LISTED)

@@ -11,7 +11,7 @@ from lanternfish.directory import Side
 from lanternfish.directory.authority.voting import Voting
 from lanternfish.directory.client import PathSelector, guard_sample
 from lanternfish.directory.client.guards import Guards
-from lanternfish.directory.consensus import Subject
+from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.link import uplink
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.udp import Udp
@@ -114,7 +114,7 @@ def enters_on_the_wrong_side() -> Patch:
 
 def keeps_no_guards() -> Patch:
     stack = contextlib.ExitStack()
-    stack.enter_context(patch.object(guard_sample, "GUARDS", 99))
+    stack.enter_context(patch.object(guard_sample, "GUARD_SAMPLE_SIZE", 99))
     stack.enter_context(patch.object(Guards, "in_use", lambda guards, now: guards._members))
     return stack
 
@@ -136,7 +136,7 @@ def sends_short_cells() -> Patch:
 def signs_twice() -> Patch:
     def testify(real, voting, voting_round, subject, digest, body, now):
         real(voting, voting_round, subject, digest, body, now)
-        if subject is Subject.LIST:
+        if subject is SignatureSubject.LIST:
             real(voting, voting_round, subject, flipped(digest), body, now)
 
     return around(Voting, "_testify", testify)

@@ -30,7 +30,7 @@ from unittest.mock import patch
 
 from lanternfish.crypto import PrivateKey, hybrid
 from lanternfish.directory import Network, Relay, Side, consensus, keys, records
-from lanternfish.directory.messages import Ask, Heading, name_of
+from lanternfish.directory.messages import ConsensusRequest, MessageType, document_id
 from lanternfish.host import Host, ignore
 from lanternfish.link import Kind, Links, handshake
 from lanternfish.link.meters import DelayMeter
@@ -104,7 +104,7 @@ class Victim:
         header = consensus.Header(int(time.time()), network, None, (consensus.NO_COMMITMENT,), digest)
         signer = keys.AuthoritySecret(bytes.fromhex((self._home / "directory.key").read_text()))
         return consensus.Consensus(
-            consensus.Signed(header, {0: signer.sign(header.statement)}), rows
+            consensus.SignedHeader(header, {0: signer.sign(header.statement)}), rows
         ).document()
 
     def _command(self, *words: str) -> dict:
@@ -188,11 +188,13 @@ class Siege:
             yield Deaf(links, ADDRESS, self._victim.relay.key, time.monotonic())
 
     def ask(self) -> Iterator[object]:
-        question = Ask(0, bytes(32), name_of(self._victim.document), tuple(range(32))).encode()
+        question = ConsensusRequest(
+            0, bytes(32), document_id(self._victim.document), tuple(range(32))
+        ).encode()
         for links in list(self._bots.values())[:LINKS]:
             uri = links.connect(ADDRESS, self._victim.relay.key, time.monotonic())
             for _ in range(32):
-                yield uri.send_message(Heading.ASK, question, time.monotonic())
+                yield uri.send_message(MessageType.ASK, question, time.monotonic())
 
     def _bot(self, ip: bytes) -> Links:
         if ip not in self._bots:

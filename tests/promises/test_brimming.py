@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfish.link.links import MAX_INCOMING
+from lanternfish.link.links import MAX_INCOMING_LINKS
 from lanternfish.link.uplink import MAX_QUEUED_CELLS
 from lanternfish.relay.admission import MAX_HOPS
 from lanternfish.rendezvous.relay.descriptor_store import MAX_SLOTS
@@ -11,7 +11,7 @@ from tests.promises import brimming
 def test_a_relay_with_every_table_full_fits_in_what_its_service_file_allows():
     most = brimming.measure(brimming.ROUND_TIME)
     limits = {
-        "links": MAX_INCOMING,
+        "links": MAX_INCOMING_LINKS,
         "circuits": MAX_HOPS,
         "announcements": MAX_SLOTS,
         "queued": MAX_QUEUED_CELLS,

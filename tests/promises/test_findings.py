@@ -8,7 +8,7 @@ from lab import MBIT, Weather
 from lab.memory_disk import MemoryDisk
 from lab.world import OUT, SHARED, Original, World
 from lanternfish.store import DamagedPieces, Destination, SharedPath, StoreError
-from lanternfish.swarm.messages import Down
+from lanternfish.swarm.messages import SeederMessage
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.transport import Receiver
 from tests.promises.bugs import around
@@ -101,7 +101,7 @@ def test_a_seeder_that_claims_a_long_round_trip_holds_nothing_hostage(seed):
         if (
             connection._host is liar.machine.host
             and message
-            and message[0] == Down.CHUNK
+            and message[0] == SeederMessage.CHUNK
             and message[4] % 8 == 3
         ):
             return message[:4] + b"\xff" + message[5:]

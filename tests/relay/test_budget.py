@@ -18,12 +18,12 @@ from lab.rigs.onion import Bed
 from lab.world import Original, World
 from lanternfish.crypto import Opener, PrivateKey, Sealer
 from lanternfish.directory import Side
-from lanternfish.directory.messages import NO_NAME, Ask
+from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusRequest
 from lanternfish.directory.relay import DirectoryCache, cache
 from lanternfish.host import Host, budget
 from lanternfish.host.budget import KIB, MIB
 from lanternfish.link import Kind, Links, links, uplink
-from lanternfish.link.incoming import IDLE_TIMEOUT
+from lanternfish.link.incoming import IDLE_TIMEOUT_S
 from lanternfish.link.meters import DelayMeter
 from lanternfish.node.relay import RelayNode
 from lanternfish.operator import memory_usage
@@ -95,7 +95,7 @@ def test_an_idle_link_lets_go_of_its_ciphers_and_its_table_and_still_works():
     for number in range(1000):
         del link.circuits[number]
     for _ in range(2):
-        rig.run(IDLE_TIMEOUT / 2 - 5)
+        rig.run(IDLE_TIMEOUT_S / 2 - 5)
         link.ping(rig.now)
     rig.run(40)
     for each in link, *far.node.links._incoming:
@@ -108,7 +108,7 @@ def test_an_idle_link_lets_go_of_its_ciphers_and_its_table_and_still_works():
 
 
 def test_the_oldest_idle_outgoing_link_makes_way():
-    table, random = Links(Host(Random(1)), most_outgoing=3), Random(2)
+    table, random = Links(Host(Random(1)), max_outgoing=3), Random(2)
     opened = []
     for number in range(5):
         opened.append(table.connect(("20.0.0.1", number), random.randbytes(32), 0))
@@ -123,7 +123,7 @@ def test_a_mirror_keeps_documents_by_their_size(monkeypatch):
     authority_cache = DirectoryCache(reader.host, Links(reader.host), reader.directory_client)
     for serial in range(1, 20):
         authority_cache._keep(consensus := consensus_of(relays, serial), 0)
-        name = authority_cache._prepare(consensus, Ask(0, bytes(32), NO_NAME, ()))
+        name = authority_cache._prepare(consensus, ConsensusRequest(0, bytes(32), NO_DOCUMENT_ID, ()))
         assert name in authority_cache._documents
         assert sum(len(parts) for _, parts in authority_cache._documents.values()) <= 30
 
@@ -152,16 +152,16 @@ def thresholds(monkeypatch):
 def test_a_small_relay_collects_its_young_objects_before_they_are_many(thresholds, monkeypatch):
     world, generations = World(1, relays=1), []
     monkeypatch.setattr(gc, "collect", generations.append)
-    memory_usage.keep_weighing(world.relays[0].node, world.sim.now, lambda: 100 * MIB)
+    memory_usage.monitor_memory(world.relays[0].node, world.sim.now, lambda: 100 * MIB)
     world.sim.run(0.9)
     assert generations == [1] * 4
 
 
 def test_only_a_large_relay_stops_for_full_collections(thresholds):
     world, size = World(1, relays=1), [100 * MIB]
-    memory_usage.keep_weighing(world.relays[0].node, world.sim.now, lambda: size[0])
+    memory_usage.monitor_memory(world.relays[0].node, world.sim.now, lambda: size[0])
     world.sim.run(1)
-    assert thresholds[-1][2] == memory_usage.NEVER
+    assert thresholds[-1][2] == memory_usage.UNREACHABLE_GC_THRESHOLD
     size[0] = budget.FULL - 64 * MIB
     world.sim.run(1)
     assert thresholds[-1] == GC_THRESHOLDS
@@ -182,7 +182,7 @@ def test_a_relay_leaves_no_garbage_that_only_a_full_collection_would_free(reques
         downloader.machine.kill()
     seeder.machine.kill()
     world.relays.pop().kill()
-    world.sim.run(2 * IDLE_TIMEOUT)
+    world.sim.run(2 * IDLE_TIMEOUT_S)
 
     nodes = [relay.node for relay in world.relays]
     roots = [(node.host, node.host.timers, node.links.uplink, node.circuit_table) for node in nodes]
@@ -198,7 +198,7 @@ def test_a_relay_leaves_no_garbage_that_only_a_full_collection_would_free(reques
 
 
 def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch, thresholds):
-    monkeypatch.setattr(links, "MAX_INCOMING", 16)
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 16)
     monkeypatch.setattr(uplink, "MAX_QUEUED_CELLS", 800)
     rig, size = Rig(), [budget.FULL]
     relay = rig.machine("relay")
@@ -206,7 +206,7 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
     node = relay.start(
         lambda host, now: RelayNode(host, NETWORK, relay.key, relay.address, 1e5, Side.SEED, now)
     )
-    memory_usage.keep_weighing(node, rig.now, lambda: size[0])
+    memory_usage.monitor_memory(node, rig.now, lambda: size[0])
 
     def visit(count):
         for _ in range(count):
@@ -219,7 +219,7 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
     for _ in range(700):
         busy.flow_queue.push(Kind.DATA, b"", rig.now)
     size[0] = budget.CEILING
-    rig.run(2 * memory_usage.WEIGH_EVERY)
+    rig.run(2 * memory_usage.MEMORY_CHECK_INTERVAL_S)
     assert node.links.uplink.queued <= 100
     assert len(node.links._incoming) == visit(3) == 2 and not busy.link.closed
     size[0] = budget.FULL

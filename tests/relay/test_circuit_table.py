@@ -13,9 +13,9 @@ from lanternfish.link import Kind
 from lanternfish.onion import Closed
 from lanternfish.onion.layers import core
 from lanternfish.relay import admission, replays
-from lanternfish.relay.circuit_table import DRAIN_TIME
-from lanternfish.relay.forwarding import Transit
-from lanternfish.relay.hop import IDLE_LIMIT, Hop
+from lanternfish.relay.circuit_table import DRAIN_TIME_S
+from lanternfish.relay.forwarding import ForwardingHop
+from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S, Hop
 
 
 def many(bed, count, user=None, path=(0,)):
@@ -36,7 +36,7 @@ def test_one_address_may_hold_several_hundred_circuits():
 
 
 def test_one_address_has_a_limit_that_spares_others(monkeypatch):
-    monkeypatch.setattr(admission, "USER", admission.Ration(20, 100, 100))
+    monkeypatch.setattr(admission, "USER_LIMITS", admission.SourceLimits(20, 100, 100))
     bed = Bed()
     attempts = many(bed, 30)
     assert (still_open(attempts), attempts[-1].why) == (20, Closed.BUSY)
@@ -44,7 +44,7 @@ def test_one_address_has_a_limit_that_spares_others(monkeypatch):
 
 
 def test_handshakes_from_one_address_are_rationed(monkeypatch):
-    monkeypatch.setattr(admission, "USER", admission.Ration(100, 1, 10))
+    monkeypatch.setattr(admission, "USER_LIMITS", admission.SourceLimits(100, 1, 10))
     bed = Bed()
     assert 10 <= still_open(many(bed, 30)) <= 13
     bed.sim.run(5)
@@ -89,7 +89,7 @@ def test_abandoned_circuits_are_forgotten():
     bed = Bed()
     attempt = bed.build()
     attempt.circuit._timer.cancel()
-    bed.sim.run(IDLE_LIMIT + 5)
+    bed.sim.run(CIRCUIT_IDLE_TIMEOUT_S + 5)
     assert bed.held == [0, 0, 0]
 
 
@@ -98,9 +98,9 @@ def test_a_draining_relay_closes_circuits_gradually_and_takes_no_more():
     attempts = many(bed, 40, path=(0, 1, 2))
     bed.machines[1].node.circuit_table.drain(bed.sim.now)
     assert bed.build().why is Closed.BUSY
-    bed.sim.run(DRAIN_TIME / 4)
+    bed.sim.run(DRAIN_TIME_S / 4)
     assert 15 <= still_open(attempts) <= 35
-    bed.sim.run(DRAIN_TIME)
+    bed.sim.run(DRAIN_TIME_S)
     assert {attempt.why for attempt in attempts} == {Closed.DESTROYED}
     assert bed.held == [0, 0, 0]
 
@@ -117,7 +117,7 @@ def test_what_a_hostile_guard_alters_replays_or_injects_dies_at_the_middle(monke
     bed = Bed()
     attempt = bed.build()
     bed.sim.run(1)
-    guard, honest = bed.machines[0].node.circuit_table, Transit._forward
+    guard, honest = bed.machines[0].node.circuit_table, ForwardingHop._forward
     passed_on = []
 
     def forward(hop, inner, now):
@@ -126,7 +126,7 @@ def test_what_a_hostile_guard_alters_replays_or_injects_dies_at_the_middle(monke
         for cell in misdeed(inner) if hop._table is guard else [inner]:
             honest(hop, cell, now)
 
-    monkeypatch.setattr(Transit, "_forward", forward)
+    monkeypatch.setattr(ForwardingHop, "_forward", forward)
     bed.say(attempt, b"hello")
     assert len(passed_on) == arrive
     assert attempt.cells == [b"hello"] * arrive
@@ -196,8 +196,8 @@ def test_a_replayed_create_is_not_acted_on_again():
 
 
 def test_the_memory_of_creates_is_bounded(monkeypatch):
-    monkeypatch.setattr(replays, "GENERATION", 10)
-    seen = replays.Replays()
+    monkeypatch.setattr(replays, "ENTRIES_PER_GENERATION", 10)
+    seen = replays.ReplayCache()
     creates = [bytes([0, n]) + bytes(40) for n in range(30)]
     for create in creates:
         seen.add(create)
@@ -254,7 +254,7 @@ def test_a_refusal_does_not_show_which_neighbour_has_just_sent_a_circuit():
     for link in [*crowd[:1] * 40, *crowd[1:8] * 20, *crowd]:
         table.consider(link, 0)
     table.sweep(0)
-    assert all(isinstance(table.consider(guard, 0), admission.Source) for _ in range(10))
+    assert all(isinstance(table.consider(guard, 0), admission.CircuitSource) for _ in range(10))
 
 
 def full_table(monkeypatch, holdings: list[int]) -> tuple[admission.Admission, list[SimpleNamespace]]:
@@ -293,6 +293,12 @@ def test_a_user_gets_the_newest_place_in_a_table_that_relays_have_filled(monkeyp
 def test_relays_together_get_a_bounded_number_of_handshakes(flooders, room_left):
     table, (honest, *crowd) = neighbours(flooders + 1)
     answers = [table.consider(crowd[step % flooders], step / 200) for step in range(12_000)]
-    admitted = sum(isinstance(answer, admission.Source) for answer in answers)
-    assert admitted <= admission.ALL_RELAYS_BURST + 60 * admission.ALL_RELAYS_PER_CELL * admission.MIN_UPLINK
-    assert all(isinstance(table.consider(honest, 60), admission.Source) for _ in range(10)) is room_left
+    admitted = sum(isinstance(answer, admission.CircuitSource) for answer in answers)
+    assert (
+        admitted
+        <= admission.ALL_RELAYS_HANDSHAKE_BURST
+        + 60 * admission.ALL_RELAYS_HANDSHAKES_PER_CELL * admission.MIN_UPLINK_CELLS_PER_S
+    )
+    assert (
+        all(isinstance(table.consider(honest, 60), admission.CircuitSource) for _ in range(10)) is room_left
+    )

@@ -5,7 +5,7 @@ import pytest
 from lab import Weather
 from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, Bed
 from lanternfish.link import Kind
-from lanternfish.relay.hop import IDLE_LIMIT
+from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S
 
 KINDS = (Kind.CREATE, Kind.CREATED, Kind.DATA, Kind.DESTROY)
 
@@ -40,7 +40,7 @@ def test_hostile_neighbours_leave_nothing_behind(seed):
     assert sum(bool(attempt.cells) for attempt in attempts) > 5
     for attempt in attempts:
         attempt.circuit.close(bed.sim.now)
-    bed.sim.run(IDLE_LIMIT + 5)
+    bed.sim.run(CIRCUIT_IDLE_TIMEOUT_S + 5)
     assert bed.held == [0] * 4
     assert not bed.user.circuits.busy
     assert not any(link.circuits for node in nodes for link in links_of(node))

@@ -36,7 +36,7 @@ def test_a_users_handshake_lapses_before_its_link_could():
     bed = Bed()
     bed.build()
     again = bed.build().took
-    bed.sim.run(next_hops.HANDSHAKE_LASTS)
+    bed.sim.run(next_hops.HANDSHAKE_LIFETIME_S)
     assert bed.build().took == pytest.approx(again + 0.2, abs=0.011)
 
 
@@ -44,7 +44,7 @@ def test_a_users_handshake_lasts_while_the_user_keeps_coming():
     bed = Bed()
     bed.build(path=(0, 1, 2))
     for _ in range(3):
-        bed.sim.run(next_hops.HANDSHAKE_LASTS / 2)
+        bed.sim.run(next_hops.HANDSHAKE_LIFETIME_S / 2)
         handshakes = list(bed.machines[0].node.circuit_table._next_hops._handshakes.values())
         bed.build()
         assert list(bed.machines[0].node.circuit_table._next_hops._handshakes.values()) == handshakes
@@ -156,7 +156,7 @@ def test_a_link_outlasts_a_handshake_whose_circuit_sent_nothing_on_it():
     bed.sim.run(200)
     guard, middle = bed.machines[0].node, bed.relays[1]
     link, _ = guard.circuit_table._next_hops.reach(middle, ("10.9.9.9", 1), bed.sim.now)
-    bed.sim.run(next_hops.HANDSHAKE_LASTS)
+    bed.sim.run(next_hops.HANDSHAKE_LIFETIME_S)
     assert link.is_open
     link.ping(bed.sim.now)
     bed.sim.run(1)
@@ -187,7 +187,7 @@ def test_a_padded_circuit_takes_as_long_whatever_its_guards_distance_from_the_mi
 def test_a_middle_that_asks_for_cookies_does_not_shorten_the_padding(monkeypatch):
     def round_trip(guard_to_middle: float) -> float:
         bed = bed_with(guard_to_middle, padded=True)
-        monkeypatch.setattr(bed.machines[1].node.links._gate, "_admits_unproven", lambda *_: False)
+        monkeypatch.setattr(bed.machines[1].node.links._acceptor, "_admits_unproven", lambda *_: False)
         bed.build()
         return bed.build().took
 
@@ -217,7 +217,7 @@ def test_dummy_handshakes_count_against_the_limit_on_links_and_need_no_collector
 
     bed = Bed()
     guard = bed.machines[0].node
-    guard.links._most_outgoing = 4
+    guard.links._max_outgoing = 4
     attempt = bed.build()
     gc.disable()
     try:

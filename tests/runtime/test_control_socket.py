@@ -4,7 +4,7 @@ import threading
 import pytest
 
 from lanternfish.runtime import ControlServer, Home, Refused, ask
-from lanternfish.runtime.control_socket import MAX_CONVERSATIONS, MAX_STREAMS, daemon_socket, listen
+from lanternfish.runtime.control_socket import MAX_CONTROL_CONNECTIONS, MAX_STREAMS, daemon_socket, listen
 
 
 def test_streams_leave_room_for_questions_and_end_with_their_readers(tmp_path):
@@ -24,11 +24,11 @@ def test_streams_leave_room_for_questions_and_end_with_their_readers(tmp_path):
         path = daemon_socket(home)
         readers = [listen(path, "endless", {}) for _ in range(MAX_STREAMS)]
         assert all([next(one), next(one)] == [{"n": 0}, {"n": 1}] for one in readers)
-        for _ in range(MAX_CONVERSATIONS + 1):
+        for _ in range(MAX_CONTROL_CONNECTIONS + 1):
             assert list(listen(path, "endless", {})) == [{"n": 0}, {"n": 1}]
         assert ask(path, "ask") == "yes"
         with pytest.raises(Refused, match="no more"):
             list(listen(path, "short", {}))
         for reader in readers:
             reader.close()
-        assert all(ended.acquire(timeout=60) for _ in range(MAX_STREAMS + MAX_CONVERSATIONS + 2))
+        assert all(ended.acquire(timeout=60) for _ in range(MAX_STREAMS + MAX_CONTROL_CONNECTIONS + 2))

@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfish.runtime.disks import WaryDisk, missing_disk, remember_disk
+from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_disk
 from lanternfish.runtime.home import Home
 from lanternfish.store import mounts
 
@@ -9,16 +9,16 @@ def test_a_disk_that_was_saved_to_is_missed_until_it_returns_or_its_place_is_use
     home, point, mounted = Home(tmp_path / "home"), tmp_path / "usb", set()
     monkeypatch.setattr(mounts, "_listed", lambda: mounted)
     point.mkdir()
-    assert not missing_disk(home, point / "tapes")
+    assert not missing_disk_message(home, point / "tapes")
     mounted.add(str(point))
     remember_disk(home, point / "tapes")
-    assert not missing_disk(home, point / "tapes")
+    assert not missing_disk_message(home, point / "tapes")
     mounted.clear()
-    assert str(point) in missing_disk(home, point / "maps")
-    assert not missing_disk(home, tmp_path / "elsewhere")
+    assert str(point) in missing_disk_message(home, point / "maps")
+    assert not missing_disk_message(home, tmp_path / "elsewhere")
     with pytest.raises(OSError, match="reconnect"):
-        WaryDisk(home).make_folder(point / "maps")
+        MountCheckingDisk(home).make_folder(point / "maps")
     point.rmdir()
-    assert missing_disk(home, point)
+    assert missing_disk_message(home, point)
     (point / "mine").mkdir(parents=True)
-    assert not missing_disk(home, point / "maps")
+    assert not missing_disk_message(home, point / "maps")

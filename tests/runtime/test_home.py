@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from lanternfish import system
-from lanternfish.runtime import ControlServer, Home, Refused, SavedState, ask, survey
+from lanternfish.runtime import ControlServer, Home, Refused, SavedState, ask, running_commands
 from lanternfish.system.sockets import Listener, connect
 from tests.store.rig import posix_only
 
@@ -56,8 +56,8 @@ def test_values_outlast_a_failing_disk_and_newer_ones_win(tmp_path):
 def test_control_works_in_a_home_whose_path_is_too_long_for_a_socket_address(tmp_path):
     home = Home(tmp_path / ("deep" * 40))
     with contextlib.closing(ControlServer(home, "get-1", lambda method, params: {"asked": method})):
-        assert survey(home) == [{"asked": "status"}]
-    assert survey(home) == []
+        assert running_commands(home) == [{"asked": "status"}]
+    assert running_commands(home) == []
 
 
 @posix_only
@@ -65,7 +65,7 @@ def test_the_socket_of_a_killed_process_is_swept_away(tmp_path, monkeypatch):
     monkeypatch.chdir(Home(tmp_path).folder("run"))
     with socket.socket(socket.AF_UNIX) as dead:
         dead.bind("relay-1.sock")
-    assert survey(Home(tmp_path)) == []
+    assert running_commands(Home(tmp_path)) == []
     assert not list((tmp_path / "run").iterdir())
 
 

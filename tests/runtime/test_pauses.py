@@ -103,7 +103,7 @@ def test_only_the_longest_pauses_of_the_last_day_are_kept_but_all_are_counted(lo
     for milliseconds in range(100, 50, -1):
         loop.turn(late=milliseconds / 1000)
     assert [seconds for seconds, _, _ in loop.longest()] == [ms / 1000 for ms in range(100, 90, -1)]
-    loop.now += pauses.PAUSE_KEPT_FOR
+    loop.now += pauses.PAUSE_RETENTION_S
     loop.turn(late=0.02)
     assert loop.longest() == [(0.02, "host", "waking up")]
     assert loop.log.status(loop.now)["by_cause"] == {"host": 51}

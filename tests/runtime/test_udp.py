@@ -56,7 +56,7 @@ def test_each_neighbour_gets_its_own_in_order_and_the_refused_are_counted(new_so
 
 
 def test_more_cells_than_one_call_takes_all_arrive_and_are_read_a_batch_at_a_time(new_socket, monkeypatch):
-    monkeypatch.setattr(udp, "BATCH", 70)
+    monkeypatch.setattr(udp, "MAX_RECEIVE_BATCH", 70)
     sender, end = new_socket(), new_socket()
     cells, address = [bytes([n]) * sizes.CELL for n in range(75)], address_of(end)
     sender.send([(cell, address) for cell in cells], Counter())

@@ -5,7 +5,7 @@ import pytest
 from lab import MBIT
 from lab.rigs.directory import Federation, key_of, listing, move_calendars, saturate
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, REAL
-from lanternfish.relay.forwarding import Transit
+from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.scanner import scanner
 
 
@@ -39,7 +39,7 @@ def test_a_fast_relay_is_not_blamed_for_slow_helpers():
 
 
 def test_the_relay_on_trial_gets_the_circuit_from_a_relay_and_extends_it_to_another(monkeypatch):
-    federation, neighbours, honest = founded(1, 1, 1, 1, 1, 1), set(), Transit._forward
+    federation, neighbours, honest = founded(1, 1, 1, 1, 1, 1), set(), ForwardingHop._forward
     relay, *others = federation.relays
 
     def forward(hop, inner, now):
@@ -47,7 +47,7 @@ def test_the_relay_on_trial_gets_the_circuit_from_a_relay_and_extends_it_to_anot
             neighbours.update({hop._link.address, hop._next_link.address})
         honest(hop, inner, now)
 
-    monkeypatch.setattr(Transit, "_forward", forward)
+    monkeypatch.setattr(ForwardingHop, "_forward", forward)
     scan(federation, relay)
     assert len(neighbours) == 2 and neighbours <= {other.address for other in others}
 
@@ -65,7 +65,7 @@ def test_a_fast_newcomer_grows_into_its_weight():
 def test_a_trial_through_helpers_that_refuse_is_held_against_nobody(monkeypatch):
     federation = founded(1, 1, 1, 1, 1, 1)
     relay, *others = federation.relays
-    monkeypatch.setattr(scanner, "ATTEMPTS", 1)
+    monkeypatch.setattr(scanner, "MAX_TRIAL_ATTEMPTS", 1)
     for other in others:
         other.node.circuit_table.drain(federation.sim.now)
     federation.a.node.scanner._scans[key_of(relay)].due = 0
@@ -75,7 +75,7 @@ def test_a_trial_through_helpers_that_refuse_is_held_against_nobody(monkeypatch)
 
 @pytest.mark.parametrize("carries", [True, False])
 def test_a_relay_behind_nat_is_tried_through_an_anchor(carries, monkeypatch):
-    monkeypatch.setattr(scanner, "ATTEMPTS", 1)
+    monkeypatch.setattr(scanner, "MAX_TRIAL_ATTEMPTS", 1)
     federation = founded(1, 1, 1, 1, 1, 1)
     hidden = federation.relay(MBIT, nat="symmetric")
     federation.settled(30 * MINUTE).sim.run(2 * MINUTE)

@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 
 from lanternfish.swarm import bits, messages
 from lanternfish.swarm.download.partial_piece import PartialPiece
-from lanternfish.swarm.download.picker import Picker
-from lanternfish.swarm.messages import Hello, Up
+from lanternfish.swarm.download.picker import PiecePicker
+from lanternfish.swarm.messages import DownloaderMessage, Hello
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.sizes import CHUNK
 
@@ -34,7 +34,7 @@ def test_a_set_too_large_for_one_message_loses_nothing(members, words):
 
 
 def test_the_vectors_of_the_protocol_document():
-    (want,) = messages.span_messages(Up.WANT, [(5, bits.of([0, 1, 2, 7]))])
+    (want,) = messages.span_messages(DownloaderMessage.WANT, [(5, bits.of([0, 1, 2, 7]))])
     assert want == bytes.fromhex("01 0000050002 0000050700")
     have = bytes.fromhex("02 0000 0000000000000001 0001 0000000000000002")
     assert messages.write_set(bits.of([0, 65]), 110) == (have, 0)
@@ -74,9 +74,9 @@ def test_a_wrong_block_from_two_senders_is_settled_by_the_right_one():
 
 @pytest.mark.parametrize("seed", range(5))
 def test_the_rarest_piece_comes_first_unless_one_is_preferred(seed):
-    picker = Picker(Random(seed), seeding=True)
+    picker = PiecePicker(Random(seed), seeding=True)
     picker.unstarted = bits.first(4)
-    picker.survey([messages.EVERYTHING, bits.of([0, 1, 3]), bits.of([0, 3]), bits.of([3])])
+    picker.count_availability([messages.EVERYTHING, bits.of([0, 1, 3]), bits.of([0, 3]), bits.of([3])])
     picker.preferred = bits.of([3])
     for expected in 3, 2, 1, 0:
         assert picker.choose(messages.EVERYTHING) == expected

@@ -11,7 +11,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.archive import fixity
-from lanternfish.runtime import ControlServer, Home, ask, survey
+from lanternfish.runtime import ControlServer, Home, ask, running_commands
 from lanternfish.store import LOCAL, SharedPath, saved_at
 from lanternfish.system.sockets import Listener, monotonic
 from tests.store.rig import contents, put, rot
@@ -74,7 +74,7 @@ def test_a_channel_whose_listener_has_gone_is_swept_and_a_silent_one_times_out(t
     run = Home(tmp_path).folder("run")
     with contextlib.closing(Listener(run / "get-1.sock")), pytest.raises(TimeoutError):
         ask(run / "get-1.sock", "status", timeout=0.1)
-    assert survey(Home(tmp_path)) == []
+    assert running_commands(Home(tmp_path)) == []
     assert not os.listdir(run)
 
 

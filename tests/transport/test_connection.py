@@ -79,7 +79,7 @@ def test_a_new_connection_does_not_outrun_a_low_hint():
 def test_a_path_is_filled_with_little_waste(rate, rtt, loss, seconds):
     path = Path(rate, rtt, loss)
     path.run(seconds / 2)
-    left_by_keepalives = rate - 1 / receiver.KEEPALIVE
+    left_by_keepalives = rate - 1 / receiver.KEEPALIVE_INTERVAL_S
     assert path.run(seconds) > 0.85 * left_by_keepalives * (1 - loss)
     assert path.connection.duplicates <= 0.02 * path.connection.down.sent
     assert path.relay.dropped <= 0.05 * path.connection.down.sent
@@ -236,8 +236,8 @@ def test_a_silent_receiver_is_given_up():
     path = Path()
     path.run(2)
     path.receiver.close()
-    path.run(2 * sender.DEAD_AFTER)
-    assert path.deaths == [pytest.approx(2 + sender.DEAD_AFTER, abs=1)]
+    path.run(2 * sender.DEAD_AFTER_S)
+    assert path.deaths == [pytest.approx(2 + sender.DEAD_AFTER_S, abs=1)]
 
 
 def test_an_idle_connection_stays_alive_on_a_few_cells():

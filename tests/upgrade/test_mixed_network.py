@@ -9,11 +9,11 @@ from lab.internet import MBIT, Weather
 from lab.rigs.directory import directory_client, key_of, listing
 from lab.world import Original, World
 from lanternfish.directory.authority.votes import Vote
-from lanternfish.directory.consensus import Subject
-from lanternfish.directory.enrolment import Ruling
-from lanternfish.directory.messages import Heading
+from lanternfish.directory.consensus import SignatureSubject
+from lanternfish.directory.enrolment import ListingRuling
+from lanternfish.directory.messages import MessageType
 from lanternfish.directory.records import decode_relay, encode_relay
-from lanternfish.directory.versions import NO_ADVICE, RELEASE, Advice, Protocols, Release
+from lanternfish.directory.versions import NO_ADVICE, RELEASE, Protocols, Release, UpgradeAdvice
 from lanternfish.rendezvous import descriptors
 from lanternfish.wire import Reader
 
@@ -24,13 +24,13 @@ CLAIM, VERDICT, FLAG, NEWS = 120, 250, 128, 99
 
 def upgrade_authority(machine):
     voting = machine.node.authority.voting
-    opinion, testify = voting._opinion, voting._testify
+    opinion, testify = voting._opinion, voting._sign_and_broadcast
 
     def judged(relay):
         return replace(relay, unknown_flags=FLAG, extensions=relay.extensions | {VERDICT: b"fine"})
 
     def testify_more(voting_round, subject, digest, body, now):
-        if subject is Subject.VOTE:
+        if subject is SignatureSubject.VOTE:
             vote = Vote.decode(body, voting_round.base)
             vote = replace(vote, extensions=vote.extensions | {NEWS: b"news"})
             body = vote.encode(voting_round.base) + b"only for those who know"
@@ -38,13 +38,13 @@ def upgrade_authority(machine):
         testify(voting_round, subject, digest, body, now)
 
     voting._opinion = lambda now: tuple(encode_relay(judged(decode_relay(one))) for one in opinion(now))
-    voting._testify = testify_more
+    voting._sign_and_broadcast = testify_more
 
 
 def upgrade_relay(machine, protocols):
     publisher = machine.node.publisher
     extensions = publisher._relay.extensions | {CLAIM: b"new"}
-    publisher._present(replace(publisher._relay, protocols=protocols, extensions=extensions))
+    publisher._set_own_record(replace(publisher._relay, protocols=protocols, extensions=extensions))
 
 
 def advise(authorities, advice):
@@ -114,10 +114,10 @@ def test_a_seeder_with_no_protocol_in_common_is_passed_over_and_the_reader_is_to
 def test_a_recommendation_takes_a_majority_is_told_once_a_run_and_stops_nothing():
     world = World(1)
     seeder = world.seeder(TALK)
-    advise(world.authorities[:1], Advice(NEXT, NEXT))
+    advise(world.authorities[:1], UpgradeAdvice(NEXT, NEXT))
     world.sim.run(15)
     assert not seeder.machine.reported("upgrade")
-    advise(world.authorities[1:2], Advice(NEXT))
+    advise(world.authorities[1:2], UpgradeAdvice(NEXT))
     reader = world.downloader(TALK)
     world.sim.run(30)
     assert reader.saved_at
@@ -134,7 +134,7 @@ def test_a_required_upgrade_stops_old_software_which_says_why_and_loses_nothing(
     seeder = world.seeder(TALK)
     world.settle()
     guards = seeder.machine.memory["entries-seed"]
-    advise(world.authorities, Advice(NEXT, NEXT))
+    advise(world.authorities, UpgradeAdvice(NEXT, NEXT))
     world.sim.run(30)
     reader = world.downloader(TALK)
     world.sim.run(30)
@@ -154,10 +154,10 @@ def test_a_user_obeys_a_required_upgrade_even_while_relays_are_listed():
     world.settle()
     for relay in world.relays:
         publisher = relay.node.publisher
-        relay.node.links.headings[Heading.PROBE] = lambda link, body, now, publisher=publisher: (
-            link.send_message(Heading.DESCRIPTION, publisher._name + publisher._description, now)
+        relay.node.links.message_handlers[MessageType.PROBE] = lambda link, body, now, publisher=publisher: (
+            link.send_message(MessageType.DESCRIPTION, publisher._name + publisher._description, now)
         )
-    advise(world.authorities, Advice(NEXT, NEXT))
+    advise(world.authorities, UpgradeAdvice(NEXT, NEXT))
     world.sim.run(15)
     reader = world.downloader(TALK)
     world.sim.run(20)
@@ -169,4 +169,4 @@ def test_a_refusal_of_a_later_kind_is_still_a_refusal():
     publisher = World(1, relays=1).relays[0].node.publisher
     contact = next(iter(publisher._contacts.values()))
     publisher._on_ruling(contact.knock_link, Reader(b"\xff"), 0)
-    assert contact.ruling is Ruling.UNKNOWN
+    assert contact.ruling is ListingRuling.UNKNOWN

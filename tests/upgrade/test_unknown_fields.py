@@ -8,15 +8,20 @@ from lab.rigs.directory import NETWORK, consensus_of, made_up, records_of, secre
 from lanternfish.crypto import SIGNATURE_SIZE, SigningKey, derive
 from lanternfish.directory import AuthoritySecret
 from lanternfish.directory.authority.votes import Vote, merge
-from lanternfish.directory.consensus import Consensus, Signed
+from lanternfish.directory.consensus import Consensus, SignedHeader
 from lanternfish.directory.enrolment import describe, read_description
-from lanternfish.directory.records import FIRST_VERDICT, MAX_CLAIMS_SIZE, MAX_EXTENSIONS_SIZE, decode_relay
-from lanternfish.directory.versions import NO_ADVICE, Advice, Protocols, Release
+from lanternfish.directory.records import (
+    FIRST_AUTHORITY_EXTENSION_TYPE,
+    MAX_CLAIMS_SIZE,
+    MAX_EXTENSIONS_SIZE,
+    decode_relay,
+)
+from lanternfish.directory.versions import NO_ADVICE, Protocols, Release, UpgradeAdvice
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.descriptors import RESERVED_SIZE, SeederDescriptor, SeederKeys
 from lanternfish.wire import Extensions, Malformed, Reader
 
-CLAIM, VERDICT = FIRST_VERDICT - 1, 255
+CLAIM, VERDICT = FIRST_AUTHORITY_EXTENSION_TYPE - 1, 255
 PLAIN = made_up(0)
 LATER = replace(
     PLAIN, protocols=Protocols(1, 3), unknown_flags=128, extensions=Extensions({CLAIM: b"a", VERDICT: b"b"})
@@ -27,7 +32,7 @@ BLANK = Consensus.blank(NETWORK)
 def with_header(consensus, **changes):
     header, signers = replace(consensus.header, **changes), [AuthoritySecret(secret(name)) for name in "abc"]
     signatures = {NETWORK.seat(signer.public): signer.sign(header.statement) for signer in signers}
-    return replace(consensus, signed=Signed(header, signatures))
+    return replace(consensus, signed=SignedHeader(header, signatures))
 
 
 def merged(base, *opinions):
@@ -77,7 +82,7 @@ def test_a_relay_can_make_claims_but_award_itself_no_verdict():
 
 
 def advice(major):
-    return Advice(Release(major + 1), Release(major))
+    return UpgradeAdvice(Release(major + 1), Release(major))
 
 
 def test_a_majority_adds_or_removes_what_it_likes_and_a_minority_nothing():

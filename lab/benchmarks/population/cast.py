@@ -7,7 +7,7 @@ from lab import MBIT, Simulator
 from lab.simulator import Machine
 from lab.weather import ROUGH
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import Network, Side, public_word, relay_id, show_address
+from lanternfish.directory import Network, Side, format_address, public_key_text, relay_id
 from lanternfish.manifest import ShareUri
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
@@ -31,7 +31,7 @@ class Population:
         secrets = {self.machine(100 * MBIT, 100 * MBIT): self.sim.random.randbytes(32) for _ in range(3)}
         self.authorities = list(secrets)
         self.network = Network.create(
-            f"{public_word(s)}@{show_address(m.address)}" for m, s in secrets.items()
+            f"{public_key_text(s)}@{format_address(m.address)}" for m, s in secrets.items()
         )
         for machine, secret in secrets.items():
             machine.start(lambda host, now, secret=secret: AuthorityNode(host, self.network, secret, now))

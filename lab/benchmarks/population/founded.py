@@ -10,8 +10,8 @@ from lab.rigs.directory import consensus_of, secret, seen_outbound
 from lab.shards import Shard
 from lab.simulator import SOCKET_BUFFER
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import AuthoritySecret, Network, Relay, Side, show_address
-from lanternfish.directory.client.client import MEMORY
+from lanternfish.directory import AuthoritySecret, Network, Relay, Side, format_address
+from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.relay import onion_keys
 from lanternfish.directory.relays import ONION_KEY
 from lanternfish.host import Host, Node
@@ -42,7 +42,7 @@ class Founded:
         self.sim, self._list_age = sim, list_age
         self.authorities = [self._computer(name, authority_rate, authority_rate, 0.1) for name in "abc"]
         self.network = Network.create(
-            f"{AuthoritySecret(secret(machine.name)).public.word}@{show_address(machine.address)}"
+            f"{AuthoritySecret(secret(machine.name)).public.as_text}@{format_address(machine.address)}"
             for machine in self.authorities
         )
         self.relays: dict[Machine, Relay] = {}
@@ -79,7 +79,7 @@ class Founded:
 
         machine.clock_error = self._list_age
         if not cold:
-            machine.memory[MEMORY] = self.document
+            machine.memory[SAVED_CONSENSUS_KEY] = self.document
         if self.sim.owns(machine):
             self.sim._schedule(self.sim.now + after, start, None)  # `after` would visit every machine
 
@@ -91,7 +91,7 @@ class Founded:
         key = self._keys[machine] = PrivateKey.generate(random)
         side = random.choice(list(Side))
         onion_key = PrivateKey.generate(random)
-        machine.memory[onion_keys.MEMORY] = bytes(16) + onion_key.secret
+        machine.memory[onion_keys.SAVED_ONION_KEYS_KEY] = bytes(16) + onion_key.secret
         extensions = NO_EXTENSIONS | {ONION_KEY: onion_key.public}
         self.relays[machine] = Relay(key.public, machine.address, side, round(up), extensions=extensions)
         return machine

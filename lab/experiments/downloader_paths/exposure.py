@@ -125,7 +125,11 @@ def hours_until_found(options) -> tuple[list[float], list[int]]:
     # The attacker's own relay never leaves, and is on the side where it cannot be the victim's guard.
     own, honest = relay(options.mbit, Side.SEED), [relay() for _ in range(RELAYS - 1)]
     directory_client = SimpleNamespace(
-        current=None, periods=REAL, on_answer=[], used=ignore, network=SimpleNamespace(testing=False)
+        current=None,
+        periods=REAL,
+        on_answer=[],
+        note_path_selection=ignore,
+        network=SimpleNamespace(testing=False),
     )
     victims = [Victim(number, directory_client) for number in range(options.victims)]
     hunters = [

@@ -22,7 +22,7 @@ def no_middle() -> Iterator[None]:
     """Four relays to a hidden seeder. Lookups, introductions and public seeders keep three hops."""
     choose, suits = PathSelector.choose, RendezvousCircuit.suits
 
-    def shortened(self, now, *, last=None, last_side=None, busy=path_selection.NOT_BUSY):
+    def shortened(self, now, *, last=None, last_side=None, busy=path_selection.NO_OPEN_CIRCUITS):
         path = choose(self, now, last=last, last_side=last_side, busy=busy)
         for_hidden_seeder = self.side is Side.DOWNLOAD and last is None and last_side is None
         return (path[0], path[-1]) if path and for_hidden_seeder else path
@@ -33,7 +33,7 @@ def no_middle() -> Iterator[None]:
     with (
         patch.object(PathSelector, "choose", shortened),
         patch.object(RendezvousCircuit, "suits", long_enough),
-        patch.object(weights, "GUARD_DUTY", 1 / 4),
+        patch.object(weights, "GUARD_TRAFFIC_FRACTION", 1 / 4),
     ):
         yield
 
@@ -61,7 +61,7 @@ def lanes() -> Iterator[None]:
     with (
         patch.object(UserNode, "get", get_along_lanes),
         patch.object(Circuits, "build", build_unpadded),
-        patch.object(weights, "LANE_MIDDLE_DUTY", 2 * weights.LANE_MIDDLE_DUTY),
+        patch.object(weights, "LANE_MIDDLE_TRAFFIC_FRACTION", 2 * weights.LANE_MIDDLE_TRAFFIC_FRACTION),
     ):
         yield
 
@@ -69,7 +69,7 @@ def lanes() -> Iterator[None]:
 @contextmanager
 def seeders_without_lanes() -> Iterator[None]:
     """Seeders have eight padded middles again, and so the weights keep no capacity free for their lanes."""
-    with mesh(Side.SEED), patch.object(weights, "LANE_MIDDLE_DUTY", 0):
+    with mesh(Side.SEED), patch.object(weights, "LANE_MIDDLE_TRAFFIC_FRACTION", 0):
         yield
 
 

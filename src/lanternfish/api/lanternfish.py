@@ -17,7 +17,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import Get, Remove, Share, visibility_of
 from lanternfish.library.validation import share_link
 from lanternfish.runtime import Driver, Home, Refused, Udp
-from lanternfish.runtime.bridge import Bridge
+from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.network_file import reaches_by_ipv4, read_network
 
 FAREWELL_TIME = 0.05  # Seconds to keep running after `close`, so that the cells that close circuits are sent.
@@ -60,7 +60,7 @@ class Lanternfish:
             )
             driver.host.has_ipv4 = reaches_by_ipv4(joined)
             self._bridge = undo.enter_context(
-                contextlib.closing(Bridge(driver, "This Lanternfish has been closed."))
+                contextlib.closing(ThreadBridge(driver, "This Lanternfish has been closed."))
             )
             runner = Runner(driver, library, joined, limits or Limits(), metered=False)
             self._client = undo.enter_context(contextlib.closing(runner)).client
@@ -121,7 +121,7 @@ class Lanternfish:
 
     def _run(self) -> None:
         with self._resources:
-            self._driver.run(self._client, as_guest=True)
+            self._driver.run(self._client, embedded=True)
 
     def _perform(self, request: Get | Share, progress: Callable[[Progress], object] | None) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from lanternfish.client.client import Client
 from lanternfish.client.tasks.errands import Viewer
 from lanternfish.manifest import PIECE, Manifest
-from lanternfish.runtime.bridge import Bridge
+from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused
 
 if TYPE_CHECKING:
@@ -23,7 +23,9 @@ class RemoteFile(io.RawIOBase):
     Every byte is verified against the collection's link before it is returned. Nothing is written to disk.
     """
 
-    def __init__(self, bridge: Bridge, client: Client, link: str, path: str | None, patience: float) -> None:
+    def __init__(
+        self, bridge: ThreadBridge, client: Client, link: str, path: str | None, patience: float
+    ) -> None:
         async def begin() -> Viewer:
             return Viewer(client, link)
 

@@ -27,7 +27,7 @@ from lanternfish.cli import (
     transfers,
 )
 from lanternfish.cli.output import printable
-from lanternfish.runtime import Refused, explain
+from lanternfish.runtime import Refused, describe_os_error
 
 FAILED = 1
 MISUSED = 2
@@ -80,7 +80,7 @@ def main() -> NoReturn:
     except Refused as refusal:
         _fail(_sentence(str(refusal)), FAILED)
     except OSError as error:
-        _fail(_sentence(explain(error)), FAILED)
+        _fail(_sentence(describe_os_error(error)), FAILED)
 
 
 def _sentence(text: str) -> str:

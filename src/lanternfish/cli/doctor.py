@@ -20,7 +20,7 @@ from lanternfish.cli.process import Process
 from lanternfish.directory import RelayList, Side
 from lanternfish.host import ignore
 from lanternfish.link.probe import PathProbe
-from lanternfish.runtime import Refused, Udp, explain
+from lanternfish.runtime import Refused, Udp, describe_os_error
 from lanternfish.runtime.units import show_duration, show_size
 from lanternfish.wire import Address, sizes
 
@@ -94,7 +94,7 @@ def check_folder(check: str, path: Path, private: bool = False) -> Finding:
             probe.flush()
             os.fsync(probe.fileno())
     except OSError as error:
-        found = f"cannot write in {nearest}: {error.strerror or explain(error)}"
+        found = f"cannot write in {nearest}: {error.strerror or describe_os_error(error)}"
         return Finding(check, "problem", found, "Make room, correct its permissions, or name another folder.")
     free = shutil.disk_usage(nearest).free
     found = f"{path} can be written, and has {show_size(free)} free"
@@ -119,7 +119,7 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
         if answered or circuits:
             probe.stop()
         if (circuits and user.directory_client.caught_up) or now > began + patience:
-            user.stand_by(False, now)
+            user.keep_circuits_ready(False, now)
             process.finish(now)
         else:
             timer.set(now + LOOK_INTERVAL)
@@ -133,7 +133,7 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
         began = process.driver.now()
         user = UserNode(process.host, process.network, began)
         user.directory_client.on_answer.append(lambda address, now: answered.add(address))
-        user.stand_by(True, began)
+        user.keep_circuits_ready(True, began)
         user.receive = receive
         # Start probing the directory authorities halfway through the wait. By then the directory client has
         # contacted them too, so the probe reveals our address to nobody new.

@@ -10,8 +10,8 @@ from lanternfish.cli.catalogue import CATALOGUE_LINK
 from lanternfish.cli.options import ADDRESS, RATE, RELEASE, Common, common, setting
 from lanternfish.cli.output import emit, remark, result
 from lanternfish.cli.process import Process
-from lanternfish.directory import Network, public_word
-from lanternfish.directory.versions import Advice, Release
+from lanternfish.directory import Network, public_key_text
+from lanternfish.directory.versions import Release, UpgradeAdvice
 from lanternfish.runtime import Refused
 from lanternfish.wire import Address
 
@@ -28,7 +28,7 @@ def directory() -> None:
 @common
 def keygen(common: Common) -> None:
     """Print this home's public directory key, making it if need be."""
-    word = public_word(common.home.secret("directory"))
+    word = public_key_text(common.home.secret("directory"))
     if common.json:
         emit({"key": word})
     else:
@@ -65,16 +65,16 @@ def run(
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode
 
-    members = [member.key.word for member in common.network().authorities]
+    members = [member.key.as_text for member in common.network().authorities]
     if not (common.home.path / "directory.key").exists():
         raise Refused(
             f"{common.home.path} has no directory key. Name the right home, or run `directory keygen`."
         )
     secret = common.home.secret("directory")
-    if public_word(secret) not in members:
+    if public_key_text(secret) not in members:
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
     with Process(common, "directory", "directory", listen, listen6) as process:
-        advice, now = Advice(recommend, require), process.driver.now()
+        advice, now = UpgradeAdvice(recommend, require), process.driver.now()
         process.run(AuthorityNode(process.host, process.network, secret, now, bandwidth, advice))
 
 

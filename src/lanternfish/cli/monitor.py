@@ -9,7 +9,7 @@ import click
 
 from lanternfish.cli.options import Common, common
 from lanternfish.cli.output import emit, result
-from lanternfish.runtime import Refused, survey
+from lanternfish.runtime import Refused, running_commands
 from lanternfish.runtime.units import show_duration, show_size
 
 if TYPE_CHECKING:
@@ -49,7 +49,7 @@ def monitor(common: Common) -> None:
 
 
 def _relay_status(common: Common) -> dict[str, Any] | None:
-    return next((one for one in survey(common.home) if one.get("role") == "relay"), None)
+    return next((one for one in running_commands(common.home) if one.get("role") == "relay"), None)
 
 
 def _sending(status: dict[str, Any]) -> float:

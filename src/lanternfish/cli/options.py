@@ -64,7 +64,7 @@ def link_text(argument: str) -> str:
 
 def _parse_seconds(text: str) -> float:
     try:
-        if 0.01 <= (seconds := float(text)) <= units.MAX_DURATION:
+        if 0.01 <= (seconds := float(text)) <= units.MAX_DURATION_S:
             return seconds
     except ValueError:
         pass

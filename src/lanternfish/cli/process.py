@@ -13,7 +13,7 @@ from lanternfish.cli.output import Narrator, emit_event
 from lanternfish.directory import Network
 from lanternfish.host import Event, Node, ignore
 from lanternfish.runtime import ControlServer, Driver, Refused, Udp
-from lanternfish.runtime.control_socket import Answerer
+from lanternfish.runtime.control_socket import RequestHandler
 from lanternfish.runtime.network_file import reaches_by_ipv4
 from lanternfish.wire import Address
 
@@ -67,7 +67,7 @@ class Process(contextlib.ExitStack):
         node: Node,
         *,
         on_signal: Callable[[float], object] | None = None,
-        answer: Answerer | None = None,
+        answer: RequestHandler | None = None,
     ) -> None:
         """Runs the node until `finish` is called.
 

@@ -49,9 +49,9 @@ def relay(
 ) -> None:
     """Carry other people's encrypted cells. A relay never contacts the open internet for anyone."""
     from lanternfish.node.relay import RelayNode
-    from lanternfish.operator.memory_usage import keep_weighing
+    from lanternfish.operator.memory_usage import monitor_memory
     from lanternfish.operator.upnp import PortMapping
-    from lanternfish.operator.volunteer import Volunteer
+    from lanternfish.operator.volunteer import ManagedRelay
 
     if upnp and announce:
         raise Refused("With --upnp the router says what the public address is. Leave out --announce.")
@@ -61,7 +61,7 @@ def relay(
         host, driver = process.host, process.driver
         # Keep running after losing the listening address only if that address is public. A private address
         # may belong to a VPN tunnel, and the operator may not want the relay to continue without the tunnel.
-        driver.udp.outlives_address = is_public(listen) or process.network.testing
+        driver.udp.rebinds_on_address_loss = is_public(listen) or process.network.testing
         if metrics_port:
             from lanternfish.operator.metrics import Metrics
 
@@ -83,9 +83,9 @@ def relay(
             family,
             listen6,
         )
-        volunteer = Volunteer(driver, common.home, node, monthly_quota)
+        volunteer = ManagedRelay(driver, common.home, node, monthly_quota)
         process.callback(volunteer.close)
-        keep_weighing(node, now)
+        monitor_memory(node, now)
         if mapping:
             volunteer.keep_mapped(mapping, now)
         if not common.json:

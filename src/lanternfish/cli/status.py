@@ -7,7 +7,7 @@ import click
 
 from lanternfish.cli.options import Common, common
 from lanternfish.cli.output import emit, result
-from lanternfish.runtime import survey
+from lanternfish.runtime import running_commands
 
 # When several commands are running in a home, the top-level fields of the JSON output come from the first of
 # these that is running.
@@ -18,7 +18,9 @@ PRECEDENCE = ("relay", "directory", "daemon")
 @common
 def status(common: Common) -> None:
     """Describe what is running in this home."""
-    running = sorted(survey(common.home), key=lambda one: (*PRECEDENCE, one["command"]).index(one["command"]))
+    running = sorted(
+        running_commands(common.home), key=lambda one: (*PRECEDENCE, one["command"]).index(one["command"])
+    )
     if common.json:
         emit((running[0] if running else {}) | {"running": running})
         return

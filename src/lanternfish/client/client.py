@@ -337,7 +337,7 @@ class Client:
     def stop(self, now: float) -> None:
         self._closed = True
         if self._user:
-            self._user.stand_by(False, now)
+            self._user.keep_circuits_ready(False, now)
         self.seeds.match({}, now)
         for task in *self.transfers.values(), *self.errands.values():
             task.stop(now)
@@ -423,7 +423,7 @@ class Client:
             self._stand_by_until = now + self._stand_by
         self._downloading = downloading
         standing_by = now < self._stand_by_until and not self._suspension
-        self.user.stand_by(standing_by, now)
+        self.user.keep_circuits_ready(standing_by, now)
         seeds = any(requests.visibility_of(transfer.request) for transfer in self.choices.transfers.values())
         tasks = *self.transfers.values(), *self.errands.values()
         fetches = standing_by or any(task.running and task.fetches for task in tasks)

@@ -12,7 +12,7 @@ from lanternfish.client.events import Event, Failed, Waiting
 from lanternfish.directory import Side
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.manifest import Manifest
-from lanternfish.runtime.errors import Refused, excuse, explain
+from lanternfish.runtime.errors import Refused, describe_bug, describe_os_error
 from lanternfish.store import StoreError
 
 if TYPE_CHECKING:
@@ -32,8 +32,8 @@ def closing(node_host: host.Host, thing: C) -> Iterator[C]:
 
 def message_of(error: Exception) -> str:
     if isinstance(error, OSError):
-        return explain(error)
-    return str(error) if isinstance(error, StoreError | Refused) else excuse(error)
+        return describe_os_error(error)
+    return str(error) if isinstance(error, StoreError | Refused) else describe_bug(error)
 
 
 class Task(ABC):

@@ -31,7 +31,7 @@ from lanternfish.library.library import NO_SUCH_TRANSFER
 from lanternfish.library.requests import Count, Request
 from lanternfish.library.validation import absolute, catalogue_link, readable, share_link, with_absolute_log
 from lanternfish.manifest.share_uri import SCHEME
-from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.traffic_meter import TrafficMeter
 
 
@@ -198,7 +198,7 @@ class Api:
         try:
             return await handler(await self._host.job("decoding", partial(_decoded, kind, params)))
         except OSError as error:
-            raise Refused(f"The request failed: {explain(error)}.") from None
+            raise Refused(f"The request failed: {describe_os_error(error)}.") from None
 
     async def open_stream(self, method: str, params: dict[str, Any]) -> Follower:
         """Starts an API method that replies with a stream of events. The caller must close the stream."""
@@ -265,7 +265,7 @@ class Api:
             try:
                 await self._host.job("validating", partial(open_log, library.home, request))
             except OSError as error:
-                raise Refused(f"Cannot write the log of checks: {explain(error)}.") from None
+                raise Refused(f"Cannot write the log of checks: {describe_os_error(error)}.") from None
         await self._checks.schedule(request)
 
     # Handlers for read-only queries.

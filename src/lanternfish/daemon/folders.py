@@ -11,7 +11,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import Share
 from lanternfish.library.validation import refusing
 from lanternfish.manifest import shown
-from lanternfish.runtime import Refused, explain
+from lanternfish.runtime import Refused, describe_os_error
 from lanternfish.store import SelectionRules
 from lanternfish.store.selection import Parts, is_hidden
 
@@ -38,7 +38,7 @@ def browse(folder: Path) -> dict[str, Any]:
         with os.scandir(folder) as entries:
             found = [(not one.is_dir(), one.name.casefold(), one.name) for one in entries]
     except OSError as error:
-        raise Refused(f"Cannot look there: {explain(error)}.") from None
+        raise Refused(f"Cannot look there: {describe_os_error(error)}.") from None
     found = sorted(one for one in found if not is_hidden(one[2:]) and shown(one[2]) == one[2])
     return {
         "path": str(folder),

@@ -11,7 +11,7 @@ from lanternfish.daemon import bookmark
 from lanternfish.daemon.api import Api, is_stream
 from lanternfish.library.requests import Request
 from lanternfish.runtime import Driver, Home, Refused
-from lanternfish.runtime.bridge import Bridge
+from lanternfish.runtime.bridge import ThreadBridge
 
 # The shortest time between batches of streamed events. Each batch costs a disk sync, to store the progress
 # that it reports.
@@ -38,7 +38,7 @@ class Server:
             return client.network.to_toml() if client.network else ""
 
         self._api = api
-        self._bridge = Bridge(driver, "The daemon has stopped.")
+        self._bridge = ThreadBridge(driver, "The daemon has stopped.")
         self._home = home
         self._page_port = page_port
         self._page_url: str | None = None

@@ -7,8 +7,8 @@ authority   an authority also tests relays, and votes
 The modules here are the formats that all three share.
 """
 
-from lanternfish.directory.addresses import parse_address, show_address
-from lanternfish.directory.keys import AuthoritySecret, public_word
+from lanternfish.directory.addresses import format_address, parse_address
+from lanternfish.directory.keys import AuthoritySecret, public_key_text
 from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.directory.relays import ID_SIZE, Relay, RelayList, Side, relay_id
 
@@ -20,8 +20,8 @@ __all__ = [
     "Relay",
     "RelayList",
     "Side",
+    "format_address",
     "parse_address",
-    "public_word",
+    "public_key_text",
     "relay_id",
-    "show_address",
 ]

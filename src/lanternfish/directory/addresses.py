@@ -18,7 +18,7 @@ def parse_address(text: str) -> Address:
     return str(getattr(ip, "ipv4_mapped", None) or ip), int(port)
 
 
-def show_address(address: Address) -> str:
+def format_address(address: Address) -> str:
     host, port = address
     return f"[{host}]:{port}" if is_ipv6(address) else f"{host}:{port}"
 
@@ -46,7 +46,7 @@ def read_address(reader: Reader, ipv6: bool) -> Address:
     return str(ip), port
 
 
-def machine(address: Address, testing: bool) -> bytes:
+def machine_prefix(address: Address, testing: bool) -> bytes:
     """What one subscriber holds: an IPv4 address or an IPv6 /48. Under test, each port is a machine."""
     packed = pack_address(address)
     return packed if testing else packed[: 6 if is_ipv6(address) else 4]

@@ -13,10 +13,10 @@ import hashlib
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.directory.versions import OUTBOUND_PROTOCOL
 
-ANCHORS = 44  # of one relay, on average. Each costs it a cell in every keepalive interval
+MEAN_ANCHORS_PER_RELAY = 44  # of one relay, on average. Each costs it a cell in every keepalive interval
 
 # A relay keeps a few more links than downloaders count on, since their lists may be older than its own.
-MARGIN = 1.1
+EXTRA_ANCHORS_FACTOR = 1.1
 
 
 class Anchors:
@@ -29,7 +29,7 @@ class Anchors:
 
     def of(self, relay_id: bytes) -> list[Relay]:
         """The guards that this outbound-only relay must keep links to."""
-        return [guard for guard in self._candidates if self._is_anchor(guard, relay_id, MARGIN)]
+        return [guard for guard in self._candidates if self._is_anchor(guard, relay_id, EXTRA_ANCHORS_FACTOR)]
 
     def anchored_at(self, guard: Relay) -> list[Relay]:
         """The outbound-only relays that this guard can extend a circuit to."""
@@ -37,13 +37,13 @@ class Anchors:
             return []
         return [relay for relay in self._outbound if self._is_anchor(guard, relay.id, 1)]
 
-    def chance(self, guard: Relay) -> float:
+    def anchor_probability(self, guard: Relay) -> float:
         """The chance that this guard is an anchor of any one outbound-only relay."""
-        return min(1, ANCHORS * guard.capacity / max(1, self._capacity))
+        return min(1, MEAN_ANCHORS_PER_RELAY * guard.capacity / max(1, self._capacity))
 
     def _is_anchor(self, guard: Relay, relay_id: bytes, margin: float) -> bool:
         number = int.from_bytes(hashlib.sha256(b"lanternfish anchor" + relay_id + guard.id).digest()[:4])
-        return number * self._capacity < margin * (ANCHORS * guard.capacity << 32)
+        return number * self._capacity < margin * (MEAN_ANCHORS_PER_RELAY * guard.capacity << 32)
 
 
 def _can_anchor(relay: Relay) -> bool:

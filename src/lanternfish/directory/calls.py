@@ -18,11 +18,11 @@ from lanternfish.crypto import PrivateKey, derive
 from lanternfish.directory.addresses import pack_address
 from lanternfish.host import Host, TokenBucket, trim
 from lanternfish.link import Links, handshake
-from lanternfish.link.cell import INDEX
+from lanternfish.link.cell import INDEX_SIZE
 from lanternfish.wire import Address
 
-COPIES = 2
-MAX_UNANSWERED = 16_384  # then the oldest call is forgotten
+COPIES_PER_CALL = 2
+MAX_UNANSWERED_CALLS = 16_384  # then the oldest call is forgotten
 
 # What a relay grants each authority, in datagrams.
 CALLS_PER_S = 4
@@ -35,11 +35,11 @@ def call_secret(ours: PrivateKey, theirs: bytes) -> bytes:
     return derive(ours.exchange(theirs), b"lanternfish call")
 
 
-def _start(secret: bytes, index: bytes, address: Address) -> bytes:
+def _call_prefix(secret: bytes, index: bytes, address: Address) -> bytes:
     return index + handshake.mac(secret, b"call", index + pack_address(address))
 
 
-class CallRation:
+class CallRateLimiter:
     """A relay's ration for the calls of one authority, which neither replays nor other authorities use up."""
 
     def __init__(self, secret: bytes) -> None:
@@ -49,16 +49,18 @@ class CallRation:
 
     def admits(self, datagram: bytes, address: Address, now: float) -> bool:
         """Whether the datagram is a new call from this authority to our address, and may be answered."""
-        index = datagram[:INDEX]
-        if not hmac.compare_digest(datagram[: INDEX + handshake.MAC], _start(self._secret, index, address)):
+        index = datagram[:INDEX_SIZE]
+        if not hmac.compare_digest(
+            datagram[: INDEX_SIZE + handshake.MAC_SIZE], _call_prefix(self._secret, index, address)
+        ):
             return False
-        if self._answered.count(index) >= COPIES or not self._bucket.take(CALLS_PER_S, now):
+        if self._answered.count(index) >= COPIES_PER_CALL or not self._bucket.take(CALLS_PER_S, now):
             return False
         self._answered.append(index)
         return True
 
 
-class Calls:
+class ReachabilityCalls:
     """An authority's calls that are waiting for an answer."""
 
     def __init__(self, host: Host, links: Links) -> None:
@@ -70,14 +72,14 @@ class Calls:
         """Calls an address once. Nothing reports a call that goes unanswered."""
         index = self._links.new_index()
         self._unanswered[index] = on_answer
-        trim(self._unanswered, MAX_UNANSWERED)
-        for _ in range(COPIES):
-            datagram = handshake.pad(_start(secret, index, address), self._host.random)
+        trim(self._unanswered, MAX_UNANSWERED_CALLS)
+        for _ in range(COPIES_PER_CALL):
+            datagram = handshake.pad(_call_prefix(secret, index, address), self._host.random)
             self._host.fresh_port_outbox.append((datagram, address))
 
     def receive(self, datagram: bytes, now: float) -> bool:
         """Handles the datagram if it answers a call, and says whether it did."""
-        if datagram[:INDEX] not in self._unanswered or not handshake.read_reset(datagram):
+        if datagram[:INDEX_SIZE] not in self._unanswered or not handshake.read_reset(datagram):
             return False
-        self._unanswered.pop(datagram[:INDEX])(now)
+        self._unanswered.pop(datagram[:INDEX_SIZE])(now)
         return True

@@ -21,22 +21,22 @@ from lanternfish.directory.records import (
 )
 from lanternfish.directory.relays import Relay
 from lanternfish.directory.shared_random import NO_SHARED_RANDOM, SharedRandom
-from lanternfish.directory.versions import NO_ADVICE, Advice
+from lanternfish.directory.versions import NO_ADVICE, UpgradeAdvice
 from lanternfish.wire import NO_EXTENSIONS, Extensions, Malformed, Reader
 
 DIGEST_SIZE = 32
-DRAW_SIZE = 16
-NO_COMMITMENT = bytes(DRAW_SIZE)
+RANDOM_COMMITMENT_SIZE = 16
+NO_COMMITMENT = bytes(RANDOM_COMMITMENT_SIZE)
 MAX_HEADER_EXTENSIONS_SIZE = 1024
 MAX_HANDOVERS = 64  # beyond this the oldest is forgotten, and network files from before it stop working
 
 
-class Subject(IntEnum):
+class SignatureSubject(IntEnum):
     VOTE = 1
     LIST = 2
 
 
-def statement(subject: Subject, network: Network, serial: int, digest: bytes) -> bytes:
+def statement(subject: SignatureSubject, network: Network, serial: int, digest: bytes) -> bytes:
     """What an authority signs. Two that differ only in `digest` prove that it cheated."""
     return b"lanternfish statement" + bytes([subject]) + network.digest + serial.to_bytes(8) + digest
 
@@ -56,7 +56,7 @@ class Header:
     successor: Network | None  # the authorities that sign from the next list on, if they differ
     commitments: tuple[bytes, ...]  # by seat, to the randomness that it will reveal in its next vote
     records_digest: bytes
-    advice: Advice = NO_ADVICE
+    advice: UpgradeAdvice = NO_ADVICE
     extensions: Extensions = NO_EXTENSIONS
     founded: int = 0  # the serial of the first list that had relays
     shared_random: SharedRandom = NO_SHARED_RANDOM
@@ -64,8 +64,8 @@ class Header:
     @classmethod
     def read(cls, reader: Reader) -> "Header":
         serial, network, successor = reader.uint(8), Network.read(reader), read_successor(reader)
-        commitments = tuple(reader.take(DRAW_SIZE) for _ in (successor or network).authorities)
-        records_digest, advice = reader.take(DIGEST_SIZE), Advice.read(reader)
+        commitments = tuple(reader.take(RANDOM_COMMITMENT_SIZE) for _ in (successor or network).authorities)
+        records_digest, advice = reader.take(DIGEST_SIZE), UpgradeAdvice.read(reader)
         extensions = Extensions.read(reader, MAX_HEADER_EXTENSIONS_SIZE)
         founded, shared_random = reader.uint(8), SharedRandom.read(reader)
         return cls(
@@ -92,16 +92,16 @@ class Header:
 
     @property
     def statement(self) -> bytes:
-        return statement(Subject.LIST, self.network, self.serial, self.digest)
+        return statement(SignatureSubject.LIST, self.network, self.serial, self.digest)
 
 
 @dataclass(frozen=True, slots=True)
-class Signed:
+class SignedHeader:
     header: Header
     signatures: dict[int, bytes] = field(repr=False)  # by seat
 
     @classmethod
-    def read(cls, reader: Reader) -> "Signed":
+    def read(cls, reader: Reader) -> "SignedHeader":
         header = Header.read(reader)
         return cls(header, {reader.uint(1): reader.take(SIGNATURE_SIZE) for _ in range(reader.uint(1))})
 
@@ -120,15 +120,15 @@ class Signed:
 
 @dataclass(frozen=True, slots=True)
 class Consensus:
-    signed: Signed
+    signed: SignedHeader
     records: Records = field(repr=False)
-    handovers: tuple[Signed, ...] = ()  # oldest first, this consensus's own included
+    handovers: tuple[SignedHeader, ...] = ()  # oldest first, this consensus's own included
 
     @classmethod
     def blank(cls, network: Network) -> "Consensus":
         """What a node holds before its first list, and what a new network's first votes build on."""
         header = Header(0, network, None, (NO_COMMITMENT,) * len(network.authorities), digest_records(()))
-        return cls(Signed(header, {}), ())
+        return cls(SignedHeader(header, {}), ())
 
     @property
     def header(self) -> Header:
@@ -149,7 +149,7 @@ class Consensus:
         return self.header.successor or self.header.network
 
     def followed_by(
-        self, signed: Signed, records: Records, handovers: tuple[Signed, ...] = ()
+        self, signed: SignedHeader, records: Records, handovers: tuple[SignedHeader, ...] = ()
     ) -> "Consensus":
         own = (signed,) if signed.header.successor else ()
         return Consensus(signed, records, (self.handovers + handovers + own)[-MAX_HANDOVERS:])
@@ -165,13 +165,13 @@ class Consensus:
         reader = Reader(document)
         trusted, serial, handovers = self.trusted, self.serial, []
         for _ in range(reader.uint(1)):
-            signed = Signed.read(reader)
+            signed = SignedHeader.read(reader)
             # Handovers from before our network file was written mean nothing to us.
             if signed.header.successor and signed.header.network == trusted and signed.header.serial > serial:
                 signed.check(trusted)
                 trusted, serial = signed.header.successor, signed.header.serial
                 handovers.append(signed)
-        signed = Signed.read(reader)
+        signed = SignedHeader.read(reader)
         signed.check(trusted)
         if handovers and signed.header.serial <= serial:
             raise Malformed("a list from before its signers' time")

@@ -6,14 +6,20 @@ from enum import Enum
 
 from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey, verify
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
-from lanternfish.directory.records import FAMILY_SIZE, MAX_CLAIMS_SIZE, claims, decode_relay, encode_relay
+from lanternfish.directory.records import (
+    FAMILY_SIZE,
+    MAX_CLAIMS_SIZE,
+    decode_relay,
+    encode_relay,
+    self_declared_fields,
+)
 from lanternfish.directory.relays import NO_ADDRESS, Relay
 from lanternfish.directory.versions import OUTBOUND_PROTOCOL, Protocols
 from lanternfish.wire import Address, Malformed, Reader
 from lanternfish.wire.reader import sized
 
 
-class Ruling(Enum):
+class ListingRuling(Enum):
     """An authority's answer to a knock. It travels as its position here, and the text is for the operator."""
 
     CHECKING = "the directories are checking this relay"
@@ -27,7 +33,7 @@ class Ruling(Enum):
     UNKNOWN = "the directories refuse this relay for a reason that only a newer Lanternfish knows: upgrade it"
 
 
-RULINGS = list(Ruling)
+RULINGS = list(ListingRuling)
 
 NONCE_SIZE = 8  # in the probes of an outbound-only relay, and in its answers
 
@@ -49,7 +55,7 @@ def family_name(public: bytes) -> bytes:
     return hashlib.sha256(b"lanternfish family" + public).digest()[:FAMILY_SIZE]
 
 
-def _membership(relay: Relay) -> bytes:
+def _family_membership_statement(relay: Relay) -> bytes:
     return b"lanternfish member" + relay.key
 
 
@@ -70,11 +76,11 @@ def describe(relay: Relay, family_phrase: str | None) -> bytes:
     secret = hashlib.scrypt(family_phrase.encode(), salt=b"lanternfish family", n=2**14, r=8, p=1, dklen=32)
     signer = SigningKey(secret)
     record = encode_relay(replace(relay, family=family_name(signer.public)))
-    return sized(record) + signer.public + signer.sign(_membership(relay))
+    return sized(record) + signer.public + signer.sign(_family_membership_statement(relay))
 
 
 def read_description(reader: Reader) -> Relay:
-    relay = claims(decode_relay(reader.sized()))
+    relay = self_declared_fields(decode_relay(reader.sized()))
     if relay.extensions.size > MAX_CLAIMS_SIZE:
         raise Malformed("claims too much room in the list")
     if relay.outbound_only and relay != as_outbound_only(relay):
@@ -83,6 +89,8 @@ def read_description(reader: Reader) -> Relay:
     PrivateKey(bytes(KEY_SIZE)).exchange(relay.onion_key)
     if relay.family:
         public, signature = reader.take(KEY_SIZE), reader.take(SIGNATURE_SIZE)
-        if family_name(public) != relay.family or not verify(public, _membership(relay), signature):
+        if family_name(public) != relay.family or not verify(
+            public, _family_membership_statement(relay), signature
+        ):
             raise Malformed("not a member of that family")
     return relay

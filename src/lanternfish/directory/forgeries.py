@@ -10,10 +10,10 @@ from lanternfish.wire import Address
 # After this many failures, whatever an address sends is rejected unchecked. A check takes about 0.1 ms.
 FORGERIES_PER_S = 4
 FORGERY_BURST = 8
-MAX_FORGERS = 4096  # then the oldest is forgotten
+MAX_TRACKED_FORGERS = 4096  # then the oldest is forgotten
 
 
-class Forgeries:
+class RateLimitedVerifier:
     def __init__(self) -> None:
         self._forgers: dict[Address, TokenBucket] = {}
 
@@ -27,5 +27,5 @@ class Forgeries:
             return True
         bucket.spend()
         self._forgers[source] = bucket
-        trim(self._forgers, MAX_FORGERS)
+        trim(self._forgers, MAX_TRACKED_FORGERS)
         return False

@@ -8,13 +8,13 @@ neighbour can compute. The token travels inside the link, so nobody else can rec
 import hmac
 
 from lanternfish.crypto import KEY_SIZE, PrivateKey, derive
-from lanternfish.directory.messages import Heading, listen
+from lanternfish.directory.messages import MessageType, listen
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Malformed, Reader
 
 TOKEN_SIZE = 16
-FAILED = b"failed"  # stands for the key of a link's neighbour after a false proof
+FAILED_PROOF_MARKER = b"failed"  # stands for the key of a link's neighbour after a false proof
 
 
 def identity_message(identity: PrivateKey, neighbour_key: bytes, standing: bool) -> bytes:
@@ -28,16 +28,16 @@ def accept_identities(host: Host, links: Links, identity: PrivateKey) -> None:
     def on_identity(link: Link, reader: Reader, now: float) -> None:
         key, token, standing = reader.take(KEY_SIZE), reader.take(TOKEN_SIZE), reader.uint(1)
         if not link.outgoing and not link.neighbour_key:
-            link.neighbour_key = FAILED  # so one link costs us at most one key exchange
+            link.neighbour_key = FAILED_PROOF_MARKER  # so one link costs us at most one key exchange
             if hmac.compare_digest(token, _token(identity.exchange(key), key)):
                 link.neighbour_key = key
         if link.neighbour_key != key:
             raise Malformed("not that relay")
         if standing:
             links.standing[key] = link
-            link.send_message(Heading.STANDING, b"", now)
+            link.send_message(MessageType.STANDING, b"", now)
 
-    listen(host, links, Heading.IDENTITY, on_identity)
+    listen(host, links, MessageType.IDENTITY, on_identity)
 
 
 def _token(shared_secret: bytes, sender_key: bytes) -> bytes:

@@ -24,12 +24,12 @@ class AuthorityKey:
         except ValueError:
             raw = b""
         key = cls(raw[:KEY_SIZE], raw[KEY_SIZE : 2 * KEY_SIZE])
-        if len(raw) != 2 * KEY_SIZE + CHECKSUM_SIZE or key.word != word.lower():
+        if len(raw) != 2 * KEY_SIZE + CHECKSUM_SIZE or key.as_text != word.lower():
             raise ValueError(f"{word[:20]!r} is not a directory key: copy what `directory keygen` printed")
         return key
 
     @property
-    def word(self) -> str:
+    def as_text(self) -> str:
         raw = self.signing + self.link
         return base64.b32encode(raw + hashlib.sha256(raw).digest()[:CHECKSUM_SIZE]).decode().lower()
 
@@ -51,6 +51,6 @@ class AuthoritySecret:
         return self._signer.sign(statement)
 
 
-def public_word(secret: bytes) -> str:
+def public_key_text(secret: bytes) -> str:
     """What `directory keygen` prints."""
-    return AuthoritySecret(secret).public.word
+    return AuthoritySecret(secret).public.as_text

@@ -12,12 +12,12 @@ from lanternfish.wire import Malformed, Reader
 PART_SIZE = 1160
 MAX_PARTS = 2260  # of one document: the largest list that the format allows, with its handovers
 MAX_PARTS_ASKED = 32
-FIRST_PARTS = 4  # enough for a hundred relays, yet cheap to ask of every authority at once
-NAME_SIZE = 8
-NO_NAME = bytes(NAME_SIZE)
+INITIAL_REQUEST_PARTS = 4  # enough for a hundred relays, yet cheap to ask of every authority at once
+DOCUMENT_ID_SIZE = 8
+NO_DOCUMENT_ID = bytes(DOCUMENT_ID_SIZE)
 
 
-class Heading(IntEnum):
+class MessageType(IntEnum):
     ASK = 1  # anybody to a cache: what is newer than my list?
     PART = 2  # the answer to ASK
     KNOCK = 3  # a relay to an authority: please check me
@@ -32,7 +32,7 @@ class Heading(IntEnum):
 
 
 def listen(
-    host: Host, links: Links, heading: Heading, handler: Callable[[Link, Reader, float], None]
+    host: Host, links: Links, message_type: MessageType, handler: Callable[[Link, Reader, float], None]
 ) -> None:
     """Subscribes a handler that may raise `Malformed`."""
 
@@ -40,24 +40,24 @@ def listen(
         try:
             handler(link, Reader(body), now)
         except Malformed:
-            host.drops[f"malformed {heading.name.lower()}"] += 1
+            host.drops[f"malformed {message_type.name.lower()}"] += 1
 
-    links.headings[heading] = on_message
+    links.message_handlers[message_type] = on_message
 
 
 def split(document: bytes, size: int) -> list[bytes]:
     return [document[start : start + size] for start in range(0, len(document), size)]
 
 
-def name_of(document: bytes) -> bytes:
-    return hashlib.sha256(document).digest()[:NAME_SIZE]
+def document_id(document: bytes) -> bytes:
+    return hashlib.sha256(document).digest()[:DOCUMENT_ID_SIZE]
 
 
 @dataclass(frozen=True, slots=True)
-class Ask:
+class ConsensusRequest:
     serial: int  # of the list that the asker holds
     digest: bytes
-    name: bytes  # of the document under way, or NO_NAME
+    name: bytes  # of the document under way, or NO_DOCUMENT_ID
     parts: tuple[int, ...]
 
     def encode(self) -> bytes:
@@ -65,18 +65,23 @@ class Ask:
         return self.serial.to_bytes(8) + self.digest + self.name + bytes([len(self.parts)]) + parts
 
     @classmethod
-    def read(cls, reader: Reader) -> "Ask":
-        serial, digest, name, count = reader.uint(8), reader.take(32), reader.take(NAME_SIZE), reader.uint(1)
+    def read(cls, reader: Reader) -> "ConsensusRequest":
+        serial, digest, name, count = (
+            reader.uint(8),
+            reader.take(32),
+            reader.take(DOCUMENT_ID_SIZE),
+            reader.uint(1),
+        )
         if count > MAX_PARTS_ASKED:
             raise Malformed("asks for too much")
         return cls(serial, digest, name, tuple(reader.uint(2) for _ in range(count)))
 
 
 @dataclass(frozen=True, slots=True)
-class Part:
+class ConsensusPart:
     echo: bytes  # the start of the asker's digest
     serial: int  # of the list that the document holds
-    name: bytes = NO_NAME
+    name: bytes = NO_DOCUMENT_ID
     count: int = 0  # of parts; none means that the cache has nothing newer
     number: int = 0
     data: bytes = b""
@@ -86,8 +91,8 @@ class Part:
         return self.echo + self.serial.to_bytes(8) + self.name + place + self.data
 
     @classmethod
-    def read(cls, reader: Reader) -> "Part":
-        echo, serial, name = reader.take(NAME_SIZE), reader.uint(8), reader.take(NAME_SIZE)
+    def read(cls, reader: Reader) -> "ConsensusPart":
+        echo, serial, name = reader.take(DOCUMENT_ID_SIZE), reader.uint(8), reader.take(DOCUMENT_ID_SIZE)
         count, number = reader.uint(2), reader.uint(2)
         if count > MAX_PARTS or number >= max(count, 1):
             raise Malformed("no such part")

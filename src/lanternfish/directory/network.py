@@ -9,12 +9,12 @@ from itertools import pairwise
 
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import (
+    format_address,
     is_ipv6,
     is_public,
     pack_address,
     parse_address,
     read_address,
-    show_address,
 )
 from lanternfish.directory.keys import AuthorityKey
 from lanternfish.wire import Address, Malformed, Reader
@@ -56,7 +56,7 @@ class AuthorityInfo:
         return (self.address,) if self.address6 is None else (self.address, self.address6)
 
     def __str__(self) -> str:
-        return f"{self.key.word}@{','.join(map(show_address, self.addresses))}"
+        return f"{self.key.as_text}@{','.join(map(format_address, self.addresses))}"
 
 
 @dataclass(frozen=True)

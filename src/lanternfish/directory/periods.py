@@ -30,7 +30,7 @@ class Periods:
     demand: float  # the period over which a ring relay counts downloads
     large_network: int  # with more relays than this, lists and routine messages slow down in proportion
 
-    def stretch(self, relays: int) -> float:
+    def slowdown_factor(self, relays: int) -> float:
         return max(1.0, relays / self.large_network)
 
 

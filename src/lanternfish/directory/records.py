@@ -19,13 +19,15 @@ MAX_RELAYS = 12_000
 FAMILY_SIZE = 8
 MAX_CAPACITY = 2**32 - 1
 
-FIRST_VERDICT = 128  # extensions of lower types are the relay's own claims, and the rest are the authorities'
+FIRST_AUTHORITY_EXTENSION_TYPE = (
+    128  # extensions of lower types are the relay's own claims, and the rest are the authorities'
+)
 MAX_CLAIMS_SIZE = 76  # so that 3,000 relays which all use it up still make a list of under 400 KB
 MAX_EXTENSIONS_SIZE = 112
 
 SEED, STABLE, IPV6, SECOND_ADDRESS, FAMILY = (1 << bit for bit in range(5))
 UNKNOWN_FLAGS = (32, 64, 128)  # free for later versions, which must not let them change a record's layout
-RATING = slice(KEY_SIZE, KEY_SIZE + 5)  # the flags and the capacity: all that changes often
+FLAGS_AND_CAPACITY_SLICE = slice(KEY_SIZE, KEY_SIZE + 5)  # the flags and the capacity: all that changes often
 
 Records = tuple[bytes, ...]
 
@@ -69,13 +71,15 @@ def decode_relay(record: bytes) -> Relay:
     )
 
 
-def claims(relay: Relay) -> Relay:
+def self_declared_fields(relay: Relay) -> Relay:
     """The relay without the flags and extensions that only authorities may give.
 
     An authority repeats a relay's claims whether it understands them or not. It must not repeat the rest, or
     a relay could award itself whatever a later version makes of them.
     """
-    claimed = {kind: value for kind, value in relay.extensions.items() if kind < FIRST_VERDICT}
+    claimed = {
+        kind: value for kind, value in relay.extensions.items() if kind < FIRST_AUTHORITY_EXTENSION_TYPE
+    }
     return replace(relay, unknown_flags=0, extensions=Extensions(claimed))
 
 
@@ -83,7 +87,9 @@ def _take_record(reader: Reader) -> bytes:
     start = reader.take(KEY_SIZE + 1)
     flags = start[-1]
     addresses = (18 if flags & IPV6 else 6) + (18 if flags & SECOND_ADDRESS else 0)
-    fixed = RATING.stop + len(PROTOCOLS) + addresses + (FAMILY_SIZE if flags & FAMILY else 0)
+    fixed = (
+        FLAGS_AND_CAPACITY_SLICE.stop + len(PROTOCOLS) + addresses + (FAMILY_SIZE if flags & FAMILY else 0)
+    )
     return start + reader.take(fixed - len(start)) + Extensions.read(reader, MAX_EXTENSIONS_SIZE).encode()
 
 
@@ -101,12 +107,12 @@ def difference(old: Records, new: Records) -> bytes:
     removed, rerated = [], []
     for position, before in enumerate(old):
         after = unmatched.get(before[:KEY_SIZE])
-        if after is None or after[RATING.stop :] != before[RATING.stop :]:
+        if after is None or after[FLAGS_AND_CAPACITY_SLICE.stop :] != before[FLAGS_AND_CAPACITY_SLICE.stop :]:
             removed.append(position.to_bytes(2))
             continue
         del unmatched[before[:KEY_SIZE]]
         if after != before:
-            rerated.append(position.to_bytes(2) + after[RATING])
+            rerated.append(position.to_bytes(2) + after[FLAGS_AND_CAPACITY_SLICE])
     return b"".join(len(run).to_bytes(2) + b"".join(run) for run in (removed, rerated, unmatched.values()))
 
 
@@ -117,7 +123,7 @@ def apply_difference(old: Records, reader: Reader) -> Records:
             del kept[reader.uint(2)]
         for _ in range(reader.uint(2)):
             before = kept[position := reader.uint(2)]
-            kept[position] = before[:KEY_SIZE] + reader.take(5) + before[RATING.stop :]
+            kept[position] = before[:KEY_SIZE] + reader.take(5) + before[FLAGS_AND_CAPACITY_SLICE.stop :]
     except KeyError:
         raise Malformed("no such relay") from None
     records = list(kept.values())

@@ -15,7 +15,9 @@ from lanternfish.wire import NO_EXTENSIONS, Address, Extensions
 ID_SIZE = 16
 ONION_KEY = 1  # the type of a record's extension
 SUBNET = 128  # another: the subnet at which the authorities see an outbound-only relay
-MIN_RING = 8  # a topic's replicas and their reserves. With fewer stable relays, others make up the number
+MIN_RING_RELAYS = (
+    8  # a topic's replicas and their reserves. With fewer stable relays, others make up the number
+)
 
 
 class Side(Enum):
@@ -118,4 +120,4 @@ class RelayList:
         places.sort(key=itemgetter(0))
         stable = [(place, relay) for place, relay in places if relay.stable]
         stand_ins = [(place, relay) for place, relay in places if not relay.stable]
-        return sorted(stable + stand_ins[: max(0, MIN_RING - len(stable))], key=itemgetter(0))
+        return sorted(stable + stand_ins[: max(0, MIN_RING_RELAYS - len(stable))], key=itemgetter(0))

@@ -10,8 +10,8 @@ from lanternfish.directory.periods import DAY, HOUR
 from lanternfish.wire import Malformed, Reader
 
 VALUE_SIZE = 16
-NOTICE = 6 * HOUR  # the least time between drawing a value and its first use
-KEPT = 5  # values in a header: from yesterday's, for slow clocks, to three days ahead
+MIN_LEAD_TIME_S = 6 * HOUR  # the least time between drawing a value and its first use
+MAX_VALUES_IN_HEADER = 5  # values in a header: from yesterday's, for slow clocks, to three days ahead
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,7 +21,7 @@ class SharedRandom:
     @classmethod
     def read(cls, reader: Reader) -> "SharedRandom":
         count = reader.uint(1)
-        if count > KEPT:
+        if count > MAX_VALUES_IN_HEADER:
             raise Malformed("too many shared random values")
         return cls(tuple((reader.uint(4), reader.take(VALUE_SIZE)) for _ in range(count)))
 
@@ -34,10 +34,10 @@ class SharedRandom:
 
     def drawn(self, value: bytes, unix_time: int) -> "SharedRandom":
         """Adds this value if another is due. A collection's day begins up to a day before the calendar's."""
-        day = (unix_time + NOTICE) // DAY + 2
+        day = (unix_time + MIN_LEAD_TIME_S) // DAY + 2
         if self.values and self.values[-1][0] >= day:
             return self
-        return SharedRandom((*self.values, (day, value))[-KEPT:])
+        return SharedRandom((*self.values, (day, value))[-MAX_VALUES_IN_HEADER:])
 
 
 NO_SHARED_RANDOM = SharedRandom()

@@ -8,13 +8,13 @@ import math
 from lanternfish.link import WIRE_BYTES, Link
 from lanternfish.wire import sizes
 
-TRAIN_TIME = 0.1
-MIN_TRAIN = 16
-ATTEMPTS = 4
+TRAIN_DURATION_S = 0.1
+MIN_TRAIN_CELLS = 16
+MAX_TRAIN_ATTEMPTS = 4
 
 
 def train_length(rate: float) -> int:
-    return max(MIN_TRAIN, math.ceil(rate * TRAIN_TIME / WIRE_BYTES))
+    return max(MIN_TRAIN_CELLS, math.ceil(rate * TRAIN_DURATION_S / WIRE_BYTES))
 
 
 def send_train(link: Link, circuit_id: int, cells: int, now: float) -> None:

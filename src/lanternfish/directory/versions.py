@@ -51,21 +51,21 @@ class Release(NamedTuple):
         return f"{self.major}.{self.minor}.{self.patch}"
 
 
-class Advice(NamedTuple):
+class UpgradeAdvice(NamedTuple):
     """Releases older than `recommended` warn their users. Those older than `required` stop taking part."""
 
     recommended: Release = Release()
     required: Release = Release()
 
     @classmethod
-    def read(cls, reader: Reader) -> "Advice":
+    def read(cls, reader: Reader) -> "UpgradeAdvice":
         return cls(Release.read(reader), Release.read(reader))
 
     def encode(self) -> bytes:
         return self.recommended.encode() + self.required.encode()
 
     @property
-    def demand(self) -> str | None:
+    def mandatory_upgrade_message(self) -> str | None:
         """Why this release must stay off the network, if it must."""
         if self.required <= RELEASE:
             return None
@@ -77,8 +77,8 @@ class Advice(NamedTuple):
     @property
     def warning(self) -> str | None:
         """What to tell the user of this release, if anything."""
-        if self.demand:
-            return f"{self.demand[0].upper()}{self.demand[1:]}."
+        if self.mandatory_upgrade_message:
+            return f"{self.mandatory_upgrade_message[0].upper()}{self.mandatory_upgrade_message[1:]}."
         if self.recommended <= RELEASE:
             return None
         return (
@@ -90,4 +90,4 @@ class Advice(NamedTuple):
 PROTOCOLS = Protocols(1, 2)
 OUTBOUND_PROTOCOL = 2  # the first with outbound-only relays, which users of protocol 1 must leave alone
 RELEASE = Release.parse(__version__)
-NO_ADVICE = Advice()
+NO_ADVICE = UpgradeAdvice()

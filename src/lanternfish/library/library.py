@@ -50,8 +50,8 @@ from lanternfish.library.requests import (
 from lanternfish.library.roles import MIXED_SHARES, Roles, roles_of
 from lanternfish.library.validation import absolute, catalogue_link, readable, refusing, sentence, share_link
 from lanternfish.manifest import ShareUri, shown
-from lanternfish.runtime.disks import missing_disk
-from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.disks import missing_disk_message
+from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
     LOCAL,
@@ -329,11 +329,13 @@ class Library:
         # A command that works alone finds these faults at once anyway, and waits for a disk that is away.
         if self.database.for_daemon and not _same_as(self.database.choices, request):
             try:
-                if cause := missing_disk(self.home, Path(request.to)):
+                if cause := missing_disk_message(self.home, Path(request.to)):
                     raise Refused(sentence(cause))
                 Destination(ShareUri.parse(request.link), Path(request.to)).close()
             except OSError as error:
-                raise Refused(f"Cannot save there: {explain(error)}. Choose another folder.") from None
+                raise Refused(
+                    f"Cannot save there: {describe_os_error(error)}. Choose another folder."
+                ) from None
         return request
 
     def _validated_publish(self, request: Publish) -> Publish:

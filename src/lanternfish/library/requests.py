@@ -10,12 +10,12 @@ import msgspec
 
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
-from lanternfish.runtime.units import MAX_DURATION, MAX_SIZE
+from lanternfish.runtime.units import MAX_DURATION_S, MAX_SIZE
 from lanternfish.store import UNCHANGED_RULES, SelectionRules
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 Files = Annotated[list[Count], msgspec.Meta(min_length=1)]
-Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
 Rate = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_SIZE)]  # less would be a mistake in the unit
 Traffic = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_SIZE)]
 Visibility = Literal["public", "hidden"]

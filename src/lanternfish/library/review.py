@@ -25,7 +25,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.keys import refuse_to_give_out
 from lanternfish.library.library import Library, refuse_if_barred
 from lanternfish.manifest import shown
-from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.store import LOCAL, UNCHANGED_RULES, SelectionRules, StoreError, below
 from lanternfish.store.disk import Stat
 from lanternfish.store.hashes import HashesByPath
@@ -155,7 +155,7 @@ def _survey(library: Library, draft: Choices, id: str, root: str) -> Survey:
     except (StoreError, Refused) as error:
         return Survey(rules, selection, str(error))
     except OSError as error:
-        return Survey(rules, selection, explain(error))
+        return Survey(rules, selection, describe_os_error(error))
     return Survey(rules, selection, None)
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lanternfish.library.requests import VerifyOptions
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.store import StoreError
 
 Options = TypeVar("Options", bound=VerifyOptions)
@@ -56,7 +56,7 @@ def refusing() -> Iterator[None]:
     except StoreError as error:
         raise Refused(str(error)) from None
     except OSError as error:
-        raise Refused(explain(error)) from None
+        raise Refused(describe_os_error(error)) from None
 
 
 def _spelled(parse: Callable[[str], object], text: str) -> str:

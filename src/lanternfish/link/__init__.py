@@ -5,8 +5,18 @@ circuits only by their numbers.
 """
 
 from lanternfish.link.cell import DATA, MAX_MESSAGE, WIRE_BYTES, Kind
-from lanternfish.link.link import Carried, Link
+from lanternfish.link.link import CircuitEndpoint, Link
 from lanternfish.link.links import Links
 from lanternfish.link.uplink import FlowQueue, Uplink
 
-__all__ = ["DATA", "MAX_MESSAGE", "WIRE_BYTES", "Carried", "FlowQueue", "Kind", "Link", "Links", "Uplink"]
+__all__ = [
+    "DATA",
+    "MAX_MESSAGE",
+    "WIRE_BYTES",
+    "CircuitEndpoint",
+    "FlowQueue",
+    "Kind",
+    "Link",
+    "Links",
+    "Uplink",
+]

@@ -10,12 +10,12 @@ from enum import IntEnum
 
 from lanternfish.wire import sizes
 
-INDEX = 4
+INDEX_SIZE = 4
 KIND_SHIFT = 24
 CIRCUIT_MASK = (1 << KIND_SHIFT) - 1
-STAMPED = 1 << 31  # in the head: the stamp in the delay report is the time when this cell left
+TIMESTAMP_FLAG = 1 << 31  # in the head: the stamp in the delay report is the time when this cell left
 LOSS_SHIFT, LOSS_MASK = 28, 7  # in a stamped head: how many of the other side's cells go missing
-KIND_AND_CIRCUIT = (1 << LOSS_SHIFT) - 1
+KIND_AND_CIRCUIT_MASK = (1 << LOSS_SHIFT) - 1
 
 HEADER = struct.Struct(">II")  # the head and the report
 

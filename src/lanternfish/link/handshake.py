@@ -15,16 +15,18 @@ from random import Random
 from typing import NamedTuple
 
 from lanternfish.crypto import KEY_SIZE, hybrid
-from lanternfish.link.cell import INDEX
+from lanternfish.link.cell import INDEX_SIZE
 from lanternfish.wire import sizes
 
 PROLOGUE = b"lanternfish link 1"
 REKEY_PROLOGUE = b"lanternfish rekey 1"
 
-MAC = COOKIE = 8
-TOKEN = 16
-MESSAGE = hybrid.MESSAGE_SIZE
-REPLY = hybrid.REPLY_OVERHEAD + INDEX + TOKEN  # the responder's index, and the token that resets it
+MAC_SIZE = COOKIE_SIZE = 8
+RESET_TOKEN_SIZE = 16
+NOISE_MESSAGE_SIZE = hybrid.MESSAGE_SIZE
+NOISE_REPLY_SIZE = (
+    hybrid.REPLY_OVERHEAD + INDEX_SIZE + RESET_TOKEN_SIZE
+)  # the responder's index, and the token that resets it
 
 
 class Hello(NamedTuple):
@@ -33,7 +35,7 @@ class Hello(NamedTuple):
     cookie: bytes  # just padding if the sender had none
 
 
-def mac(key: bytes, label: bytes, data: bytes, size: int = MAC) -> bytes:
+def mac(key: bytes, label: bytes, data: bytes, size: int = MAC_SIZE) -> bytes:
     return blake2s(data, digest_size=size, key=key, person=label).digest()
 
 
@@ -46,17 +48,19 @@ def hello(responder: bytes, message: bytes, cookie: bytes) -> bytes:
 
 
 def read_hello(responder: bytes, datagram: bytes) -> Hello | None:
-    end = MESSAGE + MAC
-    hello = Hello(datagram[:MESSAGE], datagram[MESSAGE:end], datagram[end : end + COOKIE])
+    end = NOISE_MESSAGE_SIZE + MAC_SIZE
+    hello = Hello(
+        datagram[:NOISE_MESSAGE_SIZE], datagram[NOISE_MESSAGE_SIZE:end], datagram[end : end + COOKIE_SIZE]
+    )
     return hello if hello.mac == mac(responder, b"hello", hello.message) else None
 
 
 def cookie_reply(message: bytes, cookie: bytes) -> bytes:
-    return message[:INDEX] + cookie + mac(cookie, b"cookie", message[:KEY_SIZE])
+    return message[:INDEX_SIZE] + cookie + mac(cookie, b"cookie", message[:KEY_SIZE])
 
 
 def read_cookie(message: bytes, datagram: bytes) -> bytes | None:
-    cookie = datagram[INDEX : INDEX + COOKIE]
+    cookie = datagram[INDEX_SIZE : INDEX_SIZE + COOKIE_SIZE]
     return cookie if datagram.startswith(cookie_reply(message, cookie)) else None
 
 
@@ -65,13 +69,13 @@ def reset(index: bytes, token: bytes) -> bytes:
 
 
 def read_reset(datagram: bytes) -> bytes | None:
-    token = datagram[INDEX : INDEX + TOKEN]
-    return token if datagram.startswith(reset(datagram[:INDEX], token)) else None
+    token = datagram[INDEX_SIZE : INDEX_SIZE + RESET_TOKEN_SIZE]
+    return token if datagram.startswith(reset(datagram[:INDEX_SIZE], token)) else None
 
 
 def rekey_bodies(message: bytes) -> tuple[bytes, bytes]:
     """Splits a Noise message, which is longer than a cell's body, into one REKEY for each of its two keys."""
-    return b"\0" + message[:KEY_SIZE], b"\1" + message[:INDEX] + message[KEY_SIZE:]
+    return b"\0" + message[:KEY_SIZE], b"\1" + message[:INDEX_SIZE] + message[KEY_SIZE:]
 
 
 class RekeyReader:
@@ -85,6 +89,6 @@ class RekeyReader:
     def read(self, body: bytes) -> bytes | None:
         if body[0] == 0:
             self._first = body[1 : 1 + KEY_SIZE]
-        elif self._first.startswith(body[1 : 1 + INDEX]):
-            return (self._first + body[1 + INDEX :])[:MESSAGE]
+        elif self._first.startswith(body[1 : 1 + INDEX_SIZE]):
+            return (self._first + body[1 + INDEX_SIZE :])[:NOISE_MESSAGE_SIZE]
         return None

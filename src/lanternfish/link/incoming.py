@@ -4,60 +4,72 @@ import hmac
 import math
 
 from lanternfish.link import handshake
+from lanternfish.link.acceptor import HalfOpenLink, LinkAcceptor
 from lanternfish.link.cell import KIND_SHIFT, Kind
-from lanternfish.link.gate import Gate, HalfOpen
-from lanternfish.link.sealed import SealedLink, Table
+from lanternfish.link.sealed import LinkTable, SealedLink
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import FlowQueue, Held
 from lanternfish.wire import Address, Malformed
 
-IDLE_TIMEOUT = 360  # longer than the other end waits, so that it is the one to close
-CHALLENGE_EVERY = 0.1
-MIN_REKEY_INTERVAL = 30
+IDLE_TIMEOUT_S = 360  # longer than the other end waits, so that it is the one to close
+PATH_CHALLENGE_INTERVAL_S = 0.1
+MIN_REKEY_INTERVAL_S = 30
 
 
 class IncomingLink(SealedLink):
-    __slots__ = ("_challenge", "_challenged_at", "_expiry", "_gate", "_offer", "_rekey_reader", "_rekeyed_at")
+    __slots__ = (
+        "_acceptor",
+        "_challenge",
+        "_challenged_at",
+        "_expiry",
+        "_pending_session",
+        "_rekey_reader",
+        "_rekeyed_at",
+    )
 
-    def __init__(self, table: Table, gate: Gate, opened: HalfOpen, now: float) -> None:
+    def __init__(self, table: LinkTable, acceptor: LinkAcceptor, opened: HalfOpenLink, now: float) -> None:
         super().__init__(table, opened.address, False, now)
         self.rtt = min(now - opened.since, 1.0)
-        self._gate = gate
+        self._acceptor = acceptor
         self._challenge: tuple[Address, bytes] | None = None
         self._challenged_at = self._rekeyed_at = -math.inf
         self._rekey_reader = handshake.RekeyReader()
         # new keys that we have agreed, and that the neighbour has yet to use
-        self._offer: Session | None = None
+        self._pending_session: Session | None = None
         self._add_session(opened.session)
         self._use(opened.session, now)
-        self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT)
+        self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT_S)
 
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
         """Drops the cell, since an incoming link that is not open never will be."""
 
-    def _came_differently(self, session: Session, source: Address, now: float) -> None:
-        if session is self._offer:
-            self._offer = None
+    def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
+        if session is self._pending_session:
+            self._pending_session = None
             self._use(session, now)
-        if source != self.address and now - self._challenged_at >= CHALLENGE_EVERY:
+        if source != self.address and now - self._challenged_at >= PATH_CHALLENGE_INTERVAL_S:
             # The source may be forged, to aim our traffic at somebody. It has to prove itself first.
             if not self._challenge or self._challenge[0] != source:
-                self._challenge = source, self._host.random.randbytes(handshake.TOKEN)
+                self._challenge = source, self._host.random.randbytes(handshake.RESET_TOKEN_SIZE)
             self._challenged_at = now
-            self._gate.challenge(self._seal(Kind.CHALLENGE << KIND_SHIFT, self._challenge[1]), source, now)
+            self._acceptor.challenge(
+                self._seal(Kind.CHALLENGE << KIND_SHIFT, self._challenge[1]), source, now
+            )
 
     def _answer_ping(self, now: float) -> None:
         # Each link has a flow queue, so without a rate limit many idle links could crowd out the circuits.
-        if self.circuits or self._gate.affords_courtesy(self.address, now):
+        if self.circuits or self._acceptor.may_answer_idle_ping(self.address, now):
             super()._answer_ping(now)
 
     def _on_control(self, kind: int, body: bytes, now: float) -> None:
         if kind == Kind.RESPONSE:
-            if self._challenge and hmac.compare_digest(body[: handshake.TOKEN], self._challenge[1]):
+            if self._challenge and hmac.compare_digest(
+                body[: handshake.RESET_TOKEN_SIZE], self._challenge[1]
+            ):
                 self.address, self._challenge = self._challenge[0], None
         elif kind == Kind.REKEY:
             message = self._rekey_reader.read(body)
-            if message and now - self._rekeyed_at >= MIN_REKEY_INTERVAL:
+            if message and now - self._rekeyed_at >= MIN_REKEY_INTERVAL_S:
                 self._rekey(message, now)
         else:
             self._host.drops["unexpected link cell"] += 1
@@ -69,17 +81,17 @@ class IncomingLink(SealedLink):
         """
         self._rekeyed_at = now
         try:
-            self._offer, reply = self._gate.respond(handshake.REKEY_PROLOGUE, message, now)
+            self._pending_session, reply = self._acceptor.respond(handshake.REKEY_PROLOGUE, message, now)
         except Malformed:
             self._host.drops["bad handshake"] += 1
             return
-        self._add_session(self._offer)
+        self._add_session(self._pending_session)
         self._control.push(Kind.REKEYED, reply, now)
 
     def _expire(self, now: float) -> None:
-        if self.circuits or now < self.heard_at + IDLE_TIMEOUT:
-            self._slim()
-            self._expiry.set(now + IDLE_TIMEOUT / 4)
+        if self.circuits or now < self.heard_at + IDLE_TIMEOUT_S:
+            self._free_idle_memory()
+            self._expiry.set(now + IDLE_TIMEOUT_S / 4)
         else:
             self._end(now)
 

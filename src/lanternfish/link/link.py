@@ -12,7 +12,7 @@ from lanternfish.wire import Address, Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
 
-class Carried(Protocol):
+class CircuitEndpoint(Protocol):
     """A circuit's end of a link, which receives that circuit's cells."""
 
     def on_cell(self, kind: Kind, body: bytes, now: float) -> None: ...
@@ -20,34 +20,34 @@ class Carried(Protocol):
     def on_link_lost(self, now: float) -> None: ...
 
 
-class Switchboard(Protocol):
+class LinkDispatcher(Protocol):
     """Where a link delivers messages, and cells for circuits that it does not know."""
 
     host: Host
-    on_stray: Callable[["Link", Kind, int, bytes, float], None]
-    headings: dict[int, Callable[["Link", bytes, float], None]]
+    on_unknown_circuit: Callable[["Link", Kind, int, bytes, float], None]
+    message_handlers: dict[int, Callable[["Link", bytes, float], None]]
 
 
 class Link(ABC):
     __slots__ = (
         "_common_flow_queue",
+        "_dispatcher",
         "_host",
-        "_switchboard",
         "_uplink",
         "address",
         "circuits",
         "closed",
+        "healthy_at",
         "heard_at",
         "is_open",
         "neighbour_key",
         "outgoing",
         "rtt",
-        "sound_at",
         "standing",
     )
 
     def __init__(
-        self, switchboard: Switchboard, uplink: Uplink, address: Address, outgoing: bool, now: float
+        self, dispatcher: LinkDispatcher, uplink: Uplink, address: Address, outgoing: bool, now: float
     ) -> None:
         self.address = address
         self.outgoing = (
@@ -59,15 +59,15 @@ class Link(ABC):
         self.closed = False
         self.rtt = 0.0
         self.heard_at = now
-        self.sound_at = -math.inf  # when the neighbour last reported little loss and delay for our cells
-        self.circuits: dict[int, Carried] = {}
-        self._switchboard = switchboard
-        self._host = switchboard.host
+        self.healthy_at = -math.inf  # when the neighbour last reported little loss and delay for our cells
+        self.circuits: dict[int, CircuitEndpoint] = {}
+        self._dispatcher = dispatcher
+        self._host = dispatcher.host
         self._uplink = uplink
         self._common_flow_queue: FlowQueue | None = None  # most links never need one
 
     @property
-    def kept_waiting(self) -> bool:
+    def is_neighbour_busy(self) -> bool:
         """Whether the neighbour sent a COOKIE but no REPLY, which means that it is alive and busy."""
         return False
 
@@ -87,10 +87,10 @@ class Link(ABC):
         self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
         self._common_flow_queue.push(kind, body, now, circuit_id)
 
-    def send_message(self, heading: int, body: bytes, now: float) -> None:
-        self.send(Kind.MESSAGE, 0, bytes([heading]) + sized(body), now)
+    def send_message(self, message_type: int, body: bytes, now: float) -> None:
+        self.send(Kind.MESSAGE, 0, bytes([message_type]) + sized(body), now)
 
-    def favour_messages(self, weight: float) -> None:
+    def set_message_weight(self, weight: float) -> None:
         """Gives this link's messages as many turns in the uplink as `weight` other flow queues."""
         self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
         self._common_flow_queue.weight = weight
@@ -114,15 +114,15 @@ class Link(ABC):
         kind, circuit_id = head >> KIND_SHIFT, head & CIRCUIT_MASK
         if kind == Kind.MESSAGE:
             self._deliver_message(body, now)
-        elif carried := self.circuits.get(circuit_id):
-            carried.on_cell(CIRCUIT_KINDS[kind], body, now)
+        elif endpoint := self.circuits.get(circuit_id):
+            endpoint.on_cell(CIRCUIT_KINDS[kind], body, now)
         else:
-            self._switchboard.on_stray(self, CIRCUIT_KINDS[kind], circuit_id, body, now)
+            self._dispatcher.on_unknown_circuit(self, CIRCUIT_KINDS[kind], circuit_id, body, now)
 
     def _deliver_message(self, body: bytes, now: float) -> None:
         reader = Reader(body)
         try:
-            handler, message = self._switchboard.headings[reader.uint(1)], reader.sized()
+            handler, message = self._dispatcher.message_handlers[reader.uint(1)], reader.sized()
         except (KeyError, Malformed):
             self._host.drops["bad link message"] += 1
         else:
@@ -130,28 +130,28 @@ class Link(ABC):
 
     def _lose(self, circuit_ids: list[int], now: float) -> None:
         for circuit_id in circuit_ids:
-            if carried := self.circuits.pop(circuit_id, None):
-                carried.on_link_lost(now)
+            if endpoint := self.circuits.pop(circuit_id, None):
+                endpoint.on_link_lost(now)
 
     def _lose_all_soon(self, now: float) -> None:
         # This is deferred, because the caller of `close` may be one of those circuits.
         self._host.timer(lambda now: self._lose(list(self.circuits), now), now)
 
 
-class Loop(Link):
+class LoopbackLink(Link):
     """One end of a relay's link to itself. Its cells never leave the process."""
 
     def __init__(
         self,
-        switchboard: Switchboard,
+        dispatcher: LinkDispatcher,
         uplink: Uplink,
         address: Address,
         now: float,
-        other: "Loop | None" = None,
+        other: "LoopbackLink | None" = None,
     ) -> None:
-        super().__init__(switchboard, uplink, address, other is None, now)
+        super().__init__(dispatcher, uplink, address, other is None, now)
         self.is_open = True
-        self._other = other or Loop(switchboard, uplink, address, now, self)
+        self._other = other or LoopbackLink(dispatcher, uplink, address, now, self)
         self._arrived: list[tuple[int, bytes]] = []  # emptied in every turn
         self._timer = self._host.timer(self._deliver_arrived)
 

@@ -8,10 +8,10 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host, TokenBucket, budget, ignore
 from lanternfish.link import handshake
-from lanternfish.link.cell import INDEX, WIRE_BYTES, Kind
-from lanternfish.link.gate import Gate, netblock_of
+from lanternfish.link.acceptor import LinkAcceptor, netblock_of
+from lanternfish.link.cell import INDEX_SIZE, WIRE_BYTES, Kind
 from lanternfish.link.incoming import IncomingLink
-from lanternfish.link.link import Link, Loop
+from lanternfish.link.link import Link, LoopbackLink
 from lanternfish.link.meters import LAGS_IN_A_DELAY
 from lanternfish.link.outgoing import DummyLink, OutgoingLink
 from lanternfish.link.sealed import SealedLink
@@ -21,22 +21,22 @@ from lanternfish.link.uplink_estimator import MIN_QUEUE, UplinkEstimator
 from lanternfish.wire import Address, sizes
 
 # At either limit an old link without circuits is closed. If there is none, the new link is refused.
-MAX_INCOMING = budget.INCOMING_LINKS.entries
-MAX_INCOMING_BY_NETBLOCK = 128  # many users may share an address
-EVICTION_SEARCH = 128
+MAX_INCOMING_LINKS = budget.INCOMING_LINKS.entries
+MAX_INCOMING_LINKS_PER_NETBLOCK = 128  # many users may share an address
+MAX_EVICTION_CANDIDATES = 128
 # Listed relays' standing links are spared up to this part of the table. The rest is for everybody else, such
 # as an authority's colleagues.
-MAX_SPARED_FRACTION = 0.75
+MAX_PROTECTED_LINKS_FRACTION = 0.75
 
 # The rate limit for repeated HELLOs, over all links that are opening. Beyond it, repeats are not sent.
-LATE_HELLO_FRACTION = 0.05  # of the uplink
-LATE_HELLO_BURST = 48  # the repeats for two neighbours that never answer
+HELLO_RETRY_UPLINK_FRACTION = 0.05  # of the uplink
+HELLO_RETRY_BURST = 48  # the repeats for two neighbours that never answer
 
-NEIGHBOURS_ASKED = 3
-FRESH_FOR = 0.5
-SECOND_OPINION_EVERY = 0.4
-OPINION_LASTS = 1.5  # long enough for the answer to the next ping to arrive
-LOOP_RATE = 1e9
+NEIGHBOURS_PINGED_FOR_DELAY = 3
+DELAY_SAMPLE_LIFETIME_S = 0.5
+CROSS_CHECK_PING_INTERVAL_S = 0.4
+CROSS_CHECK_LIFETIME_S = 1.5  # long enough for the answer to the next ping to arrive
+LOOPBACK_BYTES_PER_S = 1e9
 
 
 class Links:
@@ -52,14 +52,16 @@ class Links:
         identity: PrivateKey | None = None,
         ceiling: float | None = None,
         testing: bool = False,
-        most_outgoing: float = math.inf,
+        max_outgoing: float = math.inf,
     ) -> None:
-        """Beyond `most_outgoing`, the oldest link without circuits is closed. Those with circuits stay."""
+        """Beyond `max_outgoing`, the oldest link without circuits is closed. Those with circuits stay."""
         self.host = host
         self.testing = testing  # many nodes may share an address
-        self.uplink = Uplink(host, UplinkEstimator(ceiling, self._ask_others), at_relay=identity is not None)
-        self.on_stray: Callable[[Link, Kind, int, bytes, float], None] = self._drop_stray
-        self.headings: dict[int, Callable[[Link, bytes, float], None]] = {}
+        self.uplink = Uplink(
+            host, UplinkEstimator(ceiling, self._ping_other_neighbours), at_relay=identity is not None
+        )
+        self.on_unknown_circuit: Callable[[Link, Kind, int, bytes, float], None] = self._drop_unknown_circuit
+        self.message_handlers: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
         self.is_outbound_relay: Callable[[bytes], bool] = lambda key: False
         self.is_busy: Callable[[], bool] = lambda: False  # while it is, only relays get new links
@@ -74,12 +76,12 @@ class Links:
         self._outgoing: dict[tuple[Address, bytes] | DummyLink, OutgoingLink] = {}
         self._incoming: dict[SealedLink, None] = {}  # ordered sets
         self._by_netblock: dict[str, dict[SealedLink, None]] = {}
-        self._spared: set[SealedLink] = set()  # the standing links that are not closed to make room
-        self._most_outgoing = most_outgoing
-        self._late_hellos = TokenBucket(LATE_HELLO_BURST)
-        self._second_opinion_at = 0.0
-        self._loop: Loop | None = None
-        self._gate = identity and Gate(
+        self._protected: set[SealedLink] = set()  # the standing links that are not closed to make room
+        self._max_outgoing = max_outgoing
+        self._hello_retries = TokenBucket(HELLO_RETRY_BURST)
+        self._next_cross_check_at = 0.0
+        self._loop: LoopbackLink | None = None
+        self._acceptor = identity and LinkAcceptor(
             host,
             identity,
             self.uplink,
@@ -91,46 +93,49 @@ class Links:
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
         if len(datagram) != sizes.CELL:
-            if not (self._gate and self._gate.answer_probe(datagram, source, now)):
+            if not (self._acceptor and self._acceptor.answer_probe(datagram, source, now)):
                 self.host.drops["wrong size"] += 1
-        elif known := self.by_index.get(datagram[:INDEX]):
+        elif known := self.by_index.get(datagram[:INDEX_SIZE]):
             link, session = known
-            if cell := session.opener.open(datagram[INDEX:]):
+            if cell := session.opener.open(datagram[INDEX_SIZE:]):
                 link.receive(session, cell, source, now)
             else:
                 self.host.drops["forged or repeated cell"] += 1
-        elif dialling := self.dialling.get(datagram[:INDEX]):
+        elif dialling := self.dialling.get(datagram[:INDEX_SIZE]):
             dialling.answered(datagram, now)
-        elif self._gate and datagram[:INDEX] in self._gate.half_open:
-            self._admit(self._gate, datagram, source, now)
+        elif self._acceptor and datagram[:INDEX_SIZE] in self._acceptor.half_open:
+            self._admit(self._acceptor, datagram, source, now)
         elif token := handshake.read_reset(datagram):
             if forgotten := self.by_token.get(token):
                 forgotten.reset(now)
-        elif self._gate:
-            self._gate.receive(datagram, source, now)
+        elif self._acceptor:
+            self._acceptor.receive(datagram, source, now)
         else:
             self.host.drops["unknown link"] += 1
 
-    def connect(self, address: Address, key: bytes, now: float, *, gently: bool = False) -> Link:
+    def connect(self, address: Address, key: bytes, now: float, *, low_retry: bool = False) -> Link:
         """Returns the link to that neighbour, which may not be open yet.
 
-        A `gently` dialled one retries less.
+        A `low_retry` dialled one retries less.
         """
-        if self._gate and key == self._gate.identity.public:
+        if self._acceptor and key == self._acceptor.identity.public:
             if not self._loop or self._loop.closed:
-                self._loop = Loop(
-                    self, Uplink(self.host, UplinkEstimator(LOOP_RATE, self._ask_others)), address, now
+                self._loop = LoopbackLink(
+                    self,
+                    Uplink(self.host, UplinkEstimator(LOOPBACK_BYTES_PER_S, self._ping_other_neighbours)),
+                    address,
+                    now,
                 )
             return self._loop
         if (address, key) not in self._outgoing:
-            self._close_idle(self._outgoing.values(), self._most_outgoing * self.host.room - 1, now)
-            self._outgoing[address, key] = OutgoingLink(self, address, key, now, gently=gently)
+            self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room - 1, now)
+            self._outgoing[address, key] = OutgoingLink(self, address, key, now, low_retry=low_retry)
         return self._outgoing[address, key]
 
     def expect_calls(self, admits_call: Callable[[bytes, float], bool]) -> None:
         """Answers the datagrams that pass this test even when the ration of RESETs is used up."""
-        assert self._gate, "only a node that accepts links can be called"
-        self._gate.admits_call = admits_call
+        assert self._acceptor, "only a node that accepts links can be called"
+        self._acceptor.admits_call = admits_call
 
     def hang_up(self, address: Address, key: bytes, now: float) -> None:
         """Closes the link to that neighbour, unless a circuit is using it."""
@@ -146,7 +151,7 @@ class Links:
         """
         link: Link
         if (address, key) in self._outgoing:
-            self._close_idle(self._outgoing.values(), self._most_outgoing * self.host.room - 1, now)
+            self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room - 1, now)
             link = DummyLink(self, address, key, now)
             self._outgoing[link] = link
         else:
@@ -159,16 +164,19 @@ class Links:
     def downlink_delay(self, now: float) -> float:
         """The queueing delay in a user's own downlink, in seconds: what all its links have in common."""
         links = [link for link in self._outgoing.values() if link.is_open]
-        delay = min((link.meter.inward_s for link in links if now - link.heard_at < FRESH_FOR), default=0.0)
+        delay = min(
+            (link.meter.inward_s for link in links if now - link.heard_at < DELAY_SAMPLE_LIFETIME_S),
+            default=0.0,
+        )
         # The queue may instead be at the one or two relays that we hear from, so we ping another. If the
         # queue is not ours, that link will show none.
-        quiet = [link for link in links if link.circuits and now - link.heard_at >= FRESH_FOR]
+        quiet = [link for link in links if link.circuits and now - link.heard_at >= DELAY_SAMPLE_LIFETIME_S]
         if quiet and delay > MIN_QUEUE:
             other = max(quiet, key=lambda link: link.heard_at)
-            if now >= self._second_opinion_at:
-                self._second_opinion_at = now + SECOND_OPINION_EVERY
+            if now >= self._next_cross_check_at:
+                self._next_cross_check_at = now + CROSS_CHECK_PING_INTERVAL_S
                 other.ping(now)
-            if now - other.heard_at < OPINION_LASTS:
+            if now - other.heard_at < CROSS_CHECK_LIFETIME_S:
                 delay = min(delay, other.meter.inward_s)
         return max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
 
@@ -195,21 +203,21 @@ class Links:
 
     def fit(self, now: float) -> None:
         """Shrinks the tables to the host's `room`. Links that carry circuits stay."""
-        self._close_idle(self._incoming, MAX_INCOMING * self.host.room, now)
-        self._close_idle(self._outgoing.values(), self._most_outgoing * self.host.room, now)
+        self._close_idle(self._incoming, MAX_INCOMING_LINKS * self.host.room, now)
+        self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room, now)
         self.uplink.fit()
 
     def is_free(self, index: bytes) -> bool:
-        tables = self.by_index, self.dialling, self._gate.half_open if self._gate else {}
+        tables = self.by_index, self.dialling, self._acceptor.half_open if self._acceptor else {}
         return not any(index in table for table in tables)
 
     def new_index(self) -> bytes:
         while True:
-            if self.is_free(index := self.host.random.randbytes(INDEX)):
+            if self.is_free(index := self.host.random.randbytes(INDEX_SIZE)):
                 return index
 
-    def affords_hello(self, now: float) -> bool:
-        return self._late_hellos.take(LATE_HELLO_FRACTION * self.uplink.rate / WIRE_BYTES, now)
+    def may_retry_hello(self, now: float) -> bool:
+        return self._hello_retries.take(HELLO_RETRY_UPLINK_FRACTION * self.uplink.rate / WIRE_BYTES, now)
 
     def remove(self, link: SealedLink) -> None:
         if isinstance(link, OutgoingLink):
@@ -217,39 +225,41 @@ class Links:
             return
         if self.standing.get(link.neighbour_key) is link:
             del self.standing[link.neighbour_key]
-        self._spared.discard(link)
+        self._protected.discard(link)
         del self._incoming[link], self._by_netblock[link.netblock][link]
         if not self._by_netblock[link.netblock]:
             del self._by_netblock[link.netblock]
 
-    def _admit(self, gate: Gate, datagram: bytes, source: Address, now: float) -> None:
-        opened = gate.half_open[datagram[:INDEX]]
-        cell = opened.session.opener.open(datagram[INDEX:])
+    def _admit(self, acceptor: LinkAcceptor, datagram: bytes, source: Address, now: float) -> None:
+        opened = acceptor.half_open[datagram[:INDEX_SIZE]]
+        cell = opened.session.opener.open(datagram[INDEX_SIZE:])
         if cell is None:
             self.host.drops["forged or repeated cell"] += 1
             return
-        gate.forget(opened.session.index)
+        acceptor.forget(opened.session.index)
         siblings = self._by_netblock.get(netblock_of(opened.address, self.testing), {})
-        fits = self.is_relay(opened.address) or self._make_room(siblings, MAX_INCOMING_BY_NETBLOCK, now)
-        if not fits or not self._make_room(self._incoming, int(MAX_INCOMING * self.host.room), now):
+        fits = self.is_relay(opened.address) or self._make_room(
+            siblings, MAX_INCOMING_LINKS_PER_NETBLOCK, now
+        )
+        if not fits or not self._make_room(self._incoming, int(MAX_INCOMING_LINKS * self.host.room), now):
             self.host.drops["too many links"] += 1
             return
-        link = IncomingLink(self, gate, opened, now)
+        link = IncomingLink(self, acceptor, opened, now)
         self._incoming[link] = self._by_netblock.setdefault(link.netblock, {})[link] = None
         link.receive(opened.session, cell, source, now)
 
     def _is_idle(self, link: SealedLink) -> bool:
         """Whether the link may be closed to make room."""
-        return not (link.circuits or link.standing or self._spare(link))
+        return not (link.circuits or link.standing or self._protect_from_eviction(link))
 
-    def _spare(self, link: SealedLink) -> bool:
+    def _protect_from_eviction(self, link: SealedLink) -> bool:
         """Spares a listed relay's standing link, if there is a place for it. Returns whether it is spared."""
-        self._spared.discard(link)
+        self._protected.discard(link)
         key = link.neighbour_key
-        has_place = len(self._spared) < MAX_SPARED_FRACTION * MAX_INCOMING * self.host.room
+        has_place = len(self._protected) < MAX_PROTECTED_LINKS_FRACTION * MAX_INCOMING_LINKS * self.host.room
         if has_place and self.standing.get(key) is link and self.is_outbound_relay(key):
-            self._spared.add(link)
-        return link in self._spared
+            self._protected.add(link)
+        return link in self._protected
 
     def _close_idle(self, links: Collection[SealedLink], limit: float, now: float) -> None:
         """Closes the oldest idle links, until no more than `limit` links are left."""
@@ -260,20 +270,20 @@ class Links:
     def _make_room(self, links: dict[SealedLink, None], limit: int, now: float) -> bool:
         if len(links) < limit:
             return True
-        for link in list(itertools.islice(links, EVICTION_SEARCH)):
+        for link in list(itertools.islice(links, MAX_EVICTION_CANDIDATES)):
             if self._is_idle(link):
                 link.close(now)
                 return True
             links[link] = links.pop(link)  # to the back, so that the next search looks at others
         return False
 
-    def _ask_others(self, neighbours: Container[str], now: float) -> bool:
+    def _ping_other_neighbours(self, neighbours: Container[str], now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))
         others = (link for link in links if link.is_open and link.netblock not in neighbours)
-        asked = list(itertools.islice(others, NEIGHBOURS_ASKED))
+        asked = list(itertools.islice(others, NEIGHBOURS_PINGED_FOR_DELAY))
         for link in asked:
             link.ping(now)
         return bool(asked)
 
-    def _drop_stray(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
+    def _drop_unknown_circuit(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
         self.host.drops["unknown circuit"] += 1

@@ -9,10 +9,10 @@ from typing import Protocol
 from lanternfish.crypto.hybrid import Initiator
 from lanternfish.host import budget, ignore
 from lanternfish.link import handshake
-from lanternfish.link.cell import INDEX, Kind
+from lanternfish.link.cell import INDEX_SIZE, Kind
 from lanternfish.link.link import Link
 from lanternfish.link.meters import DelayMeter
-from lanternfish.link.sealed import SealedLink, Table
+from lanternfish.link.sealed import LinkTable, SealedLink
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import FlowQueue, Held
 from lanternfish.wire import Address, Malformed
@@ -21,28 +21,28 @@ from lanternfish.wire import Address, Malformed
 HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5, 0.5), (5, 2.0))
 # Later rounds are rate-limited. HELLOs go ahead of every circuit, and when many neighbours die at once their
 # copies would fill the uplink.
-FREE_HELLO_ROUNDS = 2
+UNLIMITED_HELLO_ROUNDS = 2
 # For an authority, which everybody dials. Its silence more often means overload than loss, and more copies
 # would add to the overload.
-GENTLE_HELLO_ROUNDS = ((1, 0.5), (1, 1.5), (1, 3.0))
-GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME = (0, 1, 1), 1.5
+LOW_RETRY_HELLO_ROUNDS = ((1, 0.5), (1, 1.5), (1, 3.0))
+LOW_RETRY_PING_ROUNDS, LOW_RETRY_PING_ROUND_S = (0, 1, 1), 1.5
 
 # Cells kept while links open. Beyond either limit new ones are dropped.
-MAX_HELD_BY_LINK = 256
-MAX_HELD = budget.HELD_CELLS.entries
+MAX_HELD_CELLS_PER_LINK = 256
+MAX_HELD_CELLS = budget.HELD_CELLS.entries
 
-UNMEASURED_RTT = 0.3
-IDLE_TIMEOUT = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
-KEEPALIVE_INTERVAL = 25  # a NAT may forget a mapping after 30 s
+INITIAL_RTT_S = 0.3
+IDLE_TIMEOUT_S = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
+KEEPALIVE_INTERVAL_S = 25  # a NAT may forget a mapping after 30 s
 # A user opens its links in a burst, which queues in a slow modem, and the delay meter would take that delay
 # for its baseline. So a quiet link pings again after these times. A lower delay counts once it is seen twice.
-CALIBRATION_PINGS = 0.8, 1.6, 2.4, 4.0
-REKEY_AFTER = 600
-REKEY_RETRY_AFTER = 4
-DUMMY_LINGERS = 1.0  # to absorb further copies of the REPLY, which would each get a RESET
+CALIBRATION_PING_DELAYS_S = 0.8, 1.6, 2.4, 4.0
+REKEY_AFTER_S = 600
+REKEY_RETRY_AFTER_S = 4
+DUMMY_LINK_LINGER_S = 1.0  # to absorb further copies of the REPLY, which would each get a RESET
 
 
-class Dialler(Table, Protocol):
+class OutgoingLinkTable(LinkTable, Protocol):
     by_token: dict[bytes, "OutgoingLink"]
     dialling: dict[bytes, "OutgoingLink"]
     held: int
@@ -52,21 +52,21 @@ class Dialler(Table, Protocol):
 
     def is_free(self, index: bytes) -> bool: ...
 
-    def affords_hello(self, now: float) -> bool: ...
+    def may_retry_hello(self, now: float) -> bool: ...
 
 
 class OutgoingLink(SealedLink):
     __slots__ = (
         "_cookie",
         "_creating_since",
-        "_dialler",
         "_first_answer_after",
-        "_gently",
         "_held",
         "_hello_round",
         "_index",
         "_initiator",
         "_keyed_at",
+        "_low_retry",
+        "_outgoing_table",
         "_timer",
         "_token",
         "_unanswered_creates",
@@ -75,34 +75,34 @@ class OutgoingLink(SealedLink):
     )
 
     def __init__(
-        self, table: Dialler, address: Address, key: bytes, now: float, *, gently: bool = False
+        self, table: OutgoingLinkTable, address: Address, key: bytes, now: float, *, low_retry: bool = False
     ) -> None:
         super().__init__(table, address, True, now)
         self.key = key
         # Told the first handshake's round trip, or None if it failed.
         self.on_handshake: Callable[[float | None, float], object] = ignore
         self._first_answer_after: float | None = None
-        self.rtt = UNMEASURED_RTT
-        self._dialler = table
+        self.rtt = INITIAL_RTT_S
+        self._outgoing_table = table
         self._initiator: Initiator | None = None
         self._index = self._token = self._cookie = b""  # `_index` is for the session to come
         self._held: list[tuple[FlowQueue, Held | None]] = []
         self._unanswered_creates: set[int] = set()
         self._creating_since = now
-        self._gently = gently
-        if gently:
-            self._ping_rounds, self._round_time = GENTLE_PING_ROUNDS, GENTLE_ROUND_TIME
+        self._low_retry = low_retry
+        if low_retry:
+            self._ping_rounds, self._round_time = LOW_RETRY_PING_ROUNDS, LOW_RETRY_PING_ROUND_S
         self._hello_round = 0
         self._keyed_at = now
-        self._timer = self._host.timer(self._tend, now)
+        self._timer = self._host.timer(self._on_timer, now)
 
     @property
-    def kept_waiting(self) -> bool:
+    def is_neighbour_busy(self) -> bool:
         return bool(self._cookie) and not self._token
 
     @property
     def _hello_rounds(self) -> tuple[tuple[int, float], ...]:
-        return GENTLE_HELLO_ROUNDS if self._gently else HELLO_ROUNDS
+        return LOW_RETRY_HELLO_ROUNDS if self._low_retry else HELLO_ROUNDS
 
     def answered(self, datagram: bytes, now: float) -> None:
         """Handles a datagram that may be a REPLY or a COOKIE."""
@@ -113,24 +113,26 @@ class OutgoingLink(SealedLink):
             self._note_answer(now)
             if cookie != self._cookie:
                 first, self._cookie = not self._cookie, cookie
-                self._say_hello(self._hello_rounds[0][0] * first, now)
-        elif self._finish(datagram[INDEX : INDEX + handshake.REPLY], now):
+                self._send_hello(self._hello_rounds[0][0] * first, now)
+        elif self._finish(datagram[INDEX_SIZE : INDEX_SIZE + handshake.NOISE_REPLY_SIZE], now):
             if not isinstance(self, DummyLink):
-                self._dialler.on_opened(self, self.key, now)  # first, so that its cells lead any CREATE
+                self._outgoing_table.on_opened(
+                    self, self.key, now
+                )  # first, so that its cells lead any CREATE
             self._report_handshake(self._first_answer_after, now)
             self._opened(now)
 
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
         if self.closed or (cell is None and (flow_queue, None) in self._held):
             return
-        if len(self._held) >= MAX_HELD_BY_LINK or self._dialler.held >= MAX_HELD:
+        if len(self._held) >= MAX_HELD_CELLS_PER_LINK or self._outgoing_table.held >= MAX_HELD_CELLS:
             self._host.drops["link not open"] += 1
             return
         self._held.append((flow_queue, cell))
-        self._dialler.held += 1
+        self._outgoing_table.held += 1
 
     def renew(self, now: float) -> None:
-        if self.is_open and now > self._sent_at + IDLE_TIMEOUT / 10:
+        if self.is_open and now > self._sent_at + IDLE_TIMEOUT_S / 10:
             self.ping(now)  # a cell, so that the neighbour keeps its end too
 
     def reset(self, now: float) -> None:
@@ -155,24 +157,24 @@ class OutgoingLink(SealedLink):
             self._creating_since = now
         self._unanswered_creates.add(circuit_id)
 
-    def _tend(self, now: float) -> None:
+    def _on_timer(self, now: float) -> None:
         if not self.is_open:
             self._dial(now)
             return
         in_use = self.standing or bool(self.circuits)
-        if not in_use and now - self._sent_at >= IDLE_TIMEOUT:
+        if not in_use and now - self._sent_at >= IDLE_TIMEOUT_S:
             self.close(now)
             return
-        self._slim()
-        self._timer.set(now + KEEPALIVE_INTERVAL)
-        if self._initiator or (in_use and now - self._keyed_at >= REKEY_AFTER):
+        self._free_idle_memory()
+        self._timer.set(now + KEEPALIVE_INTERVAL_S)
+        if self._initiator or (in_use and now - self._keyed_at >= REKEY_AFTER_S):
             self._initiator = self._initiator or self._initiate(handshake.REKEY_PROLOGUE)
             for body in handshake.rekey_bodies(self._initiator.message):
                 self._control.push(Kind.REKEY, body, now)
-            self._timer.set(now + REKEY_RETRY_AFTER)
-        elif in_use and self._dialler.behind_nat:
-            if now < self._sent_at + KEEPALIVE_INTERVAL:
-                self._timer.set(self._sent_at + KEEPALIVE_INTERVAL)
+            self._timer.set(now + REKEY_RETRY_AFTER_S)
+        elif in_use and self._outgoing_table.behind_nat:
+            if now < self._sent_at + KEEPALIVE_INTERVAL_S:
+                self._timer.set(self._sent_at + KEEPALIVE_INTERVAL_S)
             elif self.circuits:
                 self.ping(now)
             else:
@@ -189,22 +191,22 @@ class OutgoingLink(SealedLink):
             self._keyed_at = now
         copies, wait = self._hello_rounds[self._hello_round]
         self._hello_round += 1
-        if self._gently and self._cookie:
+        if self._low_retry and self._cookie:
             copies = 0  # an authority that is silent after a COOKIE is too busy for us
-        elif self._hello_round > FREE_HELLO_ROUNDS:
-            copies = sum(self._dialler.affords_hello(now) for _ in range(copies))
-        self._say_hello(copies, now)
+        elif self._hello_round > UNLIMITED_HELLO_ROUNDS:
+            copies = sum(self._outgoing_table.may_retry_hello(now) for _ in range(copies))
+        self._send_hello(copies, now)
         self._timer.set(now + wait)
 
     def _initiate(self, prologue: bytes) -> Initiator:
         while True:
             initiator = Initiator(self.key, prologue, self._host.random)
-            self._index = initiator.message[:INDEX]
-            if self._dialler.is_free(self._index):
-                self._dialler.dialling[self._index] = self
+            self._index = initiator.message[:INDEX_SIZE]
+            if self._outgoing_table.is_free(self._index):
+                self._outgoing_table.dialling[self._index] = self
                 return initiator
 
-    def _say_hello(self, copies: int, now: float) -> None:
+    def _send_hello(self, copies: int, now: float) -> None:
         assert self._initiator
         hello = handshake.hello(self.key, self._initiator.message, self._cookie)
         for _ in range(copies):
@@ -217,14 +219,14 @@ class OutgoingLink(SealedLink):
         except Malformed:
             self._host.drops["bad handshake"] += 1
             return False
-        del self._dialler.dialling[self._index]
+        del self._outgoing_table.dialling[self._index]
         if not self.is_open:
             self._note_answer(now)
             self.rtt = min(now - self._keyed_at, 1.0)
         self._forget_token()
-        self._token = payload[INDEX:]
-        self._dialler.by_token.setdefault(self._token, self)
-        session = Session(keys, self._index, payload[:INDEX])
+        self._token = payload[INDEX_SIZE:]
+        self._outgoing_table.by_token.setdefault(self._token, self)
+        session = Session(keys, self._index, payload[:INDEX_SIZE])
         self._initiator = None
         self._keyed_at = self.heard_at = now
         self._add_session(session)
@@ -232,7 +234,7 @@ class OutgoingLink(SealedLink):
         return True
 
     def _opened(self, now: float) -> None:
-        self._timer.set(now + KEEPALIVE_INTERVAL)
+        self._timer.set(now + KEEPALIVE_INTERVAL_S)
         for flow_queue, cell in self._release():
             if cell:
                 kind, body, circuit_id = cell
@@ -241,7 +243,9 @@ class OutgoingLink(SealedLink):
                 flow_queue.wake(now)
         # The neighbour has no link until a cell arrives, and our delay meter no baseline until one returns.
         self.ping(now)
-        for delay in CALIBRATION_PINGS if self._dialler.is_user and not self._gently else ():
+        for delay in (
+            CALIBRATION_PING_DELAYS_S if self._outgoing_table.is_user and not self._low_retry else ()
+        ):
             self._host.timer(self._calibrate, now + delay)
 
     def _note_answer(self, now: float) -> None:
@@ -254,35 +258,35 @@ class OutgoingLink(SealedLink):
         on_handshake(rtt, now)
 
     def _calibrate(self, now: float) -> None:
-        if self.is_open and now > self._sent_at + CALIBRATION_PINGS[0] / 2:
+        if self.is_open and now > self._sent_at + CALIBRATION_PING_DELAYS_S[0] / 2:
             self.ping(now)
 
     def _release(self) -> list[tuple[FlowQueue, Held | None]]:
         held, self._held = self._held, []
-        self._dialler.held -= len(held)
+        self._outgoing_table.held -= len(held)
         return held
 
-    def _came_differently(self, session: Session, source: Address, now: float) -> None:
+    def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
         """Does nothing: relays do not change address, and we are the first to use new keys."""
 
     def _on_control(self, kind: int, body: bytes, now: float) -> None:
         if kind == Kind.CHALLENGE:
-            self._control.push(Kind.RESPONSE, body[: handshake.TOKEN], now)
+            self._control.push(Kind.RESPONSE, body[: handshake.RESET_TOKEN_SIZE], now)
         elif kind == Kind.REKEYED and self._initiator:
-            if self._finish(body[: handshake.REPLY], now):
+            if self._finish(body[: handshake.NOISE_REPLY_SIZE], now):
                 self.ping(now)
         else:
             self._host.drops["unexpected link cell"] += 1
 
     def _forget_token(self) -> None:
-        if self._dialler.by_token.get(self._token) is self:
-            del self._dialler.by_token[self._token]
+        if self._outgoing_table.by_token.get(self._token) is self:
+            del self._outgoing_table.by_token[self._token]
 
     def _suspend(self) -> None:
         super()._suspend()
         self._forget_token()
         if self._initiator:
-            del self._dialler.dialling[self._index]
+            del self._outgoing_table.dialling[self._index]
         self._initiator = None
 
     def _end(self, now: float) -> None:
@@ -300,4 +304,4 @@ class DummyLink(OutgoingLink):
     def _opened(self, now: float) -> None:
         self.is_open = False
         self._timer.close()
-        self._timer = self._host.timer(self._end, now + DUMMY_LINGERS)
+        self._timer = self._host.timer(self._end, now + DUMMY_LINK_LINGER_S)

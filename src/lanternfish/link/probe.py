@@ -11,12 +11,12 @@ from collections.abc import Sequence
 
 from lanternfish.host import Host
 from lanternfish.link import handshake
-from lanternfish.link.cell import INDEX
+from lanternfish.link.cell import INDEX_SIZE
 from lanternfish.wire import Address
 
-NONCE = 24
-INTERVAL = 0.25
-CONVINCING_ANSWERS = 8  # to PROBEs. At 5% loss, as many cells go unanswered once in 100 million times
+NONCE_SIZE = 24
+PROBE_INTERVAL_S = 0.25
+ANSWERS_TO_PROVE_SMALL_MTU = 8  # to PROBEs. At 5% loss, as many cells go unanswered once in 100 million times
 
 
 def question(responder: bytes, nonce: bytes) -> bytes:
@@ -24,7 +24,7 @@ def question(responder: bytes, nonce: bytes) -> bytes:
 
 
 def answer(responder: bytes, datagram: bytes) -> bytes | None:
-    return datagram[:NONCE] if datagram == question(responder, datagram[:NONCE]) else None
+    return datagram[:NONCE_SIZE] if datagram == question(responder, datagram[:NONCE_SIZE]) else None
 
 
 class PathProbe:
@@ -33,15 +33,15 @@ class PathProbe:
     def __init__(self, host: Host, responders: Sequence[tuple[Address, bytes]]) -> None:
         self._host = host
         self._responders = responders
-        self._nonce = host.random.randbytes(NONCE)
-        self._index = host.random.randbytes(INDEX)
+        self._nonce = host.random.randbytes(NONCE_SIZE)
+        self._index = host.random.randbytes(INDEX_SIZE)
         self._short_answers = 0
         self.cells_pass = False
         self._timer = host.timer(self._ask)
 
     @property
     def too_narrow(self) -> bool:
-        return self._short_answers >= CONVINCING_ANSWERS and not self.cells_pass
+        return self._short_answers >= ANSWERS_TO_PROVE_SMALL_MTU and not self.cells_pass
 
     def start(self, at: float) -> None:
         self._timer.set(at)
@@ -59,4 +59,4 @@ class PathProbe:
         for address, key in self._responders:
             self._host.outbox.append((handshake.pad(self._index, self._host.random), address))
             self._host.outbox.append((question(key, self._nonce), address))
-        self._timer.set(now + INTERVAL)
+        self._timer.set(now + PROBE_INTERVAL_S)

@@ -9,19 +9,19 @@ from abc import abstractmethod
 from typing import Protocol
 
 from lanternfish.host import TokenBucket
+from lanternfish.link.acceptor import netblock_of
 from lanternfish.link.cell import (
     CIRCUIT_MASK,
     DATA,
     HEADER,
-    KIND_AND_CIRCUIT,
+    KIND_AND_CIRCUIT_MASK,
     KIND_SHIFT,
     LOSS_MASK,
     LOSS_SHIFT,
-    STAMPED,
+    TIMESTAMP_FLAG,
     Kind,
 )
-from lanternfish.link.gate import netblock_of
-from lanternfish.link.link import Link, Switchboard
+from lanternfish.link.link import Link, LinkDispatcher
 from lanternfish.link.meters import LAGS_IN_A_DELAY, DelayMeter, LossMeter
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import CREDIT, Uplink
@@ -31,28 +31,31 @@ from lanternfish.wire.sizes import BODY
 
 # How long cells may go unanswered before a ping. A false alarm doubles it, and steady traffic from the
 # neighbour halves it.
-MIN_PING_TIMEOUT = 0.5
-MAX_PING_TIMEOUT = 32.0
-LIVELY_CELLS = 128
+MIN_PING_TIMEOUT_S = 0.5
+MAX_PING_TIMEOUT_S = 32.0
+STEADY_TRAFFIC_CELLS = 128
 
 # Pings in each round before the link is given up. Loss comes in runs of packets, so it takes many: with
 # runs averaging three, 24 in a row are lost once in 10,000 runs.
 PING_ROUNDS = (1, 2, 2, 3, 3, 4, 4, 5)
-ROUND_TIME = 0.25
+PING_ROUND_S = 0.25
 
 # The weight of a link's own cells. Among thousands of flow queues, an equal weight would not carry pings and
 # their answers in time.
-CONTROL_WEIGHT = 16
+CONTROL_QUEUE_WEIGHT = 16
 PONGS_PER_S = 12  # so that a neighbour gains little by that weight
 
 # After this many cells and this long without hearing anything, we ping to get a delay report.
-UNREPORTED_CELLS = 64
-UNREPORTED_FOR = 0.1
+PING_AFTER_UNANSWERED_CELLS = 64
+PING_AFTER_SILENCE_S = 0.1
 
-ATTEND_EVERY = 0.02  # also the least time between stamps, which keeps their tags apart
-MAX_STAMP_INTERVAL = 0.1  # shorter if the uplink estimator wants more reports
-RTT_GROWTH, RTT_SLACK = 1.01, 1e-4  # the estimate rises by this at each echo, to follow a longer route
-OLD_SESSION_GRACE = 10  # cells under the previous keys may still be on their way
+HOUSEKEEPING_INTERVAL_S = 0.02  # also the least time between stamps, which keeps their tags apart
+MAX_TIMESTAMP_INTERVAL_S = 0.1  # shorter if the uplink estimator wants more reports
+RTT_GROWTH_FACTOR, RTT_GROWTH_S = (
+    1.01,
+    1e-4,
+)  # the estimate rises by this at each echo, to follow a longer route
+OLD_SESSION_GRACE_S = 10  # cells under the previous keys may still be on their way
 
 _read_header, _write_header = HEADER.unpack_from, HEADER.pack
 _BODY_AT = HEADER.size
@@ -61,7 +64,7 @@ _PONG = Kind.PONG << KIND_SHIFT
 _CREATED = Kind.CREATED << KIND_SHIFT
 
 
-class Table(Switchboard, Protocol):
+class LinkTable(LinkDispatcher, Protocol):
     """What a sealed link needs of the node's table of links."""
 
     uplink: Uplink
@@ -73,11 +76,11 @@ class Table(Switchboard, Protocol):
 
 class SealedLink(Link):
     __slots__ = (
-        "_attend_at",
         "_control",
-        "_doubted_at",
         "_heard",
-        "_heard_by_alarm",
+        "_heard_at_false_alarm",
+        "_housekeeping_at",
+        "_liveness_timer",
         "_losses",
         "_ping_rounds",
         "_ping_timeout",
@@ -90,39 +93,39 @@ class SealedLink(Link):
         "_session",
         "_sessions",
         "_stamped_at",
+        "_suspected_dead_at",
         "_table",
         "_their_report",
         "_unanswered",
         "_unanswered_since",
-        "_watch",
         "meter",
         "netblock",
     )
 
     _session: Session  # set only while the link is open
 
-    def __init__(self, table: Table, address: Address, outgoing: bool, now: float) -> None:
+    def __init__(self, table: LinkTable, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
         self.netblock = netblock_of(address, table.testing)
         self._table = table
         self._sessions: list[Session] = []  # the one in use, and at most one other
         self._control = self.flow_queue(0)
-        self._control.weight, self._control.head_start = CONTROL_WEIGHT, CREDIT
+        self._control.weight, self._control.head_start = CONTROL_QUEUE_WEIGHT, CREDIT
         self._pongs = TokenBucket(sum(PING_ROUNDS))
         self.meter = DelayMeter(self._host.random)
         self._their_report = 0
-        self._attend_at = self._stamped_at = self._pinged_at = -math.inf
-        self._sent_at = now  # give or take ATTEND_EVERY
+        self._housekeeping_at = self._stamped_at = self._pinged_at = -math.inf
+        self._sent_at = now  # give or take HOUSEKEEPING_INTERVAL_S
         self._unanswered = 0  # cells sent since one was heard
         self._unanswered_since = now
-        self._heard = self._heard_by_alarm = 0  # cells received: in all, and by the last false alarm
+        self._heard = self._heard_at_false_alarm = 0  # cells received: in all, and by the last false alarm
         self._losses = LossMeter()
-        self._ping_timeout = MIN_PING_TIMEOUT
+        self._ping_timeout = MIN_PING_TIMEOUT_S
         self._ping_rounds: tuple[int, ...] = PING_ROUNDS
-        self._round_time = ROUND_TIME
+        self._round_time = PING_ROUND_S
         self._round = 0  # of pings; zero unless we suspect that the neighbour is gone
-        self._doubted_at = now
-        self._watch = self._host.timer(self._check)
+        self._suspected_dead_at = now
+        self._liveness_timer = self._host.timer(self._check_liveness)
         self._retire = self._host.timer(self._retire_old_session)
 
     def receive(self, session: Session, cell: bytes, source: Address, now: float) -> None:
@@ -131,14 +134,14 @@ class SealedLink(Link):
         self._unanswered = 0
         self._heard += 1
         if source != self.address or session is not self._session:
-            self._came_differently(session, source, now)
+            self._on_new_address_or_keys(session, source, now)
         head, report = _read_header(cell)
-        if head >= STAMPED or report != self._their_report:
+        if head >= TIMESTAMP_FLAG or report != self._their_report:
             # Queues keep cells in order, so an overtaken cell's delay is no evidence of a queue. Its number
             # would also make the loss meter count the cells that overtook it as lost.
             if not session.opener.was_overtaken:
                 self._read_report(report, head, now)
-            head &= KIND_AND_CIRCUIT
+            head &= KIND_AND_CIRCUIT_MASK
         kind = head >> KIND_SHIFT
         if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
             carried.on_cell(DATA, cell[_BODY_AT:], now)
@@ -157,13 +160,13 @@ class SealedLink(Link):
             if not self._unanswered:
                 self._unanswered_since = now
             self._unanswered += 1
-        if now >= self._attend_at or head < _CREATED:
-            head |= self._attend(head, now)
+        if now >= self._housekeeping_at or head < _CREATED:
+            head |= self._do_housekeeping(head, now)
         self._host.outbox.append((self._seal(head, body), self.address))
 
     def ping(self, now: float) -> None:
         """Asks for a delay report, unless one was asked for just now."""
-        if now - self._pinged_at >= UNREPORTED_FOR:
+        if now - self._pinged_at >= PING_AFTER_SILENCE_S:
             self._pinged_at = now
             self._host.timer(lambda now: self._control.push(Kind.PING, b"", now), now)
 
@@ -173,7 +176,7 @@ class SealedLink(Link):
         self._end(now)
 
     @abstractmethod
-    def _came_differently(self, session: Session, source: Address, now: float) -> None:
+    def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
         """Called for an authentic cell from another address, or under other keys, than those we send with."""
 
     @abstractmethod
@@ -181,7 +184,7 @@ class SealedLink(Link):
 
     def _creating(self, circuit_id: int, now: float) -> None:
         """Called as a CREATE leaves. Its originator is waiting, so a dead link must be noticed quickly."""
-        self._ping_timeout = MIN_PING_TIMEOUT
+        self._ping_timeout = MIN_PING_TIMEOUT_S
 
     def _answer_ping(self, now: float) -> None:
         if self._pongs.take(PONGS_PER_S, now):
@@ -193,51 +196,57 @@ class SealedLink(Link):
             _write_header(head, self.meter.report) + body.ljust(BODY, b"\0")
         )
 
-    def _attend(self, head: int, now: float) -> int:
+    def _do_housekeeping(self, head: int, now: float) -> int:
         """Does the work that need not be done for every cell. Returns the flags for the cell's head."""
         self._sent_at = now
         if head < _CREATED:
             self._creating(head & CIRCUIT_MASK, now)
         if not self._round:
-            self._watch.set_by(now + self._ping_timeout + self.rtt)
-        if self._unanswered >= UNREPORTED_CELLS and now - self.heard_at >= UNREPORTED_FOR and not self._round:
+            self._liveness_timer.set_by(now + self._ping_timeout + self.rtt)
+        if (
+            self._unanswered >= PING_AFTER_UNANSWERED_CELLS
+            and now - self.heard_at >= PING_AFTER_SILENCE_S
+            and not self._round
+        ):
             self.ping(now)
-        self._attend_at = now + ATTEND_EVERY
+        self._housekeeping_at = now + HOUSEKEEPING_INTERVAL_S
         age = now - self._stamped_at
-        if age < ATTEND_EVERY:
+        if age < HOUSEKEEPING_INTERVAL_S:
             return 0
-        if age < MAX_STAMP_INTERVAL and (self.meter.is_behind or not self._uplink.estimator.wants_stamp(now)):
+        if age < MAX_TIMESTAMP_INTERVAL_S and (
+            self.meter.is_behind or not self._uplink.estimator.wants_stamp(now)
+        ):
             return 0
         self._stamped_at = now
         self.meter.stamp(self._uplink.sent_cells, now)
-        return STAMPED | self._losses.inward << LOSS_SHIFT
+        return TIMESTAMP_FLAG | self._losses.inward << LOSS_SHIFT
 
     def _read_report(self, report: int, head: int, now: float) -> None:
         self._their_report = report
-        if stamped := head >= STAMPED:
+        if stamped := head >= TIMESTAMP_FLAG:
             self._losses.outward = head >> LOSS_SHIFT & LOSS_MASK
             self._losses.count(self._session.opener.number, self._heard)
         if echo := self.meter.read(report, stamped, now):
             sent_at, sent_cells, queued_s = echo
             # An echo waits for a cell to carry it, so it gives only an upper bound on the round trip.
-            self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH + RTT_SLACK)
+            self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH_FACTOR + RTT_GROWTH_S)
             if queued_s is not None:
                 queued_s = max(0.0, queued_s - LAGS_IN_A_DELAY * self._host.lag)
                 sample = DelaySample(sent_at, sent_cells, queued_s, self.netblock, self._losses.arriving)
                 self._uplink.estimator.observe(sample, now)
                 if queued_s < DEEP_QUEUE and sample.arriving > HEAVY_LOSS:
-                    self.sound_at = now
+                    self.healthy_at = now
 
-    def _check(self, now: float) -> None:
-        if self._round and self.heard_at >= self._doubted_at:
-            self._round, self._heard_by_alarm = 0, self._heard
-            self._ping_timeout = min(2 * self._ping_timeout, MAX_PING_TIMEOUT)
+    def _check_liveness(self, now: float) -> None:
+        if self._round and self.heard_at >= self._suspected_dead_at:
+            self._round, self._heard_at_false_alarm = 0, self._heard
+            self._ping_timeout = min(2 * self._ping_timeout, MAX_PING_TIMEOUT_S)
         if not self._round:
-            due = self._doubt_due()
+            due = self._silence_deadline()
             if now < due:
-                self._watch.set(due)
+                self._liveness_timer.set(due)
                 return
-            self._doubted_at = now
+            self._suspected_dead_at = now
         if self._round == len(self._ping_rounds):
             self._host.drops["link went silent"] += 1
             self._end(now)
@@ -246,15 +255,15 @@ class SealedLink(Link):
             self._control.push(Kind.PING, b"", now)
         self._round += 1
         waits_for_answer = self._round in (1, len(self._ping_rounds))
-        self._watch.set(now + self._round_time + waits_for_answer * self.rtt)
+        self._liveness_timer.set(now + self._round_time + waits_for_answer * self.rtt)
 
-    def _doubt_due(self) -> float:
+    def _silence_deadline(self) -> float:
         if not (self.circuits or self.outgoing):
             return math.inf
         if (
-            self._heard - self._heard_by_alarm >= LIVELY_CELLS
+            self._heard - self._heard_at_false_alarm >= STEADY_TRAFFIC_CELLS
         ):  # it has sent steadily, so even a short silence is suspect
-            self._ping_timeout = max(self._ping_timeout / 2, MIN_PING_TIMEOUT)
+            self._ping_timeout = max(self._ping_timeout / 2, MIN_PING_TIMEOUT_S)
             return self.heard_at + self._ping_timeout + self.rtt
         return self._unanswered_since + self._ping_timeout + self.rtt if self._unanswered else math.inf
 
@@ -269,9 +278,9 @@ class SealedLink(Link):
         self._session = session
         self.is_open = True
         if len(self._sessions) > 1:
-            self._retire.set(now + OLD_SESSION_GRACE)
+            self._retire.set(now + OLD_SESSION_GRACE_S)
 
-    def _slim(self) -> None:
+    def _free_idle_memory(self) -> None:
         """Frees memory that the link needed when it was busier."""
         self.circuits = dict(self.circuits)  # a dict does not shrink when its entries are deleted
         if self.is_open and not self.circuits:
@@ -290,7 +299,7 @@ class SealedLink(Link):
             del self._session  # cancelled timers keep a dead link in memory for a while, but not its keys
         self.is_open = False
         self._round = self._unanswered = 0
-        self._watch.cancel()
+        self._liveness_timer.cancel()
         self._retire_old_session()
 
     def _end(self, now: float) -> None:
@@ -300,7 +309,7 @@ class SealedLink(Link):
             self._table.remove(self)
             self._lose_all_soon(now)
             # Reference cycles would keep the link until a full garbage collection, which stops every circuit.
-            self._watch.close()
+            self._liveness_timer.close()
             self._retire.close()
             self._control.forget_link()
             if self._common_flow_queue:

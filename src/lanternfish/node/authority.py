@@ -5,13 +5,13 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network
 from lanternfish.directory.authority import Authority
-from lanternfish.directory.versions import NO_ADVICE, Advice
+from lanternfish.directory.versions import NO_ADVICE, UpgradeAdvice
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.scanner import Scanner
 from lanternfish.wire import Address
 
-USUAL_BANDWIDTH = 100e6 / 8
+DEFAULT_BANDWIDTH_BYTES_PER_S = 100e6 / 8
 
 
 class AuthorityNode:
@@ -21,8 +21,8 @@ class AuthorityNode:
         network: Network,
         secret: bytes,
         now: float,
-        bandwidth: float = USUAL_BANDWIDTH,
-        advice: Advice = NO_ADVICE,
+        bandwidth: float = DEFAULT_BANDWIDTH_BYTES_PER_S,
+        advice: UpgradeAdvice = NO_ADVICE,
     ) -> None:
         """`bandwidth` is that of this machine's link, in the slower direction."""
         self.host = host

@@ -14,7 +14,9 @@ from lanternfish.relay import CircuitTable
 from lanternfish.rendezvous.relay import services
 from lanternfish.wire import Address
 
-MAX_OUTGOING = budget.OUTGOING_LINKS.entries  # links: strangers can make it open one to every listed relay
+MAX_OUTGOING_LINKS = (
+    budget.OUTGOING_LINKS.entries
+)  # links: strangers can make it open one to every listed relay
 
 
 class RelayNode:
@@ -33,7 +35,7 @@ class RelayNode:
         self.host = host
         self.upload = upload
         self.links = Links(
-            host, identity=identity, ceiling=upload, testing=network.testing, most_outgoing=MAX_OUTGOING
+            host, identity=identity, ceiling=upload, testing=network.testing, max_outgoing=MAX_OUTGOING_LINKS
         )
         self.links.is_relay = self._is_listed
         self.receive = self.links.receive
@@ -58,7 +60,7 @@ class RelayNode:
         self.publisher.resume(now)
         self.circuit_table.resume()
 
-    def weighed(self, resident: int, now: float) -> None:
+    def on_memory_measured(self, resident: int, now: float) -> None:
         """Takes the process's size in bytes, and as a last resort sheds load to stay within the budget."""
         if (room := budget.room(resident)) != self.host.room:
             self.host.room = room

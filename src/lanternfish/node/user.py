@@ -16,20 +16,20 @@ from lanternfish.rendezvous.service import Listener, seeder_keys_of
 from lanternfish.store import Destination, PieceSource
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import (
+    AvailabilityCheck,
     ConnectionPool,
     Download,
     IdlePools,
-    OnDemand,
+    OnDemandFetcher,
     Pinger,
     PoolOwner,
     Throttle,
-    Witness,
 )
 from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
 from lanternfish.swarm.upload import Seeder, Seeding
 from lanternfish.transport import Downlink
 
-SECRET = "seeder secret"
+SAVED_SEEDER_SECRET_KEY = "seeder secret"
 
 
 class UserNode:
@@ -111,18 +111,22 @@ class UserNode:
     def ping(self, uri: ShareUri, interval: float, now: float) -> Pinger:
         return Pinger(self.host, self.circuits(Side.DOWNLOAD), self.directory_client, uri, interval, now)
 
-    def witness(self, manifest: Manifest, now: float, on_verdict: Callable[[bool, float], object]) -> Witness:
+    def check_availability(
+        self, manifest: Manifest, now: float, on_verdict: Callable[[bool, float], object]
+    ) -> AvailabilityCheck:
         circuits = self.circuits(Side.DOWNLOAD)
         new_pool = partial(ConnectionPool, self.host, circuits, self.directory_client, manifest.uri)
         is_own_key = partial(self._is_own_key, manifest.uri)
-        return Witness(self.host, manifest, new_pool, self._throttle, now, is_own_key, on_verdict)
+        return AvailabilityCheck(self.host, manifest, new_pool, self._throttle, now, is_own_key, on_verdict)
 
     def on_demand(
         self, uri: ShareUri, now: float, on_news: Callable[[float], object], manifest: Manifest | None = None
-    ) -> OnDemand:
-        return OnDemand(self.host, uri, partial(self._pool_for, uri), self._throttle, now, on_news, manifest)
+    ) -> OnDemandFetcher:
+        return OnDemandFetcher(
+            self.host, uri, partial(self._pool_for, uri), self._throttle, now, on_news, manifest
+        )
 
-    def stand_by(self, wanted: bool, now: float) -> None:
+    def keep_circuits_ready(self, wanted: bool, now: float) -> None:
         """Keeps circuits and the connections of finished downloads ready for the next one, or stops."""
         if wanted and self._preemptive_circuits is None:
             self._preemptive_circuits = PreemptiveCircuits(self.host, self.circuits(Side.DOWNLOAD), now)
@@ -177,7 +181,7 @@ class UserNode:
         return [relay for side in sides for relay in self._circuits[side].paths.guards(now)]
 
     def _seeder_secret(self, slot: int) -> bytes:
-        return self.host.secret(f"{SECRET} {slot}" if slot else SECRET)
+        return self.host.secret(f"{SAVED_SEEDER_SECRET_KEY} {slot}" if slot else SAVED_SEEDER_SECRET_KEY)
 
     def _is_own_key(self, uri: ShareUri, key: bytes) -> bool:
         """Whether a seeder is this node, or another process that uses the same home."""

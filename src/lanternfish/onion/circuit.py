@@ -127,7 +127,7 @@ class Circuit:
 
     def suspects(self, now: float) -> tuple[Relay, ...]:
         """The hops that may be at fault. The first is left out if our own link to it is doing well."""
-        return self.path[1:] if now < self._link.sound_at + VOUCHES_FOR else self.path
+        return self.path[1:] if now < self._link.healthy_at + VOUCHES_FOR else self.path
 
     def send(self, command: int, payload: bytes, now: float) -> None:
         """Sends one cell, unreliably. It does nothing unless the circuit is open."""

@@ -42,7 +42,7 @@ class Circuits:
         self._open: dict[Circuit, tuple[float, float]] = {}  # when each opened, and the turnover then
         self._delayed_links: dict[bytes, DelayedLink] = {}  # by guard id
         self.links = links
-        links.on_stray = UnknownCircuits(links).disown
+        links.on_unknown_circuit = UnknownCircuits(links).disown
 
     def wait(self, now: float) -> float:
         """Seconds until a new circuit may be begun. A step that finishes something under way need not ask."""
@@ -119,7 +119,7 @@ class Circuits:
         """Lowers the weights of a slow circuit's suspect hops, when nothing says which is at fault."""
         for relay in self._counted(circuit.path):
             if relay in circuit.suspects(now):
-                self.paths.doubt(relay, now)
+                self.paths.penalise(relay, now)
 
     def _delayed(self, link: Link, path: Sequence[Relay]) -> DelayedLink | None:
         """What adds the secret delay to the circuits of this path's lane, if it has one."""

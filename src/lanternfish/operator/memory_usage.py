@@ -11,20 +11,20 @@ from lanternfish.system import resident_bytes
 
 log = logging.getLogger(__name__)
 
-WEIGH_EVERY = 0.25
+MEMORY_CHECK_INTERVAL_S = 0.25
 
 # A full garbage collection stops every circuit, for up to 200 ms. Closed circuits and links are freed without
 # one, so a relay smaller than this has none. Above it they resume, in case an attacker has found a way to
 # make reference cycles. That leaves ample room below the size at which the relay would shed load.
-FULL_COLLECTIONS_ABOVE = 128 * budget.MIB
-NEVER = 2**31 - 1  # as a threshold of the collector
+FULL_GC_ABOVE_BYTES = 128 * budget.MIB
+UNREACHABLE_GC_THRESHOLD = 2**31 - 1  # as a threshold of the collector
 
 
-def keep_weighing(node: RelayNode, now: float, weigh: Callable[[], int] = resident_bytes) -> None:
+def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resident_bytes) -> None:
     def look(now: float) -> None:
-        timer.set(now + WEIGH_EVERY)
+        timer.set(now + MEMORY_CHECK_INTERVAL_S)
         before, resident = node.host.room, weigh()
-        node.weighed(resident, now)
+        node.on_memory_measured(resident, now)
         _keep_collections_short(resident)
         if node.host.room < before:
             log.warning(
@@ -38,10 +38,10 @@ def keep_weighing(node: RelayNode, now: float, weigh: Callable[[], int] = reside
 
 
 def _keep_collections_short(resident: int) -> None:
-    if resident > FULL_COLLECTIONS_ABOVE:
+    if resident > FULL_GC_ABOVE_BYTES:
         gc.set_threshold(*GC_THRESHOLDS)
         return
-    gc.set_threshold(*GC_THRESHOLDS[:2], NEVER)
+    gc.set_threshold(*GC_THRESHOLDS[:2], UNREACHABLE_GC_THRESHOLD)
     # The collector's own trigger counts allocations less deallocations. In a steady relay those cancel, so by
     # the time that it fires, every queued cell and every recent circuit is still young and must be examined.
     gc.collect(1)

@@ -15,9 +15,9 @@ from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.errors import Refused, describe_os_error
 
-SCRAPE_TIMEOUT = 5
+SCRAPE_TIMEOUT_S = 5
 
 # Each name's place in the relay's status, and its meaning.
 GAUGES = {
@@ -60,7 +60,7 @@ class _Server(WSGIServer):
 class _Handler(WSGIRequestHandler):
     def handle(self) -> None:
         """Handles a scrape. One timeout covers all of it, or a slow client could hold the port for ever."""
-        deadline = threading.Timer(SCRAPE_TIMEOUT, self._hang_up)
+        deadline = threading.Timer(SCRAPE_TIMEOUT_S, self._hang_up)
         deadline.daemon = True
         deadline.start()
         try:
@@ -86,7 +86,9 @@ class Metrics(Collector):
         try:
             self._server = make_server("127.0.0.1", port, make_wsgi_app(registry), _Server, _Handler)
         except OSError as error:
-            raise Refused(f"Cannot serve metrics on port {port}: {explain(error)}. Choose another.") from None
+            raise Refused(
+                f"Cannot serve metrics on port {port}: {describe_os_error(error)}. Choose another."
+            ) from None
         threading.Thread(target=self._serve, daemon=True).start()
 
     def collect(self) -> Iterator[Metric]:

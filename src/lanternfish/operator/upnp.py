@@ -8,10 +8,12 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.wire import Address
 
 DISCOVERY_MS = 2000
-LEASE_TIME = 3600  # so that a killed relay's port is not left open for long
-RENEW_EVERY = 600  # also how long a router that restarts goes without the mapping
+LEASE_TIME_S = 3600  # so that a killed relay's port is not left open for long
+LEASE_RENEWAL_INTERVAL_S = 600  # also how long a router that restarts goes without the mapping
 
-_BY_HAND = "Forward the UDP port in the router's settings, and give its public address with --announce."
+_MANUAL_FORWARDING_ADVICE = (
+    "Forward the UDP port in the router's settings, and give its public address with --announce."
+)
 
 
 class PortMapping:
@@ -33,7 +35,9 @@ class PortMapping:
                 self._upnp.selectigd()
             outside = ipaddress.ip_address(self._upnp.externalipaddress())
         except Exception:  # the library raises nothing more specific
-            raise Refused(f"No router here answers UPnP with a public address. {_BY_HAND}") from None
+            raise Refused(
+                f"No router here answers UPnP with a public address. {_MANUAL_FORWARDING_ADVICE}"
+            ) from None
         if not (outside.is_global or allow_private):
             raise Refused(
                 f"The router's own address, {outside}, is not public: another router or the provider's NAT "
@@ -46,12 +50,12 @@ class PortMapping:
         inside = self._inside or self._upnp.lanaddr
         try:
             self._upnp.addportmapping(
-                self._port, "UDP", inside, self._port, "Lanternfish relay", "", LEASE_TIME
+                self._port, "UDP", inside, self._port, "Lanternfish relay", "", LEASE_TIME_S
             )
             return self._upnp.externalipaddress(), self._port
         except Exception as error:
             raise Refused(
-                f"The router will not forward UDP port {self._port} ({error}). {_BY_HAND}"
+                f"The router will not forward UDP port {self._port} ({error}). {_MANUAL_FORWARDING_ADVICE}"
             ) from None
 
     def close(self) -> None:

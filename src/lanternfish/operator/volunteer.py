@@ -5,8 +5,8 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfish.node.relay import RelayNode
-from lanternfish.operator.upnp import RENEW_EVERY, PortMapping
-from lanternfish.relay import DRAIN_TIME
+from lanternfish.operator.upnp import LEASE_RENEWAL_INTERVAL_S, PortMapping
+from lanternfish.relay import DRAIN_TIME_S
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.traffic_meter import TrafficMeter
@@ -17,13 +17,13 @@ log = logging.getLogger(__name__)
 
 # Part of the quota is held back, because a resting relay still follows the relay list, and cannot stop
 # strangers from sending to it.
-RESTING_RESERVE = 0.02
-MAX_RESERVE = 0.5
+HIBERNATION_QUOTA_FRACTION = 0.02
+MAX_QUOTA_RESERVE_FRACTION = 0.5
 
-LEAVING_CHECK_INTERVAL = 0.2  # also time for the withdrawal to leave
+LEAVING_CHECK_INTERVAL_S = 0.2  # also time for the withdrawal to leave
 
 
-class Volunteer:
+class ManagedRelay:
     """Wraps a relay as a `Node`, whose status includes the month's traffic."""
 
     def __init__(self, driver: Driver, home: Home, node: RelayNode, quota: int | None) -> None:
@@ -42,29 +42,29 @@ class Volunteer:
 
     def keep_mapped(self, mapping: PortMapping, now: float) -> None:
         def renew(now: float) -> None:
-            timer.set(now + RENEW_EVERY)
+            timer.set(now + LEASE_RENEWAL_INTERVAL_S)
             self.host.run("upnp", mapping.renew, renewed, lambda error, _: log.warning("%s", error))
 
         def renewed(address: Address, now: float) -> None:
             self._node.publisher.move(address, now)
 
-        timer = self.host.timer(renew, now + RENEW_EVERY)
+        timer = self.host.timer(renew, now + LEASE_RENEWAL_INTERVAL_S)
 
     def stop(self, then: Callable[[float], object], now: float) -> None:
         """Calls `then` once every circuit has been told to move."""
 
         def check(now: float) -> None:
             if self._node.circuit_table.circuit_count:
-                timer.set(now + LEAVING_CHECK_INTERVAL)
+                timer.set(now + LEAVING_CHECK_INTERVAL_S)
             else:
                 then(now)
 
         self._stopping = True
         self._node.leave(now)
         if circuits := self._node.circuit_table.circuit_count:
-            message = f"Letting circuits move away, for up to {DRAIN_TIME:.0f} s. Ctrl-C stops at once."
+            message = f"Letting circuits move away, for up to {DRAIN_TIME_S:.0f} s. Ctrl-C stops at once."
             self.host.report("leaving", circuits=circuits, message=message)
-        timer = self.host.timer(check, now + LEAVING_CHECK_INTERVAL)
+        timer = self.host.timer(check, now + LEAVING_CHECK_INTERVAL_S)
 
     def close(self) -> None:
         self._meter.close()
@@ -84,5 +84,5 @@ def _threshold(quota: int | None, upload: float) -> int | None:
     """The traffic at which to start leaving, so that closing circuits stay within the quota."""
     if quota is None:
         return None
-    reserve = 2 * upload * DRAIN_TIME + RESTING_RESERVE * quota
-    return int(quota - min(reserve, MAX_RESERVE * quota))
+    reserve = 2 * upload * DRAIN_TIME_S + HIBERNATION_QUOTA_FRACTION * quota
+    return int(quota - min(reserve, MAX_QUOTA_RESERVE_FRACTION * quota))

@@ -3,6 +3,6 @@
 A relay never retransmits, acknowledges or reorders. Its queues belong to `link`.
 """
 
-from lanternfish.relay.circuit_table import DRAIN_TIME, CircuitTable
+from lanternfish.relay.circuit_table import DRAIN_TIME_S, CircuitTable
 
-__all__ = ["DRAIN_TIME", "CircuitTable"]
+__all__ = ["DRAIN_TIME_S", "CircuitTable"]

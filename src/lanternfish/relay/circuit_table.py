@@ -16,19 +16,19 @@ from lanternfish.onion.outbound import SILENT
 from lanternfish.onion.unknown_circuits import UnknownCircuits
 from lanternfish.relay.admission import Admission, Refusal
 from lanternfish.relay.closed_hops import ClosedHops
-from lanternfish.relay.forwarding import Transit
+from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
 from lanternfish.relay.next_hops import Handshake, NextHops
-from lanternfish.relay.padding import DelayLine, PaddedTransit
-from lanternfish.relay.replays import Replays
+from lanternfish.relay.padding import DelayLine, PaddedForwardingHop
+from lanternfish.relay.replays import ReplayCache
 from lanternfish.wire import Address, Malformed
 
-SWEEP_EVERY = 3.0
+SWEEP_INTERVAL_S = 3.0
 
 # A leaving relay closes its circuits a few at a time, so that each user replaces one while the others work.
-DRAIN_TIME = 20.0
-DRAIN_STEP = 0.25
+DRAIN_TIME_S = 20.0
+DRAIN_STEP_S = 0.25
 
 
 class CircuitTable:
@@ -47,7 +47,7 @@ class CircuitTable:
         self._directory_client = directory_client
         self._services = services
         self._admission = Admission(host, links)
-        self._replays = Replays()
+        self._replays = ReplayCache()
         self._next_hops = NextHops(links)
         self._delay_line = DelayLine(host)
         self._unknown_circuits = UnknownCircuits(links)
@@ -57,17 +57,17 @@ class CircuitTable:
         self._sweeper = host.timer(self._sweep)
         self._drainer = host.timer(self._close_some)
         self._drained_by = math.inf
-        links.on_stray = self._on_stray
+        links.on_unknown_circuit = self._on_unknown_circuit
 
     @property
     def circuit_count(self) -> int:
         return len(self._admission.hops)
 
     def drain(self, now: float) -> None:
-        """Takes no new circuits, and ends the others within `DRAIN_TIME`."""
+        """Takes no new circuits, and ends the others within `DRAIN_TIME_S`."""
         if not self._admission.leaving:
             self._admission.leaving = True
-            self._drained_by = now + DRAIN_TIME
+            self._drained_by = now + DRAIN_TIME_S
             self._drainer.set(now)
 
     def resume(self) -> None:
@@ -88,7 +88,7 @@ class CircuitTable:
     def allows_repeat(self, now: float) -> bool:
         return self._admission.allows_repeat(now)
 
-    def answers_strays(self, link: Link) -> bool:
+    def answers_unknown_circuits(self, link: Link) -> bool:
         """Whether a cell for a forgotten circuit gets a DESTROY on this link. A user's never does.
 
         A peer can make a user's cells arrive at its guard as strays. If they spent the guard's ration of
@@ -99,12 +99,12 @@ class CircuitTable:
     def forget(self, hop: Hop) -> None:
         self._admission.remove(hop)
 
-    def _on_stray(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
+    def _on_unknown_circuit(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
         if kind is Kind.CREATE and (link.standing or not link.outgoing) and body not in self._replays:
             self._create(link, circuit_id, body, now)
         else:
             self.host.drops["no such circuit"] += 1
-            if kind is Kind.DESTROY or not self.answers_strays(link):
+            if kind is Kind.DESTROY or not self.answers_unknown_circuits(link):
                 return
             if circuit_id & SILENT:
                 self.closed_hops.repeat_destroy(link, circuit_id, now)
@@ -112,7 +112,7 @@ class CircuitTable:
                 self._unknown_circuits.disown(link, kind, circuit_id, body, now)
 
     def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
-        self._sweeper.set_by(now + SWEEP_EVERY)
+        self._sweeper.set_by(now + SWEEP_INTERVAL_S)
         source = self._admission.consider(link, now)
         if isinstance(source, Refusal):
             self._refused[source.value] += 1
@@ -127,9 +127,9 @@ class CircuitTable:
         self._admitted += 1
         if proposed.depth:
             transit = (
-                PaddedTransit(self, link, circuit_id, proposed, now, self._delay_line)
+                PaddedForwardingHop(self, link, circuit_id, proposed, now, self._delay_line)
                 if proposed.padded
-                else Transit(self, link, circuit_id, proposed, now)
+                else ForwardingHop(self, link, circuit_id, proposed, now)
             )
             self._admission.add(transit, source, now)
             self._extend(transit, proposed.next_id, link.address if proposed.depth == DEEPEST else None, now)
@@ -149,7 +149,7 @@ class CircuitTable:
                 return Proposed(key, create)
         return None
 
-    def _extend(self, transit: Transit, relay_id: bytes, user: Address | None, now: float) -> None:
+    def _extend(self, transit: ForwardingHop, relay_id: bytes, user: Address | None, now: float) -> None:
         """Extends to a listed relay. Its address comes from the list, so no user can aim us at another."""
         listed = self._directory_client.current
         relay = listed.find(relay_id) if listed is not None else None
@@ -166,12 +166,12 @@ class CircuitTable:
         for hop in list(self._admission.hops):
             hop.sweep(now)
         self._admission.sweep(now)
-        self._sweeper.set(now + SWEEP_EVERY)
+        self._sweeper.set(now + SWEEP_INTERVAL_S)
 
     def _close_some(self, now: float) -> None:
         hops = list(self._admission.hops)
-        steps_left = max(1.0, (self._drained_by - now) / DRAIN_STEP)
+        steps_left = max(1.0, (self._drained_by - now) / DRAIN_STEP_S)
         for hop in self.host.random.sample(hops, math.ceil(len(hops) / steps_left)):
             hop.destroy(now)
         if self._admission.hops:
-            self._drainer.set(now + DRAIN_STEP)
+            self._drainer.set(now + DRAIN_STEP_S)

@@ -11,13 +11,13 @@ from lanternfish.host import budget, trim
 from lanternfish.link import Kind, Link
 
 MAX_CLOSED_HOPS = budget.CLOSED_HOPS.entries  # then the oldest is forgotten
-REPEATS = 4
-MIN_GAP = 0.25
+MAX_DESTROY_REPEATS = 4
+MIN_DESTROY_INTERVAL_S = 0.25
 
 
 @dataclass(slots=True)
 class _Repeats:
-    left: int = REPEATS
+    left: int = MAX_DESTROY_REPEATS
     sent_at: float = -math.inf
 
 
@@ -31,7 +31,7 @@ class ClosedHops:
 
     def repeat_destroy(self, link: Link, circuit_id: int, now: float) -> None:
         repeats = self._repeats.get(hash((link.address, circuit_id)))
-        if repeats and repeats.left and now >= repeats.sent_at + MIN_GAP:
+        if repeats and repeats.left and now >= repeats.sent_at + MIN_DESTROY_INTERVAL_S:
             repeats.left -= 1
             repeats.sent_at = now
             link.flow_queue(circuit_id).push(Kind.DESTROY, b"", now)

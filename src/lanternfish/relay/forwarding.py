@@ -3,29 +3,29 @@
 from lanternfish.link import DATA, FlowQueue, Kind, Link
 from lanternfish.onion.handshake import DEEPEST, Progress, Proposed, Verdict
 from lanternfish.onion.outbound import OutboundCircuit, destroy_copies
-from lanternfish.relay.hop import Hop, Table
+from lanternfish.relay.hop import Hop, HopTable
 from lanternfish.relay.next_hops import Handshake
 from lanternfish.wire import sizes
 
 # The next hop is called unreachable once it has ignored this many copies for this long: enough for a link
 # handshake and a round trip, each with a loss.
 COPIES_BEFORE_GIVING_UP = 4
-SILENT_HOP_TIMEOUT = 1.9
+SILENT_HOP_TIMEOUT_S = 1.9
 # If its link shows life, we wait this long, by our depth. A guard waits longer than a middle, so that the hop
 # nearest a failure is the one to name it.
-LIVE_HOP_TIMEOUT = {1: 3.5, 2: 6.0}
+LIVE_HOP_TIMEOUT_S = {1: 3.5, 2: 6.0}
 # Until this long after the first CREATE, a repeat is only the originator's second copy.
-WAITING_NOTICE_AFTER = 0.3
+WAITING_NOTICE_AFTER_S = 0.3
 
 
-class Transit(Hop):
+class ForwardingHop(Hop):
     __slots__ = ("_copies", "_extending", "_handshake", "_next_flow_queue", "_next_id", "_next_link")
 
     _handshake: Handshake
     _next_id: int
     _next_link: Link
 
-    def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
+    def __init__(self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
         self._next_flow_queue: FlowQueue | None = None
         self._copies = 0
@@ -55,7 +55,7 @@ class Transit(Hop):
             return
         waited = now - self.heard_at
         alive = self._extending and self._next_link.is_open and self._next_link.heard_at > self.heard_at
-        timeout = LIVE_HOP_TIMEOUT[self._proposed.depth] if alive else SILENT_HOP_TIMEOUT
+        timeout = LIVE_HOP_TIMEOUT_S[self._proposed.depth] if alive else SILENT_HOP_TIMEOUT_S
         if waited > timeout and self._copies >= COPIES_BEFORE_GIVING_UP:
             self.give_up(Verdict.NEXT_UNREACHABLE, now)
             return
@@ -63,7 +63,7 @@ class Transit(Hop):
         # Until the link opens, copies only pile up behind the first two.
         if self._extending and (self._next_link.is_open or self._copies <= 2):
             self._next_flow_queue.push(Kind.CREATE, self._proposed.inner, now)
-        if waited > WAITING_NOTICE_AFTER:
+        if waited > WAITING_NOTICE_AFTER_S:
             self._flow_queue.push(Kind.CREATED, Progress.WAITING.to_bytes(), now)
 
     def _forward(self, inner: bytes, now: float) -> None:

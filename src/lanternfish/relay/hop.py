@@ -14,18 +14,18 @@ from lanternfish.onion.layers import KEEPALIVE, layer_size
 from lanternfish.onion.outbound import SILENT, SILENT_DESTROYS
 from lanternfish.relay.closed_hops import ClosedHops
 
-ANSWER_KEPT = 12.0  # longer than any originator repeats its CREATE
-IDLE_LIMIT = 3 * KEEPALIVE
+CREATED_RETENTION_S = 12.0  # longer than any originator repeats its CREATE
+CIRCUIT_IDLE_TIMEOUT_S = 3 * KEEPALIVE
 
 
-class Table(Protocol):
+class HopTable(Protocol):
     host: Host
     links: Links
     closed_hops: ClosedHops
 
     def allows_repeat(self, now: float) -> bool: ...
 
-    def answers_strays(self, link: Link) -> bool: ...
+    def answers_unknown_circuits(self, link: Link) -> bool: ...
 
     def forget(self, hop: "Hop") -> None: ...
 
@@ -48,7 +48,7 @@ class Hop:
         "heard_at",
     )
 
-    def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
+    def __init__(self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
         self.heard_at = now  # only the originator's cells keep a circuit alive
         self.closed = False
         self._table = table
@@ -87,9 +87,9 @@ class Hop:
 
     def sweep(self, now: float) -> None:
         quiet = now - self.heard_at
-        if quiet > ANSWER_KEPT:
+        if quiet > CREATED_RETENTION_S:
             self._answer = None
-            if self._sealer is None or quiet > IDLE_LIMIT:
+            if self._sealer is None or quiet > CIRCUIT_IDLE_TIMEOUT_S:
                 self.destroy(now)
         elif self._sealer and self._opener and max(self._sealer.count, self._opener.number) >= CELLS_PER_KEY:
             self.destroy(now)
@@ -103,7 +103,7 @@ class Hop:
         if tell_previous:
             if self._circuit_id & SILENT:
                 self._table.closed_hops.add(self._link, self._circuit_id)
-            for _ in range(1 if self._table.answers_strays(self._link) else SILENT_DESTROYS):
+            for _ in range(1 if self._table.answers_unknown_circuits(self._link) else SILENT_DESTROYS):
                 self._flow_queue.push(Kind.DESTROY, b"", now)
         self._flow_queue.close()
         self._table.forget(self)

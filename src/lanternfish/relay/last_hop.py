@@ -7,7 +7,7 @@ from lanternfish.link import DATA, Link
 from lanternfish.onion import CircuitEnd, Service
 from lanternfish.onion.handshake import Proposed, Verdict
 from lanternfish.onion.layers import PING, PONG, core
-from lanternfish.relay.hop import Hop, Table
+from lanternfish.relay.hop import Hop, HopTable
 
 
 class LastHop(Hop):
@@ -15,14 +15,14 @@ class LastHop(Hop):
 
     __slots__ = ("_pong", "end", "partner")
 
-    def __init__(self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
+    def __init__(self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
-        self.end: End | None = None  # None once the service has closed it
+        self.end: ServiceEnd | None = None  # None once the service has closed it
         self.partner: LastHop | None = None
         self._pong = b""  # the outcome of a request that waited for the originator's first cell
 
     def serve(self, service: Service | None, request: bytes, now: float) -> None:
-        self.end = End(self)
+        self.end = ServiceEnd(self)
         reply = service(self.end, request, now) if service else None
         if self.closed:
             return
@@ -64,7 +64,7 @@ class LastHop(Hop):
             on_close(now)
 
 
-class End:
+class ServiceEnd:
     """The `CircuitEnd` that a service holds."""
 
     __slots__ = ("_hop", "on_cell", "on_close", "on_confirmed")
@@ -79,7 +79,7 @@ class End:
         self._hop.send_back(core(command, payload), now)
 
     def splice(self, other: CircuitEnd) -> None:
-        assert isinstance(other, End)
+        assert isinstance(other, ServiceEnd)
         self._hop.partner, other._hop.partner = other._hop, self._hop
 
     def close(self, now: float) -> None:

@@ -16,18 +16,18 @@ from lanternfish.wire import Address
 
 # This is shorter than a link's idle timeout. Otherwise a user would find the link open only if somebody else
 # had kept it so.
-HANDSHAKE_LASTS = 240.0
+HANDSHAKE_LIFETIME_S = 240.0
 MAX_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.entries  # then the least recently used is forgotten
 
 
 class Handshake:
     """A link handshake that was made for one user, or for all the circuits on which we are the middle."""
 
-    __slots__ = ("began_at", "lapses_at", "rtt", "waiting")
+    __slots__ = ("began_at", "expires_at", "rtt", "waiting")
 
     def __init__(self, now: float, rtt: float | None = None) -> None:
         self.began_at = now
-        self.lapses_at = now + HANDSHAKE_LASTS
+        self.expires_at = now + HANDSHAKE_LIFETIME_S
         self.rtt = rtt  # once it is answered
         self.waiting: tuple[Callable[[float], None], ...] = ()  # called once it is answered
 
@@ -41,14 +41,14 @@ class NextHops:
         """The link, and the handshake that must be answered before this user's circuit may use it."""
         key = hash((relay.id, user))
         handshake = self._handshakes.get(key)
-        if handshake is None or now > handshake.lapses_at:
+        if handshake is None or now > handshake.expires_at:
             self._handshakes.pop(key, None)
             handshake = self._handshakes[key] = Handshake(now)
             trim(self._handshakes, MAX_HANDSHAKES)
             self._links.handshake(relay.address, relay.key, now, partial(self._ended, key, handshake))
         elif user is not None:
             # A user's handshake lasts while the user keeps coming, so that a seeder can keep its lanes warm.
-            handshake.lapses_at = now + HANDSHAKE_LASTS
+            handshake.expires_at = now + HANDSHAKE_LIFETIME_S
             self._handshakes[key] = self._handshakes.pop(key)
         link = self._links.connect(relay.address, relay.key, now)
         # The circuit may end before it has sent a cell. The link must outlast the handshake all the same, or

@@ -2,7 +2,7 @@
 
 A stranger at a circuit's last hop sees the middle, and can time the user. The round trips through a few
 middles are enough to pick their guard out of all the relays, as a few distances fix a position. So the guard
-holds each cell, in each direction, for half of what its link falls short of `PADDED_RTT`.
+holds each cell, in each direction, for half of what its link falls short of `PADDED_RTT_S`.
 """
 
 import heapq
@@ -12,10 +12,10 @@ from collections.abc import Callable
 from lanternfish.host import Host, budget
 from lanternfish.link import Kind, Link
 from lanternfish.onion.handshake import Proposed
-from lanternfish.relay.forwarding import Transit
-from lanternfish.relay.hop import Table
+from lanternfish.relay.forwarding import ForwardingHop
+from lanternfish.relay.hop import HopTable
 
-PADDED_RTT = 0.3  # the longest link that we design for. A longer one shows by how much it is longer
+PADDED_RTT_S = 0.3  # the longest link that we design for. A longer one shows by how much it is longer
 MAX_DELAYED_CELLS = budget.DELAYED_CELLS.entries  # beyond it, the cell that is due next leaves early
 
 Deliver = Callable[[Kind, bytes, float], None]
@@ -48,11 +48,11 @@ class DelayLine:
             self._timer.set(heap[0][0])
 
 
-class PaddedTransit(Transit):
+class PaddedForwardingHop(ForwardingHop):
     __slots__ = ("_delay", "_line")
 
     def __init__(
-        self, table: Table, link: Link, circuit_id: int, proposed: Proposed, now: float, line: DelayLine
+        self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float, line: DelayLine
     ) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
         self._line = line
@@ -66,13 +66,13 @@ class PaddedTransit(Transit):
 
     def _rtt(self) -> float:
         """The padded round trip. The originator's peer is told a figure that is based on this."""
-        return max(super()._rtt(), PADDED_RTT)
+        return max(super()._rtt(), PADDED_RTT_S)
 
     def _proceed(self, now: float) -> None:
         # This uses the user's own handshake. The link's estimate improves when others use it, and would show
         # that they do.
         assert self._handshake.rtt is not None
-        self._delay = max(0.0, PADDED_RTT - self._handshake.rtt) / 2
+        self._delay = max(0.0, PADDED_RTT_S - self._handshake.rtt) / 2
         # The wait for that handshake can be timed too.
-        due = max(now, self._handshake.began_at + PADDED_RTT) + self._delay
+        due = max(now, self._handshake.began_at + PADDED_RTT_S) + self._delay
         self._table.host.timer(super()._proceed, due)

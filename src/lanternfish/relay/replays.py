@@ -6,24 +6,28 @@ serve the same request, again and again in a pattern that an accomplice might re
 
 from lanternfish.host import budget
 
-GENERATION = budget.REPLAY_MARKS.entries // 2  # marks. Two generations are kept, and replaced in turn
-_MARK = 8  # bytes of the ephemeral key. Nobody can aim to collide with a key that it has not seen
+ENTRIES_PER_GENERATION = (
+    budget.REPLAY_MARKS.entries // 2
+)  # marks. Two generations are kept, and replaced in turn
+_FINGERPRINT_BYTES = (
+    8  # bytes of the ephemeral key. Nobody can aim to collide with a key that it has not seen
+)
 
 
-class Replays:
+class ReplayCache:
     def __init__(self) -> None:
         self._newer: set[int] = set()
         self._older: set[int] = set()
 
     def __contains__(self, create: bytes) -> bool:
-        mark = _mark(create)
-        return mark in self._newer or mark in self._older
+        fingerprint = _fingerprint(create)
+        return fingerprint in self._newer or fingerprint in self._older
 
     def add(self, create: bytes) -> None:
-        if len(self._newer) >= GENERATION:
+        if len(self._newer) >= ENTRIES_PER_GENERATION:
             self._older, self._newer = self._newer, set()
-        self._newer.add(_mark(create))
+        self._newer.add(_fingerprint(create))
 
 
-def _mark(create: bytes) -> int:
-    return int.from_bytes(create[1 : 1 + _MARK])
+def _fingerprint(create: bytes) -> int:
+    return int.from_bytes(create[1 : 1 + _FINGERPRINT_BYTES])

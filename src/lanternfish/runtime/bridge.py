@@ -11,16 +11,16 @@ from lanternfish.runtime.errors import Refused
 
 T = TypeVar("T")
 
-POLL_INTERVAL = 0.25  # a waiting thread wakes this often, so that Ctrl-C reaches it on every system
+POLL_INTERVAL_S = 0.25  # a waiting thread wakes this often, so that Ctrl-C reaches it on every system
 
 
-class Bridge:
+class ThreadBridge:
     """Any thread but the loop's may use it. Once it is closed, every call raises Refused."""
 
-    def __init__(self, driver: Driver, farewell: str) -> None:
+    def __init__(self, driver: Driver, closed_message: str) -> None:
         self.post = driver.post
         self._host = driver.host
-        self._farewell = farewell
+        self._closed_message = closed_message
         self._pending: set[Future[Any]] | None = set()
         self._lock = threading.Lock()
 
@@ -35,7 +35,7 @@ class Bridge:
         with self._lock:
             if self._pending is None:
                 coroutine.close()
-                raise Refused(self._farewell)
+                raise Refused(self._closed_message)
             self._pending.add(future)
         future.add_done_callback(self._forget)
         self.post(start)
@@ -44,7 +44,7 @@ class Bridge:
     def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
         future = self.submit(coroutine)
         try:
-            while not wait([future], POLL_INTERVAL).done:
+            while not wait([future], POLL_INTERVAL_S).done:
                 pass
             return future.result()
         finally:
@@ -55,7 +55,7 @@ class Bridge:
         with self._lock:
             pending, self._pending = self._pending or set(), None
         for future in pending:
-            self._settle(future, None, Refused(self._farewell))
+            self._settle(future, None, Refused(self._closed_message))
 
     def _forget(self, future: Future[Any]) -> None:
         with self._lock:

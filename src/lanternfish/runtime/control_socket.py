@@ -14,19 +14,19 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.runtime.errors import Refused, excuse, explain
+from lanternfish.runtime.errors import Refused, describe_bug, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.system.sockets import Channel, Listener, connect
 
-Answerer = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> result; raises Refused
+RequestHandler = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> result; raises Refused
 
-MAX_REQUEST = 16 << 20  # room to choose among 100,000 files
+MAX_REQUEST_BYTES = 16 << 20  # room to choose among 100,000 files
 MAX_FIXED_CIRCUITS = 64  # that a download may be told to use
-MAX_CONVERSATIONS = 64  # any more wait in the socket's backlog
+MAX_CONTROL_CONNECTIONS = 64  # any more wait in the socket's backlog
 MAX_STREAMS = 32  # beside those; any more are cut at their first pause, and their commands reconnect
-ACCEPT_RETRY_AFTER = 0.1
-TIMEOUT = 30
-SURVEY_TIMEOUT = 5
+ACCEPT_RETRY_AFTER_S = 0.1
+REQUEST_TIMEOUT_S = 30
+STATUS_TIMEOUT_S = 5
 
 
 def daemon_socket(home: Home) -> Path:
@@ -36,13 +36,14 @@ def daemon_socket(home: Home) -> Path:
 class ControlServer:
     """Each connection gets a thread, on which `answer` is called."""
 
-    def __init__(self, home: Home, name: str, answer: Answerer) -> None:
+    def __init__(self, home: Home, name: str, answer: RequestHandler) -> None:
         self._answer = answer
-        self._room = threading.Semaphore(MAX_CONVERSATIONS)
+        self._connection_slots = threading.Semaphore(MAX_CONTROL_CONNECTIONS)
         self._streams = threading.Semaphore(MAX_STREAMS)
         self._closed = False
         self._path = home.folder("run") / f"{name}.sock"
-        # `survey` deletes sockets that refuse connections, so this one gets its name once it accepts them.
+        # `running_commands` deletes sockets that refuse connections, so this one gets its name once it
+        # accepts them.
         draft = self._path.with_suffix(".new")
         draft.unlink(missing_ok=True)
         self._listener = Listener(draft)
@@ -55,19 +56,19 @@ class ControlServer:
         self._listener.close()
 
     def _accept(self) -> None:
-        while self._room.acquire() and not self._closed:
+        while self._connection_slots.acquire() and not self._closed:
             try:
-                channel = self._listener.accept(TIMEOUT)
-                threading.Thread(target=self._converse, args=(channel,), daemon=True).start()
+                channel = self._listener.accept(REQUEST_TIMEOUT_S)
+                threading.Thread(target=self._serve_connection, args=(channel,), daemon=True).start()
             except (OSError, RuntimeError):  # out of descriptors or threads, for the moment
-                self._room.release()
-                time.sleep(ACCEPT_RETRY_AFTER)
+                self._connection_slots.release()
+                time.sleep(ACCEPT_RETRY_AFTER_S)
 
-    def _converse(self, channel: Channel) -> None:
-        place = self._room
+    def _serve_connection(self, channel: Channel) -> None:
+        place = self._connection_slots
         try:
             with contextlib.suppress(OSError), contextlib.closing(channel):
-                reply = self._reply(channel.receive(MAX_REQUEST))
+                reply = self._reply(channel.receive(MAX_REQUEST_BYTES))
                 if not isinstance(stream := reply.get("result"), Generator):
                     channel.send(_line(reply))
                     return
@@ -95,7 +96,8 @@ class ControlServer:
 def _refusal(error: Exception) -> dict[str, Any]:
     if isinstance(error, Refused):
         return {"error": str(error)}
-    return {"error": f"That failed: {explain(error) if isinstance(error, OSError) else excuse(error)}."}
+    reason = describe_os_error(error) if isinstance(error, OSError) else describe_bug(error)
+    return {"error": f"That failed: {reason}."}
 
 
 def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause: bool) -> None:
@@ -114,7 +116,7 @@ def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause
 
 def listen(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[str, Any], None, None]:
     """Like `ask`, for a method that answers with a stream. It ends when the other side closes."""
-    with contextlib.closing(connect(path, TIMEOUT)) as channel:
+    with contextlib.closing(connect(path, REQUEST_TIMEOUT_S)) as channel:
         channel.send(_line({"method": method, "params": params}))
         while (line := channel.receive(sys.maxsize)).endswith(b"\n"):
             if line.strip():
@@ -123,7 +125,9 @@ def listen(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[st
                 yield item
 
 
-def ask(path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = TIMEOUT) -> Any:
+def ask(
+    path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = REQUEST_TIMEOUT_S
+) -> Any:
     """Calls a method. Raises Refused if it is refused, and OSError if there is no answer."""
     with contextlib.closing(connect(path, timeout)) as channel:
         channel.send(_line({"method": method, "params": params or {}}))
@@ -136,12 +140,12 @@ def ask(path: Path, method: str, params: dict[str, Any] | None = None, timeout: 
     return reply["result"]
 
 
-def survey(home: Home) -> list[dict[str, Any]]:
+def running_commands(home: Home) -> list[dict[str, Any]]:
     """The status of every command that is running in a home."""
     found = []
     for path in sorted((home.path / "run").glob("*.sock")):
         try:
-            found.append(ask(path, "status", timeout=SURVEY_TIMEOUT))
+            found.append(ask(path, "status", timeout=STATUS_TIMEOUT_S))
         except ConnectionRefusedError:
             path.unlink(missing_ok=True)  # left by a process that was killed
         except (TimeoutError, BlockingIOError):

@@ -15,7 +15,7 @@ log = logging.getLogger(__name__)
 DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
 
 # These errors are the machine's, and may be transient. Any other is damage, which has too many forms to list.
-_PASSING = (
+_TRANSIENT_ERROR_CODES = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_LOCKED,
     sqlite3.SQLITE_IOERR,
@@ -28,7 +28,10 @@ _PASSING = (
 
 def is_damage(error: Exception) -> bool:
     """Whether the fault is in a database's own bytes."""
-    return not isinstance(error, OSError) and getattr(error, "sqlite_errorcode", 0) & 0xFF not in _PASSING
+    return (
+        not isinstance(error, OSError)
+        and getattr(error, "sqlite_errorcode", 0) & 0xFF not in _TRANSIENT_ERROR_CODES
+    )
 
 
 def set_aside(path: Path, consequence: str, *, in_place: bool = False) -> None:

@@ -14,14 +14,14 @@ from lanternfish.runtime.home import Home
 from lanternfish.store import LocalDisk, mount_point
 
 
-class WaryDisk(LocalDisk):
+class MountCheckingDisk(LocalDisk):
     """Makes no folder where a disk is missing. It is for programs that begin downloads by themselves."""
 
     def __init__(self, home: Home) -> None:
         self._home = home
 
     def make_folder(self, path: Path) -> None:
-        if not self.stat(path) and (cause := missing_disk(self._home, path)):
+        if not self.stat(path) and (cause := missing_disk_message(self._home, path)):
             raise OSError(errno.ENODEV, cause)
         super().make_folder(path)
 
@@ -33,7 +33,7 @@ def remember_disk(home: Home, folder: Path) -> None:
             home.write(_marker(point), "")
 
 
-def missing_disk(home: Home, folder: Path) -> str | None:
+def missing_disk_message(home: Home, folder: Path) -> str | None:
     """What to tell somebody whose folder is under a mount point that is now bare, or has gone."""
     folder, mounted = Path(os.path.realpath(folder)), Path(mount_point(folder))
     for point in folder, *folder.parents:

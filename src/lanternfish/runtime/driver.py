@@ -23,17 +23,17 @@ from lanternfish.host import Event, Host, Node, ignore
 from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.pauses import RECEIVING, REPORTING, SENDING, PauseLog
 from lanternfish.runtime.saved_state import SavedState
-from lanternfish.runtime.udp import BATCH, Udp
+from lanternfish.runtime.udp import MAX_RECEIVE_BATCH, Udp
 from lanternfish.runtime.workers import Callback, Workers
-from lanternfish.system.sockets import monotonic, waiter
+from lanternfish.system.sockets import make_poller, monotonic
 
 T = TypeVar("T")
 
-SAVE_RETRY_AFTER = 30
+SAVE_RETRY_AFTER_S = 30
 
 # How long a worker thread may keep the GIL from the loop. The default, 5 ms, is paid again after each system
 # call, and so for each datagram.
-SWITCH_INTERVAL = 0.0002
+GIL_SWITCH_INTERVAL_S = 0.0002
 
 # The two young generations are collected by the time that the number of objects has grown by about 8,000, and
 # everything once it has grown by about 250,000. Relays have more rules, in operator/memory_usage.py.
@@ -41,18 +41,18 @@ GC_THRESHOLDS = (2000, 2, 30)
 
 
 class Driver:
-    def __init__(self, udp: Udp, memory: SavedState) -> None:
+    def __init__(self, udp: Udp, saved_state: SavedState) -> None:
         self.udp = udp
-        self.host = Host(SystemRandom(), time() - monotonic(), memory.load())
+        self.host = Host(SystemRandom(), time() - monotonic(), saved_state.load())
         self.listeners: list[Callable[[Event, float], object]] = []  # each hears all that the node reports
         self.pauses = PauseLog(self.host)
-        self._memory = memory
+        self._saved_state = saved_state
         self._saving = False
         self._save_timer = self.host.timer(self._save)
         self._workers = Workers(self.post)
         self._posted: deque[Callback] = deque()
-        self._bell, self._bell_pull = socket.socketpair()
-        self._bell_pull.setblocking(False)
+        self._wakeup_reader, self._wakeup_writer = socket.socketpair()
+        self._wakeup_writer.setblocking(False)
         self._stop_timer = self.host.timer(self._halt)
         self._halted = False
         if trace_path := os.environ.get("LANTERNFISH_TRACE"):
@@ -66,7 +66,7 @@ class Driver:
         """Has the loop call `callback(now)` soon. Safe in any thread, and in a signal handler."""
         self._posted.append(callback)
         with contextlib.suppress(OSError):  # a wake-up is pending already, or the loop has ended
-            self._bell_pull.send(b"\0")
+            self._wakeup_writer.send(b"\0")
 
     def call(self, function: Callable[[float], T]) -> T:
         """From another thread: runs `function(now)` on the loop, and returns or raises what it does."""
@@ -88,10 +88,10 @@ class Driver:
         """On the loop: makes `run` return at that time, unless it is already due to return sooner."""
         self._stop_timer.set_by(when)
 
-    def run(self, node: Node, *, as_guest: bool = False) -> None:
+    def run(self, node: Node, *, embedded: bool = False) -> None:
         """As a guest in somebody else's program, it leaves the interpreter's settings alone."""
-        if not as_guest:
-            sys.setswitchinterval(SWITCH_INTERVAL)
+        if not embedded:
+            sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
             gc.freeze()  # what was imported lives for ever, and need not be searched again
             gc.set_threshold(*GC_THRESHOLDS)
             gc.enable()
@@ -99,35 +99,35 @@ class Driver:
             with self.pauses:
                 self._loop(node)
         finally:
-            self._memory.note(self.host.unsaved)
-            self._memory.save()
+            self._saved_state.note(self.host.unsaved)
+            self._saved_state.save()
 
     def close(self) -> None:
         self.udp.close()
-        self._bell.close()
-        self._bell_pull.close()
+        self._wakeup_reader.close()
+        self._wakeup_writer.close()
 
     def _loop(self, node: Node) -> None:
         host, udp, timers, posted, receive = self.host, self.udp, self.host.timers, self._posted, node.receive
-        bell = self._bell.fileno()
+        wakeup_fd = self._wakeup_reader.fileno()
         polled = udp.sockets
-        poll = waiter([bell, *polled])
-        rest_until = began = monotonic()
+        poll = make_poller([wakeup_fd, *polled])
+        sleep_until = began = monotonic()
         pacer = LoopPacer(host, began)
         pauses = self.pauses
-        self._empty_host(began)
+        self._flush_host(began)
         while not self._halted:
             now = monotonic()
             pacer.busy += now - began
             overslept = 0.0
-            if now < rest_until:
-                sleep(rest_until - now)
+            if now < sleep_until:
+                sleep(sleep_until - now)
                 now = monotonic()
-                overslept = now - rest_until
+                overslept = now - sleep_until
                 pacer.woke(overslept)
             if udp.sockets is not polled:
                 polled = udp.sockets
-                poll = waiter([bell, *polled])
+                poll = make_poller([wakeup_fd, *polled])
             wait = timers.deadline() - now
             wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
             ready = poll(wait_ms)
@@ -136,19 +136,19 @@ class Driver:
             if wait_ms and not ready:
                 pacer.woke(overwaited)
             pauses.woke(overslept + overwaited, began)
-            rest_until = began + pacer.turn
+            sleep_until = began + pacer.turn
 
             if began >= pacer.review_at:
                 pacer.review(udp.sent + udp.received, began)
                 host.unix_offset = time() - monotonic()  # the clock may be set, or the machine may have slept
 
             for descriptor, _ in ready:
-                if descriptor == bell:
-                    self._bell.recv(4096)
+                if descriptor == wakeup_fd:
+                    self._wakeup_reader.recv(4096)
                     continue
                 batch = udp.receive(descriptor)
-                if len(batch) >= BATCH:
-                    rest_until = 0
+                if len(batch) >= MAX_RECEIVE_BATCH:
+                    sleep_until = 0
                 # Read the clock after the socket. Were the process stopped between the two in the other
                 # order, cells would seem to arrive before they were sent, and spoil every delay estimate.
                 now = monotonic()
@@ -161,7 +161,7 @@ class Driver:
                 pauses.finished(callback)
             now = monotonic()
             timers.expire(now, pauses.finished)
-            self._empty_host(now)
+            self._flush_host(now)
             pauses.end_turn(monotonic())
 
     def _trace(self, path: str, event: Event) -> None:
@@ -171,7 +171,7 @@ class Driver:
 
         self.host.run("trace", append, ignore, ignore)  # a trace that cannot be written must not end the node
 
-    def _empty_host(self, now: float) -> None:
+    def _flush_host(self, now: float) -> None:
         host = self.host
         while host.events:  # a listener may cause more events, datagrams or jobs
             events = host.events.copy()
@@ -189,7 +189,7 @@ class Driver:
             self.udp.send_from_fresh_port(host.fresh_port_outbox, host.drops, now)
             host.fresh_port_outbox.clear()
         if host.unsaved:
-            self._memory.note(host.unsaved)
+            self._saved_state.note(host.unsaved)
             host.unsaved.clear()
             self._save(now)
         if host.jobs:
@@ -200,12 +200,12 @@ class Driver:
     def _save(self, now: float) -> None:
         if not self._saving:
             self._saving = True
-            self.host.run("memory", self._memory.save, self._saved)
+            self.host.run("memory", self._saved_state.save, self._saved)
 
     def _saved(self, worked: bool, now: float) -> None:
         self._saving = False
-        if self._memory.behind:
-            self._save_timer.set(now if worked else now + SAVE_RETRY_AFTER)
+        if self._saved_state.has_unsaved:
+            self._save_timer.set(now if worked else now + SAVE_RETRY_AFTER_S)
 
     def _halt(self, now: float) -> None:
         self._halted = True

@@ -26,7 +26,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, UNSTAMPED, read_stamp, write_stamp
 
@@ -80,7 +80,7 @@ class Home:
             system.make_private_folder(self.path / name)
         except OSError as error:
             raise Refused(
-                f"Cannot use the home folder: {explain(error)}. Name another with --home."
+                f"Cannot use the home folder: {describe_os_error(error)}. Name another with --home."
             ) from None
         return self.path / name
 

@@ -4,13 +4,13 @@ import sys
 from pathlib import Path
 
 from lanternfish.directory import Network
-from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.udp import has_route
 
 NETWORK_FILE = "network.toml"
 BUNDLED_NETWORK = Path(sys.prefix, NETWORK_FILE)  # for a home that knows no network yet
-MAX_NETWORK_FILE = 1 << 16
+MAX_NETWORK_FILE_BYTES = 1 << 16
 
 
 def read_network(home: Home, named: Path | None) -> Network:
@@ -28,9 +28,11 @@ def known_network(home: Home, named: Path | None = None) -> Network | None:
         return None
     try:
         with open(path, "rb") as file:
-            return Network.parse(file.read(MAX_NETWORK_FILE).decode(errors="replace"))
+            return Network.parse(file.read(MAX_NETWORK_FILE_BYTES).decode(errors="replace"))
     except OSError as error:
-        raise Refused(f"Cannot read the network file {explain(error)}. Name it with --network.") from None
+        raise Refused(
+            f"Cannot read the network file {describe_os_error(error)}. Name it with --network."
+        ) from None
     except ValueError as error:
         raise Refused(f"{path}: {error}") from None
 

@@ -18,10 +18,10 @@ from lanternfish.host import Host
 from lanternfish.system.sockets import monotonic
 
 # A shorter delay is not recorded. An echo crosses each relay twice, and may be delayed by 50 ms in all.
-MIN_PAUSE = 0.01
+MIN_PAUSE_S = 0.01
 
 MAX_PAUSES_KEPT = 10  # beyond this the shortest is forgotten
-PAUSE_KEPT_FOR = 24 * 3600
+PAUSE_RETENTION_S = 24 * 3600
 
 # The steps of a turn that are not callbacks.
 WAKING = "waking up"
@@ -30,7 +30,7 @@ REPORTING = "writing events"
 SENDING = "sending datagrams"
 
 
-class Cause(Enum):
+class PauseCause(Enum):
     """What took the largest part of a pause."""
 
     COLLECTOR = "garbage collector"
@@ -46,7 +46,7 @@ class Pause:
 
     ended_at: float
     seconds: float
-    cause: Cause
+    cause: PauseCause
     longest_step: str
 
 
@@ -92,7 +92,7 @@ class PauseLog:
         self._step_began = now
 
     def end_turn(self, now: float) -> None:
-        if now - self._due_at >= MIN_PAUSE:
+        if now - self._due_at >= MIN_PAUSE_S:
             seconds = now - self._due_at
             self._keep(Pause(now, seconds, self._cause_of(seconds), _name_of(self._longest_step)))
         self._read_clocks()
@@ -113,7 +113,7 @@ class PauseLog:
             ],
         }
 
-    def _cause_of(self, seconds: float) -> Cause:
+    def _cause_of(self, seconds: float) -> PauseCause:
         loop_time = time.thread_time() - self._loop_cpu_time
         threads_time = time.process_time() - self._process_cpu_time - loop_time
         waiting_time = max(0, seconds - loop_time)
@@ -121,10 +121,10 @@ class PauseLog:
         waited_for_disk = self._longest_step == REPORTING or system.major_page_faults() > self._page_faults
         # The collector may have run in any thread, and its time must not count twice.
         shares = {
-            Cause.COLLECTOR: self._collector_time,
-            Cause.OWN_WORK: loop_time - self._collector_time,
-            Cause.THREADS: threads_time - self._collector_time,
-            Cause.DISK if waited_for_disk else Cause.HOST: waiting_time - threads_time,
+            PauseCause.COLLECTOR: self._collector_time,
+            PauseCause.OWN_WORK: loop_time - self._collector_time,
+            PauseCause.THREADS: threads_time - self._collector_time,
+            PauseCause.DISK if waited_for_disk else PauseCause.HOST: waiting_time - threads_time,
         }
         return max(shares, key=shares.__getitem__)
 
@@ -134,7 +134,7 @@ class PauseLog:
         self._longest = pauses[:MAX_PAUSES_KEPT]
 
     def _recent(self, now: float) -> list[Pause]:
-        return [pause for pause in self._longest if now < pause.ended_at + PAUSE_KEPT_FOR]
+        return [pause for pause in self._longest if now < pause.ended_at + PAUSE_RETENTION_S]
 
     def _read_clocks(self) -> None:
         self._loop_cpu_time = time.thread_time()

@@ -12,7 +12,7 @@ from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 
 log = logging.getLogger(__name__)
 
-BUSY_TIMEOUT = 10
+SQLITE_BUSY_TIMEOUT_S = 10
 
 # As the first release made it. The column of checksums is added at the next save.
 _FIRST_TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
@@ -38,12 +38,12 @@ class SavedState:
             return {}
         values: dict[str, bytes] = {}
         try:
-            sound = self._read(values)
+            intact = self._read(values)
         except DATABASE_ERRORS as error:
             if not is_damage(error):
                 raise OSError(None, str(error), str(self._path)) from None
-            sound = False
-        if not sound:
+            intact = False
+        if not intact:
             set_aside(
                 self._path, "What was sound in it is kept, and the rest will be learnt or chosen again."
             )
@@ -54,21 +54,21 @@ class SavedState:
     def _read(self, values: dict[str, bytes]) -> bool:
         """Adds each sound row to `values`, and says whether that was all."""
         with open(self._path, "rb") as file:
-            sound = file.read(19)[18:] <= b"\2"  # SQLite would read a later format, but never write to it
-        with contextlib.closing(system.open_database(self._path, timeout=BUSY_TIMEOUT)) as database:
+            intact = file.read(19)[18:] <= b"\2"  # SQLite would read a later format, but never write to it
+        with contextlib.closing(system.open_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)) as database:
             database.text_factory = bytes
             tables = database.execute("SELECT sql FROM sqlite_master WHERE type = 'table'").fetchall()
             if not database.execute("SELECT 1 FROM sqlite_master").fetchall():
-                return sound  # it has only just been made
-            sound &= tables in ([(f"CREATE TABLE {table}".encode(),)] for table in (_FIRST_TABLE, _TABLE))
+                return intact  # it has only just been made
+            intact &= tables in ([(f"CREATE TABLE {table}".encode(),)] for table in (_FIRST_TABLE, _TABLE))
             query = f"SELECT key, value, {'crc' if _has_checksums(database) else 'NULL'} FROM memory"
             for key, value, crc in database.execute(query):
                 readable = isinstance(key, bytes) and isinstance(value, bytes) and key.isascii()
                 if readable and crc in (None, _crc(key, value)):
                     values[key.decode()] = value
                 else:
-                    sound = False
-            return sound and database.execute("PRAGMA integrity_check").fetchall() == [(b"ok",)]
+                    intact = False
+            return intact and database.execute("PRAGMA integrity_check").fetchall() == [(b"ok",)]
 
     def note(self, values: dict[str, bytes]) -> None:
         """Queues values for `save`, without blocking.
@@ -79,7 +79,7 @@ class SavedState:
             self._unsaved.update(values)
 
     @property
-    def behind(self) -> bool:
+    def has_unsaved(self) -> bool:
         return bool(self._unsaved)
 
     def save(self) -> bool:
@@ -107,7 +107,7 @@ class SavedState:
     def _connect(self) -> sqlite3.Connection:
         if not self._path.exists():
             system.touch_private(self._path)  # private, because it names the guards
-        database = system.open_database(self._path, timeout=BUSY_TIMEOUT)
+        database = system.open_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)
         try:
             database.execute("PRAGMA secure_delete = ON")  # or old onion keys would linger in free pages
             if not _has_checksums(database):

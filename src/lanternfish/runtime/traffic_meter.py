@@ -22,8 +22,8 @@ from lanternfish.wire import sizes
 log = logging.getLogger(__name__)
 
 DATAGRAM_BYTES = sizes.CELL + 48  # with IPv6's headers, so as never to count less than a provider does
-CHECK_INTERVAL = 0.5
-SAVE_INTERVAL = 10  # a crash forgets no more traffic than this
+CHECK_INTERVAL_S = 0.5
+SAVE_INTERVAL_S = 10  # a crash forgets no more traffic than this
 
 
 class TrafficMeter:
@@ -40,9 +40,9 @@ class TrafficMeter:
         self._recorded = _add(self._path, self._month, 0) or 0  # by every process
         self._counted = 0  # our own datagrams that are in `_recorded`
         self._saving = False
-        self._save_at = now + SAVE_INTERVAL
+        self._save_at = now + SAVE_INTERVAL_S
         self.spent = limit is not None and self.used >= limit
-        self._timer = driver.host.timer(self._check, now + CHECK_INTERVAL)
+        self._timer = driver.host.timer(self._check, now + CHECK_INTERVAL_S)
 
     @property
     def used(self) -> int:
@@ -80,7 +80,7 @@ class TrafficMeter:
         return 12 * date.tm_year + date.tm_mon - 1
 
     def _check(self, now: float) -> None:
-        self._timer.set(now + CHECK_INTERVAL)
+        self._timer.set(now + CHECK_INTERVAL_S)
         if not self._saving:
             if (month := self._month_at(now)) != self._month:
                 self._counted += self._uncounted()
@@ -103,7 +103,7 @@ class TrafficMeter:
         datagrams = self._uncounted()
         self._counted += datagrams
         self._recorded += datagrams * DATAGRAM_BYTES
-        self._saving, self._save_at = True, now + SAVE_INTERVAL
+        self._saving, self._save_at = True, now + SAVE_INTERVAL_S
         self._driver.host.run(
             "memory", partial(_add, self._path, self._month, datagrams * DATAGRAM_BYTES), saved
         )

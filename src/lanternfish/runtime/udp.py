@@ -14,8 +14,8 @@ import struct
 from collections import Counter
 
 from lanternfish.host import budget
-from lanternfish.runtime.errors import Refused, explain
-from lanternfish.system.sockets import CAN_SEGMENT, widen
+from lanternfish.runtime.errors import Refused, describe_os_error
+from lanternfish.system.sockets import CAN_SEGMENT, enlarge_buffers
 from lanternfish.wire import Address, sizes
 
 try:
@@ -27,7 +27,7 @@ except ImportError:  # installed without a compiler, or not on Linux
 BUFFER_BYTES = budget.SOCKET_BUFFERS.entries
 
 # The most that is read from a socket before timers get their turn: a few milliseconds of work.
-BATCH = 192
+MAX_RECEIVE_BATCH = 192
 
 # One byte more than a cell, so that a longer datagram is not mistaken for one.
 _READ_BYTES = sizes.CELL + 1
@@ -37,7 +37,7 @@ _SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if CAN_S
 MAX_SEGMENTS = 44
 
 # A fresh port is replaced after this long. Answers that are on their way to the old one are then lost.
-FRESH_PORT_LASTS = 10.0
+FRESH_PORT_LIFETIME_S = 10.0
 
 _NO_ROUTE = (errno.ENETUNREACH, errno.EINVAL, errno.EADDRNOTAVAIL)  # which of these depends on the system
 
@@ -65,7 +65,7 @@ class Udp:
         # Nothing tells the sender. So only a node that is known to be reachable should allow segmenting.
         self.may_segment = True
         # If set, and the machine loses the IPv4 address that we listen on, we listen on all its addresses.
-        self.outlives_address = False
+        self.rebinds_on_address_loss = False
         self._fresh: list[socket.socket] = []
         self._fresh_until = -math.inf
         self._index_sockets()
@@ -76,12 +76,12 @@ class Udp:
         """Up to BATCH datagrams that are waiting in one of `sockets`."""
         sock = self.sockets[descriptor]
         if _batches and sock is self._v4:
-            batch = _batches.receive(descriptor, BATCH, _READ_BYTES)
+            batch = _batches.receive(descriptor, MAX_RECEIVE_BATCH, _READ_BYTES)
             self.received += len(batch)
             return batch
         read = sock.recvfrom
         batch = []
-        for _ in range(BATCH):
+        for _ in range(MAX_RECEIVE_BATCH):
             try:
                 batch.append(read(_READ_BYTES))
             except BlockingIOError:
@@ -119,7 +119,7 @@ class Udp:
                 except OSError as error:
                     drops[f"send: {error.strerror}"] += 1
                     refused |= sock is self._v4 and error.errno in _NO_ROUTE
-        if refused and self.outlives_address:
+        if refused and self.rebinds_on_address_loss:
             self._replace_lost_address()
 
     def _replace_lost_address(self) -> None:
@@ -139,7 +139,7 @@ class Udp:
         """Sends the datagrams from a port that was opened just now, or a few seconds ago."""
         if now >= self._fresh_until:
             self._replace_fresh_ports()
-            self._fresh_until = now + FRESH_PORT_LASTS
+            self._fresh_until = now + FRESH_PORT_LIFETIME_S
         by_ipv6 = {sock.family == socket.AF_INET6: sock for sock in self._fresh}
         for datagram, address in outbox:
             try:
@@ -199,7 +199,9 @@ def _open(family: socket.AddressFamily, listen: Address | None) -> socket.socket
         return _bound(family, listen)
     except OSError as error:
         advice = _ADVICE.get(error.errno or 0, "Check the address.")
-        raise Refused(f"Cannot listen on {listen[0]} port {listen[1]}: {explain(error)}. {advice}") from None
+        raise Refused(
+            f"Cannot listen on {listen[0]} port {listen[1]}: {describe_os_error(error)}. {advice}"
+        ) from None
 
 
 def _bound(family: socket.AddressFamily, address: Address) -> socket.socket:
@@ -208,7 +210,7 @@ def _bound(family: socket.AddressFamily, address: Address) -> socket.socket:
         sock.setblocking(False)
         if family == socket.AF_INET6:
             sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
-        widen(sock, BUFFER_BYTES)
+        enlarge_buffers(sock, BUFFER_BYTES)
         sock.bind(address)
     except OSError:
         sock.close()

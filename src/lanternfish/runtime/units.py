@@ -4,7 +4,7 @@ import re
 
 # Larger amounts are refused. These fit a float exactly and a database's integer, so no arithmetic overflows.
 MAX_SIZE = 1 << 53  # bytes, or bytes a second
-MAX_DURATION = 100 * 365 * 86400
+MAX_DURATION_S = 100 * 365 * 86400
 
 _SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 _QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|bps|B)(/s)?")
@@ -27,7 +27,7 @@ def parse_size(text: str) -> int:
 
 def parse_duration(text: str) -> float:
     found = re.fullmatch(r"([1-9]\d{0,5}) ?([smhd])", text.strip())
-    if not found or (seconds := int(found[1]) * _SECONDS[found[2]]) > MAX_DURATION:
+    if not found or (seconds := int(found[1]) * _SECONDS[found[2]]) > MAX_DURATION_S:
         raise ValueError(f"{text!r} is not a length of time. Write one such as 90s, 10m, 12h or 30d.")
     return seconds
 

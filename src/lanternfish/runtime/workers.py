@@ -7,7 +7,7 @@ from queue import Empty, SimpleQueue
 
 from lanternfish.host import Job
 
-IDLE_TIMEOUT = 10  # a thread with nothing to do for this long ends
+IDLE_TIMEOUT_S = 10  # a thread with nothing to do for this long ends
 
 Callback = Callable[[float], object]
 
@@ -32,7 +32,7 @@ class Workers:
     def _serve(self, name: str, queue: SimpleQueue[Job]) -> None:
         while True:
             try:
-                self._post(_perform(queue.get(timeout=IDLE_TIMEOUT)))
+                self._post(_perform(queue.get(timeout=IDLE_TIMEOUT_S)))
             except Empty:
                 with self._lock:
                     if queue.empty():

@@ -19,11 +19,11 @@ from lanternfish.transport import Downlink, Receiver, Sender
 from lanternfish.transport.downlink import Member
 from lanternfish.wire.reader import sized
 
-RAMP = 6.0  # for the sender to find the path's rate. Only what arrives after this counts
-DURATION = (8.0, 20.0)  # the range of a trial's length, after the ramp
+RAMP_UP_S = 6.0  # for the sender to find the path's rate. Only what arrives after this counts
+TRIAL_DURATION_RANGE_S = (8.0, 20.0)  # the range of a trial's length, after the ramp
 
 
-class _Limit(Downlink):
+class _FixedRateDownlink(Downlink):
     def __init__(self, host: Host, cells_per_second: float) -> None:
         super().__init__(host, lambda now: 0.0)
         self._limit = cells_per_second
@@ -32,7 +32,7 @@ class _Limit(Downlink):
         return self._limit
 
 
-class Trial:
+class BandwidthTrial:
     def __init__(
         self,
         host: Host,
@@ -49,7 +49,7 @@ class Trial:
         self._host, self._links, self._on_done = host, links, on_done
         self._pace = pace / WIRE_BYTES
         self._cookie = host.random.randbytes(COOKIE_SIZE)
-        self._duration = host.random.uniform(*DURATION)
+        self._duration = host.random.uniform(*TRIAL_DURATION_RANGE_S)
         self._counts_from = now
         self._cells = 0
         self._circuits: list[Circuit] = []
@@ -85,7 +85,7 @@ class Trial:
             wake=downloading.wake,
             on_message=self._count,
             rtt=rtt,
-            downlink=_Limit(host, self._pace),
+            downlink=_FixedRateDownlink(host, self._pace),
         )
         sender = Sender(
             host,
@@ -103,7 +103,7 @@ class Trial:
             circuit.source = end.poll
             circuit.on_cell = partial(_deliver, end)
             circuit.wake(now)
-        self._counts_from = now + RAMP
+        self._counts_from = now + RAMP_UP_S
         self._timer.set(self._counts_from + self._duration)
 
     def _count(self, message: bytes, now: float) -> None:

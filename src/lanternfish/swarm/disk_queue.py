@@ -8,7 +8,7 @@ from lanternfish.host import Host, ignore
 from lanternfish.store import StoreError
 
 T = TypeVar("T")
-DISK_RETRY = 3.0
+DISK_RETRY_INTERVAL_S = 3.0
 
 _ADVICE = {
     **dict.fromkeys([errno.EACCES, errno.EPERM, errno.EROFS], "make the folder writable"),
@@ -46,7 +46,7 @@ class DiskQueue:
             else:
                 advice = _ADVICE.get(error.errno or 0, "make room or reconnect the disk")
                 self.trouble = f"{error.strerror or error}. Nothing is lost: {advice}"
-                self._host.timer(lambda now: self.run(work, done), now + DISK_RETRY)
+                self._host.timer(lambda now: self.run(work, done), now + DISK_RETRY_INTERVAL_S)
 
         if not self._closed:
             self.busy = True

@@ -2,7 +2,7 @@
 
 Everything that can be fetched is a numbered parcel: first the parts of the manifest, then the pieces.
 So a manifest travels like any content, over many connections at once. A parcel's parity chunks travel as a
-parcel of their own, whose number is `PARITY` higher.
+parcel of their own, whose number is `PARITY_PARCEL_OFFSET` higher.
 """
 
 from collections.abc import Iterable, Iterator
@@ -16,21 +16,21 @@ from lanternfish.wire.parity import PARITY_CHUNKS
 from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 CHUNKS_IN_PARCEL = MAX_PARCEL // CHUNK
-PARITY = 1 << 23
+PARITY_PARCEL_OFFSET = 1 << 23
 # In a downloader's sets of chunks, the parcel's parity chunks follow its own. These are all of them.
 PARITY_SET = bits.first(PARITY_CHUNKS) << CHUNKS_IN_PARCEL
 SPANS_IN_MESSAGE = 150
 WORDS_IN_MESSAGE = 110
 WORDS_IN_GREETING = 50
 GREETING_SIZE = 2 + 10 * WORDS_IN_GREETING
-TOKEN = 8
-SHARES = 6  # of a first piece
-SPARE_PARITY = 2  # in each share, beyond its number of chunks. A tiny piece depends on these
-MAX_SHARE_CHUNKS = 2 * -(-CHUNKS_IN_PARCEL // SHARES) + SPARE_PARITY
+DOWNLOAD_TOKEN_SIZE = 8
+FIRST_PIECE_SHARES = 6  # of a first piece
+EXTRA_PARITY_CHUNKS_PER_SHARE = 2  # in each share, beyond its number of chunks. A tiny piece depends on these
+MAX_SHARE_CHUNKS = 2 * -(-CHUNKS_IN_PARCEL // FIRST_PIECE_SHARES) + EXTRA_PARITY_CHUNKS_PER_SHARE
 FAIR_RATE_STEPS = (2, 4, 8, 16, 32, 64, 128, 256, 512)
 
 
-class Up(IntEnum):
+class DownloaderMessage(IntEnum):
     """From downloader to seeder, in order."""
 
     WANT = 1
@@ -39,7 +39,7 @@ class Up(IntEnum):
     INTRODUCE = 5  # earlier releases also send 4, which is ignored
 
 
-class Down(IntEnum):
+class SeederMessage(IntEnum):
     """From seeder to downloader, in any order."""
 
     CHUNK = 1
@@ -58,17 +58,17 @@ def chunk_count(size: int) -> int:
 
 
 def chunk_messages(number: int, parcel: bytes, chunks: int) -> list[bytes]:
-    prefix = bytes([Down.CHUNK]) + number.to_bytes(3)
+    prefix = bytes([SeederMessage.CHUNK]) + number.to_bytes(3)
     return [prefix + i.to_bytes() + parcel[i * CHUNK : (i + 1) * CHUNK] for i in bits.members(chunks)]
 
 
 def split_parity(number: int, chunks: int) -> list[tuple[int, int]]:
     """Turns a set that may include parity chunks into the parcels and chunks that name it on the wire."""
-    halves = (number, chunks & ~PARITY_SET), (number + PARITY, chunks >> CHUNKS_IN_PARCEL)
+    halves = (number, chunks & ~PARITY_SET), (number + PARITY_PARCEL_OFFSET, chunks >> CHUNKS_IN_PARCEL)
     return [half for half in halves if half[1]]
 
 
-def span_messages(kind: Up, chunks: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+def span_messages(kind: DownloaderMessage, chunks: Iterable[tuple[int, int]]) -> Iterator[bytes]:
     """WANT or CANCEL, for pairs of a parcel's number and a set of its chunks."""
     spans = [
         number.to_bytes(3) + bytes([start, count - 1])
@@ -110,13 +110,13 @@ def read_set(reader: Reader) -> int:
     return int.from_bytes(packed, "little")
 
 
-def coarse(fair_rate: float) -> int:
+def round_up_rate(fair_rate: float) -> int:
     """Rounded up to a power of two, so that it tells the seeder little about our other connections."""
     return min((step for step in FAIR_RATE_STEPS if step >= fair_rate), default=FAIR_RATE_STEPS[-1])
 
 
 @dataclass(frozen=True, slots=True)
-class Share:
+class FirstPieceShare:
     """A request for one part of a piece, which can be made without knowing the manifest."""
 
     piece: int  # modulo the number of pieces
@@ -128,9 +128,9 @@ class Share:
             return 0, 0
         piece = self.piece % manifest.piece_count
         count = chunk_count(manifest.parcel_size(piece))
-        width = -(-count // SHARES)
+        width = -(-count // FIRST_PIECE_SHARES)
         chunks = bits.first(width) << width * (self.part - 1) & bits.first(count)
-        width += SPARE_PARITY
+        width += EXTRA_PARITY_CHUNKS_PER_SHARE
         spares = bits.first(width) << CHUNKS_IN_PARCEL + width * (self.part - 1) & PARITY_SET
         return manifest_parts(manifest.uri) + piece, chunks | spares
 
@@ -145,13 +145,13 @@ class Hello:
     watch: bool
     wants_manifest: bool
     seeds: bool  # it will pass on what it gets
-    share: Share | None = None  # the first request
+    share: FirstPieceShare | None = None  # the first request
 
     def encode(self) -> bytes:
         flags = self.watch | self.wants_manifest << 1 | self.seeds << 2
         hints = (min(value, 0xFFFF).to_bytes(2) for value in (self.fair_rate, round(self.rtt * 10)))
         # Every hello has one length, since the introduction point sees that.
-        share = self.share or Share(0, 0)
+        share = self.share or FirstPieceShare(0, 0)
         return (
             self.token + b"".join(hints) + flags.to_bytes() + share.piece.to_bytes(3) + share.part.to_bytes()
         )
@@ -159,9 +159,14 @@ class Hello:
     @classmethod
     def decode(cls, encoded: bytes) -> "Hello":
         reader = Reader(encoded)
-        token, fair_rate, tenths, flags = reader.take(TOKEN), reader.uint(2), reader.uint(2), reader.uint(1)
+        token, fair_rate, tenths, flags = (
+            reader.take(DOWNLOAD_TOKEN_SIZE),
+            reader.uint(2),
+            reader.uint(2),
+            reader.uint(1),
+        )
         piece, part = (reader.uint(3), reader.uint(1)) if reader.remaining >= 4 else (0, 0)
-        share = Share(piece, part) if 1 <= part <= SHARES else None
+        share = FirstPieceShare(piece, part) if 1 <= part <= FIRST_PIECE_SHARES else None
         return cls(token, fair_rate, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4), share)
 
 

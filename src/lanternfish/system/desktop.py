@@ -27,10 +27,10 @@ def browse(url: str, private_folder: Path) -> bool:
     if sys.platform in ("win32", "darwin"):
         return webbrowser.open(url)
     # Here anybody can read a browser's arguments, so it is sent to a file that only we can read.
-    signpost = private_folder / "open.html"
-    system.touch_private(signpost)
-    signpost.write_text(f'<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n', "utf-8")
-    return webbrowser.open(signpost.as_uri())
+    redirect_page = private_folder / "open.html"
+    system.touch_private(redirect_page)
+    redirect_page.write_text(f'<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n', "utf-8")
+    return webbrowser.open(redirect_page.as_uri())
 
 
 if sys.platform == "win32":

@@ -10,31 +10,33 @@ The manifest has already refused devices, control characters, and names that dif
 
 import re
 
-_SHIFT = 0xF000
-_MARK = chr(_SHIFT)
+_PRIVATE_USE_OFFSET = 0xF000
+_QUOTE_MARK = chr(_PRIVATE_USE_OFFSET)
 
 
-def _with_twins(characters: str) -> str:
-    return re.escape(characters + "".join(chr(_SHIFT + ord(one)) for one in characters))
+def _with_substitutes(characters: str) -> str:
+    return re.escape(characters + "".join(chr(_PRIVATE_USE_OFFSET + ord(one)) for one in characters))
 
 
-_ANYWHERE, _AT_THE_END = _with_twins('<>:"|?*'), _with_twins(". ")
-_TROUBLE = re.compile(rf"({_MARK}*)([{_ANYWHERE}]|[{_AT_THE_END}]\Z)")
+_FORBIDDEN_ANYWHERE, _FORBIDDEN_AT_END = _with_substitutes('<>:"|?*'), _with_substitutes(". ")
+_NEEDS_ESCAPING = re.compile(rf"({_QUOTE_MARK}*)([{_FORBIDDEN_ANYWHERE}]|[{_FORBIDDEN_AT_END}]\Z)")
 
 
 def escape(name: str) -> str:
-    return _TROUBLE.sub(_escaped, name)
+    return _NEEDS_ESCAPING.sub(_escaped, name)
 
 
 def unescape(name: str) -> str:
-    return _TROUBLE.sub(_unescaped, name)
+    return _NEEDS_ESCAPING.sub(_unescaped, name)
 
 
 def _escaped(found: re.Match[str]) -> str:
     marks, character = found.groups()
-    return 2 * marks + (chr(ord(character) + _SHIFT) if character.isascii() else _MARK + character)
+    return 2 * marks + (
+        chr(ord(character) + _PRIVATE_USE_OFFSET) if character.isascii() else _QUOTE_MARK + character
+    )
 
 
 def _unescaped(found: re.Match[str]) -> str:
     marks, quoted = divmod(len(found[1]), 2)
-    return marks * _MARK + (found[2] if quoted else chr(ord(found[2]) % _SHIFT))
+    return marks * _QUOTE_MARK + (found[2] if quoted else chr(ord(found[2]) % _PRIVATE_USE_OFFSET))

@@ -22,7 +22,7 @@ _PREFIX = "\\\\.\\pipe\\lanternfish-"
 _BUFFER = 1 << 16
 _REJECT_REMOTE_CLIENTS = 8
 _NO_IMPERSONATION = 0x00100000  # SECURITY_SQOS_PRESENT, with SECURITY_ANONYMOUS
-_BUSY_RETRY_AFTER = 0.01
+_BUSY_RETRY_AFTER_S = 0.01
 
 
 class Channel:
@@ -34,11 +34,13 @@ class Channel:
     def send(self, line: bytes) -> None:
         self._finish(_winapi.WriteFile(self._handle, line, overlapped=True)[0])
 
-    def receive(self, most: int) -> bytes:
+    def receive(self, max_bytes: int) -> bytes:
         unread = self._unread
         with contextlib.suppress(BrokenPipeError):
-            while len(unread) < most and b"\n" not in unread:
-                reading, _ = _winapi.ReadFile(self._handle, min(_BUFFER, most - len(unread)), overlapped=True)
+            while len(unread) < max_bytes and b"\n" not in unread:
+                reading, _ = _winapi.ReadFile(
+                    self._handle, min(_BUFFER, max_bytes - len(unread)), overlapped=True
+                )
                 self._finish(reading)
                 unread += reading.getbuffer() or b""
         line, end, self._unread = unread.partition(b"\n")
@@ -96,7 +98,7 @@ class Listener:
             _BUFFER,
             _BUFFER,
             0,
-            ctypes.addressof(win32.only_us()),
+            ctypes.addressof(win32.owner_only_attributes()),
         )
 
 
@@ -121,7 +123,7 @@ def _open(name: str, deadline: float) -> int:
         except OSError as error:
             if error.winerror != _winapi.ERROR_PIPE_BUSY:
                 raise
-        time.sleep(_BUSY_RETRY_AFTER)
+        time.sleep(_BUSY_RETRY_AFTER_S)
     raise TimeoutError("timed out")
 
 

@@ -17,7 +17,7 @@ CAN_SEGMENT = sys.platform == "linux"  # cut one buffer into many datagrams
 monotonic = time.perf_counter if sys.platform == "win32" else time.monotonic
 
 
-def waiter(descriptors: Sequence[int]) -> Callable[[int], list[tuple[int, int]]]:
+def make_poller(descriptors: Sequence[int]) -> Callable[[int], list[tuple[int, int]]]:
     """Returns a function that waits so many milliseconds for a socket to be readable, like `poll`."""
     if sys.platform != "linux":
         return lambda wait_ms: [(one, 0) for one in select.select(descriptors, (), (), wait_ms / 1000)[0]]
@@ -27,7 +27,7 @@ def waiter(descriptors: Sequence[int]) -> Callable[[int], list[tuple[int, int]]]
     return poller.poll
 
 
-def widen(sock: socket.socket, size: int) -> None:
+def enlarge_buffers(sock: socket.socket, size: int) -> None:
     """Asks for buffers of this size. macOS refuses one that Linux would just cap, so it is asked for less."""
     for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
         for halvings in range(8):
@@ -53,8 +53,8 @@ else:
         def send(self, line: bytes) -> None:
             self._socket.sendall(line)
 
-        def receive(self, most: int) -> bytes:
-            return self._lines.readline(most)
+        def receive(self, max_bytes: int) -> bytes:
+            return self._lines.readline(max_bytes)
 
         def close(self) -> None:
             self._lines.close()
@@ -65,7 +65,7 @@ else:
 
         def __init__(self, path: Path) -> None:
             self._socket = socket.socket(socket.AF_UNIX)
-            with _short(path) as address:
+            with _short_socket_path(path) as address:
                 self._socket.bind(address)
             path.chmod(0o600)
             self._socket.listen()
@@ -80,7 +80,7 @@ else:
 
     def connect(path: Path, timeout: float) -> Channel:
         """Raises ConnectionRefusedError if the file has outlived its listener."""
-        with contextlib.ExitStack() as undo, _short(path) as address:
+        with contextlib.ExitStack() as undo, _short_socket_path(path) as address:
             sock = undo.enter_context(socket.socket(socket.AF_UNIX))
             channel = undo.enter_context(contextlib.closing(Channel(sock, timeout)))
             sock.connect(address)
@@ -88,7 +88,7 @@ else:
         return channel
 
     @contextlib.contextmanager
-    def _short(path: Path) -> Iterator[str]:
+    def _short_socket_path(path: Path) -> Iterator[str]:
         """A name for the socket that fits in an address, however deep the home lies."""
         if len(os.fsencode(path)) <= MAX_SOCKET_PATH:
             yield str(path)

@@ -90,7 +90,7 @@ def working_set() -> int:
 
 
 @functools.cache
-def only_us() -> SecurityAttributes:
+def owner_only_attributes() -> SecurityAttributes:
     """Permissions for us alone, whatever the folder above allows. What is made inside inherits them."""
     token, user, sid, descriptor = HANDLE(), (LPVOID * 32)(), LPWSTR(), LPVOID()
     _OpenProcessToken(_THIS_PROCESS, _TOKEN_QUERY, byref(token))
@@ -103,7 +103,7 @@ def only_us() -> SecurityAttributes:
 
 
 def close_to_others(path: str) -> None:
-    _SetFileSecurity(path, _DACL | _PROTECTED_DACL, only_us().descriptor)
+    _SetFileSecurity(path, _DACL | _PROTECTED_DACL, owner_only_attributes().descriptor)
 
 
 def is_closed_to_others(path: str) -> bool:
@@ -111,7 +111,7 @@ def is_closed_to_others(path: str) -> bool:
     descriptor = ctypes.create_string_buffer(_MAX_DESCRIPTOR)
     _GetFileSecurity(path, _DACL, descriptor, len(descriptor), byref(DWORD()))
     admitted = set(re.findall(r"\(A;[^)]*;([^;)]+)\)", _text(descriptor, _DACL)))
-    us = _text(only_us().descriptor, _OWNER).removeprefix("O:")
+    us = _text(owner_only_attributes().descriptor, _OWNER).removeprefix("O:")
     # A disk that keeps no permissions lists nobody, and admits all.
     return bool(admitted) and admitted <= {us, "SY", "BA", "CO", "OW"}
 
@@ -119,7 +119,7 @@ def is_closed_to_others(path: str) -> bool:
 def is_ours(handle: int) -> bool:
     descriptor = ctypes.create_string_buffer(_MAX_DESCRIPTOR)
     _GetObjectSecurity(handle, _OWNER, descriptor, len(descriptor), byref(DWORD()))
-    return _text(descriptor, _OWNER) == _text(only_us().descriptor, _OWNER)
+    return _text(descriptor, _OWNER) == _text(owner_only_attributes().descriptor, _OWNER)
 
 
 def _text(descriptor: object, part: int) -> str:

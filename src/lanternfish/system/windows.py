@@ -27,7 +27,7 @@ assert sys.platform == "win32"
 T = TypeVar("T")
 
 # Virus scanners and indexers hold each new file for a moment. Whoever holds it for longer is reported.
-BUSY_PAUSES = (0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.1, 0.2, 0.2, 0.3)
+FILE_IN_USE_RETRY_DELAYS_S = (0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.1, 0.2, 0.2, 0.3)
 
 _READ, _WRITE, _APPEND = 0x80000000, 0x40000000, 4
 _SHARE_ALL = 7  # others may read, write, rename and delete, as on other systems
@@ -81,7 +81,7 @@ def read(path: Path, offset: int, size: int) -> bytes:
             win32.ReadFile(file, buffer, wanted, byref(count), None)
         return ctypes.string_at(buffer, count.value)
 
-    return _patiently(path, attempt)
+    return _retry_while_in_use(path, attempt)
 
 
 def write(path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
@@ -102,7 +102,7 @@ def write(path: Path, offset: int, content: bytes | memoryview, length: int) -> 
             if offset + written == length:
                 win32.SetEndOfFile(file)
 
-    _patiently(path, attempt)
+    _retry_while_in_use(path, attempt)
 
 
 def sync(path: Path) -> None:
@@ -117,7 +117,7 @@ def sync(path: Path) -> None:
                 if not (stat.S_ISDIR(mode) and error.winerror in _UNSUPPORTED):
                     raise
 
-    _patiently(path, attempt)
+    _retry_while_in_use(path, attempt)
 
 
 def rename(old: Path, new: Path) -> None:
@@ -134,7 +134,7 @@ def replace(old: Path, new: Path) -> None:
 def _move(old: Path, new: Path, flags: int) -> None:
     # Access is also denied to a folder with an open file in it, and to replacing a file that is open.
     busy = (*_IN_USE, _ACCESS_DENIED)
-    _patiently(old, lambda: win32.MoveFileEx(str(native(old)), str(native(new)), flags), busy)
+    _retry_while_in_use(old, lambda: win32.MoveFileEx(str(native(old)), str(native(new)), flags), busy)
 
 
 def remove(path: Path) -> None:
@@ -144,12 +144,14 @@ def remove(path: Path) -> None:
             os.chmod(long, stat.S_IWRITE)
         (os.rmdir if stat.S_ISDIR(mode) else os.unlink)(long)
 
-    _patiently(path, attempt)
+    _retry_while_in_use(path, attempt)
 
 
 def lock(path: Path) -> Callable[[], None]:
     with contextlib.ExitStack() as held:
-        file = held.enter_context(win32.closing(_patiently(path, lambda: _open(path, _WRITE, _OPEN_ALWAYS))))
+        file = held.enter_context(
+            win32.closing(_retry_while_in_use(path, lambda: _open(path, _WRITE, _OPEN_ALWAYS)))
+        )
         try:
             # Beyond the file's end, since these locks also stop a program that merely copies the folder.
             win32.LockFile(file, 0, 1, 1, 0)
@@ -172,15 +174,17 @@ def database_uri(path: Path) -> str:
 
 
 def create_private(path: Path) -> None:
-    owner = byref(win32.only_us())
-    win32.CloseHandle(_patiently(path, lambda: _open(path, _WRITE, _CREATE_NEW, security=owner)))
+    owner = byref(win32.owner_only_attributes())
+    win32.CloseHandle(_retry_while_in_use(path, lambda: _open(path, _WRITE, _CREATE_NEW, security=owner)))
 
 
 def make_private_folder(path: Path) -> None:
     if not native(path).is_dir():
         native(path.parent).mkdir(parents=True, exist_ok=True)
         try:
-            _patiently(path, lambda: win32.CreateDirectory(str(native(path)), byref(win32.only_us())))
+            _retry_while_in_use(
+                path, lambda: win32.CreateDirectory(str(native(path)), byref(win32.owner_only_attributes()))
+            )
         except FileExistsError:
             if not native(path).is_dir():
                 raise
@@ -231,9 +235,9 @@ def _plain_size(path: Path) -> int:
     return found.st_size
 
 
-def _patiently(path: Path, attempt: Callable[[], T], busy: tuple[int, ...] = _IN_USE) -> T:
+def _retry_while_in_use(path: Path, attempt: Callable[[], T], busy: tuple[int, ...] = _IN_USE) -> T:
     """Waits out a brief hold on the file, and gives each error the number that it has on other systems."""
-    pauses = iter(BUSY_PAUSES)
+    pauses = iter(FILE_IN_USE_RETRY_DELAYS_S)
     while True:
         try:
             return attempt()

@@ -20,13 +20,13 @@ from lanternfish.transport.signals import Baseline, LossMonitor
 
 # The target backlog at the bottleneck is this many seconds of data plus this many cells. Fair queueing at
 # relays keeps that backlog from delaying other circuits.
-TARGET_DELAY = 0.2
+TARGET_DELAY_S = 0.2
 TARGET_CELLS = 2
 
 # Thresholds of queueing delay, in seconds. Jitter that does not reorder cells looks like a queue, so only a
-# delay above QUEUED_DELAY counts as one. Above OVERFULL_DELAY, the queue is assumed to be overflowing.
-QUEUED_DELAY = TARGET_DELAY / 2
-OVERFULL_DELAY = TARGET_DELAY * 2
+# delay above QUEUED_DELAY_S counts as one. Above OVERFULL_DELAY_S, the queue is assumed to be overflowing.
+QUEUED_DELAY_S = TARGET_DELAY_S / 2
+OVERFULL_DELAY_S = TARGET_DELAY_S * 2
 
 # The pacing gains: the multiples of the estimated rate at which to send while the predicted backlog is below
 # the target and above the target.
@@ -49,9 +49,9 @@ MIN_RATE = 0.05  # The rate estimate never falls below this many cells per secon
 # The shortest intervals over which a rate is measured, in seconds, cells and round trips. A relay gives
 # priority to the first 8-16 cells of a quiet circuit, so a burst is measured over more cells than that. A
 # rate taken from a standing queue is used for a whole round trip, so it is measured over longer.
-BURST_SPAN = 0.05
+BURST_SPAN_S = 0.05
 BURST_SPAN_CELLS = (16, 48)
-QUEUE_SPAN = 0.2
+QUEUE_SPAN_S = 0.2
 QUEUE_SPAN_CELLS = 16
 QUEUE_SPAN_RTTS = 0.5
 # A rate sample with few cells is still accepted if its cell count multiplied by its duration in seconds
@@ -60,23 +60,27 @@ MIN_SAMPLE_CELL_SECONDS = 1.5
 
 # Relays drop cells that have been queued for too long, so the predicted backlog is capped at this many
 # seconds of data plus this many cells.
-MAX_BACKLOG = 1.5
+MAX_BACKLOG_S = 1.5
 SPARE_CELLS = 16
 
-MAX_RTT = 4.0  # A round-trip time above this many seconds does not enlarge the congestion window any further.
+MAX_RTT_S = (
+    4.0  # A round-trip time above this many seconds does not enlarge the congestion window any further.
+)
 
 # A drain of the backlog is lengthened by this many seconds, to allow for error in the rate estimate.
-DRAIN_MARGIN = 0.08
+DRAIN_MARGIN_S = 0.08
 
-HISTORY = 256  # At most this many samples, and as many application-limited pauses, are remembered.
+MAX_HISTORY_SAMPLES = (
+    256  # At most this many samples, and as many application-limited pauses, are remembered.
+)
 # Samples that are older than both this many seconds and this many cells are discarded, because no rate is
 # measured over so long an interval. A seeder has hundreds of slow connections, and a full history takes 50
 # KB.
-HISTORY_SPAN = MAX_RTT
+HISTORY_SPAN_S = MAX_RTT_S
 HISTORY_CELLS = 64
 # Samples sent less than this many seconds apart are skipped, so that a full history covers at least a second
 # at any rate.
-SAMPLE_INTERVAL = 0.005
+SAMPLE_INTERVAL_S = 0.005
 
 
 class BacklogController:
@@ -96,9 +100,9 @@ class BacklogController:
         self._clear_at = 0.0  # The predicted time at which the bottleneck's queue becomes empty.
         # The count of cells sent, and the time, when a cell last left with no backlog predicted.
         self._last_empty = (0, 0.0)
-        self._pauses: deque[int] = deque(maxlen=HISTORY)
+        self._pauses: deque[int] = deque(maxlen=MAX_HISTORY_SAMPLES)
 
-        self._history: deque[Sample] = deque(maxlen=HISTORY)
+        self._history: deque[Sample] = deque(maxlen=MAX_HISTORY_SAMPLES)
         self._queued_run = 0  # The number of consecutive recent samples that met a queue.
         self._clean_bursts = 0
         self._burst_ends = 0
@@ -129,11 +133,11 @@ class BacklogController:
         self._rtt = rtt
         for sample in samples:
             queue = self._baseline.queue(sample, now)
-            if not self._history or sample.sent >= self._history[-1].sent + SAMPLE_INTERVAL:
+            if not self._history or sample.sent >= self._history[-1].sent + SAMPLE_INTERVAL_S:
                 self._observe(sample, queue)
         if self._queued_run:
             self._follow_queue(queue)
-        if queue > OVERFULL_DELAY:
+        if queue > OVERFULL_DELAY_S:
             # The queueing delay has already reduced the rate, so losses from the same congestion must not
             # reduce it again.
             self._losses.ignore_losses(self._sent)
@@ -147,7 +151,7 @@ class BacklogController:
             self._clean_bursts, self._burst_ends = self._clean_bursts + 1, self._sent
         if self._baseline.wants_drain:
             self._baseline.wants_drain = False
-            self._drain_until = now + (min(queue, OVERFULL_DELAY) + DRAIN_MARGIN + 4 / self.rate) / (
+            self._drain_until = now + (min(queue, OVERFULL_DELAY_S) + DRAIN_MARGIN_S + 4 / self.rate) / (
                 1 - DRAIN_GAIN
             )
         self._forget_old_samples()
@@ -155,7 +159,7 @@ class BacklogController:
 
     def _forget_old_samples(self) -> None:
         history = self._history
-        sent_before = history[-1].sent - HISTORY_SPAN
+        sent_before = history[-1].sent - HISTORY_SPAN_S
         ordinal_before = history[-1].ordinal - HISTORY_CELLS
         while len(history) > 1 and history[1].sent < sent_before and history[1].ordinal < ordinal_before:
             history.popleft()
@@ -169,12 +173,12 @@ class BacklogController:
             self._pauses.popleft()
             if queue < 2 * self._target:
                 self._queued_run = 0  # An application-limited pause must not be mistaken for a slow path.
-        if queue > QUEUED_DELAY:
+        if queue > QUEUED_DELAY_S:
             self._queued_run += 1
             return
         self._queued_run = 0
         cells = min(BURST_SPAN_CELLS[1], BURST_SPAN_CELLS[0] + self.rate / 8)
-        start = self._span(BURST_SPAN, cells, len(self._history))
+        start = self._span(BURST_SPAN_S, cells, len(self._history))
         if start is not None:
             # Cells arrive bunched together after a stall, so the measured rate is capped at the sending rate.
             seconds = max(sample.arrived - start.arrived, sample.sent - start.sent)
@@ -182,7 +186,7 @@ class BacklogController:
 
     def _follow_queue(self, queue: float) -> None:
         run = min(self._queued_run, len(self._history))
-        span = max(QUEUE_SPAN, QUEUE_SPAN_RTTS * (self._rtt - queue))
+        span = max(QUEUE_SPAN_S, QUEUE_SPAN_RTTS * (self._rtt - queue))
         start = self._span(span, QUEUE_SPAN_CELLS, run) or self._history[-run]
         end = self._history[-1]
         # The receiver may report false arrival times, so the measured rate is capped at a small multiple of
@@ -191,10 +195,10 @@ class BacklogController:
         cells = end.ordinal - start.ordinal
         # A few cells make a valid sample if they took long to arrive. Waiting for more cells would keep a
         # congested path overloaded in the meantime.
-        if seconds >= QUEUE_SPAN / 2 and cells >= min(
+        if seconds >= QUEUE_SPAN_S / 2 and cells >= min(
             QUEUE_SPAN_CELLS / 2, max(2, MIN_SAMPLE_CELL_SECONDS / seconds)
         ):
-            self.rate = self._losses.carried(start, end, queue > OVERFULL_DELAY) / seconds
+            self.rate = self._losses.carried(start, end, queue > OVERFULL_DELAY_S) / seconds
             self._hint = 0.0
 
     def _span(self, seconds: float, cells: float, within: int) -> Sample | None:
@@ -215,7 +219,7 @@ class BacklogController:
         sent, empty_at = self._last_empty
         if sent >= last.ordinal:
             clear_at = max(clear_at, empty_at + (self._sent - sent) / self.rate)
-        self._clear_at = min(clear_at, now + MAX_BACKLOG + SPARE_CELLS / self.rate)
+        self._clear_at = min(clear_at, now + MAX_BACKLOG_S + SPARE_CELLS / self.rate)
 
     def _update_pacing(self) -> None:
         ceiling = min(self._max_rate, self._losses.ceiling)
@@ -227,8 +231,8 @@ class BacklogController:
         cells = TARGET_CELLS << min(self._clean_bursts, MAX_DOUBLINGS)
         # A burst with a higher gain reaches the target backlog sooner, so the target is raised to keep the
         # burst long enough to measure.
-        self._target = (TARGET_DELAY if gain == FILL_GAIN else 2 * TARGET_DELAY) + cells / rate
+        self._target = (TARGET_DELAY_S if gain == FILL_GAIN else 2 * TARGET_DELAY_S) + cells / rate
         self._service = 1 / rate
         self._fast = 1 / max(rate, min(gain * rate, ceiling))
         self._slow = self._service / DRAIN_GAIN
-        self.window = 2 * rate * (min(self._rtt, MAX_RTT) + TARGET_DELAY) + SPARE_CELLS
+        self.window = 2 * rate * (min(self._rtt, MAX_RTT_S) + TARGET_DELAY_S) + SPARE_CELLS

@@ -15,18 +15,18 @@ from typing import Protocol
 
 from lanternfish.host import Host
 
-TICK = 0.1  # The seconds between updates of the budget.
+BUDGET_UPDATE_INTERVAL_S = 0.1  # The seconds between updates of the budget.
 
 # A standing queue is a queueing delay above this many seconds for this many consecutive ticks. A single late
 # iteration of the local event loop therefore does not count as a queue.
-STANDING = 0.04
+STANDING_QUEUE_DELAY_S = 0.04
 STANDING_TICKS = 4
 RATE_TICKS = 8  # The recent arrival rate is averaged over this many ticks.
 
 # Durations named LOOPS are multiples of the feedback delay: the time that a change in the budget takes to
-# show in the arrival rate. That delay is taken to be LOOP_RTTS round trips, and at least MIN_LOOP seconds.
+# show in the arrival rate. That delay is taken to be LOOP_RTTS round trips, and at least MIN_LOOP_S seconds.
 LOOP_RTTS = 1.3
-MIN_LOOP = 0.5
+MIN_LOOP_S = 0.5
 DRAIN_LOOPS = 2.5
 
 # A queue that persists after it should have drained is caused by another program's download. The budget is
@@ -40,26 +40,26 @@ MIN_BUDGET_FRACTION = 0.5
 # its usual rate, because such a dip seldom lasts.
 CROSS_TRAFFIC_LOOPS = 5
 FAST_RECOVERY = 3
-USUAL_RATE_LIFE = 20.0  # The remembered peak arrival rate decays by a factor of e in this many seconds.
+USUAL_RATE_DECAY_S = 20.0  # The remembered peak arrival rate decays by a factor of e in this many seconds.
 
 # Once the queue has drained, the budget starts just below the downlink's measured rate, rises slowly past
 # that rate, and then grows ever faster until the limit is removed.
-MARGIN = 0.98
+RESTART_RATE_FRACTION = 0.98
 GROWTH_PER_LOOP = 0.02
 DOUBLING_LOOPS = 7
 FORGET_LOOPS = 6
 
 # The downlink counts as full when the total arrival rate exceeds this fraction of the budget.
-NEARLY_FULL = 0.6
+FULL_BUDGET_FRACTION = 0.6
 
 # This fraction of the budget is divided equally among the connections, so that new connections can grow. The
 # rest is divided in proportion to the connections' current rates.
-EQUAL_PART = 0.25
+EQUALLY_SHARED_FRACTION = 0.25
 MIN_GRANTED_RATE = 4.0
 # The guaranteed minimum rates of all connections add up to at most this many cells per second. Otherwise many
 # connections would overload a slow downlink.
 MIN_BUDGET = 16.0
-ACTIVE_FOR = 3.0  # A connection counts as active for this many seconds after it last received a cell.
+ACTIVE_FOR_S = 3.0  # A connection counts as active for this many seconds after it last received a cell.
 
 
 class Member(Protocol):
@@ -97,7 +97,7 @@ class Downlink:
     @property
     def is_full(self) -> bool:
         """Whether the downlink is the bottleneck of this user's connections."""
-        return self._active_rate > NEARLY_FULL * self.budget
+        return self._active_rate > FULL_BUDGET_FRACTION * self.budget
 
     def join(self, member: Member) -> None:
         self._members[member] = None
@@ -107,32 +107,35 @@ class Downlink:
 
     def max_rate(self, member: Member, now: float) -> float:
         """Returns one connection's share of the budget, in cells per second."""
-        self._timer.set_by(now + TICK)
+        self._timer.set_by(now + BUDGET_UPDATE_INTERVAL_S)
         earned = min(1.0, member.rate / self._active_rate) if self._active_rate else 1 / self._active
         least = min(MIN_GRANTED_RATE, MIN_BUDGET / self._active)
-        return max(least, self.budget * (EQUAL_PART / self._active + (1 - EQUAL_PART) * earned))
+        return max(
+            least,
+            self.budget * (EQUALLY_SHARED_FRACTION / self._active + (1 - EQUALLY_SHARED_FRACTION) * earned),
+        )
 
     def _tick(self, now: float) -> None:
-        active = [member for member in self._members if now < member.heard_at + ACTIVE_FOR]
+        active = [member for member in self._members if now < member.heard_at + ACTIVE_FOR_S]
         if not active:
             self._delays.clear()
             self._counts.clear()
             self._standing_since = math.inf
             self.budget, self._stood_at = math.inf, -math.inf
             return
-        self._timer.set(now + TICK)
+        self._timer.set(now + BUDGET_UPDATE_INTERVAL_S)
         self._delays.append(self._delay(now))
         self._counts.append((now, self.arrived))
         since, count = self._counts[0]
-        lately = (self.arrived - count) / max(now - since, RATE_TICKS * TICK)
-        self._usual_rate = max(lately, self._usual_rate * (1 - TICK / USUAL_RATE_LIFE))
-        standing = len(self._delays) == STANDING_TICKS and min(self._delays) > STANDING
+        lately = (self.arrived - count) / max(now - since, RATE_TICKS * BUDGET_UPDATE_INTERVAL_S)
+        self._usual_rate = max(lately, self._usual_rate * (1 - BUDGET_UPDATE_INTERVAL_S / USUAL_RATE_DECAY_S))
+        standing = len(self._delays) == STANDING_TICKS and min(self._delays) > STANDING_QUEUE_DELAY_S
         # The downlink's rate can be measured only while some of this node's cells are arriving.
         standing = standing and self.arrived > self._counts[-STANDING_TICKS][1]
         if not standing and self.budget == math.inf:
             return
         self._active, self._active_rate = len(active), sum(member.rate for member in active)
-        loop = max(MIN_LOOP, LOOP_RTTS * statistics.median(member.rtt for member in active))
+        loop = max(MIN_LOOP_S, LOOP_RTTS * statistics.median(member.rtt for member in active))
         if standing:
             self._drain(now, loop)
         else:
@@ -144,18 +147,22 @@ class Downlink:
         self._stood_at = now
         stood = now - self._standing_since
         # The arrival rate equals the downlink's capacity only while there is a standing queue.
-        since, count = self._counts[-min(len(self._counts), STANDING_TICKS + int(stood / TICK))]
+        since, count = self._counts[
+            -min(len(self._counts), STANDING_TICKS + int(stood / BUDGET_UPDATE_INTERVAL_S))
+        ]
         self._line_rate = (self.arrived - count) / (now - since)
         transient = stood > CROSS_TRAFFIC_LOOPS * loop or self._line_rate < self._usual_rate / 2
         self._recovery_speed = FAST_RECOVERY if transient else 1
         cut = self._delays[-1] / (DRAIN_LOOPS * loop) + BACKOFF_PER_LOOP * max(
             0.0, stood / loop - DRAIN_LOOPS
         )
-        self.budget = self._line_rate * max(MIN_BUDGET_FRACTION, MARGIN - cut)
+        self.budget = self._line_rate * max(MIN_BUDGET_FRACTION, RESTART_RATE_FRACTION - cut)
 
     def _relax(self, now: float, loop: float) -> None:
         loops = self._recovery_speed * (now - self._stood_at) / loop
         if loops > FORGET_LOOPS:
             self.budget, self._stood_at = math.inf, -math.inf
         else:
-            self.budget = self._line_rate * (MARGIN + GROWTH_PER_LOOP * loops + (loops / DOUBLING_LOOPS) ** 4)
+            self.budget = self._line_rate * (
+                RESTART_RATE_FRACTION + GROWTH_PER_LOOP * loops + (loops / DOUBLING_LOOPS) ** 4
+            )

@@ -28,18 +28,18 @@ from lanternfish.transport.signals import WORST_LOSS
 from lanternfish.transport.upstream import Outbox, Run
 from lanternfish.wire.sizes import PAYLOAD
 
-KEEPALIVE = 10.0
+KEEPALIVE_INTERVAL_S = 10.0
 # After this many seconds without a cell from the seeder, acknowledgements request an answer.
-WANT_ANSWER_AFTER = 9.0
+WANT_ANSWER_AFTER_S = 9.0
 
 # An upstream message waits at least this many seconds, unless it is urgent, so that messages written together
 # share a cell.
-COALESCE_DELAY = 0.005
+COALESCE_DELAY_S = 0.005
 
 # An unanswered acknowledgement is retransmitted after half a round trip, and then with exponential backoff.
-# The interval stays between FASTEST_RETRY and SLOWEST_RETRY seconds.
-SLOWEST_RETRY = 4.0
-FASTEST_RETRY = 0.02
+# The interval stays between FASTEST_RETRY_S and SLOWEST_RETRY_S seconds.
+SLOWEST_RETRY_S = 4.0
+FASTEST_RETRY_S = 0.02
 BACKOFF = 1.5
 
 # A clock's skew can fingerprint its machine, so each connection masks the real skew by adding a random skew
@@ -124,7 +124,7 @@ class Receiver:
             self._copies = 2
         if not self._closed:
             # While data is arriving, the message can wait for the next regular acknowledgement.
-            self._timer.set_by(now if urgent else max(now + COALESCE_DELAY, self._end_at + self._hold))
+            self._timer.set_by(now if urgent else max(now + COALESCE_DELAY_S, self._end_at + self._hold))
 
     def report_losses(self, now: float) -> None:
         """Acknowledges early, unless retransmissions for the last acknowledgement may be in flight."""
@@ -174,7 +174,7 @@ class Receiver:
         if self._unreported or self._outbox.has_unsent:
             self._timer.set_by(now + self._hold)
         elif not self._outbox.backlog:
-            self._timer.set(now + KEEPALIVE)
+            self._timer.set(now + KEEPALIVE_INTERVAL_S)
 
     def _record(self, number: int, now: float) -> None:
         self._downlink.arrived += 1
@@ -228,21 +228,23 @@ class Receiver:
         return self._sealer.seal(ack.encode())
 
     def _unanswered(self, now: float) -> bool:
-        return self._newest < 0 or now - self.heard_at > WANT_ANSWER_AFTER
+        return self._newest < 0 or now - self.heard_at > WANT_ANSWER_AFTER_S
 
     def _begin_round(self, now: float) -> None:
         self._runs.extend(self._outbox.runs() * self._copies)
         if self._end and (not self._marks or self._marks[-1][0] < self._end - 1):
             self._marks.append((self._end - 1, self._clock(self._end_at)))
         self._meter.add(self._unreported, self._end, self.rtt, now)
-        wait = KEEPALIVE
+        wait = KEEPALIVE_INTERVAL_S
         if self._outbox.backlog or self._unanswered(now):
-            retry = min(SLOWEST_RETRY, max(FASTEST_RETRY, self.rtt / 2) * BACKOFF ** min(self._retries, 16))
+            retry = min(
+                SLOWEST_RETRY_S, max(FASTEST_RETRY_S, self.rtt / 2) * BACKOFF ** min(self._retries, 16)
+            )
             # The sender allows a long acknowledgement delay on a slow connection to save cells. While data is
             # arriving, retransmissions must not cancel that saving.
             wait = max(retry, 2 * self._hold if self._unreported else 0)
             self._retries += not self._unreported
-        self._timer.set(now + min(wait, KEEPALIVE))
+        self._timer.set(now + min(wait, KEEPALIVE_INTERVAL_S))
         self._unreported = 0
         self._copies = 1
         self._due = False

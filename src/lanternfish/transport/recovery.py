@@ -13,7 +13,7 @@ from lanternfish.wire import Malformed
 
 # The tolerance of reordering, in seconds. A missing cell is declared lost once it is overdue by this long,
 # judging by the arrival of a later cell. A quarter of the round-trip time is used if that is shorter.
-REORDERING = 0.03
+REORDERING_WINDOW_S = 0.03
 
 
 class Message:
@@ -117,7 +117,7 @@ class Flight:
             # An acknowledgement with no new sample means that the missing cells were already missing at the
             # previous acknowledgement, so all of them are declared lost.
             overdue = samples[-1].sent + ack.time - samples[-1].arrived if samples else float("inf")
-            self._declare_lost(missing, overdue - min(REORDERING, rtt / 4))
+            self._declare_lost(missing, overdue - min(REORDERING_WINDOW_S, rtt / 4))
         return samples
 
     def _check_skipped(self, top: int, bits: str) -> None:

@@ -27,35 +27,35 @@ MAX_PONGS_WAITING = 8  # When more replies to pings than this are waiting, the o
 
 # The idle timeout, in seconds. A live receiver sends a keepalive every ten seconds, and retransmits when it
 # gets no answer.
-DEAD_AFTER = 60.0
+DEAD_AFTER_S = 60.0
 
 # Timers fire late and have coarse resolution. A sender that has fallen behind its pacing schedule may catch
-# up by CATCH_UP seconds, and the pacing timer is set at least TICK seconds ahead.
-CATCH_UP = 0.02
-TICK = 0.004
+# up by MAX_PACING_CATCH_UP_S seconds, and the pacing timer is set at least TICK seconds ahead.
+MAX_PACING_CATCH_UP_S = 0.02
+PACING_GRANULARITY_S = 0.004
 
 # The shortest and longest acknowledgement delays that the sender requests, in seconds. Tail-loss probes
 # request the shortest, because no further data follows them.
-MIN_ACK_DELAY = 0.025
-MAX_ACK_DELAY = 10.0
+MIN_ACK_DELAY_S = 0.025
+MAX_ACK_DELAY_S = 10.0
 
 # The number of tail-loss probes sent per round trip while the sender is stalled. There are two because half
 # of the probes may go unanswered. After ROUND_TRIPS_BEFORE_BACKOFF round trips without progress, the interval
 # between probes grows with the length of the silence.
-PROBES = 2
+TAIL_LOSS_PROBES_PER_RTT = 2
 ROUND_TRIPS_BEFORE_BACKOFF = 4
 
 # An acknowledgement costs relays as much as a data cell, so the sender normally requests only one for every
 # 32 cells. The spacing is wider if several acknowledgements still arrive per round trip. The spacing narrows,
-# down to SLOW_SPACING cells, if 32 cells would take more than SLOW_ACK_INTERVAL seconds.
+# down to SLOW_SPACING cells, if 32 cells would take more than SLOW_ACK_INTERVAL_S seconds.
 USUAL_SPACING = 32
 ACKS_PER_RTT = 2.5
-SLOW_ACK_INTERVAL = 1.5
+SLOW_ACK_INTERVAL_S = 1.5
 SLOW_SPACING = 20
 # On a relay shared by thousands of circuits, even 20 cells can take ten seconds, and retransmissions and
 # requests would wait as long. The slowest connections therefore aim for an acknowledgement every this many
 # seconds, but for no more than one per this many cells.
-SLOWEST_ACK_INTERVAL = 5.0
+SLOWEST_ACK_INTERVAL_S = 5.0
 SLOWEST_SPACING = 12
 # A circuit that gets this many cells per second is on relays with spare capacity. More frequent
 # acknowledgements are affordable there, and reveal a dead path sooner.
@@ -63,13 +63,13 @@ UNCONGESTED_RATE, UNCONGESTED_SPACING = 90.0, 16
 
 # A new connection has no measurements of its path, so it requests acknowledgements more often.
 FIRST_SPACING = 4
-FIRST_ACK_INTERVAL = 0.2
+FIRST_ACK_INTERVAL_S = 0.2
 
 # Each new sample has a weight of one eighth in the smoothed round-trip time, as in TCP. When acknowledgements
 # are seconds apart the weight is higher, so that a transient queue still fades from the average in about
-# RTT_MEMORY seconds. The downloader sizes its request pipeline in proportion to this average.
+# RTT_MEMORY_S seconds. The downloader sizes its request pipeline in proportion to this average.
 MIN_RTT_WEIGHT, MAX_RTT_WEIGHT = 1 / 8, 1 / 2
-RTT_MEMORY = 8.0
+RTT_MEMORY_S = 8.0
 
 # The fraction of cells delivered is averaged over about this many cells, which makes it accurate to about one
 # percentage point.
@@ -129,7 +129,7 @@ class Sender:
         # The time of the latest acknowledged sample, or of the first message sent after an idle period.
         self._progress_at = now
         self._timer = host.timer(wake)
-        self._idle_timer = host.timer(self._die, now + DEAD_AFTER)
+        self._idle_timer = host.timer(self._die, now + DEAD_AFTER_S)
         self._plan_feedback()
 
     @property
@@ -173,7 +173,7 @@ class Sender:
         if self._pongs:
             return self._control(PONG, self._pongs.popleft())
         if now < self._next_at:
-            self._timer.set(max(self._next_at, now + TICK))
+            self._timer.set(max(self._next_at, now + PACING_GRANULARITY_S))
             return self._control(ANSWER) if self._owes_answer and self._app_limited else None
         flight = self._flight
         if flight.sent - flight.reported >= self._window and flight.unacknowledged:
@@ -201,7 +201,7 @@ class Sender:
             sealer.skip()
             self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_ONE_IN)
         self._flight.record(message, sealer.count, now)
-        earliest = now - CATCH_UP - self._host.lag
+        earliest = now - MAX_PACING_CATCH_UP_S - self._host.lag
         self._next_at = (self._next_at if self._next_at > earliest else earliest) + self._controller.sent(now)
         self._owes_answer = False
         assert message.body is not None
@@ -218,17 +218,17 @@ class Sender:
         Probes are needed because a loss is detected only when a later cell arrives.
         """
         if self._flight.unacknowledged:
-            pause = max(MIN_ACK_DELAY, 2 / self.rate)
+            pause = max(MIN_ACK_DELAY_S, 2 / self.rate)
             if self._probe_at == math.inf:
-                self._probe_at = now + max(pause, self.rtt / PROBES / 2)
+                self._probe_at = now + max(pause, self.rtt / TAIL_LOSS_PROBES_PER_RTT / 2)
             elif now >= self._probe_at and (message := self._flight.next_probe()) is not None:
                 silence = now - self._progress_at
                 self._probe_at = now + max(
-                    pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / PROBES
+                    pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / TAIL_LOSS_PROBES_PER_RTT
                 )
-                head = header(DATA, self._spacing, MIN_ACK_DELAY, self.rtt, self._inbox.delivered)
+                head = header(DATA, self._spacing, MIN_ACK_DELAY_S, self.rtt, self._inbox.delivered)
                 return self._transmit(message, head, now)
-            self._timer.set(max(self._probe_at, now + TICK))
+            self._timer.set(max(self._probe_at, now + PACING_GRANULARITY_S))
         return self._control(ANSWER) if self._owes_answer else None
 
     def receive(self, payload: bytes, now: float) -> None:
@@ -238,7 +238,7 @@ class Sender:
         if plaintext is None:
             self._host.drops["channel cell forged or repeated"] += 1
             return
-        self._idle_timer.set(now + DEAD_AFTER)
+        self._idle_timer.set(now + DEAD_AFTER_S)
         if plaintext[0] == PING:
             self._pongs.append(plaintext[1:9])
             self._wake(now)
@@ -281,22 +281,22 @@ class Sender:
         if samples:
             last = samples[-1]
             rtt = max(0.001, now - last.sent - max(0.0, ack.time - last.arrived))
-            weight = min(max(MIN_RTT_WEIGHT, (now - self._progress_at) / RTT_MEMORY), MAX_RTT_WEIGHT)
+            weight = min(max(MIN_RTT_WEIGHT, (now - self._progress_at) / RTT_MEMORY_S), MAX_RTT_WEIGHT)
             self.rtt = self.rtt + weight * (rtt - self.rtt) if reported else rtt
             self._progress_at = now
             self._controller.acknowledged(samples, rtt, now)
 
     def _plan_feedback(self) -> None:
         rate = self._controller.rate
-        least = min(SLOW_SPACING, max(SLOWEST_SPACING, rate * SLOWEST_ACK_INTERVAL))
+        least = min(SLOW_SPACING, max(SLOWEST_SPACING, rate * SLOWEST_ACK_INTERVAL_S))
         # When the seeder's own uplink is the bottleneck, fewer cells are in flight than the path's
         # bandwidth-delay product.
         in_flight = min(rate * self.rtt, self._flight.sent - self._flight.reported)
-        usual = max(min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL), least)
+        usual = max(min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL_S), least)
         wanted = max(in_flight / ACKS_PER_RTT, UNCONGESTED_SPACING if rate >= UNCONGESTED_RATE else usual)
-        wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL) + self._flight.reported / 2)
+        wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL_S) + self._flight.reported / 2)
         self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
-        self._hold = min(MAX_ACK_DELAY, max(MIN_ACK_DELAY, 2 * every / rate))
+        self._hold = min(MAX_ACK_DELAY_S, max(MIN_ACK_DELAY_S, 2 * every / rate))
         self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
         self._window = min(MAX_IN_FLIGHT, self._controller.window + 4 * every)
 

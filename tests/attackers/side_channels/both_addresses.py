@@ -23,7 +23,9 @@ CONNECTIONS = 10
 
 def shares(pairs: int, relays: int = 3000) -> dict[str, float]:
     listed = Net(Setting(1, relays, 0)).listed
-    client = SimpleNamespace(current=listed, periods=REAL, on_answer=[], network=NETWORK, used=ignore)
+    client = SimpleNamespace(
+        current=listed, periods=REAL, on_answer=[], network=NETWORK, note_path_selection=ignore
+    )
     random, found = Random(1), Counter[str]()
 
     def paths(side: Side) -> PathSelector:

@@ -15,7 +15,7 @@ from lab.rigs.rendezvous import Downloader
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.host import ignore
-from lanternfish.relay.forwarding import Transit
+from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.rendezvous.client import RendezvousCircuit
 
 ATTEMPTS, HELD, GAP = 240, 30, 0.2  # as in test_path_bias.py
@@ -34,16 +34,16 @@ def attack(seed: int, killed: float, *, spare: bool = True) -> Outcome:
     sim.run_until(lambda: user.circuits.paths.guards(sim.now))
     hostile = user.circuits.paths.guards(sim.now)[0]
     host = next(relay for relay in world.relays if relay.address == hostile.address).host
-    conclude = Transit._conclude
+    conclude = ForwardingHop._conclude
 
-    def then_destroy(transit: Transit, *arguments) -> None:
+    def then_destroy(transit: ForwardingHop, *arguments) -> None:
         conclude(transit, *arguments)
         ours = transit._table.host is host and transit._link.address == user.machine.address
         if ours and sim.random.random() < killed:
             host.timer(transit.destroy, sim.now + 0.05)
 
     held = []
-    with patch.object(Transit, "_conclude", then_destroy):
+    with patch.object(ForwardingHop, "_conclude", then_destroy):
         for number in range(ATTEMPTS):
             held.append(
                 RendezvousCircuit(

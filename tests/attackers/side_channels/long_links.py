@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from lab.rigs.lanes import mesh
 from lanternfish.directory import Relay, Side
-from lanternfish.relay.padding import PADDED_RTT
+from lanternfish.relay.padding import PADDED_RTT_S
 from tests.attackers.side_channels.rig import Hunt, Net, Result, Setting, running
 from tests.attackers.side_channels.round_trips import SAMPLES, WINDOW
 
@@ -24,7 +24,7 @@ def attack(setting: Setting) -> Result:
     with nullcontext() if setting.fixed else mesh(), running(setting) as net:
         hunt = Hunt(net, setting.side)
         hunt.provoke(SAMPLES, gap=setting.seconds / SAMPLES)
-        floor = 0 if setting.fixed and setting.side is Side.SEED else PADDED_RTT
+        floor = 0 if setting.fixed and setting.side is Side.SEED else PADDED_RTT_S
         return rank(net, hunt, setting, lambda rtt: max(rtt, floor))
 
 

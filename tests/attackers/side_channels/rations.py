@@ -32,7 +32,9 @@ OTHERS_PER_S = 2  # circuits that other users build through the middle
 
 def attack(setting: Setting) -> Result:
     divided = patch.multiple(
-        admission, RELAY=replace(admission.RELAY, most_parts=math.inf), ALL_RELAYS_PER_CELL=1e6
+        admission,
+        RELAY_LIMITS=replace(admission.RELAY_LIMITS, max_sharing_sources=math.inf),
+        ALL_RELAYS_HANDSHAKES_PER_CELL=1e6,
     )
     with nullcontext() if setting.fixed else divided, mesh(), running(setting) as net:
         sim, hunt, prober, others = net.sim, Hunt(net, Side.SEED), Prober(net), Prober(net)
@@ -41,7 +43,7 @@ def attack(setting: Setting) -> Result:
         middle = sorted(hunt.spy.round_trips, key=lambda relay: relay.capacity)[2]
         crowd = [relay for relay in net.machines if relay.side is Side.DOWNLOAD][:CROWD]
         guards = [relay for relay in candidates + net.candidates(Side.DOWNLOAD) if relay != middle]
-        rationed = admission.RELAY.handshakes_per_cell * middle.capacity / WIRE_BYTES
+        rationed = admission.RELAY_LIMITS.handshakes_per_cell * middle.capacity / WIRE_BYTES
 
         def cross(now: float) -> None:
             others.time([*sim.random.choices(guards, [g.capacity for g in guards]), middle], ignore, now)

@@ -20,8 +20,8 @@ from lanternfish.directory.periods import REAL
 from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.onion.outbound import OutboundCircuit
-from lanternfish.relay.forwarding import Transit
-from lanternfish.relay.replays import Replays
+from lanternfish.relay.forwarding import ForwardingHop
+from lanternfish.relay.replays import ReplayCache
 from lanternfish.rendezvous.client import lookup, survey
 from lanternfish.rendezvous.service import announcer
 from lanternfish.rendezvous.topic import day_of
@@ -34,7 +34,7 @@ COPIES_AFTER = 1.0, 1.4, 1.8
 
 def attack(setting: Setting, seeding: bool) -> Result:
     """Ranks the victim's collection among all those of the catalogue."""
-    recorded, extend = [], Transit.extend
+    recorded, extend = [], ForwardingHop.extend
 
     def record(transit, link, handshake, now):
         if transit._proposed.depth == 2:
@@ -48,7 +48,7 @@ def attack(setting: Setting, seeding: bool) -> Result:
         secret = sim.random.choice(uris)
         victim = Seeder(net) if seeding else Downloader(net, secret)
         then = victim.host.unix_time(sim.now)
-        with patch.object(Transit, "extend", record):
+        with patch.object(ForwardingHop, "extend", record):
             task = victim.offer(secret) if seeding else victim.search().finder
             sim.run(20)
             task.close(sim.now)
@@ -68,7 +68,7 @@ def attack(setting: Setting, seeding: bool) -> Result:
 def _replay(net: Net, guard, creates) -> None:
     sim = net.sim
     for machine in net.machines.values():
-        machine.node.circuit_table._replays = Replays()
+        machine.node.circuit_table._replays = ReplayCache()
     for middle, create in creates:
         link = guard.links.connect(middle.address, middle.key, sim.now)
         circuit_id = OutboundCircuit(ignore, ignore).attach(link, sim.random)

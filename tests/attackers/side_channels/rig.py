@@ -154,9 +154,9 @@ class Spy:
         self.meddle = self._time  # given a last hop and its middle, returns what receives the hop's cells
         self._net, self._side = net, side
         links = net.machines[self.relay].node.links
-        self._honestly, links.on_stray = links.on_stray, self._on_stray
+        self._honestly, links.on_unknown_circuit = links.on_unknown_circuit, self._on_unknown_circuit
 
-    def _on_stray(self, link, kind, circuit_id, body, now) -> None:
+    def _on_unknown_circuit(self, link, kind, circuit_id, body, now) -> None:
         self._honestly(link, kind, circuit_id, body, now)
         middle, hop = self._net.at.get(link.address), link.circuits.get(circuit_id)
         if middle and hop and body[0] == 0:

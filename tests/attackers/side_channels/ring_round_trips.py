@@ -45,7 +45,10 @@ class Forger:
 
 
 def attack(setting: Setting) -> Result:
-    with running(setting) as net, nullcontext() if setting.fixed else patch.object(padding, "PADDED_RTT", 0):
+    with (
+        running(setting) as net,
+        nullcontext() if setting.fixed else patch.object(padding, "PADDED_RTT_S", 0),
+    ):
         victim = Downloader(net)
         spy = Spy(net, victim, Side.DOWNLOAD)
         times = defaultdict(list)

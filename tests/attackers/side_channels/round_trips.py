@@ -22,7 +22,7 @@ WINDOW = 0.012  # about the jitter of six links
 @contextmanager
 def _undefended() -> Iterator[None]:
     """Seeders have no lanes, and guards do not pad."""
-    with mesh(), patch.object(padding, "PADDED_RTT", 0):
+    with mesh(), patch.object(padding, "PADDED_RTT_S", 0):
         yield
 
 

@@ -29,7 +29,7 @@ def picks_the_seeder(seed: int, stands_by: bool) -> bool:
         sim = net.sim
         seeder, original = sharing(net, "target")
         seeder.machine.up.rate, seeder.machine.up.buffer = 3 * MBIT, 0.25
-        seeder.node.stand_by(stands_by, sim.now)
+        seeder.node.keep_circuits_ready(stands_by, sim.now)
         sim.run(8)
 
         # The attacker is lucky: of the `download` relays that the seeder uses, it runs the busiest.

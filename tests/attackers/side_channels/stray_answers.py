@@ -91,9 +91,12 @@ class Gatekeeper:
         self.host = node.host
         self.waiting: defaultdict[Relay, dict] = defaultdict(dict)  # by middle
         self._net = net
-        self._honestly, node.links.on_stray = node.circuit_table._on_stray, self._on_stray
+        self._honestly, node.links.on_unknown_circuit = (
+            node.circuit_table._on_unknown_circuit,
+            self._on_unknown_circuit,
+        )
 
-    def _on_stray(self, link, kind, circuit_id, body, now) -> None:
+    def _on_unknown_circuit(self, link, kind, circuit_id, body, now) -> None:
         if kind is Kind.CREATE and link.address in self._net.at:
             self.waiting[self._net.at[link.address]][link, circuit_id] = body
         elif kind is Kind.DESTROY and link.address in self._net.at:

@@ -9,7 +9,7 @@ by their exact likelihood.
 
 import numpy as np
 
-from lanternfish.directory.client.lanes import MAX_DELAY
+from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
 from tests.attackers.side_channels.rig import BEST
 
 CANDIDATES, RUNS = 680, 300
@@ -42,8 +42,8 @@ def main() -> None:
     random = np.random.default_rng(1)
     for name, max_delay, reads_loss in (
         ("round trips, with no secret delay", TIMING_ERROR, False),
-        ("round trips", MAX_DELAY, False),
-        ("round trips and loss", MAX_DELAY, True),
+        ("round trips", MAX_SECRET_DELAY_S, False),
+        ("round trips and loss", MAX_SECRET_DELAY_S, True),
     ):
         named = {n: sum(is_named(random, n, max_delay, reads_loss) for _ in range(RUNS)) for n in MIDDLES}
         print(

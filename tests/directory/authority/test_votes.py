@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 from lab.rigs.directory import consensus_of, made_up, network_of, records_of, secret
 from lanternfish.directory import Side
 from lanternfish.directory.authority.gossip import FRAGMENT_SIZE, MAX_FRAGMENTS
-from lanternfish.directory.authority.votes import MAX_CHANGES, Vote, commit, limit_changes, merge
-from lanternfish.directory.consensus import Signed
+from lanternfish.directory.authority.votes import MAX_CHANGES_PER_VOTE, Vote, commit, limit_changes, merge
+from lanternfish.directory.consensus import SignedHeader
 from lanternfish.directory.records import MAX_EXTENSIONS_SIZE, decode_relay
 from lanternfish.directory.relays import ONION_KEY
 from lanternfish.wire import Extensions
@@ -21,7 +21,7 @@ REVEALS = [secret(f"reveal {seat}")[:16] for seat in range(3)]
 def base_of(relays):
     consensus = consensus_of(relays, 1)
     return replace(
-        consensus, signed=Signed(replace(consensus.header, commitments=tuple(map(commit, REVEALS))), {})
+        consensus, signed=SignedHeader(replace(consensus.header, commitments=tuple(map(commit, REVEALS))), {})
     )
 
 
@@ -114,9 +114,9 @@ def test_the_largest_vote_fits_its_messages():
     base = base_of([])
     largest = {"family": bytes(8), "address6": ("2600::1", 7)}
     extensions = Extensions({1: bytes(MAX_EXTENSIONS_SIZE - 2)})
-    relays = [made_up(n, extensions=extensions, **largest) for n in range(MAX_CHANGES + 100)]
+    relays = [made_up(n, extensions=extensions, **largest) for n in range(MAX_CHANGES_PER_VOTE + 100)]
     records = limit_changes(base.records, records_of(relays))
-    assert len(records) == MAX_CHANGES
+    assert len(records) == MAX_CHANGES_PER_VOTE
     vote = Vote(
         records,
         bytes(16),
@@ -129,7 +129,7 @@ def test_the_largest_vote_fits_its_messages():
 
 
 def test_changes_that_are_outvoted_keep_neither_newcomers_nor_other_changes_waiting():
-    numbers = range(2 * MAX_CHANGES)
+    numbers = range(2 * MAX_CHANGES_PER_VOTE)
     base, newcomers = records_of(map(made_up, numbers)), records_of(made_up(-n) for n in range(1, 20))
     rerated = records_of(made_up(n, capacity=1000) for n in numbers)
     votes = [limit_changes(base, tuple(sorted(rerated + newcomers)), serial) for serial in range(30)]

@@ -9,7 +9,7 @@ from lab import MBIT
 from lab.rigs.directory import Reader, made_up
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector
-from lanternfish.directory.client.lanes import MAX_DELAY, WARM_FOR
+from lanternfish.directory.client.lanes import LANE_STAYS_WARM_S, MAX_SECRET_DELAY_S
 from lanternfish.directory.periods import DAY, HOUR
 
 RELAYS = [made_up(number) for number in range(200)]
@@ -22,7 +22,7 @@ def seeder_over(relays, side=Side.SEED, **options):
 
 def lanes(paths, now):
     """The middle and the delay of each guard in use."""
-    chosen = [paths.along(guard, now) for guard in paths.guards(now)]
+    chosen = [paths.path_from_guard(guard, now) for guard in paths.guards(now)]
     return {path[0]: (path[1], paths.delay(path)) for path in chosen}
 
 
@@ -35,7 +35,7 @@ def test_each_guard_has_its_own_middle_and_delay_and_they_survive_a_restart():
     before = lanes(paths, 0)
     assert {paths.choose(0)[:2] for _ in range(200)} == {(g, middle) for g, (middle, _) in before.items()}
     assert len({*before, *(middle for middle, _ in before.values())}) == 6
-    assert len({delay for _, delay in before.values() if 0 < delay < MAX_DELAY}) == 3
+    assert len({delay for _, delay in before.values() if 0 < delay < MAX_SECRET_DELAY_S}) == 3
     assert lanes(seeder_over(RELAYS, seed=2, memory=reader.host.unsaved)[1], 30 * DAY) == before
 
 
@@ -67,18 +67,18 @@ def test_flooding_every_visible_middle_off_the_list_draws_nothing_until_too_few_
 
 def test_a_strangers_circuit_takes_only_a_warm_lane():
     _, paths = seeder_over(RELAYS)
-    assert paths.towards(RELAYS[0], 0) is None
+    assert paths.path_to_rendezvous(RELAYS[0], 0) is None
     tested = paths.choose(0)
     paths.opened(tested, 0)
-    assert {paths.towards(RELAYS[0], 1)[:2] for _ in range(20)} == {tested[:2]}
-    assert paths.towards(RELAYS[0], WARM_FOR + 1) is None
+    assert {paths.path_to_rendezvous(RELAYS[0], 1)[:2] for _ in range(20)} == {tested[:2]}
+    assert paths.path_to_rendezvous(RELAYS[0], LANE_STAYS_WARM_S + 1) is None
 
 
 def test_naming_a_resting_guard_as_the_rendezvous_point_does_not_bring_its_lane_back():
     _, paths = seeder_over(RELAYS)
     resting, other, _ = paths.guards(0)
     paths.lane_failed(resting, 0)
-    paths.opened((*paths.along(other, 1)[:2], resting), 1)
+    paths.opened((*paths.path_from_guard(other, 1)[:2], resting), 1)
     assert resting not in paths.guards(2)
 
 
@@ -86,12 +86,12 @@ def test_a_lane_whose_circuits_are_slower_gets_fewer_new_ones():
     _, paths = seeder_over(RELAYS)
     guards = paths.guards(0)
     for guard in guards:
-        paths.opened(paths.along(guard, 0), 0)
+        paths.opened(paths.path_from_guard(guard, 0), 0)
     for guard, rate in zip(guards, (50, 100), strict=False):
-        paths.measured(paths.along(guard, 0), rate, 0)
+        paths.measured(paths.path_from_guard(guard, 0), rate, 0)
     busy = Counter()
     for _ in range(90):
-        busy.update(relay.id for relay in paths.towards(RELAYS[0], 0, busy)[:2])
+        busy.update(relay.id for relay in paths.path_to_rendezvous(RELAYS[0], 0, busy)[:2])
     assert [busy[guard.id] for guard in guards] == pytest.approx([10, 40, 40], abs=5)
 
 

@@ -11,7 +11,7 @@ from lab import MBIT
 from lab.rigs.directory import Reader, made_up
 from lanternfish.directory import RelayList, Side
 from lanternfish.directory.client import PathSelector
-from lanternfish.directory.client.guards import ALONE_AFTER, FIRST_REST
+from lanternfish.directory.client.guards import INITIAL_GUARD_BACKOFF_S, TRY_NEXT_GUARDS_AFTER_S
 from lanternfish.directory.client.weights import Weights
 from lanternfish.directory.periods import DAY, HOUR
 
@@ -102,7 +102,7 @@ def test_a_dead_guard_is_stood_in_for_as_soon_as_anybody_else_answers_and_later_
     assert paths.guards(1) == others
     paths.opened(others[:1], 1.3)
     assert len(paths.guards(1.3)) == 3 and dead not in paths.guards(1.3)
-    assert paths.guards(2 + FIRST_REST) == guards
+    assert paths.guards(2 + INITIAL_GUARD_BACKOFF_S) == guards
 
 
 def test_a_short_outage_of_our_own_brings_in_no_stand_in():
@@ -110,9 +110,9 @@ def test_a_short_outage_of_our_own_brings_in_no_stand_in():
     guards = paths.guards(0)
     for guard in guards:
         paths.guard_failed(guard, 1)
-    assert paths.guards(ALONE_AFTER) == guards
-    paths.opened(guards[1:2], ALONE_AFTER)
-    assert paths.guards(2 * ALONE_AFTER) == guards
+    assert paths.guards(TRY_NEXT_GUARDS_AFTER_S) == guards
+    paths.opened(guards[1:2], TRY_NEXT_GUARDS_AFTER_S)
+    assert paths.guards(2 * TRY_NEXT_GUARDS_AFTER_S) == guards
 
 
 def test_when_all_three_die_at_once_the_stand_ins_get_their_turn():
@@ -120,7 +120,7 @@ def test_when_all_three_die_at_once_the_stand_ins_get_their_turn():
     guards = paths.guards(0)
     for guard in guards:
         paths.guard_failed(guard, 1)
-    assert len(set(paths.guards(1 + ALONE_AFTER)) - set(guards)) == 3
+    assert len(set(paths.guards(1 + TRY_NEXT_GUARDS_AFTER_S)) - set(guards)) == 3
 
 
 def test_a_month_of_broken_links_herds_a_seeder_nowhere():
@@ -157,8 +157,8 @@ def test_a_seeder_chooses_the_same_hops_whichever_rendezvous_point_is_named():
     def towards(rendezvous_point):
         _, paths = paths_over(RELAYS, Side.SEED)
         for guard in paths.guards(0):
-            paths.opened(paths.along(guard, 0), 0)
-        return paths.towards(rendezvous_point, 0)
+            paths.opened(paths.path_from_guard(guard, 0), 0)
+        return paths.path_to_rendezvous(rendezvous_point, 0)
 
     own = towards(RELAYS[0])[:2]
     for rendezvous_point in own:
@@ -172,7 +172,7 @@ def test_a_doubt_lowers_a_relays_chance_and_fades():
         return sum(paths.pick(now, side=None) == RELAYS[0] for _ in range(1000))
 
     before = chance(0)
-    paths.doubt(RELAYS[0], 0)
+    paths.penalise(RELAYS[0], 0)
     assert chance(0) < before * 0.6
     assert chance(120) > before * 0.8
 

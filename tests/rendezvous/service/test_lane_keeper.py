@@ -8,7 +8,7 @@ from lab.rigs.rendezvous import Downloader, Seeder, machine_of, uri_for
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.directory import Side
-from lanternfish.directory.client.lanes import WARM_FOR
+from lanternfish.directory.client.lanes import LANE_STAYS_WARM_S
 from lanternfish.host import ignore
 from lanternfish.onion import Closed
 from lanternfish.relay.admission import Refusal
@@ -32,7 +32,7 @@ def warm_guards(world, seeder):
 def test_an_idle_seeder_keeps_every_lane_warm(monkeypatch):
     monkeypatch.setattr(announcer, "MIN_INTERVAL", 3600)
     world, seeder, _ = seeded(1)
-    world.sim.run(WARM_FOR + 10)
+    world.sim.run(LANE_STAYS_WARM_S + 10)
     assert len(warm_guards(world, seeder)) == 3
 
 
@@ -59,7 +59,7 @@ def test_circuits_that_a_peer_makes_fail_bring_in_no_stand_in():
     circuits, sim = seeder.circuits, world.sim
     guards = circuits.paths.guards(sim.now)
     for _ in range(40):
-        path = circuits.paths.towards(guards[0], sim.now, circuits.busy)
+        path = circuits.paths.path_to_rendezvous(guards[0], sim.now, circuits.busy)
         circuit = circuits.build(path, b"", sim.now, on_open=ignore, on_cell=ignore, on_close=ignore)
         circuit._fail(Closed.UNREACHABLE, 1, sim.now)  # as when a last hop's DESTROY overtakes its CREATED
         sim.run(0.5)
@@ -89,4 +89,6 @@ def test_new_connections_avoid_a_lane_whose_middle_has_become_slow():
     sim.run(8)
     machine_of(world, slow.id).up.rate = 0.4 * MBIT
     sim.run(8)
-    assert all(circuits.paths.towards(slow, sim.now, circuits.busy)[1].id != slow.id for _ in range(20))
+    assert all(
+        circuits.paths.path_to_rendezvous(slow, sim.now, circuits.busy)[1].id != slow.id for _ in range(20)
+    )

@@ -7,11 +7,11 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from lanternfish.swarm.download import connection_pool
-from lanternfish.swarm.download.connection_pool import MAX_IDLE, ConnectionPool
+from lanternfish.swarm.download.connection_pool import MAX_IDLE_CONNECTIONS, ConnectionPool
 from lanternfish.swarm.download.connection_state import TRANSITIONS, Signal, State
 from lanternfish.swarm.download.multipath import Multipath
 from lanternfish.swarm.download.tuning import Tuning
-from lanternfish.swarm.messages import Up
+from lanternfish.swarm.messages import DownloaderMessage
 
 CHUNKS_LEFT = 20_000
 
@@ -47,7 +47,7 @@ def rig(monkeypatch) -> Rig:
     rig.circuits = Mock(**{"budget.strained.return_value": False})
     monkeypatch.setattr(connection_pool, "Finder", rig.finder)
     uri = Mock(manifest_size=100)
-    owner = Mock(**{"wants_manifest.return_value": False, "first_share.return_value": None})
+    owner = Mock(**{"wants_manifest.return_value": False, "first_piece_request.return_value": None})
     rig.pool = ConnectionPool(rig.host, rig.circuits, Mock(), uri, owner, 0, circuit_pool=rig.spares)
     return rig
 
@@ -105,7 +105,7 @@ def test_a_silent_connection_counts_against_those_of_its_relays_that_carry_no_so
     rig.add(connect(100), "guard", "other", "shared")
     silent.receiver.heard_at = 0
     rig.review(2, 2.3)
-    rig.circuits.paths.doubt.assert_called_once_with("dead", 2)
+    rig.circuits.paths.penalise.assert_called_once_with("dead", 2)
     rig.spares.avoid.assert_not_called()
 
 
@@ -116,7 +116,7 @@ def test_spare_circuits_through_a_suspect_guard_are_given_up_and_other_guards_ar
     silent.receiver.heard_at = 0
     rig.review(2)
     rig.spares.avoid.assert_called_once_with("dead guard", 2)
-    assert {call.args[0] for call in rig.circuits.paths.doubt.call_args_list} == {"dead guard", "last"}
+    assert {call.args[0] for call in rig.circuits.paths.penalise.call_args_list} == {"dead guard", "last"}
 
 
 def test_a_silent_connections_part_of_a_full_uplink_passes_to_its_siblings(rig, connect, peer):
@@ -152,7 +152,7 @@ def test_connections_far_beyond_the_size_are_closed_if_they_bring_nothing(rig, c
     rig.review(2)
     assert len(rig.pool.connections) == 40
     rig.review(5)
-    assert len(rig.pool.connections) == rig.pool.multipath.size + MAX_IDLE
+    assert len(rig.pool.connections) == rig.pool.multipath.size + MAX_IDLE_CONNECTIONS
 
 
 def test_spares_are_kept_unless_the_network_is_crowded(rig, connect):
@@ -173,11 +173,11 @@ def test_holdings_are_asked_for_again_when_no_peer_seems_to_have_anything(rig, c
     rig.review(0, 5)
     connection.receiver.send.assert_not_called()
     rig.review(20)
-    connection.receiver.send.assert_called_once_with(bytes([Up.WATCH]), 20, urgent=False)
+    connection.receiver.send.assert_called_once_with(bytes([DownloaderMessage.WATCH]), 20, urgent=False)
 
 
 def test_copies_are_sent_at_the_end_only_where_relays_have_room(rig):
     rig.pool.multipath.typical_rate = 100
-    assert rig.pool.affords_copies(0)
+    assert rig.pool.allows_redundant_requests(0)
     rig.pool.multipath.typical_rate = 20
-    assert not rig.pool.affords_copies(0)
+    assert not rig.pool.allows_redundant_requests(0)

@@ -80,7 +80,9 @@ def test_pieces_damaged_on_disk_are_fetched_again(restart):
 
 
 def test_rot_during_a_long_wait_for_the_last_pieces_is_found(monkeypatch):
-    monkeypatch.setattr(piece_writer, "SLOW_DISK", 1)  # so that reading back begins well before the end
+    monkeypatch.setattr(
+        piece_writer, "SLOW_DISK_PIECES_PER_S", 1
+    )  # so that reading back begins well before the end
     world, _, reader = halfway(2)
     world.sim.run_until(lambda: not reader.download.store.unaudited(), step=0.01)
     piece = min(reader.download.held)

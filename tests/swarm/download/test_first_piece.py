@@ -7,7 +7,13 @@ from lab.world import Original, World
 from lanternfish.manifest import File, Manifest
 from lanternfish.rendezvous import descriptors
 from lanternfish.swarm import messages
-from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, MAX_SHARE_CHUNKS, SHARES, Hello, Share
+from lanternfish.swarm.messages import (
+    CHUNKS_IN_PARCEL,
+    FIRST_PIECE_SHARES,
+    MAX_SHARE_CHUNKS,
+    FirstPieceShare,
+    Hello,
+)
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.wire import parity
 
@@ -67,7 +73,7 @@ def test_a_hello_does_not_tell_where_a_resumed_download_stands_or_what_a_reader_
 @pytest.mark.parametrize("size", [1, 5000, 100_000, 1 << 18, 1 << 30])
 def test_the_shares_cover_a_piece_once(size):
     manifest = Manifest.build("one", [File(("file",), size, bytes(32))])
-    shares = [Share(0, part).resolve(manifest)[1] for part in range(1, SHARES + 1)]
+    shares = [FirstPieceShare(0, part).resolve(manifest)[1] for part in range(1, FIRST_PIECE_SHARES + 1)]
     count = messages.chunk_count(manifest.parcel_size(0))
     assert sum(shares).bit_count() == sum(share.bit_count() for share in shares)
     assert sum(shares) % (1 << CHUNKS_IN_PARCEL) == (1 << count) - 1
@@ -76,7 +82,7 @@ def test_the_shares_cover_a_piece_once(size):
 
 def test_hellos_have_one_length_and_those_of_earlier_releases_are_read():
     plain = Hello(bytes(8), 2, 0.5, False, False, False)
-    asking = Hello(bytes(8), 2, 0.5, False, False, False, Share(7, 3))
+    asking = Hello(bytes(8), 2, 0.5, False, False, False, FirstPieceShare(7, 3))
     assert len(plain.encode()) == len(asking.encode())
     assert Hello.decode(asking.encode()) == asking
     assert Hello.decode(asking.encode()[:13]) == plain

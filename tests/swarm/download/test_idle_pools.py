@@ -5,7 +5,7 @@ import pytest
 from lab import Weather
 from lab.world import OUT, Original, World
 from lanternfish.store import Destination
-from lanternfish.swarm.download.idle_pools import LINGER
+from lanternfish.swarm.download.idle_pools import IDLE_POOL_LIFETIME_S
 from lanternfish.wire import parity
 
 ALBUM = Original.make("album", [430_000] * 6)
@@ -21,7 +21,7 @@ class Daemon:
         self.sim = self.world.sim
         self.user = self.world.seeder()
         self.node = self.user.machine.node
-        self.node.stand_by(True, self.sim.now)
+        self.node.keep_circuits_ready(True, self.sim.now)
         self.sim.run(3)
 
     def begin(self, *files: int):
@@ -45,7 +45,7 @@ def test_the_next_download_of_a_collection_takes_over_its_connections():
     daemon = Daemon()
     _, first = daemon.get(0)
     connections = list(first.connections)
-    daemon.sim.run(LINGER / 2)
+    daemon.sim.run(IDLE_POOL_LIFETIME_S / 2)
     assert not first._finder.alarmed and not first._stall_recovery.searching
     _, second = daemon.get(1)
     assert connections and second.connections[: len(connections)] == connections
@@ -72,9 +72,9 @@ def test_idle_connections_are_closed_in_the_end(why):
     daemon.sim.run(5)
     assert daemon.connections_at_seeders
     if why == "time":
-        daemon.sim.run(LINGER)
+        daemon.sim.run(IDLE_POOL_LIFETIME_S)
     else:
-        daemon.node.stand_by(False, daemon.sim.now)
+        daemon.node.keep_circuits_ready(False, daemon.sim.now)
     assert not pool.connections
 
 

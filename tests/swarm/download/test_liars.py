@@ -11,7 +11,7 @@ from lab.world import SHARED, Original, User, World
 from lanternfish.manifest import Manifest
 from lanternfish.node.user import UserNode
 from lanternfish.store import SharedPath
-from lanternfish.swarm.messages import Down
+from lanternfish.swarm.messages import SeederMessage
 from lanternfish.swarm.upload.connection import UploadConnection
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
@@ -122,7 +122,7 @@ def test_seeders_that_spoil_the_manifest_and_stall_delay_a_reader_only_briefly(s
         forgery.manifest.encoded = bytes(len(forgery.manifest.encoded))
         stallers.append(add_liar(world, forgery).machine.host)
     world.settle()
-    cut, offer_news, last_sent = UploadConnection._cut, UploadConnection.offer_news, {}
+    cut, announce_changes, last_sent = UploadConnection._queue_chunks, UploadConnection.announce_changes, {}
 
     def stall(upload, number, parcel):
         """Sends one wrong chunk, and then either no more or one every two seconds."""
@@ -139,13 +139,13 @@ def test_seeders_that_spoil_the_manifest_and_stall_delay_a_reader_only_briefly(s
     def chatter(upload, now):
         """Keeps a staller's connection from falling silent."""
         if upload._host not in stallers:
-            offer_news(upload, now)
+            announce_changes(upload, now)
             return
-        upload._say_full = upload._news_due = True
+        upload._full_message_due = upload._announcement_due = True
         upload._sender.nudge(now)
 
-    monkeypatch.setattr(UploadConnection, "_cut", stall)
-    monkeypatch.setattr(UploadConnection, "offer_news", chatter)
+    monkeypatch.setattr(UploadConnection, "_queue_chunks", stall)
+    monkeypatch.setattr(UploadConnection, "announce_changes", chatter)
     readers = [world.downloader(scans) for _ in range(3)]
     world.sim.run_until(lambda: all(reader.machine.reported("manifest") for reader in readers), 120)
     assert any(reader.machine.host.drops["wrong manifest"] for reader in readers)
@@ -156,7 +156,11 @@ def withhold(liar: User, monkeypatch: pytest.MonkeyPatch, kept_back: Callable[[b
 
     def supply(upload: UploadConnection, now: float) -> bytes | None:
         while (message := honest(upload, now)) is not None:
-            if upload._host is not liar.machine.host or message[0] != Down.CHUNK or not kept_back(message):
+            if (
+                upload._host is not liar.machine.host
+                or message[0] != SeederMessage.CHUNK
+                or not kept_back(message)
+            ):
                 break
         return message
 

@@ -5,8 +5,8 @@ import itertools
 import pytest
 
 from lanternfish.swarm.download.manifest_turns import (
-    FIRST_SILENCE,
-    FIRST_TURN,
+    INITIAL_SILENCE_TIMEOUT_S,
+    INITIAL_TURN_TIMEOUT_S,
     ManifestDeadline,
     ManifestTurns,
 )
@@ -23,7 +23,9 @@ def holders(connected, sends):
         yield tick * TICK, holder
 
 
-@pytest.mark.parametrize(("trickle", "cost"), [(False, FIRST_SILENCE), (True, FIRST_TURN)])
+@pytest.mark.parametrize(
+    ("trickle", "cost"), [(False, INITIAL_SILENCE_TIMEOUT_S), (True, INITIAL_TURN_TIMEOUT_S)]
+)
 def test_each_hostile_peer_costs_one_short_turn(peer, trickle, cost):
     *hostile, honest = connected = [peer() for _ in range(9)]
     wait = next(now for now, holder in holders(connected, lambda _: trickle) if holder is honest)

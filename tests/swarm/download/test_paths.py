@@ -75,10 +75,12 @@ def test_a_slow_public_seeder_cannot_hold_a_download(lie, monkeypatch):
     world = network(*[20] * 8)
     hidden = world.seeder(FILM, up=4 * MBIT).machine
     slow = world.seeder(FILM, public=lie != "not public", up=0.5 * MBIT)
-    say_full, sign = UploadConnection.say_full, descriptors.SeederKeys.sign
+    report_uplink_full, sign = UploadConnection.report_uplink_full, descriptors.SeederKeys.sign
     if lie != "none":
         monkeypatch.setattr(
-            UploadConnection, "say_full", lambda self, now: self._host is hidden.host and say_full(self, now)
+            UploadConnection,
+            "report_uplink_full",
+            lambda self, now: self._host is hidden.host and report_uplink_full(self, now),
         )
     monkeypatch.setattr(
         descriptors.SeederKeys,

@@ -16,7 +16,7 @@ def test_a_download_takes_over_the_reserve_which_is_then_made_good():
     def ready():
         return node.status(sim.now)["circuits_ready"]
 
-    node.stand_by(True, sim.now)
+    node.keep_circuits_ready(True, sim.now)
     sim.run_until(lambda: ready() == 4)
     download = node.get(tape.uri, Destination(tape.uri, OUT, disk=user.disk), sim.now, files=())
     assert ready() == 0
@@ -25,7 +25,7 @@ def test_a_download_takes_over_the_reserve_which_is_then_made_good():
     user.wanted = tape
     download.choose(None, sim.now)
     sim.run_until(lambda: user.saved_at)
-    node.stand_by(False, sim.now)
+    node.keep_circuits_ready(False, sim.now)
     assert ready() == 0
 
 

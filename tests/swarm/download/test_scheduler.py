@@ -6,8 +6,8 @@ from random import Random
 import pytest
 
 from lanternfish.swarm import bits
-from lanternfish.swarm.download.connection import FIRST_FLIGHT
-from lanternfish.swarm.download.picker import Picker
+from lanternfish.swarm.download.connection import INITIAL_WINDOW_CHUNKS
+from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import Scheduler
 from lanternfish.swarm.download.throttle import Throttle
@@ -18,7 +18,7 @@ NOW = 100.0
 
 
 def wanting(parcels: int, chunks: int = 200) -> tuple[RequestTable, Scheduler]:
-    table = RequestTable(Picker(Random(1), seeding=False), Throttle(), lambda _: chunks * CHUNK)
+    table = RequestTable(PiecePicker(Random(1), seeding=False), Throttle(), lambda _: chunks * CHUNK)
     table.picker.unstarted = bits.first(parcels)
     return table, Scheduler(table)
 
@@ -26,7 +26,7 @@ def wanting(parcels: int, chunks: int = 200) -> tuple[RequestTable, Scheduler]:
 def test_a_first_connection_is_asked_for_one_flight_until_it_has_shown_its_pace(connect):
     _, scheduler = wanting(100)
     scheduler.assign([connection := connect(100, new=True)], NOW)
-    assert connection.outstanding == FIRST_FLIGHT
+    assert connection.outstanding == INITIAL_WINDOW_CHUNKS
 
 
 def test_a_young_connection_gets_work_for_the_rate_that_it_is_about_to_reach(connect):
@@ -107,8 +107,8 @@ def test_a_connection_that_slows_down_gives_back_most_of_its_backlog(connect):
 def test_an_origin_is_not_asked_to_finish_what_the_swarm_has(connect):
     table, scheduler = wanting(100)
     origin = connect(50)
-    table.picker.survey([origin.peer.has, bits.first(50)])
-    origin.peer.irreplaceable = table.picker.has_rarities(origin.peer.has)
+    table.picker.count_availability([origin.peer.has, bits.first(50)])
+    origin.peer.irreplaceable = table.picker.has_unique_pieces(origin.peer.has)
     table.start(0)
     scheduler.assign([origin], NOW)
     assert min(origin.asked) >= 50
@@ -168,7 +168,7 @@ def test_the_last_round_trip_is_insured_against_loss_if_relays_have_room(connect
     for connection in connections:
         connection.receiver.loss = 0.2
     _, scheduler = wanting(2)
-    scheduler.roomy = relays_have_room
+    scheduler.relays_have_room = relays_have_room
     for tick in range(3):
         scheduler.assign(connections, NOW + tick / 10)
     asked = sum(connection.outstanding for connection in connections)
@@ -215,7 +215,7 @@ def test_new_connections_each_get_a_share_of_an_awaited_parcel_as_they_open(conn
 
 def test_a_parcel_that_failed_its_check_moves_whole_from_a_connection_that_withholds_it(connect):
     table, scheduler = wanting(1, chunks=30)
-    table.start(0).tainted = True
+    table.start(0).failed_verification = True
     scheduler.assign([withholder := connect(100)], NOW)
     withholder.rate, withholder.receiver.rtt = 2, 60
     scheduler.assign([withholder, honest := connect(100)], NOW + 1)
@@ -224,8 +224,8 @@ def test_a_parcel_that_failed_its_check_moves_whole_from_a_connection_that_withh
 
 def test_a_viewers_parcel_that_failed_its_check_leaves_a_peer_that_withholds_it(connect):
     table, scheduler = wanting(1, chunks=30)
-    scheduler.thrifty, scheduler.awaited = True, [0]
-    table.start(0).tainted = True
+    scheduler.endgame_disabled, scheduler.awaited = True, [0]
+    table.start(0).failed_verification = True
     liar, honest = connect(500), connect(100)
     liar.receiver.rtt = 60
     connections = [liar, connect(400, liar.peer), honest]
@@ -245,8 +245,8 @@ def test_a_viewers_parcel_that_failed_its_check_leaves_a_peer_that_withholds_it(
 
 def test_slow_peers_get_ever_longer_turns_with_a_parcel_that_failed_its_check(connect):
     table, scheduler = wanting(1, chunks=30)
-    scheduler.thrifty = True
-    table.start(0).tainted = True
+    scheduler.endgame_disabled = True
+    table.start(0).failed_verification = True
     connections, holders = [connect(10), connect(10)], []
     for connection in connections:
         connection.receiver.rtt = 60
@@ -258,8 +258,8 @@ def test_slow_peers_get_ever_longer_turns_with_a_parcel_that_failed_its_check(co
 
 def test_a_peer_that_finished_a_parcel_keeps_it_when_another_peers_chunks_fail_the_check_again(connect):
     table, scheduler = wanting(1, chunks=30)
-    scheduler.thrifty = True
-    table.start(0).tainted = True
+    scheduler.endgame_disabled = True
+    table.start(0).failed_verification = True
     connections = liar, honest = [connect(500), connect(100)]
     liar.receiver.rtt = 60
     scheduler.assign(connections, NOW)

@@ -5,11 +5,11 @@ from lanternfish.swarm.download import stall_recovery
 from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.connection_state import State
 from lanternfish.swarm.download.stall_recovery import (
-    ALARM_AFTER,
-    ENOUGH_TRIED,
-    FLOWING_CHUNKS,
-    STALLED_AFTER,
-    TRIAL_TIME,
+    ALARM_AFTER_S,
+    MIN_PROGRESS_CHUNKS,
+    PEER_TRIAL_TIMEOUT_S,
+    PEERS_TRIED_BEFORE_ALARM,
+    STALLED_AFTER_S,
     StallRecovery,
 )
 
@@ -34,18 +34,18 @@ def test_it_rings_only_when_many_peers_were_tried_in_vain_and_stops_when_chunks_
     alarm, peers = Alarm(), [PeerState(SimpleNamespace(complete=True)) for _ in range(200)]
     connection = Idle(peer=peers[0], opened_at=0, delivered=0, state=State.SUSPECT)
     assert not alarm.rings(peers, [connection], 100)  # as behind a cut, where nobody can be invited
-    for peer in peers[:ENOUGH_TRIED]:
+    for peer in peers[:PEERS_TRIED_BEFORE_ALARM]:
         alarm.note_trial(peer, 100)
-    assert not alarm.rings(peers, [connection], 100 + TRIAL_TIME - 1)
-    assert alarm.rings(peers, [connection], 100 + TRIAL_TIME + 1)
-    connection.delivered = FLOWING_CHUNKS
+    assert not alarm.rings(peers, [connection], 100 + PEER_TRIAL_TIMEOUT_S - 1)
+    assert alarm.rings(peers, [connection], 100 + PEER_TRIAL_TIMEOUT_S + 1)
+    connection.delivered = MIN_PROGRESS_CHUNKS
     assert not alarm.rings(peers, [connection], 110)
-    assert not alarm.rings(peers, [connection], 110 + 2 * ALARM_AFTER)
+    assert not alarm.rings(peers, [connection], 110 + 2 * ALARM_AFTER_S)
 
 
 def test_it_rings_when_the_ring_names_nobody():
-    assert not Alarm().rings([], [], ALARM_AFTER - 1)
-    assert Alarm().rings([], [], ALARM_AFTER)
+    assert not Alarm().rings([], [], ALARM_AFTER_S - 1)
+    assert Alarm().rings([], [], ALARM_AFTER_S)
 
 
 def test_the_search_starts_slowly_with_complete_peers_and_then_speeds_up(monkeypatch):
@@ -54,9 +54,9 @@ def test_the_search_starts_slowly_with_complete_peers_and_then_speeds_up(monkeyp
     recovery = StallRecovery(Mock(), circuits, 0, invite=Mock(), on_unanswered=None)
     peers = [PeerState(Mock(complete=number >= 195)) for number in range(200)]
     for second in range(7):
-        recovery.review(peers, [], STALLED_AFTER + second + 0.01)
+        recovery.review(peers, [], STALLED_AFTER_S + second + 0.01)
     tried = sorted((peer for peer in peers if peer.tried_at > 0), key=lambda peer: peer.tried_at)
-    assert sum(peer.tried_at < STALLED_AFTER + 2 for peer in tried) <= 3
+    assert sum(peer.tried_at < STALLED_AFTER_S + 2 for peer in tried) <= 3
     assert len(tried) >= 50
     assert all(peer.descriptor.complete for peer in tried[:3])
 

@@ -8,7 +8,7 @@ from lab import MBIT, Weather
 from lab.world import Original, User, World
 from lanternfish.node.user import UserNode
 from lanternfish.swarm.upload import seeding
-from lanternfish.transport.sender import DEAD_AFTER
+from lanternfish.transport.sender import DEAD_AFTER_S
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 FILM = Original.make("film", [12_000_000])
@@ -49,7 +49,7 @@ def test_a_closed_connection_is_freed_without_waiting_for_the_collector(request)
     request.addfinalizer(gc.enable)
     senders = [weakref.ref(connection._sender) for connection in seeder.seedings[0]._connections]
     downloader.download.close(world.sim.now)
-    world.sim.run(2 * DEAD_AFTER)
+    world.sim.run(2 * DEAD_AFTER_S)
     assert [sender() for sender in senders] == [None] * 4
 
 
@@ -87,7 +87,7 @@ def test_ping_finds_a_new_circuit_when_its_relay_dies():
 
 def test_a_downloaders_share_goes_less_to_a_connection_that_loses_more():
     sound, lossy = (Mock(delivery=part, **{"missed_acks.return_value": 0}) for part in (0.95, 0.8))
-    better, worse = seeding._merits([sound, lossy], 0)
+    better, worse = seeding._relative_weights([sound, lossy], 0)
     assert worse < better / 3
 
 

@@ -131,7 +131,7 @@ class Curator:
         self._instruct()
         try:
             manifest = await host.job(queue, partial(self._copies.withdraw, uri))
-            if not await host.called_back(partial(self._user.witness, manifest, host.now)):
+            if not await host.called_back(partial(self._user.check_availability, manifest, host.now)):
                 raise StoreError("no other seeder proved to have it")
             await host.job(queue, partial(self._copies.erase, uri))
             del self._held[uri]

@@ -18,7 +18,7 @@ from lanternfish.library.library import is_staged
 from lanternfish.library.requests import Get, visibility_of
 from lanternfish.library.roles import roles_of
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.runtime.disks import missing_disk, remember_disk
+from lanternfish.runtime.disks import missing_disk_message, remember_disk
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL,
@@ -145,7 +145,7 @@ class DownloadTask(TransferTask):
                     f"it was being saved to the disk at {known.mount}, where {folder} no longer leads. "
                     "Nothing is lost: reconnect its disk, or remove this download to get it elsewhere"
                 )
-            if cause := missing_disk(home, folder):
+            if cause := missing_disk_message(home, folder):
                 return cause
             if known.verified_bytes and not asked_again:
                 latest = saved_at(below(folder, known.name)) if known.name else None

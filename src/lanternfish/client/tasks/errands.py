@@ -19,7 +19,7 @@ from lanternfish.rendezvous.client import Survey
 from lanternfish.rendezvous.messages import Tally
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import Destination
-from lanternfish.swarm.download import OnDemand, store_queue
+from lanternfish.swarm.download import OnDemandFetcher, store_queue
 from lanternfish.swarm.wait import Wait
 
 Work = Callable[[Errand], Awaitable[object]]
@@ -92,7 +92,7 @@ class Viewer:
         self._client = client
         self._uri = ShareUri.parse(link)
         self._known_manifest = manifest
-        self._pieces: OnDemand | None = None
+        self._pieces: OnDemandFetcher | None = None
         self._errand = client.begin(self._run)
 
     def close(self, now: float) -> None:
@@ -140,7 +140,7 @@ class Viewer:
         with closing(errand.host, pieces) as self._pieces:
             await errand.host.forever()
 
-    def _source(self) -> OnDemand | None:
+    def _source(self) -> OnDemandFetcher | None:
         if refusal := (self._pieces and self._pieces.refusal) or self._errand.error:
             raise Refused(refusal)
         if self._errand.id not in self._client.errands:

@@ -19,7 +19,7 @@ class Fetching:
         self.download = download
         self.news = Signal(host)
         self._host = host
-        download.bell = host.timer(self.news.notify)
+        download.news_timer = host.timer(self.news.notify)
 
     @classmethod
     async def begin(

@@ -28,7 +28,7 @@ from lanternfish.library.roles import roles_of
 from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.node.user import UserNode
-from lanternfish.runtime.disks import WaryDisk, missing_disk, remember_disk
+from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_disk
 from lanternfish.store import Destination, Disk, StoreError, saved_in
 from lanternfish.store.selection import join_truncated
 
@@ -210,7 +210,7 @@ class MirrorTask(TransferTask):
         client, request, home = self.client, self.request, self.client.library.home
 
         def make_folder() -> None:
-            if not missing_disk(home, folder):  # or else it is waited for
+            if not missing_disk_message(home, folder):  # or else it is waited for
                 folder.mkdir(parents=True, exist_ok=True)
                 remember_disk(home, folder)
 
@@ -223,7 +223,7 @@ class MirrorTask(TransferTask):
                 subscriptions,
                 folder,
                 self.report,
-                disk=WaryDisk(home),
+                disk=MountCheckingDisk(home),
                 public=request.public,
                 limit=request.disk,
             )

@@ -21,7 +21,7 @@ from lanternfish.library.subscriptions import Subscription, Subscriptions
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL, Disk, EntryKind, StoreError
-from lanternfish.swarm.disk_queue import DISK_RETRY
+from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S
 from lanternfish.wire import Malformed
 
 QUEUE = "catalogues"
@@ -163,7 +163,7 @@ class Subscriber:
                 return self.subscription
             except (OSError, Refused) as error:
                 self._trouble = message_of(error)
-            await self._host.sleep(DISK_RETRY)
+            await self._host.sleep(DISK_RETRY_INTERVAL_S)
 
 
 async def update_catalogues(links: Sequence[str], patience: float | None, errand: Errand) -> None:

@@ -8,7 +8,7 @@ import socket
 from collections.abc import Callable
 from typing import NoReturn
 
-from lanternfish.runtime.control_socket import ACCEPT_RETRY_AFTER
+from lanternfish.runtime.control_socket import ACCEPT_RETRY_AFTER_S
 
 MAX_CONNECTIONS = 32  # The most connections to the web page at once. One browser opens six.
 
@@ -32,7 +32,7 @@ class Door:
                 connection, _ = await loop.sock_accept(listener)
                 transport, _ = await loop.connect_accepted_socket(new_protocol, connection)
             except OSError:
-                await asyncio.sleep(ACCEPT_RETRY_AFTER)
+                await asyncio.sleep(ACCEPT_RETRY_AFTER_S)
                 continue
             # A connection that is closing still counts, because it keeps its file descriptor while its peer
             # does not read.

@@ -14,7 +14,7 @@ from aiohttp import web
 from lanternfish.daemon.player import Player
 from lanternfish.daemon.views import media_kind, media_type
 from lanternfish.manifest import PIECE, Manifest, ShareUri
-from lanternfish.runtime.bridge import Bridge
+from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import DamagedPieces, StoreError
 
@@ -33,7 +33,7 @@ SANDBOX = "sandbox; default-src 'none'; frame-ancestors 'none'"
 class Playback:
     """Answers HTTP requests for the content of a collection's files."""
 
-    def __init__(self, bridge: Bridge, player: Player) -> None:
+    def __init__(self, bridge: ThreadBridge, player: Player) -> None:
         self._bridge = bridge
         self._player = player
         self._responding: list[ShareUri] = []  # The collection of each response that is in progress.

@@ -24,9 +24,9 @@ from aiohttp.http import HttpProcessingError
 from lanternfish.daemon.api import Api
 from lanternfish.daemon.page.door import Door
 from lanternfish.daemon.page.playback import Playback
-from lanternfish.runtime.bridge import Bridge
-from lanternfish.runtime.control_socket import MAX_REQUEST
-from lanternfish.runtime.errors import Refused, explain
+from lanternfish.runtime.bridge import ThreadBridge
+from lanternfish.runtime.control_socket import MAX_REQUEST_BYTES
+from lanternfish.runtime.errors import Refused, describe_os_error
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -66,13 +66,13 @@ _QUIET = logging.getLogger(__name__)
 _QUIET.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
-def serve(api: Api, bridge: Bridge, port: int) -> str:
+def serve(api: Api, bridge: ThreadBridge, port: int) -> str:
     """Serves the web page on a background thread until the process ends. Returns its URL, with the token."""
     try:
         listener = socket.create_server(("127.0.0.1", port))
     except OSError as error:
         raise Refused(
-            f"Cannot serve the page on port {port}: {explain(error)}. Change --page-port."
+            f"Cannot serve the page on port {port}: {describe_os_error(error)}. Change --page-port."
         ) from None
     site = Site(api, bridge, listener.getsockname()[1])
     threading.Thread(target=asyncio.run, args=(site.run(listener),), daemon=True).start()
@@ -82,7 +82,7 @@ def serve(api: Api, bridge: Bridge, port: int) -> str:
 class Site:
     """Routes and authenticates the web page's HTTP requests: static files, API calls and file content."""
 
-    def __init__(self, api: Api, bridge: Bridge, port: int) -> None:
+    def __init__(self, api: Api, bridge: ThreadBridge, port: int) -> None:
         self.port = port
         # The token changes at every start, because another program could have used the port in between and
         # captured the old one.
@@ -98,7 +98,7 @@ class Site:
         async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
             return self._refusal(request) or await handler(request)
 
-        app = web.Application(middlewares=[guard], client_max_size=MAX_REQUEST)
+        app = web.Application(middlewares=[guard], client_max_size=MAX_REQUEST_BYTES)
         app.on_response_prepare.append(_add_headers)
         app.router.add_post("/api/{method}", self._api)
         app.router.add_get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False)

@@ -9,16 +9,16 @@ from typing import Any
 from lanternfish.directory.authority.gossip import Gossip
 from lanternfish.directory.authority.reachability import ReachabilityTester
 from lanternfish.directory.authority.voting import Voting
-from lanternfish.directory.client.client import DirectoryClient, Whereabouts
+from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.directory.relay.cache import DirectoryCache
-from lanternfish.directory.versions import Advice
+from lanternfish.directory.versions import UpgradeAdvice
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.wire import Address, Malformed, Reader
 
-MEMORY = "first-network"
+SAVED_NETWORKS_KEY = "first-network"
 
 
 class Authority:
@@ -30,13 +30,13 @@ class Authority:
         secret: AuthoritySecret,
         bandwidth: float,
         now: float,
-        advice: Advice,
+        advice: UpgradeAdvice,
     ) -> None:
-        self._wanted, self._key = network, secret.public
+        self._configured_network, self._key = network, secret.public
         self.directory_client = DirectoryClient(
-            host, links, self._first(host), now, caches=None, authorities=self._others
+            host, links, self._load_first_network(host), now, caches=None, authorities=self._other_authorities
         )
-        self.cache = DirectoryCache(host, links, self.directory_client, rationed=True)
+        self.cache = DirectoryCache(host, links, self.directory_client, sheds_load=True)
         self.reachability = ReachabilityTester(host, links, self.directory_client, secret, bandwidth, now)
         self.gossip = Gossip(host, links, self.directory_client, secret, self._locate)
         self.voting = Voting(
@@ -49,38 +49,38 @@ class Authority:
             successor=self._successor,
             advice=advice,
         )
-        self.gossip.on_heard = self.reachability.hear
+        self.gossip.on_heard = self.reachability.note_inbound_traffic
 
     def status(self, now: float) -> dict[str, Any]:
         return self.directory_client.status(now) | self.reachability.status(now) | self.voting.status(now)
 
-    def _first(self, host: Host) -> Network:
-        reader = Reader(host.recall(MEMORY) or b"")
+    def _load_first_network(self, host: Host) -> Network:
+        reader = Reader(host.recall(SAVED_NETWORKS_KEY) or b"")
         try:
             first, latest = Network.read(reader), Network.read(reader)
         except Malformed:
-            first = latest = self._wanted
-        if not _can_succeed(self._wanted, latest):
-            first = self._wanted  # this is a different network, not a successor
-        host.remember(MEMORY, first.encode() + self._wanted.encode())
+            first = latest = self._configured_network
+        if not _can_succeed(self._configured_network, latest):
+            first = self._configured_network  # this is a different network, not a successor
+        host.remember(SAVED_NETWORKS_KEY, first.encode() + self._configured_network.encode())
         return first
 
     def _successor(self) -> Network | None:
         consensus = self.directory_client.consensus
         # A file that is merely out of date must not vote the old authorities back in.
         past = [signed.header.network for signed in consensus.handovers]
-        if self._wanted == consensus.trusted or self._wanted in past:
+        if self._configured_network == consensus.trusted or self._configured_network in past:
             return None
-        return self._wanted if _can_succeed(self._wanted, consensus.trusted) else None
+        return self._configured_network if _can_succeed(self._configured_network, consensus.trusted) else None
 
-    def _others(self) -> list[Whereabouts]:
+    def _other_authorities(self) -> list[AddressAndKey]:
         members = self.directory_client.network.authorities
         return [(self._locate(member), member.key.link) for member in members if member.key != self._key]
 
     def _locate(self, member: AuthorityInfo) -> Address:
         """An authority's address. If it has moved, the new one is used even before the vote on that."""
-        seat = self._wanted.seat(member.key) if self._successor() else None
-        return member.address if seat is None else self._wanted.authorities[seat].address
+        seat = self._configured_network.seat(member.key) if self._successor() else None
+        return member.address if seat is None else self._configured_network.authorities[seat].address
 
 
 def _can_succeed(new: Network, old: Network) -> bool:

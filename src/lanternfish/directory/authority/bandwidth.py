@@ -11,28 +11,32 @@ import math
 from collections import deque
 from collections.abc import Callable
 
-from lanternfish.directory.authority.history import Standing
-from lanternfish.directory.messages import Heading
+from lanternfish.directory.authority.history import RelayHistoryEntry
+from lanternfish.directory.messages import MessageType
 from lanternfish.directory.periods import Periods
-from lanternfish.directory.trains import ATTEMPTS, TRAIN_TIME, train_length
+from lanternfish.directory.trains import MAX_TRAIN_ATTEMPTS, TRAIN_DURATION_S, train_length
 from lanternfish.host import Host, Timer
 from lanternfish.link import WIRE_BYTES, Kind, Link
 from lanternfish.wire import Address
 
-TRAIN_TIMEOUT = 0.4  # beyond the link's round trip, and again while the train is late
-MAX_WAIT = 2.0
-SLACK = 1.5  # a claim is believed up to this many times what was seen
+TRAIN_TIMEOUT_S = 0.4  # beyond the link's round trip, and again while the train is late
+MAX_TRAIN_WAIT_S = 2.0
+CLAIM_TOLERANCE_FACTOR = 1.5  # a claim is believed up to this many times what was seen
 
 # A train that nearly fills our own downlink shows only that the relay is at least that fast.
-OUR_LIMIT = 0.6
-SLACK_BEYOND_OUR_LIMIT = 4
+DOWNLINK_SATURATION_FRACTION = 0.6
+SATURATED_CLAIM_TOLERANCE_FACTOR = 4
 
-LONG_QUEUE = 64  # of relays that have had no turn yet. Beyond it they are listed without waiting for one
-LOWEST = 8_000
-STEADY = 1.25  # a rating changes only by more than this factor, which keeps differences small
+MAX_UNMEASURED_BACKLOG = (
+    64  # of relays that have had no turn yet. Beyond it they are listed without waiting for one
+)
+MIN_RATED_BYTES_PER_S = 8_000
+RATING_HYSTERESIS_FACTOR = (
+    1.25  # a rating changes only by more than this factor, which keeps differences small
+)
 
 
-class Train:
+class PacketTrain:
     """Times the cells of one train as they arrive."""
 
     def __init__(self) -> None:
@@ -48,23 +52,23 @@ class Train:
     def on_link_lost(self, now: float) -> None:
         """Does nothing: the cells that arrived before the loss still count."""
 
-    def has_passed(self, now: float) -> bool:
-        return self._cells > 0 and now > self._last + TRAIN_TIME
+    def has_ended(self, now: float) -> bool:
+        return self._cells > 0 and now > self._last + TRAIN_DURATION_S
 
     @property
     def rate(self) -> float:
         # A few cells in a clump prove nothing, as many shapers let a burst through.
-        return max(0, self._cells - 1) * WIRE_BYTES / max(self._last - self._first, TRAIN_TIME / 2)
+        return max(0, self._cells - 1) * WIRE_BYTES / max(self._last - self._first, TRAIN_DURATION_S / 2)
 
 
-class Rating:
+class BandwidthRating:
     """What one relay has shown that it can send."""
 
     timer: Timer
 
-    def __init__(self, address: Address, key: bytes, standing: Standing) -> None:
-        self.address, self.key, self.standing = address, key, standing
-        self.claim = standing.burst
+    def __init__(self, address: Address, key: bytes, history_entry: RelayHistoryEntry) -> None:
+        self.address, self.key, self.history_entry = address, key, history_entry
+        self.claim = history_entry.burst
         self.best = 0.0  # the best rate in this round of attempts
         self.attempts = 0
 
@@ -76,95 +80,100 @@ class BandwidthScanner:
         link_to: Callable[[Address, bytes, float], Link | None],
         periods: Periods,
         bandwidth: float,
-        badge: Callable[[bytes], bytes],
+        sign_credential: Callable[[bytes], bytes],
     ) -> None:
-        """`bandwidth` is that of our downlink. `badge` makes our proof of identity for a relay's key."""
+        """`bandwidth` is that of our downlink. `sign_credential` identifies us to a relay."""
         self._link_to = link_to
-        self._badge = badge
+        self._signed_credential = sign_credential
         self._host, self._periods, self._bandwidth = host, periods, bandwidth
         self._budget = min(periods.measure_budget, bandwidth / 3)
-        self._newcomers: deque[Rating] = deque()  # each rating is in at most one of these, once
-        self._others: deque[Rating] = deque()
-        self._rated: dict[Rating, None] = {}
+        self._newcomers: deque[BandwidthRating] = deque()  # each rating is in at most one of these, once
+        self._others: deque[BandwidthRating] = deque()
+        self._rated: dict[BandwidthRating, None] = {}
         self._free_at = -math.inf
         self._timer = host.timer(self._start_next)
 
     @property
-    def swamped(self) -> bool:
-        return len(self._newcomers) > LONG_QUEUE
+    def is_backlogged(self) -> bool:
+        return len(self._newcomers) > MAX_UNMEASURED_BACKLOG
 
-    def capacity(self, rating: Rating) -> int:
-        return int(min(rating.claim, rating.standing.burst or self._periods.unproven))
+    def capacity(self, rating: BandwidthRating) -> int:
+        return int(min(rating.claim, rating.history_entry.burst or self._periods.unproven))
 
-    def add(self, rating: Rating, now: float) -> None:
+    def add(self, rating: BandwidthRating, now: float) -> None:
         self._rated[rating] = None
         rating.timer = self._host.timer(lambda now: self._enqueue(rating, now))
         # The other authorities have just met the same relay. Trains sent at once would slow each other, so we
         # wait a random time.
-        wait = self._periods.remeasure if rating.standing.burst else self._periods.retry
+        wait = self._periods.remeasure if rating.history_entry.burst else self._periods.retry
         rating.timer.set(now + self._host.random.uniform(0, wait))
 
-    def remove(self, rating: Rating) -> None:
+    def remove(self, rating: BandwidthRating) -> None:
         del self._rated[rating]
         rating.timer.cancel()
         for queue in self._newcomers, self._others:
             if rating in queue:
                 queue.remove(rating)
 
-    def claim(self, rating: Rating, claim: int, now: float) -> None:
+    def claim(self, rating: BandwidthRating, claim: int, now: float) -> None:
         if claim > rating.claim and rating.timer.armed:
             rating.timer.set_by(now + self._periods.remeasure)
         rating.claim = claim
 
-    def _enqueue(self, rating: Rating, now: float) -> None:
-        (self._others if rating.standing.burst else self._newcomers).append(rating)
+    def _enqueue(self, rating: BandwidthRating, now: float) -> None:
+        (self._others if rating.history_entry.burst else self._newcomers).append(rating)
         self._timer.set(max(now, self._free_at))
 
     def _start_next(self, now: float) -> None:
         queue = self._newcomers or self._others
         if not queue:
             return
-        rating, train = queue.popleft(), Train()
+        rating, train = queue.popleft(), PacketTrain()
         link = self._link_to(rating.address, rating.key, now)
         if link is None:  # an outbound-only relay without a link sends nothing, like a silent one
-            self._judge(rating, 0, now)
+            self._record_measurement(rating, 0, now)
             self._timer.set(now)
             return
         cells = train_length(min(rating.claim, self._bandwidth))
         circuit_id = self._host.random.randrange(1, 1 << 24)
         link.circuits[circuit_id] = train
-        request = self._badge(rating.key) + circuit_id.to_bytes(3) + cells.to_bytes(3)
+        request = self._signed_credential(rating.key) + circuit_id.to_bytes(3) + cells.to_bytes(3)
         for _ in range(2):
-            link.send_message(Heading.GAUGE, request, now)
+            link.send_message(MessageType.GAUGE, request, now)
 
-        give_up_at = now + MAX_WAIT
+        give_up_at = now + MAX_TRAIN_WAIT_S
 
         def finish(now: float) -> None:
-            if now < give_up_at and not link.closed and not train.has_passed(now):
-                self._host.timer(finish, now + TRAIN_TIMEOUT)
+            if now < give_up_at and not link.closed and not train.has_ended(now):
+                self._host.timer(finish, now + TRAIN_TIMEOUT_S)
                 return
             link.circuits.pop(circuit_id, None)
             if rating in self._rated:
-                self._judge(rating, train.rate, now)
+                self._record_measurement(rating, train.rate, now)
 
-        self._host.timer(finish, now + link.rtt + TRAIN_TIMEOUT)
-        self._free_at = now + cells * WIRE_BYTES / self._budget * self._periods.stretch(len(self._rated))
+        self._host.timer(finish, now + link.rtt + TRAIN_TIMEOUT_S)
+        self._free_at = now + cells * WIRE_BYTES / self._budget * self._periods.slowdown_factor(
+            len(self._rated)
+        )
         self._timer.set(self._free_at)
 
-    def _judge(self, rating: Rating, rate: float, now: float) -> None:
+    def _record_measurement(self, rating: BandwidthRating, rate: float, now: float) -> None:
         rating.best, rating.attempts = max(rating.best, rate), rating.attempts + 1
-        at_our_limit = rating.best >= OUR_LIMIT * self._bandwidth
-        shown = rating.best * (SLACK_BEYOND_OUR_LIMIT if at_our_limit else SLACK)
+        at_our_limit = rating.best >= DOWNLINK_SATURATION_FRACTION * self._bandwidth
+        shown = rating.best * (SATURATED_CLAIM_TOLERANCE_FACTOR if at_our_limit else CLAIM_TOLERANCE_FACTOR)
         passed = at_our_limit or shown >= rating.claim
-        if not passed and rating.attempts < ATTEMPTS:
+        if not passed and rating.attempts < MAX_TRAIN_ATTEMPTS:
             # Another authority's train may have been in the way, and it will try again too.
             rating.timer.set(now + self._host.random.uniform(0, self._periods.retry * 2**rating.attempts))
             return
-        before = rating.standing.burst
+        before = rating.history_entry.burst
         # One bad round costs at most half, but a relay that stops sending trains keeps on falling.
-        proven = round(min(rating.claim, max(shown, before / 2, LOWEST)))
-        if proven == rating.claim or not before / STEADY < proven < before * STEADY:
-            rating.standing.burst = proven
+        proven = round(min(rating.claim, max(shown, before / 2, MIN_RATED_BYTES_PER_S)))
+        if (
+            proven == rating.claim
+            or not before / RATING_HYSTERESIS_FACTOR < proven < before * RATING_HYSTERESIS_FACTOR
+        ):
+            rating.history_entry.burst = proven
         rating.best, rating.attempts = 0, 0
         pause = self._periods.measure if passed else self._periods.remeasure
         rating.timer.set(now + pause * self._host.random.uniform(0.5, 1.5))

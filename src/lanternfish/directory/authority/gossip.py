@@ -11,29 +11,31 @@ from statistics import median
 
 from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.directory.client.client import DirectoryClient
-from lanternfish.directory.consensus import DIGEST_SIZE, Subject, statement
-from lanternfish.directory.forgeries import Forgeries
+from lanternfish.directory.consensus import DIGEST_SIZE, SignatureSubject, statement
+from lanternfish.directory.forgeries import RateLimitedVerifier
 from lanternfish.directory.keys import AuthoritySecret
-from lanternfish.directory.messages import Heading, listen, split
+from lanternfish.directory.messages import MessageType, listen, split
 from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.host import Host, ignore, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-COPIES = 4
-COPIES_WITHIN = 0.65  # of a step
-WEIGHT = 1000  # the flow queue's weight against each node being served, since a late vote is useless
+COPIES_PER_MESSAGE = 4
+RESEND_SPAN_STEP_FRACTION = 0.65  # of a step
+GOSSIP_QUEUE_WEIGHT = (
+    1000  # the flow queue's weight against each node being served, since a late vote is useless
+)
 FRAGMENT_SIZE = 1000
 MAX_FRAGMENTS = 97  # room for a vote with the most changes
-MAX_UNFINISHED = 32  # partly received messages from one sender; then its oldest is forgotten
-CLOCK_REPORT_EVERY = 600.0
+MAX_PARTIAL_MESSAGES_PER_SENDER = 32  # partly received messages from one sender; then its oldest is forgotten
+CLOCK_WARNING_INTERVAL_S = 600.0
 
 
 @dataclass(frozen=True, slots=True)
 class SignedMessage:
     """An authority's vote, or its signature of a list. The latter has no body: each computes the list."""
 
-    subject: Subject
+    subject: SignatureSubject
     serial: int
     author: int
     digest: bytes
@@ -57,13 +59,15 @@ class Gossip:
         self.on_heard: Callable[[float], None] = ignore
         self._host, self._links, self._directory_client, self._secret = host, links, directory_client, secret
         self._locate = locate
-        self._forgeries = Forgeries()
+        self._verifier = RateLimitedVerifier()
         self._fragments: dict[int, dict[bytes, dict[int, bytes]]] = {}  # by sender, label and number
-        self._ahead: dict[int, tuple[float, float]] = {}  # how far our clock leads each sender's, and when
-        self._clock_reported_at = -CLOCK_REPORT_EVERY
-        listen(host, links, Heading.GOSSIP, self._on_message)
+        self._clock_offsets: dict[
+            int, tuple[float, float]
+        ] = {}  # how far our clock leads each sender's, and when
+        self._clock_reported_at = -CLOCK_WARNING_INTERVAL_S
+        listen(host, links, MessageType.GOSSIP, self._on_message)
 
-    def spread(self, signed_message: SignedMessage, now: float) -> None:
+    def broadcast(self, signed_message: SignedMessage, now: float) -> None:
         """Sends a signed message to every authority but its author."""
         network = self._directory_client.network
         sender = network.seat(self._secret.public)
@@ -81,25 +85,30 @@ class Gossip:
                 fragments if seat not in (sender, signed_message.author) else ()
             ):
                 content = bytes([sender]) + clock + label + bytes([number]) + fragment
-                messages.append((member, self._secret.sign(_addressed(member, content)) + content))
+                messages.append((member, self._secret.sign(_bytes_to_sign(member, content)) + content))
 
         def send(now: float) -> None:
             for member, message in messages:
                 link = self._links.connect(self._locate(member), member.key.link, now)
-                link.favour_messages(WEIGHT)
-                link.send_message(Heading.GOSSIP, message, now)
+                link.set_message_weight(GOSSIP_QUEUE_WEIGHT)
+                link.send_message(MessageType.GOSSIP, message, now)
 
-        for copy in range(COPIES):
+        for copy in range(COPIES_PER_MESSAGE):
             self._host.timer(
-                send, now + self._directory_client.periods.step * COPIES_WITHIN * copy / (COPIES - 1)
+                send,
+                now
+                + self._directory_client.periods.step
+                * RESEND_SPAN_STEP_FRACTION
+                * copy
+                / (COPIES_PER_MESSAGE - 1),
             )
 
-    def clock_trouble(self, now: float) -> str | None:
+    def clock_skew_warning(self, now: float) -> str | None:
         """Advice for the operator, now and then, if most of the authorities disagree with our clock."""
         periods = self._directory_client.periods
-        leads = [lead for lead, then in self._ahead.values() if now - then < 2 * periods.consensus]
+        leads = [lead for lead, then in self._clock_offsets.values() if now - then < 2 * periods.consensus]
         lead = median([0, *leads]) if len(leads) >= self._directory_client.network.majority else 0
-        if abs(lead) < periods.step + 2 or now < self._clock_reported_at + CLOCK_REPORT_EVERY:
+        if abs(lead) < periods.step + 2 or now < self._clock_reported_at + CLOCK_WARNING_INTERVAL_S:
             return None
         self._clock_reported_at = now
         how = "ahead of" if lead > 0 else "behind"
@@ -115,35 +124,47 @@ class Gossip:
         seats, our_seat = len(network.authorities), network.seat(self._secret.public)
         if (
             max(sender, author) >= seats
-            or subject not in tuple(Subject)
+            or subject not in tuple(SignatureSubject)
             or not number < count <= MAX_FRAGMENTS
         ):
             raise Malformed("no such seat, subject or fragment")
         unfinished = self._fragments.setdefault(sender, {})
         if our_seat is None or number in unfinished.get(label, ()):
             return  # a duplicate
-        key, addressed = network.authorities[sender].key, _addressed(network.authorities[our_seat], content)
-        if not self._forgeries.is_genuine(key, addressed, signature, link.address, now):
+        key, addressed = (
+            network.authorities[sender].key,
+            _bytes_to_sign(network.authorities[our_seat], content),
+        )
+        if not self._verifier.is_genuine(key, addressed, signature, link.address, now):
             raise Malformed("not from that directory")
-        self._ahead[sender] = self._host.unix_time(now) - clock, now
+        self._clock_offsets[sender] = self._host.unix_time(now) - clock, now
         self.on_heard(now)
         fragments = unfinished.setdefault(label, {})
         fragments[number] = fragment
-        trim(unfinished, MAX_UNFINISHED)
+        trim(unfinished, MAX_PARTIAL_MESSAGES_PER_SENDER)
         if len(fragments) == count:
             body = b"".join(fragments[number] for number in range(count))
-            self.on_signed_message(_checked(label, body, network), sender, now)
+            self.on_signed_message(_parse_and_verify(label, body, network), sender, now)
 
 
-def _addressed(receiver: AuthorityInfo, content: bytes) -> bytes:
+def _bytes_to_sign(receiver: AuthorityInfo, content: bytes) -> bytes:
     return b"lanternfish gossip" + receiver.key.signing + content
 
 
-def _checked(label: bytes, body: bytes, network: Network) -> SignedMessage:
+def _parse_and_verify(label: bytes, body: bytes, network: Network) -> SignedMessage:
     reader = Reader(label)
-    subject, author, _, serial = Subject(reader.uint(1)), reader.uint(1), reader.uint(1), reader.uint(8)
+    subject, author, _, serial = (
+        SignatureSubject(reader.uint(1)),
+        reader.uint(1),
+        reader.uint(1),
+        reader.uint(8),
+    )
     signed_message = SignedMessage(subject, serial, author, reader.take(DIGEST_SIZE), reader.rest(), body)
-    whole = hashlib.sha256(body).digest() == signed_message.digest if subject is Subject.VOTE else not body
+    whole = (
+        hashlib.sha256(body).digest() == signed_message.digest
+        if subject is SignatureSubject.VOTE
+        else not body
+    )
     if not whole or not network.authorities[author].key.signed(
         signed_message.statement(network), signed_message.signature
     ):

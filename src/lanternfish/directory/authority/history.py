@@ -13,52 +13,52 @@ from lanternfish.directory.periods import DAY, HOUR, Periods
 from lanternfish.directory.records import MAX_RELAYS
 from lanternfish.host import Host
 
-MEMORY = "relay-history"
-SAVE_EVERY = HOUR
-MAX_SERVICE = 8 * DAY
-ABSENCE_COSTS = 4  # an absence costs this many times its length in service
-FORGOTTEN_AT = -HOUR  # a relay is forgotten when its service falls to this
-MAX_ABSENT = MAX_RELAYS  # beyond it, those with the least service are forgotten
+SAVED_HISTORY_KEY = "relay-history"
+SAVE_INTERVAL_S = HOUR
+MAX_WEIGHTED_UPTIME_S = 8 * DAY
+DOWNTIME_PENALTY_FACTOR = 4  # an absence costs this many times its length in service
+FORGET_BELOW_UPTIME_S = -HOUR  # a relay is forgotten when its service falls to this
+MAX_ABSENT_RELAYS = MAX_RELAYS  # beyond it, those with the least service are forgotten
 
 _ENTRY = struct.Struct(">32siII")
 
 
 @dataclass(slots=True)
-class Standing:
-    service: float = 0  # in seconds
+class RelayHistoryEntry:
+    weighted_uptime: float = 0  # in seconds
     burst: int = 0  # the highest capacity that its trains support, or 0 before the first
     sustained: int = 0  # the same, by the scanner's trials
 
 
-class History:
+class RelayHistory:
     def __init__(self, host: Host, periods: Periods, serving: Container[bytes], now: float) -> None:
         """`serving` has the keys of the relays that we vouch for at any moment."""
         self._host, self._interval, self._serving = host, periods.probe, serving
-        saved = _ENTRY.iter_unpack(host.recall(MEMORY) or b"")
-        self._standings = {key: Standing(*figures) for key, *figures in saved}
+        saved = _ENTRY.iter_unpack(host.recall(SAVED_HISTORY_KEY) or b"")
+        self._entries = {key: RelayHistoryEntry(*figures) for key, *figures in saved}
         self._counted_at = self._saved_at = now
-        self._timer = host.timer(self._count, now + self._interval)
+        self._timer = host.timer(self._update_uptimes, now + self._interval)
 
-    def __getitem__(self, key: bytes) -> Standing:
-        return self._standings.setdefault(key, Standing())
+    def __getitem__(self, key: bytes) -> RelayHistoryEntry:
+        return self._entries.setdefault(key, RelayHistoryEntry())
 
-    def _count(self, now: float) -> None:
+    def _update_uptimes(self, now: float) -> None:
         elapsed, self._counted_at = now - self._counted_at, now
         absent = []
-        for key, standing in self._standings.items():
+        for key, entry in self._entries.items():
             if key in self._serving:
-                standing.service = min(max(standing.service, 0) + elapsed, MAX_SERVICE)
+                entry.weighted_uptime = min(max(entry.weighted_uptime, 0) + elapsed, MAX_WEIGHTED_UPTIME_S)
             else:
-                standing.service -= ABSENCE_COSTS * elapsed
+                entry.weighted_uptime -= DOWNTIME_PENALTY_FACTOR * elapsed
                 absent.append(key)
-        absent.sort(key=lambda key: -self._standings[key].service)
+        absent.sort(key=lambda key: -self._entries[key].weighted_uptime)
         for rank, key in enumerate(absent):
-            if rank >= MAX_ABSENT or self._standings[key].service < FORGOTTEN_AT:
-                del self._standings[key]
-        if now >= self._saved_at + SAVE_EVERY:
+            if rank >= MAX_ABSENT_RELAYS or self._entries[key].weighted_uptime < FORGET_BELOW_UPTIME_S:
+                del self._entries[key]
+        if now >= self._saved_at + SAVE_INTERVAL_S:
             self._saved_at = now
             entries = (
-                _ENTRY.pack(k, int(s.service), s.burst, s.sustained) for k, s in self._standings.items()
+                _ENTRY.pack(k, int(s.weighted_uptime), s.burst, s.sustained) for k, s in self._entries.items()
             )
-            self._host.remember(MEMORY, b"".join(entries))
+            self._host.remember(SAVED_HISTORY_KEY, b"".join(entries))
         self._timer.set(now + self._interval)

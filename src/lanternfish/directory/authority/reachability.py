@@ -19,16 +19,16 @@ from dataclasses import replace
 from typing import Any
 
 from lanternfish.crypto import KEY_SIZE, PrivateKey
-from lanternfish.directory.addresses import is_ipv6, is_public, machine, subnet
-from lanternfish.directory.authority.bandwidth import BandwidthScanner, Rating
-from lanternfish.directory.authority.history import History
+from lanternfish.directory.addresses import is_ipv6, is_public, machine_prefix, subnet
+from lanternfish.directory.authority.bandwidth import BandwidthRating, BandwidthScanner
+from lanternfish.directory.authority.history import RelayHistory
 from lanternfish.directory.authority.known_relays import KnownRelays
-from lanternfish.directory.calls import Calls, call_secret
+from lanternfish.directory.calls import ReachabilityCalls, call_secret
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
     NONCE_SIZE,
     RULINGS,
-    Ruling,
+    ListingRuling,
     credential,
     encode_any_address,
     read_any_address,
@@ -36,42 +36,48 @@ from lanternfish.directory.enrolment import (
 )
 from lanternfish.directory.identities import accept_identities
 from lanternfish.directory.keys import AuthoritySecret
-from lanternfish.directory.messages import Heading, listen
-from lanternfish.directory.records import Records, claims, encode_relay
+from lanternfish.directory.messages import MessageType, listen
+from lanternfish.directory.records import Records, encode_relay, self_declared_fields
 from lanternfish.directory.relays import NO_ADDRESS, SUBNET, Relay, relay_id
 from lanternfish.host import Host, Timer, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-MAX_WEIGHT = 250_000_000 // 8  # however fast a relay is, it should not see more of the network than this
+MAX_LISTED_BYTES_PER_S = (
+    250_000_000 // 8
+)  # however fast a relay is, it should not see more of the network than this
 
 # Candidates are relays that have knocked and are not yet admitted. Beyond either limit, knocks are refused.
 MAX_CANDIDATES = 4096
 MAX_CANDIDATES_PER_MACHINE = 4
-CANDIDATE_MISSES = 6
+MAX_CANDIDATE_MISSED_PROBES = 6
 PROBES_PER_CALL = 5
-MAX_RULINGS = 4096  # then the oldest is forgotten
-RECENT_PROBES = 32
-BUSY_LOAD = 0.9
-SLOWER_WHEN_BEHIND = 2.5  # any slower, and relays would think that we had forgotten them, and knock
-IPV6_MISSES = 5  # the second address gets one try with each routine probe
-IPV6_SELDOM = 16  # after this many misses, only one probe in this many: it may be a stranger's address
+MAX_REMEMBERED_RULINGS = 4096  # then the oldest is forgotten
+ANSWER_RATE_WINDOW_PROBES = 32
+OVERLOADED_CPU_FRACTION = 0.9
+BACKLOG_PROBE_SLOWDOWN_FACTOR = (
+    2.5  # any slower, and relays would think that we had forgotten them, and knock
+)
+MAX_IPV6_MISSED_PROBES = 5  # the second address gets one try with each routine probe
+IPV6_BACKOFF_PROBES = (
+    16  # after this many misses, only one probe in this many: it may be a stranger's address
+)
 
 
-class Watch:
+class ProbeTarget:
     """The probing of one key at one address."""
 
     timer: Timer
 
     def __init__(self, key: bytes, address: Address, credential: bytes, now: float) -> None:
         self.key, self.address, self.credential = key, address, credential
-        self.rating: Rating | None = None  # only while it is admitted
+        self.rating: BandwidthRating | None = None  # only while it is admitted
         self.link: Link | None = None
         self.link6: Link | None = None
         self.address6: Address | None = None  # as claimed
         self.misses = 0
         self.probes_before_call = 0  # the answered probes that may pass before the next call
-        self.misses6 = IPV6_MISSES
+        self.misses6 = MAX_IPV6_MISSED_PROBES
         self.since = now  # when it was admitted
         self.candidate: bytes | None = None  # the machine that knocked, until the relay is admitted
         self.outbound_only = address in NO_ADDRESS.values()
@@ -99,48 +105,52 @@ class ReachabilityTester:
         self._host, self._links, self._directory_client, self._secret = host, links, directory_client, secret
         self._periods, self._testing = directory_client.periods, directory_client.network.testing
         self._link_key = PrivateKey(secret.link_secret)
-        self.calls = Calls(host, links)
+        self.calls = ReachabilityCalls(host, links)
         self._known_relays = KnownRelays(self._testing)
-        self.history = History(host, self._periods, self._known_relays.relays, now)
-        self._scanner = BandwidthScanner(host, self._link_to, self._periods, bandwidth, self._badge)
-        self._watches: dict[tuple[bytes, Address], Watch] = {}
+        self.history = RelayHistory(host, self._periods, self._known_relays.relays, now)
+        self._scanner = BandwidthScanner(
+            host, self._link_to, self._periods, bandwidth, self._signed_credential
+        )
+        self._targets: dict[tuple[bytes, Address], ProbeTarget] = {}
         self._candidates: Counter[bytes] = Counter()  # by machine
-        self._rulings: dict[tuple[bytes, Address], Ruling] = {}
-        self._adopt(now)
-        directory_client.listeners.append(self._adopt)
+        self._rulings: dict[tuple[bytes, Address], ListingRuling] = {}
+        self._probe_listed_relays(now)
+        directory_client.listeners.append(self._probe_listed_relays)
         accept_identities(host, links, self._link_key)
-        listen(host, links, Heading.KNOCK, self._on_knock)
-        listen(host, links, Heading.DESCRIPTION, self._on_description)
+        listen(host, links, MessageType.KNOCK, self._on_knock)
+        listen(host, links, MessageType.DESCRIPTION, self._on_description)
 
     def opinion(self, now: float) -> Records:
         records = []
         for key, relay in self._known_relays.relays.items():
-            watch, listed = self._watches[key, relay.address], self._listed(key)
-            rating, uptime = watch.rating, now - watch.since
+            target, listed = self._targets[key, relay.address], self._listed(key)
+            rating, uptime = target.rating, now - target.since
             assert rating
-            standing = rating.standing
-            awaited = not standing.burst and not self._scanner.swamped
+            history_entry = rating.history_entry
+            awaited = not history_entry.burst and not self._scanner.is_backlogged
             wait = self._periods.measure_wait if awaited else self._periods.probation
-            if listed or (uptime if awaited else max(uptime, standing.service)) >= wait:
-                if watch.subnet:
-                    relay = replace(relay, extensions=relay.extensions | {SUBNET: watch.subnet})
-                records.append(encode_relay(self._judged(relay, rating, listed)))
+            if listed or (uptime if awaited else max(uptime, history_entry.weighted_uptime)) >= wait:
+                if target.subnet:
+                    relay = replace(relay, extensions=relay.extensions | {SUBNET: target.subnet})
+                records.append(encode_relay(self._with_rated_capacity(relay, rating, listed)))
         return tuple(sorted(records))
 
-    def _judged(self, relay: Relay, rating: Rating, listed: Relay | None) -> Relay:
+    def _with_rated_capacity(self, relay: Relay, rating: BandwidthRating, listed: Relay | None) -> Relay:
         """The relay with our verdicts on its capacity and stability.
 
         A new network cannot wait for days, so it trusts the relays that have served for half of its life.
         """
-        standing, header = rating.standing, self._directory_client.consensus.header
-        service = max(0, standing.service)
+        history_entry, header = rating.history_entry, self._directory_client.consensus.header
+        service = max(0, history_entry.weighted_uptime)
         founder = not header.founded or service >= (header.serial - header.founded) / 2
         stable = founder or service >= self._periods.stable_after or bool(listed and listed.stable)
-        sustained = standing.sustained or (MAX_WEIGHT if founder else self._periods.unscanned)
-        capacity = int(min(self._scanner.capacity(rating), sustained, MAX_WEIGHT))
+        sustained = history_entry.sustained or (
+            MAX_LISTED_BYTES_PER_S if founder else self._periods.unscanned
+        )
+        capacity = int(min(self._scanner.capacity(rating), sustained, MAX_LISTED_BYTES_PER_S))
         return replace(relay, capacity=capacity, stable=stable)
 
-    def hear(self, now: float) -> None:
+    def note_inbound_traffic(self, now: float) -> None:
         """Notes that somebody reached us, which shows that our own network works."""
         self._heard_at = now
 
@@ -150,59 +160,64 @@ class ReachabilityTester:
     def _listed(self, key: bytes) -> Relay | None:
         return self._directory_client.current.find(relay_id(key)) if self._directory_client.current else None
 
-    def _adopt(self, now: float) -> None:
+    def _probe_listed_relays(self, now: float) -> None:
         """Starts probing listed relays that we do not know, as after a restart.
 
         Meanwhile they count as alive.
         """
         listed = self._directory_client.current
         for relay in listed.relays + listed.outbound if listed else ():
-            if (relay.key, relay.address) not in self._watches and relay.key not in self._known_relays.relays:
-                watch = self._watch(relay.key, relay.address, now)
-                watch.timer.set(now + self._host.random.uniform(0, self._interval()))
-                watch.address6, watch.misses6 = relay.address6, 0 if relay.address6 else IPV6_MISSES
-                watch.subnet = relay.extensions.get(SUBNET)
-                self._known_relays.enter(claims(relay))
-                self._rate(watch, relay, now)
+            if (relay.key, relay.address) not in self._targets and relay.key not in self._known_relays.relays:
+                target = self._add_target(relay.key, relay.address, now)
+                target.timer.set(now + self._host.random.uniform(0, self._interval()))
+                target.address6, target.misses6 = (
+                    relay.address6,
+                    0 if relay.address6 else MAX_IPV6_MISSED_PROBES,
+                )
+                target.subnet = relay.extensions.get(SUBNET)
+                self._known_relays.add_unchecked(self_declared_fields(relay))
+                self._rate(target, relay, now)
 
-    def _watch(self, key: bytes, address: Address, now: float) -> Watch:
-        watch = self._watches[key, address] = Watch(key, address, self._secret.sign(credential(key)), now)
-        watch.timer = self._host.timer(lambda now: self._probe(watch, now))
-        return watch
+    def _add_target(self, key: bytes, address: Address, now: float) -> ProbeTarget:
+        target = self._targets[key, address] = ProbeTarget(
+            key, address, self._secret.sign(credential(key)), now
+        )
+        target.timer = self._host.timer(lambda now: self._probe(target, now))
+        return target
 
     def _on_knock(self, link: Link, reader: Reader, now: float) -> None:
         key, address = reader.take(KEY_SIZE), read_any_address(reader)
-        self.hear(now)
-        ruling = RULINGS.index(self._consider(key, address, link, now))
+        self.note_inbound_traffic(now)
+        ruling = RULINGS.index(self._rule_on_request(key, address, link, now))
         addresses = encode_any_address(address) + encode_any_address(link.address)
-        link.send_message(Heading.RULING, bytes([ruling]) + addresses, now)
+        link.send_message(MessageType.RULING, bytes([ruling]) + addresses, now)
 
-    def _consider(self, key: bytes, address: Address, link: Link, now: float) -> Ruling:
+    def _rule_on_request(self, key: bytes, address: Address, link: Link, now: float) -> ListingRuling:
         source = link.address
         is_outbound = address in NO_ADDRESS.values() and self._links.standing.get(key) is link
-        where = machine(source if is_outbound else address, self._testing)
+        where = machine_prefix(source if is_outbound else address, self._testing)
         if not self._testing and not is_public(source if is_outbound else address):
-            return Ruling.PRIVATE
+            return ListingRuling.PRIVATE
         # Otherwise anybody could aim our handshakes at a stranger.
-        if address[0] != source[0] and where != machine(source, self._testing):
-            return Ruling.WRONG_ADDRESS
+        if address[0] != source[0] and where != machine_prefix(source, self._testing):
+            return ListingRuling.WRONG_ADDRESS
         if not self._is_of_our_family(source):
-            return Ruling.UNREACHABLE
-        watch = self._watches.get((key, address))
-        if watch is None:
+            return ListingRuling.UNREACHABLE
+        target = self._targets.get((key, address))
+        if target is None:
             if self._candidates[where] >= MAX_CANDIDATES_PER_MACHINE:
-                return Ruling.CROWDED
+                return ListingRuling.CROWDED
             if len(self._candidates) >= MAX_CANDIDATES:
-                return Ruling.FULL
-            watch = self._watch(key, address, now)
-            watch.candidate = where
+                return ListingRuling.FULL
+            target = self._add_target(key, address, now)
+            target.candidate = where
             self._candidates[where] += 1
-            watch.timer.set(now)
+            target.timer.set(now)
         # Whoever shares the relay's address can knock in its name, so while we are overloaded a knock must
         # not hasten probes that the relay might miss.
-        if watch.candidate or not self._strained():
-            watch.timer.set_by(now + self._periods.retry)
-        return self._rulings.get((key, address), Ruling.CHECKING)
+        if target.candidate or not self._is_overloaded():
+            target.timer.set_by(now + self._periods.retry)
+        return self._rulings.get((key, address), ListingRuling.CHECKING)
 
     def _is_of_our_family(self, address: Address) -> bool:
         """Whether the address is of the family, IPv4 or IPv6, in which this network's relays call each other.
@@ -212,50 +227,57 @@ class ReachabilityTester:
         """
         return is_ipv6(address) == is_ipv6(self._directory_client.network.authorities[0].address)
 
-    def _probe(self, watch: Watch, now: float) -> None:
-        dead = watch.misses >= (CANDIDATE_MISSES if watch.candidate else self._periods.misses)
+    def _probe(self, target: ProbeTarget, now: float) -> None:
+        dead = target.misses >= (MAX_CANDIDATE_MISSED_PROBES if target.candidate else self._periods.misses)
         if dead:
-            self._known_relays.excuse(watch.key, watch.address)
-            self._strike_off(watch, Ruling.UNREACHABLE)
-            if (watch.key, watch.address) not in self._watches:
+            self._known_relays.allow_free_readmission(target.key, target.address)
+            self._stop_vouching(target, ListingRuling.UNREACHABLE)
+            if (target.key, target.address) not in self._targets:
                 return
         seat = self._directory_client.network.seat(self._secret.public)
         if seat is not None:
-            if watch.call_is_due:
-                self._call(watch)
+            if target.call_is_due:
+                self._call(target)
             else:
-                self._send_probe(watch, seat, now)
-            self._note_outcome(watch, answered=False)
-            watch.misses += bool(watch.candidate) or now - self._heard_at < self._periods.consensus
-        watch.timer.set(now + (self._interval() if dead or self._strained() else self._periods.retry))
+                self._send_probe(target, seat, now)
+            self._note_outcome(target, answered=False)
+            target.misses += bool(target.candidate) or now - self._heard_at < self._periods.consensus
+        target.timer.set(now + (self._interval() if dead or self._is_overloaded() else self._periods.retry))
 
-    def _call(self, watch: Watch) -> None:
+    def _call(self, target: ProbeTarget) -> None:
         def answered(now: float) -> None:
-            if watch.call_is_due and self._watches.get((watch.key, watch.address)) is watch:
-                self.hear(now)
-                self._note_outcome(watch, answered=True)
-                watch.misses = 0
-                watch.probes_before_call = PROBES_PER_CALL
-                watch.timer.set(now)
+            if target.call_is_due and self._targets.get((target.key, target.address)) is target:
+                self.note_inbound_traffic(now)
+                self._note_outcome(target, answered=True)
+                target.misses = 0
+                target.probes_before_call = PROBES_PER_CALL
+                target.timer.set(now)
 
-        watch.link = None  # until the call is answered, nothing that comes over the link counts
+        target.link = None  # until the call is answered, nothing that comes over the link counts
         with suppress(Malformed):  # a key that no relay can have is simply never called
-            self.calls.call(watch.address, call_secret(self._link_key, watch.key), answered)
+            self.calls.call(target.address, call_secret(self._link_key, target.key), answered)
 
-    def _send_probe(self, watch: Watch, seat: int, now: float) -> None:
-        probe = bytes([seat]) + watch.credential + self._directory_client.consensus.serial.to_bytes(8)
-        watch.link = self._link_to(watch.address, watch.key, now)
-        if watch.link:
+    def _send_probe(self, target: ProbeTarget, seat: int, now: float) -> None:
+        probe = bytes([seat]) + target.credential + self._directory_client.consensus.serial.to_bytes(8)
+        target.link = self._link_to(target.address, target.key, now)
+        if target.link:
             # A nonce that was heard at one address must not vouch for another, so each gets its own.
-            target = watch.link, watch.link.address
-            if watch.outbound_only and (not watch.nonce or target != watch.nonce_sent_to):
-                watch.nonce, watch.nonce_sent_to = self._host.random.randbytes(NONCE_SIZE), target
-            watch.link.send_message(Heading.PROBE, probe + watch.nonce, now)
-        if watch.address6 and not watch.misses and self._directory_client.network.authorities[seat].address6:
-            if watch.misses6 < IPV6_SELDOM or not watch.misses6 % IPV6_SELDOM:
-                watch.link6 = self._links.connect(watch.address6, watch.key, now)
-                watch.link6.send_message(Heading.PROBE, probe, now)
-            watch.misses6 += 1
+            destination = target.link, target.link.address
+            if target.outbound_only and (not target.nonce or destination != target.nonce_sent_to):
+                target.nonce, target.nonce_sent_to = (
+                    self._host.random.randbytes(NONCE_SIZE),
+                    destination,
+                )
+            target.link.send_message(MessageType.PROBE, probe + target.nonce, now)
+        if (
+            target.address6
+            and not target.misses
+            and self._directory_client.network.authorities[seat].address6
+        ):
+            if target.misses6 < IPV6_BACKOFF_PROBES or not target.misses6 % IPV6_BACKOFF_PROBES:
+                target.link6 = self._links.connect(target.address6, target.key, now)
+                target.link6.send_message(MessageType.PROBE, probe, now)
+            target.misses6 += 1
 
     def _link_to(self, address: Address, key: bytes, now: float) -> Link | None:
         if address in NO_ADDRESS.values():
@@ -263,18 +285,22 @@ class ReachabilityTester:
             return link if link and self._is_of_our_family(link.address) else None
         return self._links.connect(address, key, now)
 
-    def _note_outcome(self, watch: Watch, answered: bool) -> None:
-        if watch.misses == 1 and not watch.candidate:  # only a relay that answered its last probe counts
-            self._answer_rate += (answered - self._answer_rate) / RECENT_PROBES
+    def _note_outcome(self, target: ProbeTarget, answered: bool) -> None:
+        if target.misses == 1 and not target.candidate:  # only a relay that answered its last probe counts
+            self._answer_rate += (answered - self._answer_rate) / ANSWER_RATE_WINDOW_PROBES
 
-    def _strained(self) -> bool:
+    def _is_overloaded(self) -> bool:
         """Whether we are overloaded or most probes fail.
 
         The trouble is then ours, and retries would add to it.
         """
-        return self._behind() or self._answer_rate < 0.5 or self._host.load > BUSY_LOAD
+        return (
+            self._is_uplink_backlogged()
+            or self._answer_rate < 0.5
+            or self._host.load > OVERLOADED_CPU_FRACTION
+        )
 
-    def _behind(self) -> bool:
+    def _is_uplink_backlogged(self) -> bool:
         return self._links.uplink.backlog_s > self._periods.retry / 4
 
     def _interval(self) -> float:
@@ -282,107 +308,118 @@ class ReachabilityTester:
 
         Each probe brings a request for the list, so it is longer while our uplink is behind.
         """
-        slower = SLOWER_WHEN_BEHIND if self._behind() else 1
-        return self._periods.probe * self._periods.stretch(len(self._watches)) * slower
+        slower = BACKLOG_PROBE_SLOWDOWN_FACTOR if self._is_uplink_backlogged() else 1
+        return self._periods.probe * self._periods.slowdown_factor(len(self._targets)) * slower
 
     def _on_description(self, link: Link, reader: Reader, now: float) -> None:
         key = reader.take(KEY_SIZE)
-        watch = self._watches.get((key, read_any_address(reader)))
-        if watch is None or (link is not watch.link and link is not watch.link6):
+        target = self._targets.get((key, read_any_address(reader)))
+        if target is None or (link is not target.link and link is not target.link6):
             return
-        self.hear(now)
-        if link is not watch.link:
-            watch.misses6 = 0
+        self.note_inbound_traffic(now)
+        if link is not target.link:
+            target.misses6 = 0
             return
         relay = read_description(reader) if reader.remaining else None
-        if relay and (relay.key, relay.address) != (key, watch.address):
+        if relay and (relay.key, relay.address) != (key, target.address):
             raise Malformed("describes another relay")
-        if relay and watch.outbound_only:
-            if reader.take(NONCE_SIZE) != watch.nonce or (link, link.address) != watch.nonce_sent_to:
+        if relay and target.outbound_only:
+            if reader.take(NONCE_SIZE) != target.nonce or (link, link.address) != target.nonce_sent_to:
                 return
-            watch.nonce = b""
-        self._note_outcome(watch, answered=True)
-        watch.misses = 0
-        if not watch.call_is_due:  # otherwise unasked descriptions could put the call off for ever
-            watch.probes_before_call -= not watch.outbound_only
-            watch.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
+            target.nonce = b""
+        self._note_outcome(target, answered=True)
+        target.misses = 0
+        if not target.call_is_due:  # otherwise unasked descriptions could put the call off for ever
+            target.probes_before_call -= not target.outbound_only
+            target.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
         if relay is None:
-            self._strike_off(watch, Ruling.CHECKING)  # it is leaving
+            self._stop_vouching(target, ListingRuling.CHECKING)  # it is leaving
             return
-        if watch.outbound_only:
+        if target.outbound_only:
             # Never the subnet of a testing network, whose port would differ for each authority.
-            watch.subnet = subnet(link.address, testing=False)
-            self._enrol(watch, relay, now, seen_at=link.address)
+            target.subnet = subnet(link.address, testing=False)
+            self._admit_or_update(target, relay, now, seen_at=link.address)
             return
-        if relay.address6 != watch.address6 and (
+        if relay.address6 != target.address6 and (
             not relay.address6 or self._testing or is_public(relay.address6)
         ):
-            watch.address6, watch.misses6 = relay.address6, max(watch.misses6, IPV6_MISSES)
-        self._enrol(
-            watch, replace(relay, address6=watch.address6 if watch.misses6 < IPV6_MISSES else None), now
+            target.address6, target.misses6 = (
+                relay.address6,
+                max(target.misses6, MAX_IPV6_MISSED_PROBES),
+            )
+        self._admit_or_update(
+            target,
+            replace(relay, address6=target.address6 if target.misses6 < MAX_IPV6_MISSED_PROBES else None),
+            now,
         )
 
-    def _enrol(self, watch: Watch, relay: Relay, now: float, seen_at: Address | None = None) -> None:
+    def _admit_or_update(
+        self, target: ProbeTarget, relay: Relay, now: float, seen_at: Address | None = None
+    ) -> None:
         before = self._known_relays.relays.get(relay.key)
-        if relay == before and not self._known_relays.arrives(relay, seen_at):
+        if relay == before and not self._known_relays.is_new_or_moved(relay, seen_at):
             return
         if relay.outbound_only and before and not before.outbound_only:
-            self._strike_off(watch, Ruling.CHECKING)  # a relay that we can call is of more use that way
+            self._stop_vouching(
+                target, ListingRuling.CHECKING
+            )  # a relay that we can call is of more use that way
             return
         for other in self._known_relays.displaced_by(relay):
-            self._strike_off(self._watches[other.key, other.address], Ruling.UNREACHABLE)
+            self._stop_vouching(self._targets[other.key, other.address], ListingRuling.UNREACHABLE)
         listed = self._listed(relay.key)
         refusal = (
-            Ruling.OTHER_SIDE
+            ListingRuling.OTHER_SIDE
             if listed and listed.side is not relay.side
             else self._known_relays.admit(relay, now, seen_at)
         )
         if refusal:
-            self._strike_off(watch, refusal)
+            self._stop_vouching(target, refusal)
             return
         if before and before.address != relay.address:
-            self._strike_off(self._watches[before.key, before.address], Ruling.UNREACHABLE)
-        self._rate(watch, relay, now)
-        self._end_candidacy(watch)
-        self._rulings.pop((watch.key, watch.address), None)
+            self._stop_vouching(self._targets[before.key, before.address], ListingRuling.UNREACHABLE)
+        self._rate(target, relay, now)
+        self._end_candidacy(target)
+        self._rulings.pop((target.key, target.address), None)
 
-    def _rate(self, watch: Watch, relay: Relay, now: float) -> None:
-        if watch.rating is None:
-            listed, standing = self._listed(relay.key), self.history[relay.key]
-            if listed and not standing.burst:  # we have lost our history, or the others were quicker
-                standing.burst = listed.capacity
-                standing.service = max(standing.service, self._periods.stable_after * listed.stable)
-            watch.rating = Rating(relay.address, relay.key, standing)
-            watch.since = now
-            self._scanner.add(watch.rating, now)
-        self._scanner.claim(watch.rating, relay.capacity, now)
+    def _rate(self, target: ProbeTarget, relay: Relay, now: float) -> None:
+        if target.rating is None:
+            listed, history_entry = self._listed(relay.key), self.history[relay.key]
+            if listed and not history_entry.burst:  # we have lost our history, or the others were quicker
+                history_entry.burst = listed.capacity
+                history_entry.weighted_uptime = max(
+                    history_entry.weighted_uptime, self._periods.stable_after * listed.stable
+                )
+            target.rating = BandwidthRating(relay.address, relay.key, history_entry)
+            target.since = now
+            self._scanner.add(target.rating, now)
+        self._scanner.claim(target.rating, relay.capacity, now)
 
-    def _badge(self, key: bytes) -> bytes:
+    def _signed_credential(self, key: bytes) -> bytes:
         seat = self._directory_client.network.seat(self._secret.public)
         return bytes([seat or 0]) + self._secret.sign(credential(key))
 
-    def _strike_off(self, watch: Watch, ruling: Ruling) -> None:
+    def _stop_vouching(self, target: ProbeTarget, ruling: ListingRuling) -> None:
         """Stops vouching for a relay.
 
-        We go on probing it while it is listed, or `_adopt` would add it again.
+        We go on probing it while it is listed, or `_probe_listed_relays` would add it again.
         """
-        name = watch.key, watch.address
-        enrolled, listed = self._known_relays.relays.get(watch.key), self._listed(watch.key)
-        if enrolled and enrolled.address == watch.address:
-            self._known_relays.remove(watch.key)
-        if watch.rating:
-            self._scanner.remove(watch.rating)
-            watch.rating = None
+        name = target.key, target.address
+        enrolled, listed = self._known_relays.relays.get(target.key), self._listed(target.key)
+        if enrolled and enrolled.address == target.address:
+            self._known_relays.remove(target.key)
+        if target.rating:
+            self._scanner.remove(target.rating)
+            target.rating = None
         self._rulings[name] = ruling
-        trim(self._rulings, MAX_RULINGS)
-        self._end_candidacy(watch)
-        if not listed or listed.address != watch.address:
-            watch.timer.cancel()
-            del self._watches[name]
+        trim(self._rulings, MAX_REMEMBERED_RULINGS)
+        self._end_candidacy(target)
+        if not listed or listed.address != target.address:
+            target.timer.cancel()
+            del self._targets[name]
 
-    def _end_candidacy(self, watch: Watch) -> None:
-        if where := watch.candidate:
-            watch.candidate = None
+    def _end_candidacy(self, target: ProbeTarget) -> None:
+        if where := target.candidate:
+            target.candidate = None
             self._candidates[where] -= 1
             if not self._candidates[where]:
                 del self._candidates[where]

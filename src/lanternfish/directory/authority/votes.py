@@ -18,9 +18,9 @@ from typing import TypeVar
 from lanternfish.directory.addresses import subnet
 from lanternfish.directory.consensus import (
     DIGEST_SIZE,
-    DRAW_SIZE,
     MAX_HEADER_EXTENSIONS_SIZE,
     NO_COMMITMENT,
+    RANDOM_COMMITMENT_SIZE,
     Consensus,
     Header,
     encode_successor,
@@ -34,18 +34,18 @@ from lanternfish.directory.records import (
     Records,
     apply_difference,
     by_key,
-    claims,
     decode_relay,
     difference,
     digest_records,
     encode_relay,
+    self_declared_fields,
 )
 from lanternfish.directory.relays import Relay, Side
 from lanternfish.directory.shared_random import VALUE_SIZE, SharedRandom
-from lanternfish.directory.versions import NO_ADVICE, Advice
+from lanternfish.directory.versions import NO_ADVICE, UpgradeAdvice
 from lanternfish.wire import NO_EXTENSIONS, Address, Extensions, Malformed, Reader
 
-MAX_CHANGES = 480  # in one vote, to keep it small. The rest wait for the next
+MAX_CHANGES_PER_VOTE = 480  # in one vote, to keep it small. The rest wait for the next
 
 T = TypeVar("T", bound=Hashable)
 
@@ -56,21 +56,25 @@ class Vote:
     reveal: bytes  # the randomness that it committed to in the previous list
     commitment: bytes
     successor: Network | None = None
-    advice: Advice = NO_ADVICE
+    advice: UpgradeAdvice = NO_ADVICE
     extensions: Extensions = NO_EXTENSIONS  # for the header
 
     def encode(self, base: Consensus) -> bytes:
         start = base.serial.to_bytes(8) + base.header.digest + self.reveal + self.commitment
-        wishes = encode_successor(self.successor) + self.advice.encode() + self.extensions.encode()
-        return start + wishes + difference(base.records, self.records)
+        proposals = encode_successor(self.successor) + self.advice.encode() + self.extensions.encode()
+        return start + proposals + difference(base.records, self.records)
 
     @classmethod
     def decode(cls, encoded: bytes, base: Consensus) -> "Vote":
         reader = Reader(encoded)
         if (reader.uint(8), reader.take(DIGEST_SIZE)) != base.rank:
             raise Malformed("builds on another list")
-        reveal, commitment, successor = reader.take(DRAW_SIZE), reader.take(DRAW_SIZE), read_successor(reader)
-        advice, extensions = Advice.read(reader), Extensions.read(reader, MAX_HEADER_EXTENSIONS_SIZE)
+        reveal, commitment, successor = (
+            reader.take(RANDOM_COMMITMENT_SIZE),
+            reader.take(RANDOM_COMMITMENT_SIZE),
+            read_successor(reader),
+        )
+        advice, extensions = UpgradeAdvice.read(reader), Extensions.read(reader, MAX_HEADER_EXTENSIONS_SIZE)
         records = apply_difference(base.records, reader)
         for record in set(records).difference(base.records):
             decode_relay(record)
@@ -78,7 +82,7 @@ class Vote:
 
 
 def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
-    """Cuts a vote down to `MAX_CHANGES`, with arrivals and departures first.
+    """Cuts a vote down to `MAX_CHANGES_PER_VOTE`, with arrivals and departures first.
 
     The order is new for each `serial`, but the same for every voter. An authority that is outvoted repeats
     its opinion for ever, and such changes must not keep the others waiting.
@@ -88,22 +92,22 @@ def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
     changed.sort(
         key=lambda key: (key in listed and key in wanted, hashlib.sha256(serial.to_bytes(8) + key).digest())
     )
-    for key in changed[MAX_CHANGES:]:
+    for key in changed[MAX_CHANGES_PER_VOTE:]:
         wanted[key] = listed.get(key, b"")
     return tuple(sorted(filter(None, wanted.values())))
 
 
 def commit(reveal: bytes) -> bytes:
-    return hashlib.sha256(b"lanternfish commitment" + reveal).digest()[:DRAW_SIZE]
+    return hashlib.sha256(b"lanternfish commitment" + reveal).digest()[:RANDOM_COMMITMENT_SIZE]
 
 
-def subnet_owner(address: Address, testing: bool) -> bytes:
+def subnet_group(address: Address, testing: bool) -> bytes:
     return b"subnet" + subnet(address, testing)
 
 
-def owners(relay: Relay, testing: bool) -> list[bytes]:
+def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
     """A relay's subnets and family. Relays that share any may have one operator, so must be on one side."""
-    subnets = [subnet_owner(address, testing) for address in relay.addresses]
+    subnets = [subnet_group(address, testing) for address in relay.addresses]
     return [*subnets, b"family" + relay.family] if relay.family else subnets
 
 
@@ -117,33 +121,40 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
     settled: list[bytes] = []
     arrivals: list[Relay] = []
     for key in sorted(set().union(*opinions), key=lambda key: (key not in listed, key)):
-        before, said = listed.get(key), [opinion.get(key) for opinion in opinions]
-        if before and said.count(before) >= network.majority:
+        before, voted = listed.get(key), [opinion.get(key) for opinion in opinions]
+        if before and voted.count(before) >= network.majority:
             settled.append(before)
             continue
         incumbent = decode_relay(before) if before else None
-        relay = _merge_relay(incumbent, [decode_relay(record) for record in said if record], network)
-        if relay and incumbent and owners(relay, network.testing) == owners(incumbent, network.testing):
+        relay = _merge_relay(incumbent, [decode_relay(record) for record in voted if record], network)
+        if (
+            relay
+            and incumbent
+            and ownership_groups(relay, network.testing) == ownership_groups(incumbent, network.testing)
+        ):
             settled.append(encode_relay(relay))
         elif relay:
             arrivals.append(relay)
-    records = tuple(sorted(settled + _admit(arrivals, settled, network.testing)))
+    records = tuple(sorted(settled + _without_side_conflicts(arrivals, settled, network.testing)))
 
-    successor = _agreed((vote.successor for vote in votes.values()), network)
+    successor = _majority_value((vote.successor for vote in votes.values()), network)
     if successor:
         commitments = (NO_COMMITMENT,) * len(successor.authorities)
     else:
         commitments = tuple(votes[seat].commitment if seat in votes else NO_COMMITMENT for seat in seats)
-    wishes: list[Vote | Header] = [votes.get(seat, base.header) for seat in seats]
-    advice = Advice(
-        recommended=median_low(wish.advice.recommended for wish in wishes),
-        required=median_low(wish.advice.required for wish in wishes),
+    proposals: list[Vote | Header] = [votes.get(seat, base.header) for seat in seats]
+    advice = UpgradeAdvice(
+        recommended=median_low(proposal.advice.recommended for proposal in proposals),
+        required=median_low(proposal.advice.required for proposal in proposals),
     )
     extensions = _merge_extensions(
-        base.header.extensions, [wish.extensions for wish in wishes], network, MAX_HEADER_EXTENSIONS_SIZE
+        base.header.extensions,
+        [proposal.extensions for proposal in proposals],
+        network,
+        MAX_HEADER_EXTENSIONS_SIZE,
     )
     founded = base.header.founded or (serial if records else 0)
-    shared_random = _draw(base, votes, serial)
+    shared_random = _next_shared_random(base, votes, serial)
     header = Header(
         serial,
         network,
@@ -158,7 +169,7 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
     return header, records
 
 
-def _draw(base: Consensus, votes: Mapping[int, Vote], serial: int) -> SharedRandom:
+def _next_shared_random(base: Consensus, votes: Mapping[int, Vote], serial: int) -> SharedRandom:
     """Adds a shared random value, if one is due and a majority of the seats have revealed their parts."""
     reveals = [
         vote.reveal
@@ -171,24 +182,27 @@ def _draw(base: Consensus, votes: Mapping[int, Vote], serial: int) -> SharedRand
     return base.header.shared_random.drawn(value, serial)
 
 
-def _agreed(values: Iterable[T], network: Network) -> T | None:
+def _majority_value(values: Iterable[T], network: Network) -> T | None:
     return next((value for value, count in Counter(values).items() if count >= network.majority), None)
 
 
 def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network) -> Relay | None:
-    side = incumbent.side if incumbent else _agreed((relay.side for relay in vouched), network)
+    side = incumbent.side if incumbent else _majority_value((relay.side for relay in vouched), network)
     vouched = [relay for relay in vouched if relay.side is side]
     if side is None or len(vouched) < network.majority:
         return None
     # While the authorities are still learning that a relay has moved, it keeps its old description.
     old = (incumbent.address, incumbent.family) if incumbent else None
-    description = _agreed(((relay.address, relay.family) for relay in vouched), network) or old
-    protocols = _agreed((relay.protocols for relay in vouched), network)
+    description = _majority_value(((relay.address, relay.family) for relay in vouched), network) or old
+    protocols = _majority_value((relay.protocols for relay in vouched), network)
     protocols = protocols or (incumbent.protocols if incumbent else None)
     if description is None or protocols is None:
         return None
     # A newcomer has no old claims to fall back on, so a cheat could have it listed without its onion key.
-    if not incumbent and _agreed((claims(relay).extensions for relay in vouched), network) is None:
+    if (
+        not incumbent
+        and _majority_value((self_declared_fields(relay).extensions for relay in vouched), network) is None
+    ):
         return None
     address, family = description
     silent = [0] * (len(network.authorities) - len(vouched))
@@ -199,12 +213,12 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
         capacity=median_low([relay.capacity for relay in vouched] + silent),
         family=family,
         stable=sum(relay.stable for relay in vouched) >= network.majority,
-        address6=_agreed((relay.address6 for relay in vouched if relay.address == address), network),
+        address6=_majority_value((relay.address6 for relay in vouched if relay.address == address), network),
         protocols=protocols,
         unknown_flags=sum(
             flag
             for flag in UNKNOWN_FLAGS
-            if _agreed((relay.unknown_flags & flag for relay in vouched), network)
+            if _majority_value((relay.unknown_flags & flag for relay in vouched), network)
         ),
         extensions=_merge_extensions(
             incumbent.extensions if incumbent else NO_EXTENSIONS,
@@ -215,11 +229,13 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
     )
 
 
-def _merge_extensions(old: Extensions, said: list[Extensions], network: Network, max_size: int) -> Extensions:
+def _merge_extensions(
+    old: Extensions, voted: list[Extensions], network: Network, max_size: int
+) -> Extensions:
     """Gives each extension the value, or the absence, that a majority vote for. Others stay as they were."""
     merged = NO_EXTENSIONS
-    for kind in sorted(set(old).union(*said)):
-        value, count = Counter(extensions.get(kind) for extensions in said).most_common(1)[0]
+    for kind in sorted(set(old).union(*voted)):
+        value, count = Counter(extensions.get(kind) for extensions in voted).most_common(1)[0]
         if count < network.majority:
             value = old.get(kind)
         if value is not None and (merged | {kind: value}).size <= max_size:
@@ -227,7 +243,7 @@ def _merge_extensions(old: Extensions, said: list[Extensions], network: Network,
     return merged
 
 
-def _admit(arrivals: list[Relay], settled: list[bytes], testing: bool) -> list[bytes]:
+def _without_side_conflicts(arrivals: list[Relay], settled: list[bytes], testing: bool) -> list[bytes]:
     """Leaves out arrivals that would put an operator on both sides.
 
     No honest authority vouches for such a pair, but two might each vouch for one of them.
@@ -236,10 +252,10 @@ def _admit(arrivals: list[Relay], settled: list[bytes], testing: bool) -> list[b
         return []
     sides: dict[bytes, Side] = {}
     for relay in map(decode_relay, settled):
-        sides.update(dict.fromkeys(owners(relay, testing), relay.side))
+        sides.update(dict.fromkeys(ownership_groups(relay, testing), relay.side))
     admitted = []
     for relay in arrivals[: MAX_RELAYS - len(settled)]:
-        if all(sides.get(owner, relay.side) is relay.side for owner in owners(relay, testing)):
-            sides.update(dict.fromkeys(owners(relay, testing), relay.side))
+        if all(sides.get(owner, relay.side) is relay.side for owner in ownership_groups(relay, testing)):
+            sides.update(dict.fromkeys(ownership_groups(relay, testing), relay.side))
             admitted.append(encode_relay(relay))
     return admitted

@@ -18,32 +18,34 @@ from lanternfish.directory.authority.votes import Vote, commit, limit_changes, m
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.consensus import (
     DIGEST_SIZE,
-    DRAW_SIZE,
+    RANDOM_COMMITMENT_SIZE,
     Consensus,
     Header,
-    Signed,
-    Subject,
+    SignatureSubject,
+    SignedHeader,
     statement,
 )
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.network import Network
 from lanternfish.directory.records import Records, by_key
-from lanternfish.directory.versions import Advice
+from lanternfish.directory.versions import UpgradeAdvice
 from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
-MEMORY = "voted-serials"
-EARLIER_MEMORY = "last-vote"  # where earlier releases kept a single serial
+SAVED_SERIALS_KEY = "voted-serials"
+LEGACY_SAVED_SERIAL_KEY = "last-vote"  # where earlier releases kept a single serial
 # The serials of our votes since the latest list are remembered. Beyond this many, the oldest is forgotten.
-MAX_VOTED = 1024
-FAILED_PERIODS_BEFORE_COMPLAINT = 3
-SIGNATURES_WITHIN = 0.5  # of a step
-FOUNDING_TIMEOUT = 12  # periods to wait for every authority, before founding a network without some
-URGENT_CHANGE = 0.01  # if this fraction of the relays has come or gone, the next list is made early
+MAX_REMEMBERED_VOTES = 1024
+FAILED_PERIODS_BEFORE_WARNING = 3
+SIGNATURE_WAIT_STEP_FRACTION = 0.5  # of a step
+FOUNDING_TIMEOUT_PERIODS = 12  # periods to wait for every authority, before founding a network without some
+EARLY_CONSENSUS_CHURN_FRACTION = (
+    0.01  # if this fraction of the relays has come or gone, the next list is made early
+)
 
 
-def _urgent(listed: Records, opinion: Records) -> bool:
-    return len(by_key(listed).keys() ^ by_key(opinion).keys()) > URGENT_CHANGE * len(listed)
+def _needs_early_consensus(listed: Records, opinion: Records) -> bool:
+    return len(by_key(listed).keys() ^ by_key(opinion).keys()) > EARLY_CONSENSUS_CHURN_FRACTION * len(listed)
 
 
 class VotingRound:
@@ -53,10 +55,12 @@ class VotingRound:
         self.serial = serial
         self.step = 0
         self.base: Consensus | None = None
-        self.heard: dict[tuple[Subject, int], list[SignedMessage]] = {}  # by author; two prove equivocation
+        self.heard: dict[
+            tuple[SignatureSubject, int], list[SignedMessage]
+        ] = {}  # by author; two prove equivocation
         self.outcome: tuple[Header, Records] | None = None
 
-    def undisputed(self, subject: Subject) -> dict[int, SignedMessage]:
+    def undisputed(self, subject: SignatureSubject) -> dict[int, SignedMessage]:
         return {
             seat: said[0] for (about, seat), said in self.heard.items() if about is subject and len(said) == 1
         }
@@ -73,7 +77,7 @@ class Voting:
         *,
         opinion: Callable[[float], Records],
         successor: Callable[[], Network | None],
-        advice: Advice,
+        advice: UpgradeAdvice,
     ) -> None:
         self._host, self._gossip, self._directory_client, self._secret = (
             host,
@@ -85,20 +89,20 @@ class Voting:
         self._periods = directory_client.periods
         # We must never vote twice under one serial. Keeping only the highest would ensure that, but then one
         # vote by a clock that was a year ahead would silence us for a year.
-        stored = host.recall(MEMORY) or host.recall(EARLIER_MEMORY) or b""
+        stored = host.recall(SAVED_SERIALS_KEY) or host.recall(LEGACY_SAVED_SERIAL_KEY) or b""
         self._voted = [int.from_bytes(stored[at : at + 8]) for at in range(0, len(stored), 8)]
         # We may have voted in this period before a crash that took our disk with it.
         self._voted.append(self._serial(now))
         # The rounds of this period, and of the next, which authorities with fast clocks may have begun.
         self._voting_rounds: dict[int, VotingRound] = {}
-        self._found_without_all_at = now + FOUNDING_TIMEOUT * self._periods.consensus
+        self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
         self._failed_periods = 0
-        self._cheats: list[str] = []
+        self._equivocators: list[str] = []
         self._timer = host.timer(self._on_time, now)
         gossip.on_signed_message = self._on_signed_message
 
     def status(self, now: float) -> dict[str, Any]:
-        return {"periods_without_list": self._failed_periods, "caught_cheating": self._cheats}
+        return {"periods_without_list": self._failed_periods, "caught_cheating": self._equivocators}
 
     def _serial(self, now: float) -> int:
         return int(self._host.unix_time(now) // self._periods.consensus * self._periods.consensus)
@@ -108,7 +112,7 @@ class Voting:
         for old in [
             voting_round for voting_round in self._voting_rounds.values() if voting_round.serial < serial
         ]:
-            self._adjourn(old, now)
+            self._end_round(old, now)
         voting_round = self._voting_rounds.setdefault(serial, VotingRound(serial))
         elapsed = self._host.unix_time(now) - serial
         if voting_round.step == 0:
@@ -120,7 +124,10 @@ class Voting:
         if voting_round.step == 2 and elapsed >= 2 * step:
             voting_round.step = 3
             self._sign(voting_round, now)
-            self._host.timer(lambda now: self._keep_up(serial, now), now + step * SIGNATURES_WITHIN)
+            self._host.timer(
+                lambda now: self._fetch_missed_consensus(serial, now),
+                now + step * SIGNATURE_WAIT_STEP_FRACTION,
+            )
         until = self._periods.consensus if voting_round.step == 3 else voting_round.step * step
         # We wake a millisecond late, or rounding could wake us just before the step, again and again.
         self._timer.set(now + until - elapsed + 0.001)
@@ -135,16 +142,18 @@ class Voting:
         if not base.serial and not self._directory_client.all_answered and now < self._found_without_all_at:
             return
         opinion = self._opinion(now)
-        if voting_round.serial < self._next_due() and not _urgent(base.records, opinion):
+        if voting_round.serial < self._next_due() and not _needs_early_consensus(base.records, opinion):
             return
         voting_round.base = base
         voted = [serial for serial in self._voted if serial > base.serial] + [voting_round.serial]
-        self._voted = voted[-MAX_VOTED:]
-        self._host.remember(MEMORY, b"".join(serial.to_bytes(8) for serial in self._voted))
+        self._voted = voted[-MAX_REMEMBERED_VOTES:]
+        self._host.remember(SAVED_SERIALS_KEY, b"".join(serial.to_bytes(8) for serial in self._voted))
         reveal, commitment = self._randomness(base.serial), commit(self._randomness(voting_round.serial))
         records = limit_changes(base.records, opinion, voting_round.serial)
         body = Vote(records, reveal, commitment, self._successor(), self._advice).encode(base)
-        self._testify(voting_round, Subject.VOTE, hashlib.sha256(body).digest(), body, now)
+        self._sign_and_broadcast(
+            voting_round, SignatureSubject.VOTE, hashlib.sha256(body).digest(), body, now
+        )
 
     def _next_due(self) -> int:
         """The serial of the next list.
@@ -153,32 +162,36 @@ class Voting:
         them.
         """
         consensus = self._directory_client.consensus
-        return consensus.serial + self._periods.consensus * int(self._periods.stretch(len(consensus.records)))
+        return consensus.serial + self._periods.consensus * int(
+            self._periods.slowdown_factor(len(consensus.records))
+        )
 
     def _randomness(self, serial: int) -> bytes:
-        return self._secret.derive(b"draw" + serial.to_bytes(8))[:DRAW_SIZE]
+        return self._secret.derive(b"draw" + serial.to_bytes(8))[:RANDOM_COMMITMENT_SIZE]
 
     def _sign(self, voting_round: VotingRound, now: float) -> None:
         base = voting_round.base
         if base is None or base is not self._directory_client.consensus:
             return
         votes = {}
-        for seat, signed_message in voting_round.undisputed(Subject.VOTE).items():
+        for seat, signed_message in voting_round.undisputed(SignatureSubject.VOTE).items():
             try:
                 votes[seat] = Vote.decode(signed_message.body, base)
             except Malformed:
                 self._host.drops["unusable vote"] += 1
         if len(votes) >= base.trusted.majority:
             voting_round.outcome = merge(base, votes, voting_round.serial)
-            self._testify(voting_round, Subject.LIST, voting_round.outcome[0].digest, b"", now)
+            self._sign_and_broadcast(
+                voting_round, SignatureSubject.LIST, voting_round.outcome[0].digest, b"", now
+            )
 
-    def _keep_up(self, serial: int, now: float) -> None:
+    def _fetch_missed_consensus(self, serial: int, now: float) -> None:
         """Fetches the list if the others signed without us, or our next vote would build on an old one."""
         if self._directory_client.consensus.serial < serial:
-            self._directory_client.hurry(now)
+            self._directory_client.refresh_soon(now)
 
-    def _testify(
-        self, voting_round: VotingRound, subject: Subject, digest: bytes, body: bytes, now: float
+    def _sign_and_broadcast(
+        self, voting_round: VotingRound, subject: SignatureSubject, digest: bytes, body: bytes, now: float
     ) -> None:
         network = self._directory_client.network
         seat = network.seat(self._secret.public)
@@ -195,10 +208,10 @@ class Voting:
         voting_round = self._voting_rounds.setdefault(
             signed_message.serial, VotingRound(signed_message.serial)
         )
-        if signed_message.subject is Subject.VOTE:
+        if signed_message.subject is SignatureSubject.VOTE:
             reader = Reader(signed_message.body)
             if (reader.uint(8), reader.take(DIGEST_SIZE)) > self._directory_client.consensus.rank:
-                self._directory_client.hurry(now)
+                self._directory_client.refresh_soon(now)
             if voting_round.step > (1 if sender == signed_message.author else 2):
                 return
         self._record(voting_round, signed_message, now)
@@ -208,10 +221,10 @@ class Voting:
         if len(heard) == 2 or any(other.digest == signed_message.digest for other in heard):
             return
         heard.append(signed_message)
-        self._gossip.spread(signed_message, now)
+        self._gossip.broadcast(signed_message, now)
         if len(heard) == 2:
-            self._accuse(heard)
-        if signed_message.subject is Subject.LIST:
+            self._report_equivocation(heard)
+        if signed_message.subject is SignatureSubject.LIST:
             self._count_signatures(voting_round, now)
 
     def _count_signatures(self, voting_round: VotingRound, now: float) -> None:
@@ -222,18 +235,18 @@ class Voting:
             signed_message.author: signed_message.signature
             for heard in voting_round.heard.values()
             for signed_message in heard
-            if signed_message.subject is Subject.LIST and signed_message.digest == header.digest
+            if signed_message.subject is SignatureSubject.LIST and signed_message.digest == header.digest
         }
         if len(signatures) >= header.network.majority:
             self._directory_client.accept(
-                voting_round.base.followed_by(Signed(header, signatures), records), now
+                voting_round.base.followed_by(SignedHeader(header, signatures), records), now
             )
 
-    def _accuse(self, both: list[SignedMessage]) -> None:
+    def _report_equivocation(self, both: list[SignedMessage]) -> None:
         network, first = self._directory_client.network, both[0]
-        word = network.authorities[first.author].key.word
-        if word not in self._cheats:
-            self._cheats.append(word)
+        word = network.authorities[first.author].key.as_text
+        if word not in self._equivocators:
+            self._equivocators.append(word)
         self._host.report(
             "equivocation",
             message=f"directory {word[:12]} signed two {first.subject.name.lower()}s for one period",
@@ -244,11 +257,11 @@ class Voting:
             ],
         )
 
-    def _adjourn(self, voting_round: VotingRound, now: float) -> None:
+    def _end_round(self, voting_round: VotingRound, now: float) -> None:
         del self._voting_rounds[voting_round.serial]
         self._failed_periods = 0 if voting_round.serial < self._next_due() else self._failed_periods + 1
-        trouble = self._gossip.clock_trouble(now)
-        if self._failed_periods == FAILED_PERIODS_BEFORE_COMPLAINT and not trouble:
+        trouble = self._gossip.clock_skew_warning(now)
+        if self._failed_periods == FAILED_PERIODS_BEFORE_WARNING and not trouble:
             trouble = (
                 "too few directories are answering to sign a new list; everybody keeps using the last one"
             )

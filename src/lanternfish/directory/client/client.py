@@ -14,36 +14,42 @@ from typing import Any
 from lanternfish.directory.addresses import is_ipv6
 from lanternfish.directory.client.request import DirectoryRequest
 from lanternfish.directory.consensus import Consensus, decode_records
-from lanternfish.directory.messages import Heading, Part, listen
+from lanternfish.directory.messages import ConsensusPart, MessageType, listen
 from lanternfish.directory.network import Network
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, periods
 from lanternfish.directory.relays import Relay, RelayList, relay_id
-from lanternfish.directory.versions import PROTOCOLS, Advice
+from lanternfish.directory.versions import PROTOCOLS, UpgradeAdvice
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-MEMORY = "relay-list"
-NEXT_SOURCE_AFTER = 1.0
-NEXT_LARGE_REQUEST_AFTER = 6.0  # a whole list comes from one source at a time, unless that one is slow
-MAX_ROUND = MINUTE
-MIN_PAUSE = 0.5  # between rounds, however often `hurry` is called
-UNHURRIED = 3  # relays and authorities are told of each new list, so they poll this much less often
-AT_REST = 2  # a user who chooses no paths asks this much less often, as each round costs a handshake
-MIN_WAIT_FOR_A_TURN, MAX_WAIT_FOR_A_TURN = 4.0, 2 * MINUTE
+SAVED_CONSENSUS_KEY = "relay-list"
+NEXT_SOURCE_AFTER_S = 1.0
+NEXT_LARGE_REQUEST_AFTER_S = 6.0  # a whole list comes from one source at a time, unless that one is slow
+MAX_FETCH_ROUND_S = MINUTE
+MIN_ROUND_INTERVAL_S = 0.5  # between rounds, however often `refresh_soon` is called
+RELAY_POLL_SLOWDOWN_FACTOR = (
+    3  # relays and authorities are told of each new list, so they poll this much less often
+)
+IDLE_POLL_SLOWDOWN_FACTOR = (
+    2  # a user who chooses no paths asks this much less often, as each round costs a handshake
+)
+MIN_BUSY_BACKOFF_S, MAX_BUSY_BACKOFF_S = 4.0, 2 * MINUTE
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
-FELLOWS_ASKED = 3  # other relays that a relay asks, when an authority is too busy
-STALE = 3 * HOUR  # a first list this old is used only once the other authorities have been asked
-LONG_ABSENCE = DAY
-CUT_OFF_AFTER = 10.0  # of asking, without a cell from anybody
+FALLBACK_RELAYS_ASKED = 3  # other relays that a relay asks, when an authority is too busy
+STALE_CONSENSUS_AGE_S = (
+    3 * HOUR
+)  # a first list this old is used only once the other authorities have been asked
+ASK_AUTHORITIES_ABOVE_AGE_S = DAY
+CUT_OFF_AFTER_S = 10.0  # of asking, without a cell from anybody
 
-IF_CUT_OFF = (
+UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
     " lift a block, so try another network; `lanternfish doctor` also checks the network file and the line"
 )
-NO_RELAY_ANSWERS = f"no circuit can be built, as no relay answers: {IF_CUT_OFF}"
+NO_RELAY_ANSWERS = f"no circuit can be built, as no relay answers: {UDP_BLOCKED_ADVICE}"
 
-Whereabouts = tuple[Address, bytes]  # of a source: its address, and its key for links
+AddressAndKey = tuple[Address, bytes]  # of a source: its address, and its key for links
 
 
 class DirectoryClient:
@@ -55,7 +61,7 @@ class DirectoryClient:
         now: float,
         *,
         caches: Callable[[float], list[Relay]] | None,
-        authorities: Callable[[], list[Whereabouts]] | None = None,
+        authorities: Callable[[], list[AddressAndKey]] | None = None,
     ) -> None:
         """`authorities` says where to find them, if not at the addresses that the list gives."""
         self.current: RelayList | None = None
@@ -68,7 +74,7 @@ class DirectoryClient:
         self.periods = periods(network)
         self._host, self._links, self._caches = host, links, caches
         self._authorities = authorities or self.listed_authorities
-        self._queues = authorities is None  # whether we back off from a busy authority
+        self._backs_off_when_busy = authorities is None  # whether we back off from a busy authority
         self._relays: dict[bytes, Relay] = {}  # parsed relays, by their encoded record
         self._saved_at = -math.inf
         self._ever_answered = False
@@ -76,23 +82,23 @@ class DirectoryClient:
         self._silent_for = 0.0
 
         self._requests: list[DirectoryRequest] = []
-        self._large: list[DirectoryRequest] = []  # for large documents, in order of answering
-        self._standby: list[Whereabouts] = []
+        self._large_requests: list[DirectoryRequest] = []  # for large documents, in order of answering
+        self._sources_to_try: list[AddressAndKey] = []
         self._at_authorities: list[DirectoryRequest] = []  # a user's requests to them, in this round
         self._answered_by: list[Address] = []  # in this round
         self._tries_both_families = False  # likewise
         self._preferred: Address | None = None
-        self._in_round = self._thorough = self._fellows_asked = False
+        self._in_round = self._asks_all_sources = self._other_relays_asked = False
         self._began = self._ended = self._next_source_at = -math.inf
         self._due_if_used = math.inf
         self._authorities_at = -math.inf  # a user with guards asks no authority before this time
         self._answers = self._source_count = self._silent_rounds = 0
-        self._turned_away = False  # an authority has been too busy since the last answer
+        self._was_refused_as_busy = False  # an authority has been too busy since the last answer
         self._busy_rounds = 0
         self._queue_length = math.inf  # in seconds, as given in the last BUSY
         self._timer = host.timer(self._advance, now)
-        listen(host, links, Heading.PART, self._on_part)
-        listen(host, links, Heading.BUSY, self._on_busy)
+        listen(host, links, MessageType.PART, self._on_part)
+        listen(host, links, MessageType.BUSY, self._on_busy)
         self._restore()
 
     @property
@@ -101,7 +107,7 @@ class DirectoryClient:
         return self.consensus.trusted
 
     @property
-    def advice(self) -> Advice:
+    def advice(self) -> UpgradeAdvice:
         return self.consensus.header.advice
 
     @property
@@ -112,15 +118,15 @@ class DirectoryClient:
     @property
     def cut_off(self) -> bool:
         """Whether nobody at all has answered for a while, as on a network that blocks UDP."""
-        return self.silent_for >= CUT_OFF_AFTER
+        return self.silent_for >= CUT_OFF_AFTER_S
 
     @property
     def waiting(self) -> str | None:
         """Why there is no list to use, or no way to use it, for people."""
         if self.current:
-            return NO_RELAY_ANSWERS if self.cut_off else self.advice.demand
+            return NO_RELAY_ANSWERS if self.cut_off else self.advice.mandatory_upgrade_message
         if self.cut_off or not (self._ever_answered or self._busy_rounds):
-            return f"no directory has answered: {IF_CUT_OFF}"
+            return f"no directory has answered: {UDP_BLOCKED_ADVICE}"
         if self._busy_rounds:
             return "the network is busy: its directories are serving other newcomers first"
         return "the directories have not signed a list yet: a majority of them must be running"
@@ -148,13 +154,13 @@ class DirectoryClient:
             "upgrade": self.advice.warning,
         }
 
-    def hurry(self, now: float, source: Address | None = None) -> None:
+    def refresh_soon(self, now: float, source: Address | None = None) -> None:
         """Looks for a newer list now, at `source` first if that is one of ours."""
         if not self._in_round and not self._busy_rounds:
             self._preferred = source
-            self._timer.set_by(max(now, self._ended + MIN_PAUSE))
+            self._timer.set_by(max(now, self._ended + MIN_ROUND_INTERVAL_S))
 
-    def used(self, now: float) -> None:
+    def note_path_selection(self, now: float) -> None:
         """Notes that a path is being chosen, which brings polling back to its full rate."""
         if not self._in_round:
             self._timer.set_by(max(now, self._due_if_used))
@@ -166,46 +172,50 @@ class DirectoryClient:
         self._relays = decode_records(consensus.records, self._relays)
         previous, self.consensus = self.consensus, consensus
         if advice_changed := self.advice != previous.header.advice:
-            self._pass_on_advice()
+            self._report_upgrade_advice()
         changed = (consensus.records, consensus.trusted) != (previous.records, previous.trusted)
         if changed or advice_changed or now > self._saved_at + MINUTE:
-            self._host.remember(MEMORY, consensus.document())
+            self._host.remember(SAVED_CONSENSUS_KEY, consensus.document())
             self._saved_at = now
         for request in list(self._requests):
-            if self._thorough and (not request.started or request.serial > consensus.serial):
+            if self._asks_all_sources and (not request.started or request.serial > consensus.serial):
                 request.restart(consensus)
             else:
                 self._finish(request, answered=request.started)
-        self._large.clear()
-        if self.current or self.caught_up or self._age(now) < STALE:
+        self._large_requests.clear()
+        if self.current or self.caught_up or self._age(now) < STALE_CONSENSUS_AGE_S:
             self._publish(now)
         for listener in self.on_consensus:
             listener(consensus, now)
 
     def _restore(self) -> None:
         try:
-            consensus = self.consensus.read_next(self._host.recall(MEMORY) or b"")
+            consensus = self.consensus.read_next(self._host.recall(SAVED_CONSENSUS_KEY) or b"")
             self._relays = decode_records(consensus.records, {})
         except Malformed:
             return  # a first start, another network's list, or one in an earlier format
         self.consensus = consensus
-        self.current = self._usable()
-        self._pass_on_advice()
+        self.current = self._usable_relay_list()
+        self._report_upgrade_advice()
 
-    def _pass_on_advice(self) -> None:
+    def _report_upgrade_advice(self) -> None:
         if message := self.advice.warning:
-            needed, release = bool(self.advice.demand), str(max(self.advice))
+            needed, release = bool(self.advice.mandatory_upgrade_message), str(max(self.advice))
             self._host.report("upgrade", message=message, required=needed, release=release)
 
-    def _usable(self) -> RelayList:
+    def _usable_relay_list(self) -> RelayList:
         """The list to use. A user's leaves out the relays that have no protocol in common with it."""
         relays = list(self._relays.values())
         if self._caches is not None:
-            relays = [] if self.advice.demand else [r for r in relays if r.protocols.overlaps(PROTOCOLS)]
+            relays = (
+                []
+                if self.advice.mandatory_upgrade_message
+                else [r for r in relays if r.protocols.overlaps(PROTOCOLS)]
+            )
         return RelayList(self.consensus.serial, relays, self.consensus.header.shared_random)
 
     def _publish(self, now: float) -> None:
-        old, new = self.current, self._usable()
+        old, new = self.current, self._usable_relay_list()
         self.current = new
         if old is None or _contents(old) != _contents(new):
             for listener in list(self.listeners):
@@ -224,40 +234,50 @@ class DirectoryClient:
         if not self._in_round:
             self._begin_round(now)
         for request in [request for request in self._requests if request.silent and request.due <= now]:
-            self._turned_away |= request.kept_waiting
+            self._was_refused_as_busy |= request.is_neighbour_busy
             self._finish(request, answered=False)
-        while self._standby and (self._thorough or not self._requests or now >= self._next_source_at):
-            address, key = self._standby.pop()
-            gently = self._queues and any(key == member.key.link for member in self.network.authorities)
-            self._requests.append(DirectoryRequest(self._links, address, key, self.consensus, gently))
-            if gently and self._caches is not None:
+        while self._sources_to_try and (
+            self._asks_all_sources or not self._requests or now >= self._next_source_at
+        ):
+            address, key = self._sources_to_try.pop()
+            low_retry = self._backs_off_when_busy and any(
+                key == member.key.link for member in self.network.authorities
+            )
+            self._requests.append(DirectoryRequest(self._links, address, key, self.consensus, low_retry))
+            if low_retry and self._caches is not None:
                 self._at_authorities.append(self._requests[-1])
-            self._next_source_at = now + NEXT_SOURCE_AFTER
-        if not self._requests or now >= self._began + MAX_ROUND:
+            self._next_source_at = now + NEXT_SOURCE_AFTER_S
+        if not self._requests or now >= self._began + MAX_FETCH_ROUND_S:
             self._end_round(now)
             return
-        held_back = self._large[1 + int((now - self._began) / NEXT_LARGE_REQUEST_AFTER) :]
-        self._timer.set(min(now + NEXT_SOURCE_AFTER, self._next_source_at if self._standby else math.inf))
+        held_back = self._large_requests[1 + int((now - self._began) / NEXT_LARGE_REQUEST_AFTER_S) :]
+        self._timer.set(
+            min(now + NEXT_SOURCE_AFTER_S, self._next_source_at if self._sources_to_try else math.inf)
+        )
         for request in self._requests:
             if request not in held_back:
                 if request.due <= now:
                     # Somebody is waiting for a first list, so we send two copies to save a retry.
-                    request.ask(now, copies=1 if self.current or request.large or self._turned_away else 2)
+                    request.ask(
+                        now, copies=1 if self.current or request.large or self._was_refused_as_busy else 2
+                    )
                 self._timer.set_by(request.due)
 
     def _begin_round(self, now: float) -> None:
         self._answered_by, self._tries_both_families = [], False
-        self._standby = self._sources(now)
-        self._host.random.shuffle(self._standby)
-        self._standby.sort(key=lambda source: source[0] == self._preferred)
-        if self._turned_away and not self.current:
-            del self._standby[1:]  # the handshakes of a waiting crowd can swamp an authority by themselves
+        self._sources_to_try = self._sources(now)
+        self._host.random.shuffle(self._sources_to_try)
+        self._sources_to_try.sort(key=lambda source: source[0] == self._preferred)
+        if self._was_refused_as_busy and not self.current:
+            del self._sources_to_try[
+                1:
+            ]  # the handshakes of a waiting crowd can swamp an authority by themselves
         self._in_round, self._began, self._preferred = True, now, None
-        self._thorough = self._tries_both_families or not (self.caught_up and self.current)
-        self._fellows_asked, self._queue_length = False, math.inf
-        self._answers, self._source_count = 0, len(self._standby)
+        self._asks_all_sources = self._tries_both_families or not (self.caught_up and self.current)
+        self._other_relays_asked, self._queue_length = False, math.inf
+        self._answers, self._source_count = 0, len(self._sources_to_try)
 
-    def _sources(self, now: float) -> list[Whereabouts]:
+    def _sources(self, now: float) -> list[AddressAndKey]:
         if self._caches is None:
             return self._authorities()
         if self.current is None:
@@ -265,27 +285,27 @@ class DirectoryClient:
         caches = [(relay.address, relay.key) for relay in self._caches(now)]
         # The guards get the first chance even with a very old list: they may well be alive.
         stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES
-        out_of_date = self.caught_up and self._age(now) > LONG_ABSENCE
+        out_of_date = self.caught_up and self._age(now) > ASK_AUTHORITIES_ABOVE_AGE_S
         if not caches or ((stranded or out_of_date) and now >= self._authorities_at):
             return caches + self._authorities_for_user()
         return caches
 
-    def _authorities_for_user(self) -> list[Whereabouts]:
+    def _authorities_for_user(self) -> list[AddressAndKey]:
         """The authorities, in both address families if ours has just been silent."""
         usual = self._authorities()
-        if not self._silent_rounds or self._turned_away:
+        if not self._silent_rounds or self._was_refused_as_busy:
             return usual
         everywhere = [(at, member.key.link) for member in self.network.authorities for at in member.addresses]
-        others = [whereabouts for whereabouts in everywhere if whereabouts not in usual]
+        others = [address_and_key for address_and_key in everywhere if address_and_key not in usual]
         self._tries_both_families = bool(others)
         return usual + others
 
-    def listed_authorities(self) -> list[Whereabouts]:
+    def listed_authorities(self) -> list[AddressAndKey]:
         members, choice = self.network.authorities, 0 if self._host.has_ipv4 else -1
         return [(member.addresses[choice], member.key.link) for member in members]
 
     def _on_part(self, link: Link, reader: Reader, now: float) -> None:
-        part = Part.read(reader)
+        part = ConsensusPart.read(reader)
         request = next((request for request in self._requests if request.link is link), None)
         if request is None or not self.consensus.header.digest.startswith(part.echo):
             return  # an answer to a request that has ended
@@ -299,32 +319,32 @@ class DirectoryClient:
             self._finish(request, answered=True)
         elif (document := request.receive(part, now)) is not None:
             self._on_document(request, document, now)
-        elif request.large and request not in self._large:
-            self._large.append(request)
-        if self._answers and not self._thorough:
-            self._standby.clear()
+        elif request.large and request not in self._large_requests:
+            self._large_requests.append(request)
+        if self._answers and not self._asks_all_sources:
+            self._sources_to_try.clear()
             self._requests = [request for request in self._requests if request.started]
         if 2 * self._answers > self._source_count:
             self._catch_up(now)
 
     def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
         request = next((request for request in self._requests if request.link is link), None)
-        if request and self._queues:
+        if request and self._backs_off_when_busy:
             self._queue_length = reader.uint(1)
-            self._ever_answered = self._turned_away = True
+            self._ever_answered = self._was_refused_as_busy = True
             self._finish(request, answered=False)
             self._timer.set(now)
-            self._turn_to_fellows()
+            self._ask_other_relays()
 
-    def _turn_to_fellows(self) -> None:
+    def _ask_other_relays(self) -> None:
         """Asks other relays instead.
 
         A relay's address is no secret, and together they have more bandwidth.
         """
-        if self._caches is None and self.current and self.current.relays and not self._fellows_asked:
-            self._fellows_asked = True
-            fellows = self._host.random.choices(self.current.relays, k=FELLOWS_ASKED)
-            self._standby = [(relay.address, relay.key) for relay in dict.fromkeys(fellows)]
+        if self._caches is None and self.current and self.current.relays and not self._other_relays_asked:
+            self._other_relays_asked = True
+            other_relays = self._host.random.choices(self.current.relays, k=FALLBACK_RELAYS_ASKED)
+            self._sources_to_try = [(relay.address, relay.key) for relay in dict.fromkeys(other_relays)]
             self._next_source_at = -math.inf
 
     def _on_document(self, request: DirectoryRequest, document: bytes, now: float) -> None:
@@ -339,8 +359,8 @@ class DirectoryClient:
 
     def _finish(self, request: DirectoryRequest, answered: bool) -> None:
         self._requests.remove(request)
-        if request in self._large:
-            self._large.remove(request)
+        if request in self._large_requests:
+            self._large_requests.remove(request)
         self._answers += answered
 
     def _catch_up(self, now: float) -> None:
@@ -349,7 +369,7 @@ class DirectoryClient:
             self._publish(now)
 
     def _end_round(self, now: float) -> None:
-        if self._answered_by or self._turned_away:
+        if self._answered_by or self._was_refused_as_busy:
             self._silent_since, self._silent_for = math.inf, 0
         if self._answered_by and self._tries_both_families:
             self._host.has_ipv4 = not all(map(is_ipv6, self._answered_by))
@@ -358,29 +378,29 @@ class DirectoryClient:
         for request in self._at_authorities:
             if request.link and self.current:
                 request.link.close(now)  # or it might go on pinging the authority, with nothing more to ask
-        self._requests, self._large, self._standby, self._at_authorities = [], [], [], []
+        self._requests, self._large_requests, self._sources_to_try, self._at_authorities = [], [], [], []
         self._in_round, self._ended = False, now
         self.all_answered = self._answers == self._source_count
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
-        self._turned_away &= not self._answers
-        self._busy_rounds = self._busy_rounds + 1 if self._turned_away else 0
+        self._was_refused_as_busy &= not self._answers
+        self._busy_rounds = self._busy_rounds + 1 if self._was_refused_as_busy else 0
         pause = self._pause() * self._host.random.uniform(0.9, 1.1)
         may_rest = self._caches is not None and self.current is not None and self._answers > 0
         self._due_if_used = now + pause
-        self._timer.set(now + pause * (AT_REST if may_rest else 1))
+        self._timer.set(now + pause * (IDLE_POLL_SLOWDOWN_FACTOR if may_rest else 1))
         self._catch_up(now)
 
     def _pause(self) -> float:
         if self._busy_rounds:  # the wait is random, so that those refused together do not return together
-            longest = min(2.0 ** min(self._busy_rounds + 2, 16), MAX_WAIT_FOR_A_TURN)
-            longest = min(longest, max(2 * self._queue_length, MIN_WAIT_FOR_A_TURN))
+            longest = min(2.0 ** min(self._busy_rounds + 2, 16), MAX_BUSY_BACKOFF_S)
+            longest = min(longest, max(2 * self._queue_length, MIN_BUSY_BACKOFF_S))
             return longest * self._host.random.uniform(0.25, 1)
         retry = 2.0 ** min(self._silent_rounds - 1, 16)
         if not self.consensus.serial:
-            return min(retry, MAX_WAIT_FOR_A_TURN) if self._silent_rounds else self.periods.step
-        usual = self.periods.follow * self.periods.stretch(len(self._relays))
+            return min(retry, MAX_BUSY_BACKOFF_S) if self._silent_rounds else self.periods.step
+        usual = self.periods.follow * self.periods.slowdown_factor(len(self._relays))
         if self._caches is None:
-            usual *= UNHURRIED
+            usual *= RELAY_POLL_SLOWDOWN_FACTOR
         return min(retry, usual) if self._silent_rounds else usual
 
 

@@ -7,21 +7,23 @@ it has long been off the list, or when its pool has outgrown it, and then only a
 import struct
 from collections.abc import Callable
 
-from lanternfish.directory.client.tenure import DrawBudget, Tenure
+from lanternfish.directory.client.tenure import DrawRateLimiter, Tenure
 from lanternfish.directory.periods import DAY, Periods
 from lanternfish.directory.relays import ID_SIZE, Relay
 from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
-GUARDS = 6
-MIN_LISTED = 4  # the guards in use and one stand-in. With fewer, we do not wait for absent members
-GUARD_TERM = 120 * DAY
-MIN_TERM = 1 / 3  # of the longest term. Terms differ, so that members do not all leave together
-MAX_REMEMBERED = 24  # delisted members count, as they may return; the oldest of those is forgotten
+GUARD_SAMPLE_SIZE = 6
+MIN_LISTED_GUARDS = 4  # the guards in use and one stand-in. With fewer, we do not wait for absent members
+MAX_GUARD_LIFETIME_S = 120 * DAY
+MIN_GUARD_LIFETIME_FRACTION = (
+    1 / 3
+)  # of the longest term. Terms differ, so that members do not all leave together
+MAX_REMEMBERED_GUARDS = 24  # delisted members count, as they may return; the oldest of those is forgotten
 
 _TENURE = struct.Struct(f">{ID_SIZE}sQQ")
 
-Draw = Callable[[list[Relay]], Relay | None]  # given the relays to avoid, returns another
+DrawRelay = Callable[[list[Relay]], Relay | None]  # given the relays to avoid, returns another
 
 
 class GuardSample:
@@ -32,47 +34,55 @@ class GuardSample:
         self._host = host
         self._name = name
         self._absence = periods.absence
-        self._budget = DrawBudget(periods.new_guard, burst=2 * GUARDS)
-        self._ends: dict[bytes, int] = {}  # when each term ends, in Unix time, by relay id
+        self._budget = DrawRateLimiter(periods.new_guard, burst=2 * GUARD_SAMPLE_SIZE)
+        self._expiry_times: dict[bytes, int] = {}  # when each term ends, in Unix time, by relay id
         self._tenures: dict[bytes, Tenure] = {}
         self._restore()
 
     def __contains__(self, relay_id: object) -> bool:
         """Whether that relay is a member, even one that is off the list."""
-        return relay_id in self._ends
+        return relay_id in self._expiry_times
 
-    def review(self, listed: Callable[[bytes], Relay | None], draw: Draw, pool: int, now: float) -> None:
+    def review(self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, now: float) -> None:
         """Follows the list. `pool` is the capacity of all the listed relays of this side."""
         unix = self._host.unix_time(now)
-        self._ends = {id: end for id, end in self._ends.items() if end > unix}
-        self._tenures = {id: self._tenures.get(id) or Tenure(pool) for id in self._ends}
+        self._expiry_times = {id: end for id, end in self._expiry_times.items() if end > unix}
+        self._tenures = {id: self._tenures.get(id) or Tenure(pool) for id in self._expiry_times}
         for id, tenure in self._tenures.items():
             tenure.observe(listed(id) is not None, pool, unix)
-        present = [relay for id in self._ends if (relay := listed(id))]
+        present = [relay for id in self._expiry_times if (relay := listed(id))]
 
-        for place, old in enumerate(present[:GUARDS]):
+        for place, old in enumerate(present[:GUARD_SAMPLE_SIZE]):
             if self._tenures[old.id].is_outgrown(pool) and self._budget.allows(unix):
                 present[place] = draw([relay for relay in present if relay is not old]) or old
                 self._admit(present[place], pool, unix, in_place_of=old)
 
         awaited = sum(tenure.may_return(self._absence, unix) for tenure in self._tenures.values())
-        while len(present) < max(MIN_LISTED, GUARDS - awaited) and self._budget.allows(unix):
+        while len(present) < max(MIN_LISTED_GUARDS, GUARD_SAMPLE_SIZE - awaited) and self._budget.allows(
+            unix
+        ):
             if (new := draw(present)) is None:
                 break
             present.append(new)
             self._admit(new, pool, unix)
 
-        for id in [id for id in self._ends if not listed(id)][: max(0, len(self._ends) - MAX_REMEMBERED)]:
-            del self._ends[id], self._tenures[id]
-        self.members = present[:GUARDS]
+        for id in [id for id in self._expiry_times if not listed(id)][
+            : max(0, len(self._expiry_times) - MAX_REMEMBERED_GUARDS)
+        ]:
+            del self._expiry_times[id], self._tenures[id]
+        self.members = present[:GUARD_SAMPLE_SIZE]
         self._save()
 
     def _admit(self, relay: Relay, pool: int, unix: float, in_place_of: Relay | None = None) -> None:
         self._budget.spend()
         if in_place_of is not None:
-            self._ends = {relay.id if id == in_place_of.id else id: end for id, end in self._ends.items()}
+            self._expiry_times = {
+                relay.id if id == in_place_of.id else id: end for id, end in self._expiry_times.items()
+            }
             del self._tenures[in_place_of.id]
-        self._ends[relay.id] = int(unix + GUARD_TERM * self._host.random.uniform(MIN_TERM, 1))
+        self._expiry_times[relay.id] = int(
+            unix + MAX_GUARD_LIFETIME_S * self._host.random.uniform(MIN_GUARD_LIFETIME_FRACTION, 1)
+        )
         self._tenures[relay.id] = Tenure(pool)
 
     def _restore(self) -> None:
@@ -81,7 +91,7 @@ class GuardSample:
             self._budget.paid_until = reader.uint(8)
             while reader.remaining:
                 id = reader.take(ID_SIZE)
-                self._ends[id] = reader.uint(8)
+                self._expiry_times[id] = reader.uint(8)
         except Malformed:
             pass  # a first start
         # Tenures have a key of their own, so that earlier releases can still read the members.
@@ -89,9 +99,11 @@ class GuardSample:
             self._tenures[id] = Tenure(*figures)
 
     def _save(self) -> None:
-        members = b"".join(id + end.to_bytes(8) for id, end in self._ends.items())
+        members = b"".join(id + end.to_bytes(8) for id, end in self._expiry_times.items())
         if members != (self._host.recall(self._name) or b"")[8:]:
             self._host.remember(self._name, self._budget.paid_until.to_bytes(8) + members)
-        tenures = b"".join(_TENURE.pack(id, t.least_pool, t.absent_since) for id, t in self._tenures.items())
+        tenures = b"".join(
+            _TENURE.pack(id, t.min_pool_capacity, t.absent_since) for id, t in self._tenures.items()
+        )
         if tenures != (self._host.recall(f"tenures-{self._name}") or b""):
             self._host.remember(f"tenures-{self._name}", tenures)

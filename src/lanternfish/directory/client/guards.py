@@ -8,10 +8,10 @@ the sample takes its place.
 from lanternfish.directory.relays import Relay
 from lanternfish.wire import Address
 
-IN_USE = 3
-FIRST_REST = 30.0  # doubles with each failure in a row
-MAX_REST = 900.0
-ALONE_AFTER = 8.0  # if nobody at all answers for this long, the next guards are tried anyway
+PRIMARY_GUARD_COUNT = 3
+INITIAL_GUARD_BACKOFF_S = 30.0  # doubles with each failure in a row
+MAX_GUARD_BACKOFF_S = 900.0
+TRY_NEXT_GUARDS_AFTER_S = 8.0  # if nobody at all answers for this long, the next guards are tried anyway
 
 
 class Guards:
@@ -20,7 +20,7 @@ class Guards:
     def __init__(self) -> None:
         self._members: list[Relay] = []
         self._suspects: dict[bytes, float] = {}  # since when, by relay id
-        self._rests: dict[bytes, tuple[float, float]] = {}  # until when, and for how long
+        self._backoffs: dict[bytes, tuple[float, float]] = {}  # until when, and for how long
 
     def update(self, members: list[Relay]) -> None:
         """Takes the sample's members.
@@ -30,20 +30,24 @@ class Guards:
         self._members = members
         ids = {relay.id for relay in members}
         self._suspects = {id: since for id, since in self._suspects.items() if id in ids}
-        self._rests = {id: rest for id, rest in self._rests.items() if id in ids}
+        self._backoffs = {id: rest for id, rest in self._backoffs.items() if id in ids}
 
     def in_use(self, now: float) -> list[Relay]:
         """The guards to use now.
 
         There is at least one unless the sample is empty, even if all have failed.
         """
-        awake = [relay for relay in self._members if not self._resting(relay.id, now)] or self._members
-        chosen = [relay for relay in awake if now < self._suspects.get(relay.id, now) + ALONE_AFTER] or awake
-        chosen = chosen[:IN_USE]
+        usable = [
+            relay for relay in self._members if not self._is_backing_off(relay.id, now)
+        ] or self._members
+        chosen = [
+            relay for relay in usable if now < self._suspects.get(relay.id, now) + TRY_NEXT_GUARDS_AFTER_S
+        ] or usable
+        chosen = chosen[:PRIMARY_GUARD_COUNT]
         return [relay for relay in chosen if relay.id not in self._suspects] or chosen
 
     def failed(self, relay: Relay, now: float) -> None:
-        if self._resting(relay.id, now) or all(member.id != relay.id for member in self._members):
+        if self._is_backing_off(relay.id, now) or all(member.id != relay.id for member in self._members):
             return
         self._suspects.setdefault(relay.id, now)
         if len(self._suspects) == len(self._members):
@@ -57,16 +61,16 @@ class Guards:
         id = next((relay.id for relay in self._members if address in relay.addresses), b"")
         if id not in self._suspects:
             for suspect in self._suspects:
-                self.rest(suspect, now)
+                self.back_off(suspect, now)
         self._suspects.clear()
-        self._rests.pop(id, None)
+        self._backoffs.pop(id, None)
 
-    def rest(self, id: bytes, now: float) -> None:
+    def back_off(self, id: bytes, now: float) -> None:
         """Takes a guard out of use for a while, so that the next in the sample stands in for it."""
-        if not self._resting(id, now):
-            _, last = self._rests.get(id, (now, FIRST_REST / 2))
-            length = min(2 * last, MAX_REST)
-            self._rests[id] = now + length, length
+        if not self._is_backing_off(id, now):
+            _, last = self._backoffs.get(id, (now, INITIAL_GUARD_BACKOFF_S / 2))
+            length = min(2 * last, MAX_GUARD_BACKOFF_S)
+            self._backoffs[id] = now + length, length
 
-    def _resting(self, id: bytes, now: float) -> bool:
-        return id in self._rests and now < self._rests[id][0]
+    def _is_backing_off(self, id: bytes, now: float) -> bool:
+        return id in self._backoffs and now < self._backoffs[id][0]

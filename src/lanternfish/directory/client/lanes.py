@@ -11,25 +11,27 @@ import struct
 from collections.abc import Callable, Container
 from dataclasses import dataclass
 
-from lanternfish.directory.client.guards import IN_USE
-from lanternfish.directory.client.tenure import DrawBudget, Tenure
+from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
+from lanternfish.directory.client.tenure import DrawRateLimiter, Tenure
 from lanternfish.directory.periods import Periods
 from lanternfish.directory.relays import ID_SIZE, Relay
 from lanternfish.host import Host
 
-MAX_DELAY = 0.22  # added to a lane's round trip: as wide as the spread of the links that we design for
-REDRAW_BURST = 6
+MAX_SECRET_DELAY_S = (
+    0.22  # added to a lane's round trip: as wide as the spread of the links that we design for
+)
+MIDDLE_REDRAW_BURST = 6
 
 # A guard makes a new handshake with the middle for a user that has not come for four minutes, and the last
 # hop could time that link alone. So a peer's circuit takes only a lane on which one opened within this time.
-WARM_FOR = 180.0
+LANE_STAYS_WARM_S = 180.0
 
 # The list does not say how busy a lane's relays are, but the rates of our own circuits do. A lane's appeal
 # goes with this power of its rate. A slow lane loses its circuits, so its rate is remembered for a while, and
-# fades by a factor of e in `RATE_MEMORY`.
-RATE_POWER = 2
-RATE_MEMORY = 20.0
-RATE_WINDOW = 2.0  # over which its circuits' reports are averaged
+# fades by a factor of e in `LANE_RATE_DECAY_S`.
+LANE_RATE_EXPONENT = 2
+LANE_RATE_DECAY_S = 20.0
+LANE_RATE_WINDOW_S = 2.0  # over which its circuits' reports are averaged
 
 _ROW = struct.Struct(f">{ID_SIZE}s{ID_SIZE}sdQQQ")
 
@@ -52,12 +54,12 @@ class Lane:
     measured_at: float = -math.inf
 
     def note_rate(self, rate: float, now: float) -> None:
-        self.reports = 1 + self.reports * math.exp((self.measured_at - now) / RATE_WINDOW)
+        self.reports = 1 + self.reports * math.exp((self.measured_at - now) / LANE_RATE_WINDOW_S)
         self.rate += (rate - self.rate) / self.reports
         self.measured_at = now
 
     def is_warm(self, now: float) -> bool:
-        return now < self.opened_at + WARM_FOR
+        return now < self.opened_at + LANE_STAYS_WARM_S
 
 
 class Lanes:
@@ -68,7 +70,7 @@ class Lanes:
         self._host = host
         self._name = name
         self._absence = periods.absence
-        self._budget = DrawBudget(periods.new_guard, REDRAW_BURST)
+        self._budget = DrawRateLimiter(periods.new_guard, MIDDLE_REDRAW_BURST)
         saved = host.recall(name) or b""
         self._budget.paid_until = int.from_bytes(saved[:8])
         for guard_id, middle_id, delay, capacity, *tenure in _ROW.iter_unpack(saved[8:]):
@@ -107,20 +109,22 @@ class Lanes:
                 if lane:
                     self._budget.spend()
                 middles[guard.id] = middle
-                delay = self._host.random.uniform(0, MAX_DELAY)
+                delay = self._host.random.uniform(0, MAX_SECRET_DELAY_S)
                 capacity = 2 ** round(math.log2(guard.capacity))
                 self.by_guard[guard.id] = Lane(middle.id, delay, capacity, Tenure(pool))
         self._save()
         return middles
 
-    def appeal(self, lane: Lane, now: float) -> float:
+    def weight_factor(self, lane: Lane, now: float) -> float:
         """A factor up to 1 on the lane's share of new circuits, by how its rate compares with the best."""
         if lane.measured_at == -math.inf:
             return 1
-        since = lane.measured_at - RATE_MEMORY
+        since = lane.measured_at - LANE_RATE_DECAY_S
         best = max(each.rate for each in self.by_guard.values() if each.measured_at > since)
-        shortfall = (1 - lane.rate / best if best else 0) * math.exp((lane.measured_at - now) / RATE_MEMORY)
-        return math.pow(1 - shortfall, RATE_POWER)
+        shortfall = (1 - lane.rate / best if best else 0) * math.exp(
+            (lane.measured_at - now) / LANE_RATE_DECAY_S
+        )
+        return math.pow(1 - shortfall, LANE_RATE_EXPONENT)
 
     def _is_due(self, lane: Lane, whole_lanes: int, pool: int, unix: float) -> bool:
         """Whether a lane's middle should be replaced.
@@ -129,7 +133,7 @@ class Lanes:
         for, as long as there are enough other lanes to use.
         """
         if lane.tenure.absent_since:
-            return whole_lanes < IN_USE or not lane.tenure.may_return(self._absence, unix)
+            return whole_lanes < PRIMARY_GUARD_COUNT or not lane.tenure.may_return(self._absence, unix)
         return lane.tenure.is_outgrown(pool)
 
     def _save(self) -> None:
@@ -139,7 +143,7 @@ class Lanes:
                 lane.middle_id,
                 lane.delay,
                 lane.guard_capacity,
-                lane.tenure.least_pool,
+                lane.tenure.min_pool_capacity,
                 lane.tenure.absent_since,
             )
             for id, lane in self.by_guard.items()

@@ -12,41 +12,43 @@ import math
 
 from lanternfish.host import trim
 
-NEWS_WEIGHT = 0.1  # the weight of each new circuit in the moving average
-MEMORY = 600.0  # failures fade by a factor of e in this time, or a guard that got no circuits would stay out
-MAX_RECORDS = 64  # then the least recently used is forgotten
+SUCCESS_EWMA_WEIGHT = 0.1  # the weight of each new circuit in the moving average
+FAILURE_DECAY_S = (
+    600.0  # failures fade by a factor of e in this time, or a guard that got no circuits would stay out
+)
+MAX_TRACKED_GUARDS = 64  # then the least recently used is forgotten
 
 # The user is warned of a guard that lets through less than this fraction of what another does.
-SUSPICIOUS_BELOW = 0.4
+WARN_BELOW_SUCCESS_RATIO = 0.4
 
 
 class PathBias:
     def __init__(self) -> None:
         self._failures: dict[bytes, tuple[float, float]] = {}  # the fraction that failed, and when
-        self.kept_places: dict[bytes, float] = {}  # by guard, for circuits that somebody else cut
+        self.cut_circuit_load: dict[bytes, float] = {}  # by guard, for circuits that somebody else cut
 
     def count(self, guard_id: bytes, opened: bool, now: float) -> None:
         success = self.success(guard_id, now)
-        self._record(guard_id, success + NEWS_WEIGHT * (opened - success), now)
+        self._record(guard_id, success + SUCCESS_EWMA_WEIGHT * (opened - success), now)
 
     def retract(self, guard_id: bytes, now: float) -> None:
         """Turns a circuit that was counted as opened into a failure."""
-        self._record(guard_id, max(0.0, self.success(guard_id, now) - NEWS_WEIGHT), now)
+        self._record(guard_id, max(0.0, self.success(guard_id, now) - SUCCESS_EWMA_WEIGHT), now)
 
-    def keep_place(self, guard_id: bytes, life_left: float) -> None:
+    def count_cut_circuit(self, guard_id: bytes, life_left: float) -> None:
         """Goes on counting a cut circuit as open, or the guard that cuts the most would get the next."""
-        self.kept_places[guard_id] = self.kept_places.pop(guard_id, 0.0) + life_left
-        trim(self.kept_places, MAX_RECORDS)
+        self.cut_circuit_load[guard_id] = self.cut_circuit_load.pop(guard_id, 0.0) + life_left
+        trim(self.cut_circuit_load, MAX_TRACKED_GUARDS)
 
-    def free_places(self, part: float) -> None:
+    def reduce_cut_circuit_load(self, part: float) -> None:
         """We closed this part of our open circuits, and would have closed as many of those that were cut."""
-        self.kept_places = {id: places * (1 - part) for id, places in self.kept_places.items()}
+        self.cut_circuit_load = {id: places * (1 - part) for id, places in self.cut_circuit_load.items()}
 
     def success(self, guard_id: bytes, now: float) -> float:
         failures, then = self._failures.get(guard_id, (0.0, now))
-        return 1 - failures * math.exp((then - now) / MEMORY)
+        return 1 - failures * math.exp((then - now) / FAILURE_DECAY_S)
 
-    def appeal(self, guard_id: bytes, now: float) -> float:
+    def weight_factor(self, guard_id: bytes, now: float) -> float:
         """The factor on a guard's weight.
 
         Guards are balanced by their open circuits, so it takes the square to halve the attempts through a
@@ -57,4 +59,4 @@ class PathBias:
     def _record(self, guard_id: bytes, success: float, now: float) -> None:
         self._failures.pop(guard_id, None)
         self._failures[guard_id] = 1 - success, now
-        trim(self._failures, MAX_RECORDS)
+        trim(self._failures, MAX_TRACKED_GUARDS)

@@ -15,25 +15,29 @@ from typing import Any
 from lanternfish.directory.addresses import is_ipv6, subnet
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.guard_sample import GuardSample
-from lanternfish.directory.client.guards import IN_USE, Guards
+from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT, Guards
 from lanternfish.directory.client.lanes import Lane, Lanes
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
-from lanternfish.directory.client.path_bias import SUSPICIOUS_BELOW, PathBias
-from lanternfish.directory.client.weights import Doubts, Pool, Weights
+from lanternfish.directory.client.path_bias import WARN_BELOW_SUCCESS_RATIO, PathBias
+from lanternfish.directory.client.weights import RelayPenalties, WeightedRelayPool, Weights
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.host import Host, ignore, trim
 
-REVIEW_EVERY = 10.0
-WARN_EVERY = 3600.0
+GUARD_REVIEW_INTERVAL_S = 10.0
+PATH_BIAS_WARNING_INTERVAL_S = 3600.0
 
-SHUN_FOR = 20.0
-MAX_SHUNNED = 1024  # then the oldest is forgiven
-LAST_RESORT = 1e-6  # the weight of a relay that failed lately: in a tiny network it may be the only way
+AVOID_FAILED_RELAY_S = 20.0
+MAX_AVOIDED_RELAYS = 1024  # then the oldest is forgiven
+FAILED_RELAY_WEIGHT = (
+    1e-6  # the weight of a relay that failed lately: in a tiny network it may be the only way
+)
 
-SHUFFLE = 1.25  # guards are ranked with a random factor up to this, which breaks near ties
+GUARD_RANKING_JITTER_FACTOR = (
+    1.25  # guards are ranked with a random factor up to this, which breaks near ties
+)
 
 Path = tuple[Relay, Relay, Relay]
-NOT_BUSY: Mapping[bytes, int] = MappingProxyType({})
+NO_OPEN_CIRCUITS: Mapping[bytes, int] = MappingProxyType({})
 
 # Both roles of a user hold the same list.
 _weigh = lru_cache(maxsize=1)(Weights)
@@ -47,10 +51,10 @@ class PathSelector:
         self._host, self._random, self._directory_client = host, host.random, directory_client
         self._load_guards()
         self._guards = Guards()
-        self._doubts = Doubts()
+        self._penalties = RelayPenalties()
         self._path_bias = PathBias()
         self._warned_at = -math.inf
-        self._shunned: dict[bytes, float] = {}  # until when, by relay id
+        self._avoided_until: dict[bytes, float] = {}  # until when, by relay id
         self._listed = RelayList(0, ())
         self._weights = Weights(self._listed)
         self._outbound_middles = OutboundMiddles(self._listed)
@@ -73,23 +77,23 @@ class PathSelector:
         *,
         last: Relay | None = None,
         last_side: Side | None = None,
-        busy: Mapping[bytes, int] = NOT_BUSY,
+        busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS,
     ) -> Path | None:
         """A path that ends at `last`, or else at any relay of `last_side`. None if the list allows none."""
-        self._directory_client.used(now)
+        self._directory_client.note_path_selection(now)
         for guard in self._ranked(self.guards(now), busy, now):
-            if path := self.along(guard, now, last=last, last_side=last_side, busy=busy):
+            if path := self.path_from_guard(guard, now, last=last, last_side=last_side, busy=busy):
                 return path
         return None
 
-    def along(
+    def path_from_guard(
         self,
         guard: Relay,
         now: float,
         *,
         last: Relay | None = None,
         last_side: Side | None = None,
-        busy: Mapping[bytes, int] = NOT_BUSY,
+        busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS,
     ) -> Path | None:
         """As `choose`, but the path starts at this guard."""
         middle = self._lane_middles.get(guard.id)
@@ -108,15 +112,15 @@ class PathSelector:
         allowed = guard in self.guards(now) and not self._related(last, [guard, middle])
         return (guard, middle, last) if allowed else None
 
-    def towards(
-        self, rendezvous_point: Relay, now: float, busy: Mapping[bytes, int] = NOT_BUSY
+    def path_to_rendezvous(
+        self, rendezvous_point: Relay, now: float, busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS
     ) -> Path | None:
         """A seeder's path to a relay that a stranger chose, along a warm lane.
 
         That relay may be one of our own guards or middles. Avoiding those would tell the stranger which they
         are.
         """
-        self._directory_client.used(now)
+        self._directory_client.note_path_selection(now)
         warm = [guard for guard, lane in self.lanes_in_use(now) if lane.is_warm(now)]
         for guard in self._ranked(warm, busy, now):
             return guard, self._lane_middles[guard.id], rendezvous_point
@@ -131,7 +135,7 @@ class PathSelector:
         lane = self._lane(path[0]) if len(path) > 1 else None
         return lane.delay if lane else None
 
-    def offload(self, path: Path, now: float) -> Path:
+    def with_outbound_middle(self, path: Path, now: float) -> Path:
         """The path, or one with an outbound-only relay as its middle. Only for a downloader's rendezvous.
 
         The last hop learns from such a middle that the guard is among its anchors. So the last hop must be
@@ -142,23 +146,25 @@ class PathSelector:
             guard,
             last,
             self._random,
-            lambda relay: 0 if self._related(relay, [guard, last]) else self._standing(relay, now),
+            lambda relay: (
+                0 if self._related(relay, [guard, last]) else self._failure_weight_factor(relay, now)
+            ),
         )
         return (guard, middle, last) if middle else path
 
     def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
-        self._directory_client.used(now)
+        self._directory_client.note_path_selection(now)
         self._review(now)
         return self._draw(side, list(avoid), now)
 
     def failed(self, relay: Relay, now: float) -> None:
-        self._shunned.pop(relay.id, None)
-        self._shunned[relay.id] = now + SHUN_FOR
-        trim(self._shunned, MAX_SHUNNED)
+        self._avoided_until.pop(relay.id, None)
+        self._avoided_until[relay.id] = now + AVOID_FAILED_RELAY_S
+        trim(self._avoided_until, MAX_AVOIDED_RELAYS)
 
-    def doubt(self, relay: Relay, now: float) -> None:
+    def penalise(self, relay: Relay, now: float) -> None:
         """Lowers the weight of a relay that may have spoilt a circuit. This never brings in a new guard."""
-        self._doubts.add(relay, now)
+        self._penalties.add(relay, now)
 
     def guard_failed(self, relay: Relay, now: float) -> None:
         """Notes that our link to a guard failed."""
@@ -166,11 +172,11 @@ class PathSelector:
         self._guards.failed(relay, now)
         if lane := self._lane(relay):
             lane.suspect = True
-        self._directory_client.hurry(now)  # any answer will show that the fault is not ours
+        self._directory_client.refresh_soon(now)  # any answer will show that the fault is not ours
 
     def lane_failed(self, guard: Relay, now: float) -> None:
         """Notes that our own test found this guard's middle dead or flooded. A stand-in lane takes over."""
-        self._guards.rest(guard.id, now)
+        self._guards.back_off(guard.id, now)
 
     def opened(self, path: Sequence[Relay], now: float) -> None:
         if len(path) > 1 and (lane := self._lane(path[0])):
@@ -178,7 +184,7 @@ class PathSelector:
             lane.suspect = False
             path = path[:2]  # a stranger may have chosen the last hop, to see whether it is one of our guards
         for relay in path:
-            self._shunned.pop(relay.id, None)
+            self._avoided_until.pop(relay.id, None)
             self._guards.heard(relay.address, now)
         self._path_bias.count(path[0].id, True, now)
 
@@ -193,11 +199,11 @@ class PathSelector:
         For a seeder, that is how they all end.
         """
         if self.side is not Side.SEED:
-            self._path_bias.keep_place(guard.id, life_left)
+            self._path_bias.count_cut_circuit(guard.id, life_left)
 
     def closed(self, part: float) -> None:
         """Notes that we closed this part of our open circuits ourselves."""
-        self._path_bias.free_places(part)
+        self._path_bias.reduce_cut_circuit_load(part)
 
     def failed_through(self, guard: Relay, now: float, *, opened: bool = False) -> None:
         """Notes that a guard answered, but that the circuit failed where no peer could have made it."""
@@ -213,7 +219,10 @@ class PathSelector:
             self._path_bias.count(guard.id, False, now)
         success = self._path_bias.success(guard.id, now)
         best = max(self._path_bias.success(other.id, now) for other in guards)
-        if success < SUSPICIOUS_BELOW * best and now >= self._warned_at + WARN_EVERY:
+        if (
+            success < WARN_BELOW_SUCCESS_RATIO * best
+            and now >= self._warned_at + PATH_BIAS_WARNING_INTERVAL_S
+        ):
             self._warned_at = now
             message = (
                 f"Entry relay {guard.id.hex()[:8]} fails most circuits, while your others do not. It may be "
@@ -237,7 +246,7 @@ class PathSelector:
         if self._ipv6_only == self._host.has_ipv4:  # the other family has turned out to be the one that works
             self._load_guards()
             self._guards.update([])
-            self._shunned.clear()
+            self._avoided_until.clear()
             self._review_at = now
         listed = self._directory_client.current
         if listed is None or (listed is self._listed and now < self._review_at):
@@ -245,21 +254,21 @@ class PathSelector:
         if (listed.relays, listed.outbound) != (self._listed.relays, self._listed.outbound):
             self._weights = _weigh(listed)
             self._outbound_middles = OutboundMiddles(listed)
-        self._listed, self._review_at = listed, now + REVIEW_EVERY
+        self._listed, self._review_at = listed, now + GUARD_REVIEW_INTERVAL_S
         candidates = self._weights.guards[self.side]
         if self._ipv6_only:
-            candidates = Pool(
+            candidates = WeightedRelayPool(
                 [relay for relay in listed.relays if self._as_guard(relay.id)], lambda relay: relay.capacity
             )
         sample = self._guard_sample
         # Tenure goes by the capacity of all the relays that could serve, whatever their flags. The
         # candidates' own capacity jumps when stability begins or ceases to count, which a few relays decide.
         pool = (candidates if self._ipv6_only else self._weights.others[self.side]).capacity
-        sample.review(self._as_guard, partial(self._recruit, candidates), pool, now)
+        sample.review(self._as_guard, partial(self._draw_guard, candidates), pool, now)
         members = sample.members
         if self._lanes is not None:
             self._lane_middles = self._lanes.review(
-                sample, members, listed.get, self._recruit_middle, self._weights.capacity, now
+                sample, members, listed.get, self._draw_lane_middle, self._weights.capacity, now
             )
             members = [guard for guard in members if guard.id in self._lane_middles] or members
         self._guards.update([_by_ipv6(relay) for relay in members] if self._ipv6_only else members)
@@ -273,7 +282,7 @@ class PathSelector:
             return None
         return relay if not self._ipv6_only or is_ipv6(relay.addresses[-1]) else None
 
-    def _recruit(self, pool: Pool, members: list[Relay]) -> Relay | None:
+    def _draw_guard(self, pool: WeightedRelayPool, members: list[Relay]) -> Relay | None:
         """Draws a new guard, by the list's weights alone.
 
         Our own failures must not count here, or whoever can break our circuits could steer the choice.
@@ -282,12 +291,12 @@ class PathSelector:
             self._random, lambda relay: relay not in members
         )
 
-    def _recruit_middle(self, guard: Relay, other_middles: list[Relay]) -> Relay | None:
+    def _draw_lane_middle(self, guard: Relay, other_middles: list[Relay]) -> Relay | None:
         """Draws a lane's middle.
 
         Lanes that share a relay fill and fail together, so they do that only in a tiny network.
         """
-        first_guards = self._guard_sample.members[:IN_USE]
+        first_guards = self._guard_sample.members[:PRIMARY_GUARD_COUNT]
         for pool, avoided in (
             (self._weights.middles, [guard, *first_guards, *other_middles]),
             (self._weights.others[None], [guard, *first_guards, *other_middles]),
@@ -299,7 +308,7 @@ class PathSelector:
         return None
 
     def _draw(
-        self, side: Side | None, others: list[Relay], now: float, busy: Mapping[bytes, int] = NOT_BUSY
+        self, side: Side | None, others: list[Relay], now: float, busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS
     ) -> Relay | None:
         """Draws a hop by weight.
 
@@ -307,45 +316,52 @@ class PathSelector:
         """
         hops = sum(busy.values())
 
-        def appeal(relay: Relay) -> float:
+        def weight_factor(relay: Relay) -> float:
             if self._related(relay, others):
                 return 0
             part = (1 + hops * relay.capacity / self._weights.capacity) / (1 + busy.get(relay.id, 0))
-            return self._standing(relay, now) * min(1, part) ** 2
+            return self._failure_weight_factor(relay, now) * min(1, part) ** 2
 
-        return self._weights.others[side].draw(self._random, appeal)
+        return self._weights.others[side].draw(self._random, weight_factor)
 
     def _ranked(self, relays: Sequence[Relay], busy: Mapping[bytes, int], now: float) -> list[Relay]:
         """Sorts guards, best first.
 
         A user has too few circuits for chance to spread them evenly.
         """
-        score = self._promise if self._lanes is None else self._lane_promise
-        return sorted(relays, key=lambda relay: -score(relay, busy, now) * self._random.uniform(1, SHUFFLE))
+        score = self._guard_score if self._lanes is None else self._lane_score
+        return sorted(
+            relays,
+            key=lambda relay: -score(relay, busy, now) * self._random.uniform(1, GUARD_RANKING_JITTER_FACTOR),
+        )
 
-    def _promise(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
+    def _guard_score(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
         """A score that spreads a downloader's circuits by the square root of each guard's capacity.
 
         Fast relays are already more often drawn as guards. Counting capacity twice would overfill them.
         """
-        appeal = self._standing(relay, now) * self._path_bias.appeal(relay.id, now)
-        places = busy.get(relay.id, 0) + self._path_bias.kept_places.get(relay.id, 0)
-        return appeal * math.sqrt(relay.capacity) / (1 + 2 * places)
+        weight_factor = self._failure_weight_factor(relay, now) * self._path_bias.weight_factor(relay.id, now)
+        places = busy.get(relay.id, 0) + self._path_bias.cut_circuit_load.get(relay.id, 0)
+        return weight_factor * math.sqrt(relay.capacity) / (1 + 2 * places)
 
-    def _lane_promise(self, guard: Relay, busy: Mapping[bytes, int], now: float) -> float:
+    def _lane_score(self, guard: Relay, busy: Mapping[bytes, int], now: float) -> float:
         """A score that spreads a seeder's circuits by each lane's slower relay, and by its measured rate."""
         lane = self._lane(guard)
         if self._lanes is None or lane is None:
             return 0
-        appeal = self._lanes.appeal(lane, now) * (LAST_RESORT if lane.suspect else 1)
+        weight_factor = self._lanes.weight_factor(lane, now) * (FAILED_RELAY_WEIGHT if lane.suspect else 1)
         middle = self._lane_middles[guard.id]
-        return appeal * min(
-            self._standing(relay, now) * capacity / (1 + 2 * busy.get(relay.id, 0))
+        return weight_factor * min(
+            self._failure_weight_factor(relay, now) * capacity / (1 + 2 * busy.get(relay.id, 0))
             for relay, capacity in ((guard, lane.guard_capacity), (middle, middle.capacity))
         )
 
-    def _standing(self, relay: Relay, now: float) -> float:
-        return LAST_RESORT if now < self._shunned.get(relay.id, now) else self._doubts.appeal(relay, now)
+    def _failure_weight_factor(self, relay: Relay, now: float) -> float:
+        return (
+            FAILED_RELAY_WEIGHT
+            if now < self._avoided_until.get(relay.id, now)
+            else self._penalties.weight_factor(relay, now)
+        )
 
     def _unrelated(self, others: Iterable[Relay], relay: Relay) -> bool:
         return not self._related(relay, others)

@@ -8,19 +8,19 @@ from dataclasses import dataclass
 
 # A relay is drawn again once its pool has this many times the capacity that it had at its lowest. To cause
 # that, an attacker must remove and restore half of the pool, or supply half of it.
-OUTGROWN_AT = 2
+REDRAW_AT_POOL_GROWTH_FACTOR = 2
 
 
 @dataclass(slots=True)
 class Tenure:
     """What the list has said about one kept relay since it was drawn."""
 
-    least_pool: int  # the lowest capacity of the pool, in any list that had the relay
+    min_pool_capacity: int  # the lowest capacity of the pool, in any list that had the relay
     absent_since: int = 0  # in Unix time, or 0 while the relay is listed
 
     def observe(self, is_listed: bool, pool: int, unix: float) -> None:
         if is_listed:
-            self.least_pool = min(self.least_pool, pool)
+            self.min_pool_capacity = min(self.min_pool_capacity, pool)
             self.absent_since = 0
         else:
             self.absent_since = min(self.absent_since or int(unix), int(unix))
@@ -31,10 +31,10 @@ class Tenure:
 
     def is_outgrown(self, pool: int) -> bool:
         """Whether the relay was drawn, or was left over, while most of the pool's capacity was away."""
-        return not self.absent_since and pool >= OUTGROWN_AT * max(1, self.least_pool)
+        return not self.absent_since and pool >= REDRAW_AT_POOL_GROWTH_FACTOR * max(1, self.min_pool_capacity)
 
 
-class DrawBudget:
+class DrawRateLimiter:
     """Allows one draw in each `interval`, and saves up at most `burst` of them."""
 
     def __init__(self, interval: float, burst: int) -> None:

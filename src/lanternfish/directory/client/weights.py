@@ -15,39 +15,45 @@ from random import Random
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.host import trim
 
-GUARD_DUTY = 1 / 5  # of all relayed bytes, for each side's guards: a hidden seeder's path has five relays
+GUARD_TRAFFIC_FRACTION = (
+    1 / 5
+)  # of all relayed bytes, for each side's guards: a hidden seeder's path has five relays
 # Guards are the fastest relays that together hold this much of their side's capacity. A seeder's guard
 # carries many downloads, so it must be faster.
-DOWNLOAD_GUARD_CAPACITY = 0.9
-SEED_GUARD_CAPACITY = 0.8
-MAX_OUTBOUND = 1 / 4  # of the reachable capacity. Outbound-only relays serve in one place of the five
+DOWNLOAD_GUARD_CAPACITY_FRACTION = 0.9
+SEED_GUARD_CAPACITY_FRACTION = 0.8
+MAX_OUTBOUND_CAPACITY_FRACTION = (
+    1 / 4
+)  # of the reachable capacity. Outbound-only relays serve in one place of the five
 MIN_GUARD_CANDIDATES = 6
 # A guard sees a hidden seeder's address, so one fast machine must not be drawn by too many. The relays at one
 # IP address count for this much capacity at most in that draw, and do other duty with the rest.
 MAX_SEED_GUARD_WEIGHT = 80e6 / 8
 # Where hardly any relay lasts, the few that do would be everybody's guards, an attacker's among them. So
 # stability is ignored while the stable relays hold less than this part of the capacity.
-MIN_STABLE_CAPACITY = 0.1
+MIN_STABLE_CAPACITY_FRACTION = 0.1
 # A lane is as slow as its slower relay. So its middle is one of the fastest relays of either side, which
 # together hold this much of all capacity.
-MIDDLE_CAPACITY = 0.7
+LANE_MIDDLE_CAPACITY_FRACTION = 0.7
 MIN_MIDDLE_CANDIDATES = 12
-MIDDLE_DUTY = 1 / 5  # of all relayed bytes, for downloaders' middles
+MIDDLE_TRAFFIC_FRACTION = 1 / 5  # of all relayed bytes, for downloaders' middles
 # Lanes' middles could carry as much. But public seeders have no lanes, and a lane fills only its slower
 # relay. Capacity that is kept free for them in vain stays idle, while circuits soon leave a relay that is too
 # full, so we keep half.
-LANE_MIDDLE_DUTY = 1 / 10
-MIN_SPARE = 0.1  # a relay keeps at least this fraction of its capacity as its weight for other positions
+LANE_MIDDLE_TRAFFIC_FRACTION = 1 / 10
+MIN_SPARE_CAPACITY_FRACTION = (
+    0.1  # a relay keeps at least this fraction of its capacity as its weight for other positions
+)
 
 DRAWS_BEFORE_SCAN = 24
 
-DOUBT = 0.35  # each doubt multiplies a relay's weight by this
-DOUBT_LIFE = 20.0  # doubts fade by a factor of e in this time
-MAX_DOUBTS = 6
-MAX_DOUBTED = 4096  # relays; then the oldest is forgotten
+PENALTY_WEIGHT_FACTOR = 0.35  # each doubt multiplies a relay's weight by this
+PENALTY_DECAY_S = 20.0  # doubts fade by a factor of e in this time
+MAX_PENALTIES_PER_RELAY = 6
+MAX_PENALISED_RELAYS = 4096  # relays; then the oldest is forgotten
 
 
-class Pool:
+class WeightedRelayPool:
     """Relays with weights, to draw from in logarithmic time."""
 
     def __init__(self, relays: Sequence[Relay], weight: Callable[[Relay], float]) -> None:
@@ -56,17 +62,19 @@ class Pool:
         self._weights = [weight(relay) for relay in relays]
         self._totals = list(accumulate(self._weights))
 
-    def draw(self, random: Random, appeal: Callable[[Relay], float]) -> Relay | None:
-        """Draws a relay in proportion to its weight times its `appeal`, which is between 0 and 1."""
+    def draw(self, random: Random, weight_factor: Callable[[Relay], float]) -> Relay | None:
+        """Draws a relay in proportion to its weight times its `weight_factor`, which is between 0 and 1."""
         if not self.relays:
             return None
         for _ in range(DRAWS_BEFORE_SCAN):
             relay = self.relays[
                 bisect(self._totals, random.random() * self._totals[-1], hi=len(self.relays) - 1)
             ]
-            if random.random() < appeal(relay):
+            if random.random() < weight_factor(relay):
                 return relay
-        chances = [weight * appeal(relay) for relay, weight in zip(self.relays, self._weights, strict=True)]
+        chances = [
+            weight * weight_factor(relay) for relay, weight in zip(self.relays, self._weights, strict=True)
+        ]
         return random.choices(self.relays, chances)[0] if any(chances) else None
 
 
@@ -77,25 +85,25 @@ class Weights:
         self.capacity = sum(relay.capacity for relay in listed.relays)
         # Outbound-only relays take over downloaders' middles, so the other positions have more to carry.
         outbound = sum(relay.capacity for relay in listed.outbound)
-        traffic = self.capacity + min(outbound, self.capacity * MAX_OUTBOUND)
-        self.guards: dict[Side, Pool] = {}
-        self.others: dict[Side | None, Pool] = {}
-        middles = _fastest(listed.relays, MIDDLE_CAPACITY, MIN_MIDDLE_CANDIDATES)
-        self.middles = Pool(middles, _capacity)
-        self._duty = _duty(middles, traffic * LANE_MIDDLE_DUTY, _capacity)
+        traffic = self.capacity + min(outbound, self.capacity * MAX_OUTBOUND_CAPACITY_FRACTION)
+        self.guards: dict[Side, WeightedRelayPool] = {}
+        self.others: dict[Side | None, WeightedRelayPool] = {}
+        middles = _fastest(listed.relays, LANE_MIDDLE_CAPACITY_FRACTION, MIN_MIDDLE_CANDIDATES)
+        self.middles = WeightedRelayPool(middles, _capacity)
+        self._duty = _duty(middles, traffic * LANE_MIDDLE_TRAFFIC_FRACTION, _capacity)
         for side in Side:
             relays = [relay for relay in listed.relays if relay.side is side]
-            part = SEED_GUARD_CAPACITY if side is Side.SEED else DOWNLOAD_GUARD_CAPACITY
+            part = SEED_GUARD_CAPACITY_FRACTION if side is Side.SEED else DOWNLOAD_GUARD_CAPACITY_FRACTION
             candidates = _fastest(relays, part, MIN_GUARD_CANDIDATES)
             weight = _limited_by_address(candidates) if side is Side.SEED else _capacity
-            for id, duty in _duty(candidates, traffic * GUARD_DUTY, weight).items():
+            for id, duty in _duty(candidates, traffic * GUARD_TRAFFIC_FRACTION, weight).items():
                 self._duty[id] = self._duty.get(id, 0) + duty
-            self.guards[side] = Pool(candidates, weight)
-            self.others[side] = Pool(relays, self.spare)
-        self.others[None] = Pool(listed.relays, self.spare)
+            self.guards[side] = WeightedRelayPool(candidates, weight)
+            self.others[side] = WeightedRelayPool(relays, self.spare)
+        self.others[None] = WeightedRelayPool(listed.relays, self.spare)
 
     def spare(self, relay: Relay) -> float:
-        return max(relay.capacity - self._duty.get(relay.id, 0), relay.capacity * MIN_SPARE)
+        return max(relay.capacity - self._duty.get(relay.id, 0), relay.capacity * MIN_SPARE_CAPACITY_FRACTION)
 
 
 def _capacity(relay: Relay) -> float:
@@ -113,7 +121,7 @@ def _limited_by_address(relays: Sequence[Relay]) -> Callable[[Relay], float]:
 def _stable(relays: Sequence[Relay], fewest: int) -> Sequence[Relay]:
     """The stable relays, or all of them if the network has too few."""
     stable = [relay for relay in relays if relay.stable]
-    enough = sum(map(_capacity, stable)) >= MIN_STABLE_CAPACITY * sum(map(_capacity, relays))
+    enough = sum(map(_capacity, stable)) >= MIN_STABLE_CAPACITY_FRACTION * sum(map(_capacity, relays))
     return stable if enough and len(stable) >= fewest else relays
 
 
@@ -134,21 +142,21 @@ def _duty(candidates: list[Relay], duty: float, weight: Callable[[Relay], float]
     return {relay.id: duty * weight(relay) / total for relay in candidates}
 
 
-class Doubts:
+class RelayPenalties:
     """The relays that may have spoilt one of our circuits lately."""
 
     def __init__(self) -> None:
-        self._doubts: dict[bytes, tuple[float, float]] = {}  # how many, and as of when, by relay id
+        self._penalties: dict[bytes, tuple[float, float]] = {}  # how many, and as of when, by relay id
 
     def add(self, relay: Relay, now: float) -> None:
-        doubts = min(MAX_DOUBTS, self._count(relay, now) + 1)
-        self._doubts.pop(relay.id, None)
-        self._doubts[relay.id] = doubts, now
-        trim(self._doubts, MAX_DOUBTED)
+        penalties = min(MAX_PENALTIES_PER_RELAY, self._count(relay, now) + 1)
+        self._penalties.pop(relay.id, None)
+        self._penalties[relay.id] = penalties, now
+        trim(self._penalties, MAX_PENALISED_RELAYS)
 
-    def appeal(self, relay: Relay, now: float) -> float:
-        return math.pow(DOUBT, self._count(relay, now))
+    def weight_factor(self, relay: Relay, now: float) -> float:
+        return math.pow(PENALTY_WEIGHT_FACTOR, self._count(relay, now))
 
     def _count(self, relay: Relay, now: float) -> float:
-        doubts, then = self._doubts.get(relay.id, (0.0, now))
-        return doubts * math.exp((then - now) / DOUBT_LIFE)
+        penalties, then = self._penalties.get(relay.id, (0.0, now))
+        return penalties * math.exp((then - now) / PENALTY_DECAY_S)

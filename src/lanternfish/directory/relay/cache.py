@@ -3,19 +3,19 @@
 Askers keep track of what they lack, so a cache keeps no state for them, only recent documents.
 """
 
-from lanternfish.directory.client.client import MAX_WAIT_FOR_A_TURN, DirectoryClient
+from lanternfish.directory.client.client import MAX_BUSY_BACKOFF_S, DirectoryClient
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import (
-    FIRST_PARTS,
+    DOCUMENT_ID_SIZE,
+    INITIAL_REQUEST_PARTS,
     MAX_PARTS_ASKED,
-    NAME_SIZE,
-    NO_NAME,
+    NO_DOCUMENT_ID,
     PART_SIZE,
-    Ask,
-    Heading,
-    Part,
+    ConsensusPart,
+    ConsensusRequest,
+    MessageType,
+    document_id,
     listen,
-    name_of,
     split,
 )
 from lanternfish.directory.records import Records
@@ -31,31 +31,33 @@ KEPT_PARTS = budget.LIST_BYTES.entries // PART_SIZE  # of all documents. The lar
 # Limits on the queue in an authority's uplink, in seconds: above the first it refuses new links, and above
 # the second it answers BUSY. Refusing a link costs one cell and BUSY about six, so the first is lower. Both
 # are well below an asker's timeout, or it would ask for everything twice.
-SHUT_GATE_ABOVE = 0.1
-BUSY_ABOVE = 0.2
-MAX_LOAD = 0.9  # above this load on the processor, new links are refused too
+REFUSE_LINKS_ABOVE_BACKLOG_S = 0.1
+BUSY_ABOVE_BACKLOG_S = 0.2
+MAX_CPU_LOAD = 0.9  # above this load on the processor, new links are refused too
 
 
 class DirectoryCache:
     def __init__(
-        self, host: Host, links: Links, directory_client: DirectoryClient, *, rationed: bool = False
+        self, host: Host, links: Links, directory_client: DirectoryClient, *, sheds_load: bool = False
     ) -> None:
-        """A `rationed` cache finishes the transfers that it has begun before it takes on more."""
-        self._host, self._links, self._directory_client, self._rationed = (
+        """A `sheds_load` cache finishes the transfers that it has begun before it takes on more."""
+        self._host, self._links, self._directory_client, self._sheds_load = (
             host,
             links,
             directory_client,
-            rationed,
+            sheds_load,
         )
         self._history: dict[bytes, Records] = {}  # by the header's digest
         self._documents: dict[bytes, tuple[int, list[bytes]]] = {}  # serial and parts, by name
         self._names: dict[tuple[bytes | None, int], bytes] = {}  # of the newest consensus's documents
-        self._booked_until = self._began_at = 0.0
+        self._queue_ends_at = self._began_at = 0.0
         self._keep(directory_client.consensus, 0)
         directory_client.on_consensus.append(self._keep)
-        listen(host, links, Heading.ASK, self._on_ask)
-        if rationed:
-            links.is_busy = lambda: links.uplink.backlog_s > SHUT_GATE_ABOVE or host.load > MAX_LOAD
+        listen(host, links, MessageType.ASK, self._on_ask)
+        if sheds_load:
+            links.is_busy = lambda: (
+                links.uplink.backlog_s > REFUSE_LINKS_ABOVE_BACKLOG_S or host.load > MAX_CPU_LOAD
+            )
 
     def _keep(self, consensus: Consensus, now: float) -> None:
         self._names.clear()
@@ -63,55 +65,57 @@ class DirectoryCache:
         trim(self._history, KEPT_CONSENSUSES)
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
-        if self._rationed and self._links.messages_waiting(link.address) >= MAX_PARTS_ASKED:
+        if self._sheds_load and self._links.messages_waiting(link.address) >= MAX_PARTS_ASKED:
             # Otherwise one stranger could keep the queue so long that all newcomers were refused.
             self._host.drops["asked again before being served"] += 1
             return
-        ask, consensus = Ask.read(reader), self._directory_client.consensus
-        echo = ask.digest[:NAME_SIZE]
+        ask, consensus = ConsensusRequest.read(reader), self._directory_client.consensus
+        echo = ask.digest[:DOCUMENT_ID_SIZE]
         if (ask.serial, ask.digest) >= consensus.rank or not consensus.serial:
-            link.send_message(Heading.PART, Part(echo, consensus.serial).encode(), now)
+            link.send_message(MessageType.PART, ConsensusPart(echo, consensus.serial).encode(), now)
             return
         if not self._directory_client.caught_up:
             return  # what we read from disk may be old
         # A transfer under way keeps its document, or a slow one would start again with every consensus.
         name = ask.name if ask.name in self._documents else self._prepare(consensus, ask)
         serial, parts = self._documents[name]
-        begins = len(parts) > FIRST_PARTS and (ask.name != name or FIRST_PARTS in ask.parts)
+        begins = len(parts) > INITIAL_REQUEST_PARTS and (
+            ask.name != name or INITIAL_REQUEST_PARTS in ask.parts
+        )
         if begins and self._too_busy_for(link):
             self._host.drops["too busy for a whole list"] += 1
-            link.send_message(Heading.BUSY, bytes([self._book(now)]), now)
+            link.send_message(MessageType.BUSY, bytes([self._estimate_wait(now)]), now)
             return
         if begins and ask.name == name:
             self._began_at = now
-        numbers = ask.parts if ask.name in (name, NO_NAME) else (0,)
+        numbers = ask.parts if ask.name in (name, NO_DOCUMENT_ID) else (0,)
         if begins and ask.name != name:
             numbers = numbers[-1:]  # one part shows what we offer; the asker takes the rest from one cache
         for number in numbers:
             if number < len(parts):
-                part = Part(echo, serial, name, len(parts), number, parts[number])
-                link.send_message(Heading.PART, part.encode(), now)
+                part = ConsensusPart(echo, serial, name, len(parts), number, parts[number])
+                link.send_message(MessageType.PART, part.encode(), now)
 
     def _too_busy_for(self, asker: Link) -> bool:
-        colleague = any(
+        is_authority = any(
             asker.address == member.address for member in self._directory_client.network.authorities
         )
-        return self._rationed and self._links.uplink.backlog_s > BUSY_ABOVE and not colleague
+        return self._sheds_load and self._links.uplink.backlog_s > BUSY_ABOVE_BACKLOG_S and not is_authority
 
-    def _book(self, now: float) -> int:
+    def _estimate_wait(self, now: float) -> int:
         """Estimates the seconds until all who were refused can be served, from how often transfers begin."""
         gap = now - self._began_at
-        self._booked_until = min(max(self._booked_until, now) + gap, now + MAX_WAIT_FOR_A_TURN)
-        return round(self._booked_until - now)
+        self._queue_ends_at = min(max(self._queue_ends_at, now) + gap, now + MAX_BUSY_BACKOFF_S)
+        return round(self._queue_ends_at - now)
 
-    def _prepare(self, consensus: Consensus, ask: Ask) -> bytes:
+    def _prepare(self, consensus: Consensus, ask: ConsensusRequest) -> bytes:
         base = self._history.get(ask.digest)
         handovers_known = sum(signed.header.serial <= ask.serial for signed in consensus.handovers)
         audience = None if base is None else ask.digest, handovers_known
         name = self._names.get(audience)
         if name is None or name not in self._documents:
             document = consensus.document(ask.serial, base)
-            name = self._names[audience] = name_of(document)
+            name = self._names[audience] = document_id(document)
             self._documents[name] = consensus.serial, split(document, PART_SIZE)
             trim(self._documents, KEPT_DOCUMENTS)
             while sum(len(parts) for _, parts in self._documents.values()) > KEPT_PARTS:

@@ -13,9 +13,14 @@ from lanternfish.directory.periods import DAY
 from lanternfish.directory.relays import relay_id
 from lanternfish.host import Host, ignore
 
-MEMORY = "onion-keys"
-LIFETIME = (5 * DAY, 9 * DAY)  # drawn for each key, so that relays that began together do not change together
-OVERLAP = DAY  # the old key is good for this long after the new one is listed, for users with an older list
+SAVED_ONION_KEYS_KEY = "onion-keys"
+ONION_KEY_LIFETIME_RANGE_S = (
+    5 * DAY,
+    9 * DAY,
+)  # drawn for each key, so that relays that began together do not change together
+OLD_KEY_GRACE_S = (
+    DAY  # the old key is good for this long after the new one is listed, for users with an older list
+)
 
 
 class OnionKeys:
@@ -23,7 +28,7 @@ class OnionKeys:
         self.on_change: Callable[[], None] = ignore
         self._host, self._directory_client, self._identity = host, directory_client, identity
         self._id = relay_id(identity.public)
-        saved = host.recall(MEMORY) or b""
+        saved = host.recall(SAVED_ONION_KEYS_KEY) or b""
         self._listed_at = int.from_bytes(saved[:8])  # the first serial that named the newest key, or 0
         self._expires_at = int.from_bytes(saved[8:16])
         self._keys = [PrivateKey(secret) for secret in split(saved[16:], KEY_SIZE)]  # newest last
@@ -53,9 +58,12 @@ class OnionKeys:
             return
         serial = self._directory_client.consensus.serial
         if not self._listed_at:
-            self._listed_at, self._expires_at = serial, serial + self._host.random.randint(*LIFETIME)
+            self._listed_at, self._expires_at = (
+                serial,
+                serial + self._host.random.randint(*ONION_KEY_LIFETIME_RANGE_S),
+            )
             self._save()
-        if len(self._keys) > 1 and serial >= self._listed_at + OVERLAP:
+        if len(self._keys) > 1 and serial >= self._listed_at + OLD_KEY_GRACE_S:
             del self._keys[0]
             self._save()
         if serial >= self._expires_at:
@@ -69,4 +77,4 @@ class OnionKeys:
 
     def _save(self) -> None:
         times = self._listed_at.to_bytes(8) + self._expires_at.to_bytes(8)
-        self._host.remember(MEMORY, times + b"".join(key.secret for key in self._keys))
+        self._host.remember(SAVED_ONION_KEYS_KEY, times + b"".join(key.secret for key in self._keys))

@@ -15,46 +15,56 @@ from typing import Any
 
 from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
 from lanternfish.directory.addresses import subnet
-from lanternfish.directory.calls import CallRation, call_secret
+from lanternfish.directory.calls import CallRateLimiter, call_secret
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
     NONCE_SIZE,
     RULINGS,
-    Ruling,
+    ListingRuling,
     as_outbound_only,
     credential,
     describe,
     encode_any_address,
     read_any_address,
 )
-from lanternfish.directory.forgeries import Forgeries
+from lanternfish.directory.forgeries import RateLimitedVerifier
 from lanternfish.directory.keys import AuthorityKey
-from lanternfish.directory.messages import Heading, listen
+from lanternfish.directory.messages import MessageType, listen
 from lanternfish.directory.network import AuthorityInfo
 from lanternfish.directory.records import MAX_CAPACITY
 from lanternfish.directory.relay.onion_keys import OnionKeys
 from lanternfish.directory.relay.standing_links import StandingLinks
 from lanternfish.directory.relays import ONION_KEY, Relay, Side
-from lanternfish.directory.trains import ATTEMPTS, send_train, train_length
+from lanternfish.directory.trains import MAX_TRAIN_ATTEMPTS, send_train, train_length
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-SIDE_MEMORY = "side"
-SERVED_MEMORY = "served-on-side"
+SAVED_SIDE_KEY = "side"
+SAVED_SERVED_SIDE_KEY = "served-on-side"
 
-NEGLECTED_AFTER = 3  # probe intervals without a probe: the authority has probably forgotten us
-FIRST_KNOCK_PAUSE = 1.0  # doubles with each knock, up to MAX_KNOCK_PAUSE probe intervals
-MAX_KNOCK_PAUSE = 5
-RECHECK_ADDRESS = 5  # probe intervals between the knocks of a listed relay that was told its address
+FORGOTTEN_AFTER_PROBE_INTERVALS = (
+    3  # probe intervals without a probe: the authority has probably forgotten us
+)
+INITIAL_KNOCK_BACKOFF_S = (
+    1.0  # doubles with each knock, up to MAX_KNOCK_BACKOFF_PROBE_INTERVALS probe intervals
+)
+MAX_KNOCK_BACKOFF_PROBE_INTERVALS = 5
+ADDRESS_RECHECK_PROBE_INTERVALS = (
+    5  # probe intervals between the knocks of a listed relay that was told its address
+)
 # An authority repeats its last ruling while it checks again, so its first few may be from before our start.
-KNOCKS_BEFORE_BELIEVING = 4
-SETTLING = 3.0  # once listed, time for the other authorities and relays to get the same list
-LISTING_REPORT_DELAY = 15.0  # before telling the operator what we are waiting for
-MAX_TRAINS = 3 * ATTEMPTS  # for one authority in a `remeasure` period, so that a hostile one costs us little
+KNOCKS_BEFORE_TRUSTING_REFUSAL = 4
+CONSENSUS_PROPAGATION_DELAY_S = (
+    3.0  # once listed, time for the other authorities and relays to get the same list
+)
+LISTING_REPORT_DELAY_S = 15.0  # before telling the operator what we are waiting for
+MAX_TRAINS_PER_AUTHORITY = (
+    3 * MAX_TRAIN_ATTEMPTS
+)  # for one authority in a `remeasure` period, so that a hostile one costs us little
 
 UNKNOWN_HOST = "127.0.0.1"  # what a relay that listens on every address gives, until it is told its own
-MISPLACED = (Ruling.WRONG_ADDRESS, Ruling.PRIVATE)
+WRONG_ADDRESS_RULINGS = (ListingRuling.WRONG_ADDRESS, ListingRuling.PRIVATE)
 
 NO_ANSWER = (
     "no directory answers: check the network file, and that UDP packets of 1,280 bytes can leave this machine"
@@ -74,27 +84,27 @@ CAN_BE_CALLED = "The directories can call this relay now, so it serves in every 
 
 
 @dataclass(slots=True)
-class Contact:
+class AuthorityContact:
     """The relay's state with one authority."""
 
-    calls: CallRation
+    calls: CallRateLimiter
     knock_link: Link | None = None
     probe_link: Link | None = None
     credential: bytes = b""  # its signature, once checked
-    ruling: Ruling | None = None  # on our own address
-    outbound_ruling: Ruling | None = None  # on our application as outbound-only
+    ruling: ListingRuling | None = None  # on our own address
+    outbound_ruling: ListingRuling | None = None  # on our application as outbound-only
     sees_us_at: str | None = None  # older authorities do not say
     probed_at: float = -math.inf
     hinted_at: float = -math.inf
     knocks: int = 0
     knock_at: float = -math.inf
-    knock_pause: float = FIRST_KNOCK_PAUSE
+    knock_backoff: float = INITIAL_KNOCK_BACKOFF_S
     trains: list[tuple[int, float]] = field(default_factory=list)  # circuit id and time
 
-    def knock_afresh(self, now: float) -> None:
+    def reset_knock_backoff(self, now: float) -> None:
         self.knocks = 0
         self.knock_at = now
-        self.knock_pause = FIRST_KNOCK_PAUSE
+        self.knock_backoff = INITIAL_KNOCK_BACKOFF_S
 
 
 class RelayPublisher:
@@ -119,28 +129,30 @@ class RelayPublisher:
         self._identity = identity
         self._family = family
         if side:
-            host.remember(SIDE_MEMORY, side.value.encode())
+            host.remember(SAVED_SIDE_KEY, side.value.encode())
         if ip_address(address[0]).is_unspecified:
             address = UNKNOWN_HOST, address[1]
         self.onion_keys = OnionKeys(host, directory_client, identity)
-        self.onion_keys.on_change = lambda: self._present(self._relay)
+        self.onion_keys.on_change = lambda: self._set_own_record(self._relay)
         capacity = max(1, min(round(upload), MAX_CAPACITY))
-        self._present(Relay(identity.public, address, self._side_at(address), capacity, address6=address6))
+        self._set_own_record(
+            Relay(identity.public, address, self._side_at(address), capacity, address6=address6)
+        )
         self._standing_links = StandingLinks(host, links, directory_client, identity)
-        self._contacts: dict[AuthorityKey, Contact] = {}
-        self._forgeries = Forgeries()
+        self._contacts: dict[AuthorityKey, AuthorityContact] = {}
+        self._verifier = RateLimitedVerifier()
         self._withdrawn = self._ready = False
         self._told_outbound_only = False
         self._was_told_address = False
         self._listed_since = math.inf
-        self._explain_at = now + LISTING_REPORT_DELAY
+        self._explain_at = now + LISTING_REPORT_DELAY_S
         self._cause: str | None = None
-        self._timer = host.timer(self._tend, now)
+        self._timer = host.timer(self._on_timer, now)
         directory_client.listeners.append(self._timer.set)
         links.expect_calls(self._admits_call)
-        listen(host, links, Heading.PROBE, self._on_probe)
-        listen(host, links, Heading.GAUGE, self._on_gauge)
-        listen(host, links, Heading.RULING, self._on_ruling)
+        listen(host, links, MessageType.PROBE, self._on_probe)
+        listen(host, links, MessageType.GAUGE, self._on_gauge)
+        listen(host, links, MessageType.RULING, self._on_ruling)
 
     def withdraw(self, now: float) -> None:
         """Asks to be left out of the next list."""
@@ -151,14 +163,14 @@ class RelayPublisher:
                 self._describe(contact.probe_link, now)
 
     def resume(self, now: float) -> None:
-        self._withdrawn, self._listed_since, self._explain_at = False, math.inf, now + LISTING_REPORT_DELAY
+        self._withdrawn, self._listed_since, self._explain_at = False, math.inf, now + LISTING_REPORT_DELAY_S
         self._contacts.clear()
         self._timer.set(now)
 
     def move(self, address: Address, now: float) -> None:
         """Takes a new address, as when the provider has changed it."""
         if address != self._relay.address:
-            self._present(replace(self._relay, address=address, side=self._side_at(address)))
+            self._set_own_record(replace(self._relay, address=address, side=self._side_at(address)))
             if not self._withdrawn:
                 self.resume(now)
 
@@ -170,13 +182,13 @@ class RelayPublisher:
             "anchors": self._standing_links.linked_anchors,
             "side": self._relay.side.value,
             "rated_capacity": listed.capacity if listed else None,
-            "directories": [self._standing(contact, now) for contact in self._all_contacts()],
+            "directories": [self._authority_status_text(contact, now) for contact in self._all_contacts()],
             "waiting": None if self._ready or self._withdrawn else self._explain(now),
         }
 
     def _side_at(self, address: Address) -> Side:
         """The relay's side. A subnet has only one, so neighbours who leave the choice to us get the same."""
-        kept = next((side for side in Side if side.value.encode() == self._host.recall(SIDE_MEMORY)), None)
+        kept = next((side for side in Side if side.value.encode() == self._host.recall(SAVED_SIDE_KEY)), None)
         neighbourhood = subnet(address, self._directory_client.network.testing)
         return kept or list(Side)[hashlib.sha256(neighbourhood).digest()[0] % 2]
 
@@ -184,7 +196,7 @@ class RelayPublisher:
         if self._host.recall(key) != self._relay.side.value.encode():
             self._host.remember(key, self._relay.side.value.encode())
 
-    def _present(self, relay: Relay) -> None:
+    def _set_own_record(self, relay: Relay) -> None:
         relay = replace(relay, extensions=relay.extensions | {ONION_KEY: self.onion_keys.newest})
         self._relay = relay
         self._name = relay.key + encode_any_address(relay.address)
@@ -194,16 +206,18 @@ class RelayPublisher:
         self._outbound_name = relay.key + encode_any_address(outbound.address)
         self._outbound_description = describe(outbound, self._family)
 
-    def _members(self) -> tuple[AuthorityInfo, ...]:
+    def _authorities(self) -> tuple[AuthorityInfo, ...]:
         return self._directory_client.network.authorities
 
-    def _contact(self, member: AuthorityInfo) -> Contact:
+    def _contact(self, member: AuthorityInfo) -> AuthorityContact:
         if member.key not in self._contacts:
-            self._contacts[member.key] = Contact(CallRation(call_secret(self._identity, member.key.link)))
+            self._contacts[member.key] = AuthorityContact(
+                CallRateLimiter(call_secret(self._identity, member.key.link))
+            )
         return self._contacts[member.key]
 
-    def _all_contacts(self) -> list[Contact]:
-        return [self._contact(member) for member in self._members()]
+    def _all_contacts(self) -> list[AuthorityContact]:
+        return [self._contact(member) for member in self._authorities()]
 
     def _admits_call(self, datagram: bytes, now: float) -> bool:
         address = self._relay.address
@@ -214,25 +228,27 @@ class RelayPublisher:
         if not listed or listed.address not in (self._relay.address, self._outbound_address):
             return None
         # Probes are what tells us of newer lists, so once they cannot reach us our copy may be an hour old.
-        unreachable = self._refusals({Ruling.UNREACHABLE})
+        unreachable = self._refusals({ListingRuling.UNREACHABLE})
         if not listed.outbound_only and len(unreachable) >= self._directory_client.network.majority:
             return None
         # After losing its saved state, a relay is of no use until the list has its new onion key.
         return listed if any(key.public == listed.onion_key for key in self.onion_keys) else None
 
     def _interval(self) -> float:
-        return self._periods.probe * self._periods.stretch(len(self._directory_client.consensus.records))
+        return self._periods.probe * self._periods.slowdown_factor(
+            len(self._directory_client.consensus.records)
+        )
 
-    def _watched(self, contact: Contact, now: float) -> bool:
-        return now - contact.probed_at < NEGLECTED_AFTER * self._interval()
+    def _is_probed_by(self, contact: AuthorityContact, now: float) -> bool:
+        return now - contact.probed_at < FORGOTTEN_AFTER_PROBE_INTERVALS * self._interval()
 
-    def _tend(self, now: float) -> None:
+    def _on_timer(self, now: float) -> None:
         if self._withdrawn:
             return
         listed = self._listing()
-        self._timer.set(now + (self._periods.probe if listed and self._ready else FIRST_KNOCK_PAUSE))
+        self._timer.set(now + (self._periods.probe if listed and self._ready else INITIAL_KNOCK_BACKOFF_S))
         self._choose_role(listed, now)
-        for member in self._members():
+        for member in self._authorities():
             self._knock(member, listed, now)
         self._report(listed, now)
 
@@ -243,61 +259,68 @@ class RelayPublisher:
         elif not self._standing_links.active and (listed or self._address_is_refused()):
             self._standing_links.start(now)
             for contact in self._all_contacts():
-                contact.knock_afresh(now)
+                contact.reset_knock_backoff(now)
 
     def _address_is_refused(self) -> bool:
         """Whether a majority will not list us at our own address, through no mistake of the owner's."""
-        reasons = {Ruling.UNREACHABLE, *MISPLACED}
-        if self._host.recall(SERVED_MEMORY) == self._relay.side.value.encode():
-            reasons.add(Ruling.OTHER_SIDE)  # our side was once accepted, so we have moved
-        believed = sum(contact.knocks >= KNOCKS_BEFORE_BELIEVING for contact in self._refusals(reasons))
+        reasons = {ListingRuling.UNREACHABLE, *WRONG_ADDRESS_RULINGS}
+        if self._host.recall(SAVED_SERVED_SIDE_KEY) == self._relay.side.value.encode():
+            reasons.add(ListingRuling.OTHER_SIDE)  # our side was once accepted, so we have moved
+        believed = sum(
+            contact.knocks >= KNOCKS_BEFORE_TRUSTING_REFUSAL for contact in self._refusals(reasons)
+        )
         return believed >= self._directory_client.network.majority
 
-    def _refusals(self, reasons: set[Ruling]) -> list[Contact]:
+    def _refusals(self, reasons: set[ListingRuling]) -> list[AuthorityContact]:
         """The authorities that refuse our own address for those reasons, except those of older releases."""
         return [each for each in self._all_contacts() if each.ruling in reasons and each.sees_us_at]
 
     def _knock(self, member: AuthorityInfo, listed: Relay | None, now: float) -> None:
         """Knocks if it is time to. While we are not listed, a knock is also how we hear why."""
         contact = self._contact(member)
-        vouched_for = listed is not None and self._watched(contact, now)
+        vouched_for = listed is not None and self._is_probed_by(contact, now)
         if vouched_for and not self._standing_links.active:
             # If the probes stop because we have moved, the ruling on our first knock goes to our old address.
-            contact.knock_pause = self._interval() / 2
+            contact.knock_backoff = self._interval() / 2
             # Somebody who was on our path for a while may have had us moved behind a forwarder of theirs.
-            if not self._was_told_address or now < contact.knock_at + RECHECK_ADDRESS * self._interval():
+            if (
+                not self._was_told_address
+                or now < contact.knock_at + ADDRESS_RECHECK_PROBE_INTERVALS * self._interval()
+            ):
                 return
         if now < contact.knock_at:
             return
-        contact.knock_link = self._links.connect(member.address, member.key.link, now, gently=True)
-        contact.knock_link.send_message(Heading.KNOCK, self._name, now)
+        contact.knock_link = self._links.connect(member.address, member.key.link, now, low_retry=True)
+        contact.knock_link.send_message(MessageType.KNOCK, self._name, now)
         if not vouched_for and self._standing_links.is_linked(member.address, member.key.link):
-            contact.knock_link.send_message(Heading.KNOCK, self._outbound_name, now)
+            contact.knock_link.send_message(MessageType.KNOCK, self._outbound_name, now)
         contact.knocks += 1
-        contact.knock_at = now + contact.knock_pause
-        contact.knock_pause = min(2 * contact.knock_pause, MAX_KNOCK_PAUSE * self._interval())
+        contact.knock_at = now + contact.knock_backoff
+        contact.knock_backoff = min(
+            2 * contact.knock_backoff, MAX_KNOCK_BACKOFF_PROBE_INTERVALS * self._interval()
+        )
 
     def _report(self, listed: Relay | None, now: float) -> None:
         # A list from disk says nothing about what a new client would get.
-        watchers = sum(self._watched(contact, now) for contact in self._all_contacts())
+        watchers = sum(self._is_probed_by(contact, now) for contact in self._all_contacts())
         if (
             listed
             and self._directory_client.caught_up
             and (self._ready or watchers >= self._directory_client.network.majority)
         ):
             self._listed_since = min(self._listed_since, now)
-            if now >= self._listed_since + SETTLING:
+            if now >= self._listed_since + CONSENSUS_PROPAGATION_DELAY_S:
                 self._report_role(listed)
                 if not self._ready:
                     self._ready, self._cause = True, None
-                    self._remember_side(SERVED_MEMORY)
+                    self._remember_side(SAVED_SERVED_SIDE_KEY)
                     self._host.report("ready")
             return
         if self._ready:
-            self._ready, self._explain_at = False, now + LISTING_REPORT_DELAY
+            self._ready, self._explain_at = False, now + LISTING_REPORT_DELAY_S
             self._timer.set(now)
             for contact in self._contacts.values():
-                contact.knock_afresh(now)
+                contact.reset_knock_backoff(now)
         self._listed_since = math.inf
         if now >= self._explain_at and (cause := self._explain(now)) != self._cause:
             self._cause = cause
@@ -310,35 +333,35 @@ class RelayPublisher:
         self._told_outbound_only = listed.outbound_only
         if not listed.outbound_only:
             message = CAN_BE_CALLED
-        elif any(contact.ruling is Ruling.OTHER_SIDE for contact in self._all_contacts()):
+        elif any(contact.ruling is ListingRuling.OTHER_SIDE for contact in self._all_contacts()):
             message = MOVED_TO_OTHER_SIDE
         else:
             message = CANNOT_BE_CALLED.format(port=self._relay.address[1])
         self._host.report("reach", outbound_only=listed.outbound_only, message=message)
 
-    def _ruling_of(self, contact: Contact) -> Ruling | None:
+    def _ruling_of(self, contact: AuthorityContact) -> ListingRuling | None:
         """The authority's ruling on the application that we now rest our hopes on."""
         return (self._standing_links.active and contact.outbound_ruling) or contact.ruling
 
     def _explain(self, now: float) -> str:
-        if demand := self._directory_client.advice.demand:
+        if demand := self._directory_client.advice.mandatory_upgrade_message:
             return demand
         rulings = [ruling for contact in self._all_contacts() if (ruling := self._ruling_of(contact))]
         if not rulings:
             return NO_ANSWER
-        if refusals := [ruling for ruling in rulings if ruling is not Ruling.CHECKING]:
+        if refusals := [ruling for ruling in rulings if ruling is not ListingRuling.CHECKING]:
             return str(mode(refusals).value)
         if len(rulings) < self._directory_client.network.majority:
             return "too few directories answer to sign a new list"
         longest = self._periods.probation + self._periods.consensus + 2 * self._periods.step
-        checking = CHECKING_OUTBOUND if self._standing_links.active else Ruling.CHECKING.value
+        checking = CHECKING_OUTBOUND if self._standing_links.active else ListingRuling.CHECKING.value
         return f"{checking}, which takes up to {math.ceil(longest / 60)} min"
 
-    def _standing(self, contact: Contact, now: float) -> str:
+    def _authority_status_text(self, contact: AuthorityContact, now: float) -> str:
         ruling = self._ruling_of(contact)
-        if ruling and ruling is not Ruling.CHECKING and not self._listing():
+        if ruling and ruling is not ListingRuling.CHECKING and not self._listing():
             return ruling.name.lower().replace("_", " ")
-        return "reaches us" if self._watched(contact, now) else "answers" if ruling else "no answer"
+        return "reaches us" if self._is_probed_by(contact, now) else "answers" if ruling else "no answer"
 
     def _on_ruling(self, link: Link, reader: Reader, now: float) -> None:
         contact = next((contact for contact in self._contacts.values() if contact.knock_link is link), None)
@@ -354,11 +377,13 @@ class RelayPublisher:
             contact.outbound_ruling = ruling
         elif subject == self._relay.address:
             contact.ruling = ruling
-            self._follow_the_majority(now)
+            self._adopt_observed_address(now)
 
-    def _follow_the_majority(self, now: float) -> None:
+    def _adopt_observed_address(self, now: float) -> None:
         """Moves to the address at which a majority see us. The port stays: NAT may have changed theirs."""
-        seen = Counter(contact.sees_us_at for contact in self._all_contacts() if contact.ruling in MISPLACED)
+        seen = Counter(
+            contact.sees_us_at for contact in self._all_contacts() if contact.ruling in WRONG_ADDRESS_RULINGS
+        )
         for host, count in seen.items():
             if host and host != self._relay.address[0] and count >= self._directory_client.network.majority:
                 self._was_told_address = True
@@ -372,27 +397,27 @@ class RelayPublisher:
         self._describe(link, now, reader.take(min(NONCE_SIZE, reader.remaining)))
         if member and contact:
             contact.probe_link, contact.probed_at = link, now
-            if contact.ruling is Ruling.UNREACHABLE and not link.outgoing:
-                contact.ruling = Ruling.CHECKING
-            self._remember_side(SIDE_MEMORY)  # the authority will hold us to it from now on
+            if contact.ruling is ListingRuling.UNREACHABLE and not link.outgoing:
+                contact.ruling = ListingRuling.CHECKING
+            self._remember_side(SAVED_SIDE_KEY)  # the authority will hold us to it from now on
             # This is rate-limited, or one authority could keep us asking it and never the others.
             if (
                 serial > self._directory_client.consensus.serial
                 and now > contact.hinted_at + self._periods.probe / 2
             ):
                 contact.hinted_at = now
-                self._directory_client.hurry(now, member.address)
+                self._directory_client.refresh_soon(now, member.address)
 
     def _describe(self, link: Link, now: float, nonce: bytes = b"") -> None:
         """Answers a probe. One that comes over a link of our own is about the outbound-only application."""
-        leaving = self._withdrawn or self._directory_client.advice.demand
+        leaving = self._withdrawn or self._directory_client.advice.mandatory_upgrade_message
         if link.outgoing:
             answer = self._outbound_name + (
                 self._outbound_description + nonce if link.standing and not leaving else b""
             )
         else:
             answer = self._name + (b"" if leaving else self._description)
-        link.send_message(Heading.DESCRIPTION, answer, now)
+        link.send_message(MessageType.DESCRIPTION, answer, now)
 
     def _on_gauge(self, link: Link, reader: Reader, now: float) -> None:
         _, contact = self._authenticate(link, reader, now)
@@ -400,22 +425,22 @@ class RelayPublisher:
         if contact is None:
             raise Malformed("not from a directory")
         recent = [(id, then) for id, then in contact.trains if now - then < self._periods.remeasure]
-        if len(recent) < MAX_TRAINS and all(id != circuit_id for id, _ in recent):
+        if len(recent) < MAX_TRAINS_PER_AUTHORITY and all(id != circuit_id for id, _ in recent):
             contact.trains = [*recent, (circuit_id, now)]
             send_train(link, circuit_id, max(1, min(cells, train_length(self._relay.capacity))), now)
 
     def _authenticate(
         self, link: Link, reader: Reader, now: float
-    ) -> tuple[AuthorityInfo, Contact] | tuple[None, None]:
+    ) -> tuple[AuthorityInfo, AuthorityContact] | tuple[None, None]:
         """Returns the authority whose badge this is, if any.
 
         A probe is answered in any case, since it may come from an authority that we have yet to hear of.
         """
-        seat, signature, members = reader.uint(1), reader.take(SIGNATURE_SIZE), self._members()
+        seat, signature, members = reader.uint(1), reader.take(SIGNATURE_SIZE), self._authorities()
         if seat >= len(members):
             return None, None
         member, contact = members[seat], self._contact(members[seat])
-        if signature != contact.credential and not self._forgeries.is_genuine(
+        if signature != contact.credential and not self._verifier.is_genuine(
             member.key, credential(self._relay.key), signature, link.address, now
         ):
             return None, None

@@ -10,19 +10,19 @@ from dataclasses import dataclass
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory.anchors import Anchors
-from lanternfish.directory.client.client import DirectoryClient, Whereabouts
+from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
 from lanternfish.directory.identities import identity_message
-from lanternfish.directory.messages import Heading, listen
+from lanternfish.directory.messages import MessageType, listen
 from lanternfish.directory.relays import relay_id
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Reader
 
-FIRST_PAUSE = 2.0  # between attempts to get a link confirmed. It doubles with each attempt
-MAX_PAUSE = 40.0
+INITIAL_RETRY_BACKOFF_S = 2.0  # between attempts to get a link confirmed. It doubles with each attempt
+MAX_RETRY_BACKOFF_S = 40.0
 # Links that open together send their keepalives together ever after, which would stall a thin uplink.
-ATTEMPTS_AT_ONCE = 6
-COPIES = 2  # of the first IDENTITY on a link, which a last hop does not confirm
+MAX_SIMULTANEOUS_LINK_ATTEMPTS = 6
+IDENTITY_MESSAGE_COPIES = 2  # of the first IDENTITY on a link, which a last hop does not confirm
 
 
 @dataclass(slots=True)
@@ -33,7 +33,7 @@ class Neighbour:
     link: Link | None = None
     confirmed: bool = False  # the neighbour has answered our IDENTITY on this link
     retry_at: float = -math.inf
-    pause: float = FIRST_PAUSE
+    pause: float = INITIAL_RETRY_BACKOFF_S
 
     @property
     def is_linked(self) -> bool:
@@ -50,11 +50,11 @@ class StandingLinks:
         self._links = links
         self._directory_client = directory_client
         self._identity = identity
-        self._neighbours: dict[Whereabouts, Neighbour] = {}
-        self._timer = host.timer(self._tend)
+        self._neighbours: dict[AddressAndKey, Neighbour] = {}
+        self._timer = host.timer(self._retry_due_links)
         directory_client.listeners.append(self._choose_neighbours)
         links.on_opened = self._on_opened
-        listen(host, links, Heading.STANDING, self._on_confirmed)
+        listen(host, links, MessageType.STANDING, self._on_confirmed)
 
     @property
     def linked_anchors(self) -> int:
@@ -76,7 +76,7 @@ class StandingLinks:
             self._choose_neighbours(now)
 
     def _choose_neighbours(self, now: float) -> None:
-        wanted: dict[Whereabouts, Neighbour] = {}
+        wanted: dict[AddressAndKey, Neighbour] = {}
         if self.active:
             for member in self._directory_client.network.authorities:
                 wanted[member.address, member.key.link] = Neighbour(is_authority=True)
@@ -84,39 +84,39 @@ class StandingLinks:
                 for guard in Anchors(listed).of(relay_id(self._identity.public)):
                     wanted[guard.address, guard.key] = Neighbour(is_authority=False)
             self._timer.set(now)
-        for whereabouts, neighbour in self._neighbours.items():
-            if whereabouts in wanted:
-                wanted[whereabouts] = neighbour
+        for address_and_key, neighbour in self._neighbours.items():
+            if address_and_key in wanted:
+                wanted[address_and_key] = neighbour
             elif neighbour.link:
                 neighbour.link.standing = False
         self._neighbours = wanted
 
-    def _tend(self, now: float) -> None:
+    def _retry_due_links(self, now: float) -> None:
         due = [item for item in self._neighbours.items() if not item[1].is_linked and now >= item[1].retry_at]
         due.sort(key=lambda item: item[1].retry_at)
-        for (address, key), neighbour in due[:ATTEMPTS_AT_ONCE]:
-            neighbour.link = self._links.connect(address, key, now, gently=neighbour.is_authority)
+        for (address, key), neighbour in due[:MAX_SIMULTANEOUS_LINK_ATTEMPTS]:
+            neighbour.link = self._links.connect(address, key, now, low_retry=neighbour.is_authority)
             neighbour.link.standing = True
             neighbour.confirmed = False
             neighbour.retry_at = now + neighbour.pause
-            neighbour.pause = min(2 * neighbour.pause, MAX_PAUSE)
+            neighbour.pause = min(2 * neighbour.pause, MAX_RETRY_BACKOFF_S)
             if neighbour.link.is_open:
                 self._identify(neighbour.link, key, now)
         if self.active:
-            self._timer.set(now + FIRST_PAUSE)
+            self._timer.set(now + INITIAL_RETRY_BACKOFF_S)
 
     def _on_opened(self, link: Link, key: bytes, now: float) -> None:
         """Identifies us on every new link, so that last hops treat our circuits as a relay's too."""
         if neighbour := self._neighbours.get((link.address, key)):
             neighbour.confirmed = False
-        for _ in range(COPIES if self.active else 0):
+        for _ in range(IDENTITY_MESSAGE_COPIES if self.active else 0):
             self._identify(link, key, now)
 
     def _identify(self, link: Link, key: bytes, now: float) -> None:
-        link.send_message(Heading.IDENTITY, identity_message(self._identity, key, link.standing), now)
+        link.send_message(MessageType.IDENTITY, identity_message(self._identity, key, link.standing), now)
 
     def _on_confirmed(self, link: Link, reader: Reader, now: float) -> None:
         for neighbour in self._neighbours.values():
             if neighbour.link is link and not neighbour.confirmed:
                 neighbour.confirmed = True
-                neighbour.pause = FIRST_PAUSE
+                neighbour.pause = INITIAL_RETRY_BACKOFF_S

@@ -65,7 +65,7 @@ class RendezvousCircuit:
         if path is None:
             self._deadline.set(now + NO_PATH_PAUSE)
             return
-        path = circuits.paths.offload(path, now)
+        path = circuits.paths.with_outbound_middle(path, now)
         request = bytes([Request.WAIT]) + self._cookie
         self._circuit = circuits.build(
             path, request, now, on_open=self._opened, on_cell=self._receive, on_close=self._broke

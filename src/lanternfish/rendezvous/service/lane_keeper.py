@@ -42,7 +42,7 @@ class LaneKeeper:
             too_soon = guard.id in self._tests or now < lane.tested_at + MIN_TEST_GAP
             if not due or too_soon or self._circuits.wait(now):
                 continue
-            if path := paths.along(guard, now):
+            if path := paths.path_from_guard(guard, now):
                 lane.tested_at = now
                 self._tests[guard.id] = self._circuits.build(
                     path,

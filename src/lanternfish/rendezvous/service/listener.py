@@ -155,7 +155,7 @@ class Listener:
     def _path_to(self, rendezvous_point: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public:
             return (rendezvous_point,)
-        return self._circuits.paths.towards(rendezvous_point, now, self._circuits.busy)
+        return self._circuits.paths.path_to_rendezvous(rendezvous_point, now, self._circuits.busy)
 
     def _joined(self, join: Join, connection: Connection | None, now: float) -> None:
         offer = self._joins.pop(join)

@@ -4,22 +4,22 @@
 `piece_writer` commits it.
 """
 
+from lanternfish.swarm.download.availability_check import AvailabilityCheck
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.download import Download, store_queue
 from lanternfish.swarm.download.idle_pools import IdlePools
-from lanternfish.swarm.download.on_demand import OnDemand
+from lanternfish.swarm.download.on_demand import OnDemandFetcher
 from lanternfish.swarm.download.ping import Pinger
 from lanternfish.swarm.download.throttle import Throttle
-from lanternfish.swarm.download.witness import Witness
 
 __all__ = [
+    "AvailabilityCheck",
     "ConnectionPool",
     "Download",
     "IdlePools",
-    "OnDemand",
+    "OnDemandFetcher",
     "Pinger",
     "PoolOwner",
     "Throttle",
-    "Witness",
     "store_queue",
 ]

@@ -16,15 +16,19 @@ from lanternfish.onion import Circuit, Circuits
 from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.rendezvous.client import CircuitPool, Finder, Introducers, RendezvousCircuit
 from lanternfish.swarm import messages
-from lanternfish.swarm.download.connection import MAX_REST_WHEN_STRANDED, DownloadConnection, PeerState
+from lanternfish.swarm.download.connection import (
+    MAX_BACKOFF_WITHOUT_CONNECTIONS_S,
+    DownloadConnection,
+    PeerState,
+)
 from lanternfish.swarm.download.connection_state import Signal, State
 from lanternfish.swarm.download.multipath import Multipath
 from lanternfish.swarm.download.peer_list import PeerList
 from lanternfish.swarm.download.peer_ranking import rank
-from lanternfish.swarm.download.stall_recovery import TRIAL_TIME, StallRecovery
+from lanternfish.swarm.download.stall_recovery import PEER_TRIAL_TIMEOUT_S, StallRecovery
 from lanternfish.swarm.download.trace import Trace
 from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
-from lanternfish.swarm.messages import Down, Hello, Share, Up
+from lanternfish.swarm.messages import DownloaderMessage, FirstPieceShare, Hello, SeederMessage
 from lanternfish.swarm.wait import Wait
 from lanternfish.transport import Downlink
 from lanternfish.wire import Malformed, Reader
@@ -32,15 +36,17 @@ from lanternfish.wire import Malformed, Reader
 MAX_INVITATIONS = 16
 
 # Idle connections cost next to nothing, so this many may be kept on top of the pool's size.
-MAX_IDLE = 8
+MAX_IDLE_CONNECTIONS = 8
 
-FAILURES_WHEN_OUTDATED = 4  # then any record of the peer's is as likely to work as the one we have
+FAILURES_BEFORE_DESCRIPTOR_REFRESH = (
+    4  # then any record of the peer's is as likely to work as the one we have
+)
 
 # Messages about holdings can overtake each other, and leave us believing for good that a peer lacks a piece.
 # So while every connection is idle, peers are asked for their holdings again at this interval.
-RECOUNT_INTERVAL = 15.0
+HOLDINGS_REFRESH_INTERVAL_S = 15.0
 
-_CHUNK = int(Down.CHUNK)  # looked up once, not for every chunk
+_CHUNK = int(SeederMessage.CHUNK)  # looked up once, not for every chunk
 
 
 class PoolOwner(Protocol):
@@ -48,7 +54,7 @@ class PoolOwner(Protocol):
 
     def wants_manifest(self) -> bool: ...
 
-    def first_share(self, peer: PeerState, now: float) -> Share | None:
+    def first_piece_request(self, peer: PeerState, now: float) -> FirstPieceShare | None:
         """What to ask of that peer in the hello."""
 
     def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
@@ -96,7 +102,7 @@ class ConnectionPool:
         self._owner = owner
         self._secret = host.random.randbytes(32)
         self._invited: dict[RendezvousCircuit, PeerState] = {}
-        self._recount_at = now
+        self._refresh_holdings_at = now
         self._invite_soon = host.timer(self._invite)
         self._circuit_pool = CircuitPool(host, circuits) if circuit_pool is None else circuit_pool
         self._circuit_pool.on_ready = self._invite
@@ -115,11 +121,11 @@ class ConnectionPool:
     def peers(self) -> list[PeerState]:
         return [peer for peer in self._peer_list.peers.values() if peer.connections]
 
-    def leave_out(self, key: bytes) -> None:
+    def ignore_own_key(self, key: bytes) -> None:
         """For our own record, which lookups bring like any other."""
         self._peer_list.own_key = key
 
-    def affords_copies(self, now: float) -> bool:
+    def allows_redundant_requests(self, now: float) -> bool:
         """Asking twice saves a round trip. That is not worth it where relays' bytes are scarce."""
         return self.multipath.relays_have_room and not self._circuits.budget.strained(now)
 
@@ -137,7 +143,7 @@ class ConnectionPool:
             return Wait("lookup", self._finder.waiting, self._finder.interval)
         if not self.connections:
             cause = f"none of {len(self._peer_list.peers)} known seeders has answered yet"
-            return Wait("meeting", cause, MAX_REST_WHEN_STRANDED)
+            return Wait("meeting", cause, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
         cause = "no seeder that we can reach is sending the missing pieces"
         return Wait("transfer", cause, self._finder.interval)
 
@@ -153,7 +159,7 @@ class ConnectionPool:
         late = self._late_invitations(now)
         for peer in self._peer_list.peers.values():
             peer.count_late(late.count(peer))
-        self._recount_holdings(now)
+        self._refresh_holdings(now)
         self._stall_recovery.review(self._peer_list.peers.values(), self.connections, now)
         self._finder.alarmed = self._stall_recovery.alarmed
         self._invite(now)
@@ -221,19 +227,19 @@ class ConnectionPool:
         if worst := self.multipath.worst_surplus(active, bool(self._candidates(now)), now):
             surplus.append(worst)
         longest_idle = min(idle, key=lambda connection: connection.had_work_at, default=None)
-        if longest_idle and self._should_make_way(longest_idle, now):
-            longest_idle.peer.made_way(now)
+        if longest_idle and self._should_evict_idle(longest_idle, now):
+            longest_idle.peer.evicted_as_idle(now)
             surplus.append(longest_idle)
         # A stalled download opens connections far beyond its size. Those that bring nothing make room.
-        excess = len(self.connections) - len(surplus) - self.multipath.size - MAX_IDLE
+        excess = len(self.connections) - len(surplus) - self.multipath.size - MAX_IDLE_CONNECTIONS
         useless = [
             connection
             for connection in self.connections
-            if not connection.delivered and now > connection.opened_at + TRIAL_TIME
+            if not connection.delivered and now > connection.opened_at + PEER_TRIAL_TIMEOUT_S
         ]
         return surplus + useless[: max(0, excess)]
 
-    def _should_make_way(self, idle: DownloadConnection, now: float) -> bool:
+    def _should_evict_idle(self, idle: DownloadConnection, now: float) -> bool:
         if self.multipath.fixed or idle.asked or now <= idle.had_work_at + self._tuning.max_idle_time:
             return False
         return any(not peer.connections for peer in self._peer_list.available(False, now))
@@ -282,17 +288,17 @@ class ConnectionPool:
             # Another of our guards is judged by the connections that begin at it, and not as a later hop.
             if relay in other_guards or any(relay in connection.circuit.path for connection in sound):
                 continue
-            self._circuits.paths.doubt(relay, now)
+            self._circuits.paths.penalise(relay, now)
             # A guard is a suspect only if our own link to it shows trouble too, which is stronger evidence.
             if relay is guard:
-                self._circuits.paths.doubt(relay, now)
+                self._circuits.paths.penalise(relay, now)
                 self._circuit_pool.avoid(relay, now)
 
-    def _recount_holdings(self, now: float) -> None:
+    def _refresh_holdings(self, now: float) -> None:
         if not self._all_idle():
-            self._recount_at = now + RECOUNT_INTERVAL
-        elif now >= self._recount_at:
-            self._recount_at = now + RECOUNT_INTERVAL
+            self._refresh_holdings_at = now + HOLDINGS_REFRESH_INTERVAL_S
+        elif now >= self._refresh_holdings_at:
+            self._refresh_holdings_at = now + HOLDINGS_REFRESH_INTERVAL_S
             for connection in self.connections:
                 if connection.watching:
                     connection.watch(now)
@@ -308,7 +314,7 @@ class ConnectionPool:
             return vacancies
         states = Counter(connection.state for connection in self.connections)
         leaving = len(self._late_invitations(now)) + states[State.SUSPECT] + states[State.DRAINING]
-        return vacancies + min(states[State.IDLE], MAX_IDLE) + min(leaving, size)
+        return vacancies + min(states[State.IDLE], MAX_IDLE_CONNECTIONS) + min(leaving, size)
 
     def _in_use(self) -> list[Circuit]:
         lasting = [connection.circuit for connection in self.connections if connection.takes_requests]
@@ -328,9 +334,9 @@ class ConnectionPool:
             if not (peer and (rendezvous := spares.take(peer.descriptor, self._in_use(), now))):
                 break
             self._send_invitation(rendezvous, peer, now)
-        self._restock(now)
+        self._replenish_circuit_pool(now)
 
-    def _restock(self, now: float) -> None:
+    def _replenish_circuit_pool(self, now: float) -> None:
         known = [peer for peer in self._peer_list.peers.values() if not peer.banned]
         vacancies = max(0, self._vacancies(now))
         wanted = min(self.multipath.size // self._tuning.connections_per_spare, self._tuning.max_spares)
@@ -345,13 +351,13 @@ class ConnectionPool:
 
     def _send_invitation(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
         hello = Hello(
-            token=derive(self._secret, peer.descriptor.key, messages.TOKEN),
-            fair_rate=messages.coarse(2 * self.multipath.typical_rate),
+            token=derive(self._secret, peer.descriptor.key, messages.DOWNLOAD_TOKEN_SIZE),
+            fair_rate=messages.round_up_rate(2 * self.multipath.typical_rate),
             rtt=rendezvous.circuit.rtt,
             watch=not peer.connections and not peer.invitations,
             wants_manifest=self._owner.wants_manifest() and not self._is_enclosed(peer),
             seeds=self.seeds,
-            share=self._owner.first_share(peer, now),
+            share=self._owner.first_piece_request(peer, now),
         )
         # An invitation through an open connection saves a circuit to one of the peer's introduction points.
         carriers = [each for each in peer.connections if each.can_carry_invitation(now) and not peer.failures]
@@ -379,14 +385,14 @@ class ConnectionPool:
 
     def _introduce(self, connection: DownloadConnection, introduction: bytes, now: float) -> None:
         if connection in self.connections:
-            connection.tell(Up.INTRODUCE, now, introduction, urgent=True)
+            connection.tell(DownloaderMessage.INTRODUCE, now, introduction, urgent=True)
 
     def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
         if peer := self._invited.pop(rendezvous, None):
             peer.unanswered(now)
             # If busy relays refused the introduction, waiting longer helps, but another lookup would not.
             was_refused = self._circuits.budget.strained(now) and not rendezvous.is_delivered
-            if peer.failures >= FAILURES_WHEN_OUTDATED and not was_refused:
+            if peer.failures >= FAILURES_BEFORE_DESCRIPTOR_REFRESH and not was_refused:
                 self._finder.forget(peer.descriptor.key)
 
     def _on_open(self, rendezvous: RendezvousCircuit, established: Connection, now: float) -> None:

@@ -11,7 +11,7 @@ from lanternfish.manifest import BadManifest, Manifest, ShareUri
 from lanternfish.store import Destination, PieceSet, PieceStore, StoreError
 from lanternfish.store.reuse import ReuseBatch
 from lanternfish.swarm import bits
-from lanternfish.swarm.disk_queue import DISK_RETRY, DiskQueue
+from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S, DiskQueue
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.fetch import Fetch
 from lanternfish.swarm.download.piece_writer import PieceWriter
@@ -20,10 +20,10 @@ from lanternfish.swarm.upload.seeding import Seeding
 from lanternfish.swarm.wait import Wait
 from lanternfish.wire.sizes import CHUNK
 
-WATCH_INTERVAL = 1.0
+PROGRESS_CHECK_INTERVAL_S = 1.0
 
 # A pause is explained once it has lasted this long.
-STALL_REPORT_DELAY = 4.0
+STALL_REPORT_DELAY_S = 4.0
 
 NewSeeding = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
@@ -54,7 +54,7 @@ class Download:
         self.held = PieceSet()
         self.saved: Path | None = None
         self.closed = False
-        self.bell: Timer | None = None  # the owner's timer, which is fired whenever there is news
+        self.news_timer: Timer | None = None  # the owner's timer, which is fired whenever there is news
         self.active_at = now  # when it last progressed, or waited for anything but seeders
         self.verified_bytes = self.total_bytes = 0
         self._host = host
@@ -81,7 +81,7 @@ class Download:
         self._rate = 0.0
         self._chunks_seen, self._moved_at = 0, now
         self._waiting: Wait | None = None
-        self._timer = host.timer(self._watch, now + WATCH_INTERVAL)
+        self._timer = host.timer(self._check_progress, now + PROGRESS_CHECK_INTERVAL_S)
         self._disk_queue.run(destination.stored_manifest, self._on_stored_manifest)
 
     def choose(self, files: Collection[int] | None, now: float) -> None:
@@ -130,7 +130,7 @@ class Download:
             self._on_manifest(manifest, now)
         elif self.fetch:
             if self._destination.replace:  # the manifest may be most of what an update fetches
-                self.fetch.be_thrifty()
+                self.fetch.disable_endgame()
             self.fetch.wants_every_piece = self._files is None
             self.fetch.want_manifest()
 
@@ -177,7 +177,7 @@ class Download:
         if self._new_seeding:
             self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._piece_writer.forget)
             if self.fetch:
-                self.fetch.pool.leave_out(self.seeding.key)
+                self.fetch.pool.ignore_own_key(self.seeding.key)
 
     def _want(self, pieces: Collection[int], now: float) -> None:
         assert self.manifest
@@ -199,7 +199,7 @@ class Download:
         assert self.manifest and self._piece_writer
         self.fetch = self.fetch or self._new_fetch(now)
         self._moved_at = self.active_at = now
-        self.fetch.be_thrifty()
+        self.fetch.disable_endgame()
         self.fetch.want_heads(self.manifest, step.probes, self._piece_writer.hear_head, now)
         self._want(step.absent, now)
         if step.stored:
@@ -224,7 +224,7 @@ class Download:
         if self.seeding:
             self.seeding.lose(bits.of(pieces))
 
-    def on_sound(self, pieces: list[int], now: float) -> None:
+    def on_found_intact(self, pieces: list[int], now: float) -> None:
         """Called for pieces that failed while being served, and then passed a second reading."""
         if self.seeding:
             self.seeding.gain(bits.of(pieces), now)
@@ -265,11 +265,11 @@ class Download:
         self.verified_bytes += gained
         self._report("progress", verified_bytes=self.verified_bytes, total_bytes=self.total_bytes)
 
-    def _watch(self, now: float) -> None:
+    def _check_progress(self, now: float) -> None:
         """Keeps the rate up to date, and explains any wait when its cause changes."""
-        self._timer.set(now + WATCH_INTERVAL)
+        self._timer.set(now + PROGRESS_CHECK_INTERVAL_S)
         chunks = self.fetch.table.received_chunks if self.fetch else 0
-        self._rate += ((chunks - self._chunks_seen) * CHUNK / WATCH_INTERVAL - self._rate) / 2
+        self._rate += ((chunks - self._chunks_seen) * CHUNK / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now
         # Chunks count as progress, since on a slow line a manifest or a piece can take minutes to arrive.
@@ -278,10 +278,10 @@ class Download:
             self.active_at = now
         waiting = None
         if self._disk_queue.trouble:
-            waiting = Wait("disk", self._disk_queue.trouble, DISK_RETRY)
+            waiting = Wait("disk", self._disk_queue.trouble, DISK_RETRY_INTERVAL_S)
         elif all_here and not self.saved:
             waiting = Wait("checking", "making sure that the stored pieces are intact")
-        elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY:
+        elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:
             waiting = self.fetch.pool.waiting(now)
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
@@ -289,5 +289,5 @@ class Download:
 
     def _report(self, event: str, **fields: object) -> None:
         self._host.report(event, link=str(self.uri), **fields, **self.labels)
-        if self.bell:
-            self.bell.set(0)
+        if self.news_timer:
+            self.news_timer.set(0)

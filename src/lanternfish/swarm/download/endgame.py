@@ -10,75 +10,100 @@ from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.request_table import RequestTable
 
-MARGIN = 3  # spare chunks cover the expected losses and this many standard deviations more
-MIN_LOSS, MAX_LOSS = 0.17, 0.5
-UNPROVEN_SHARE = 56  # chunks of one parcel for a new connection, which leaves some for those about to open
-MAX_COPIED, COPIES = 48, 3  # without parity, so few missing chunks are asked of the fastest few connections
-OVERDUE = 5  # round trips of our own circuit. A request that is so late is no longer counted on
+LOSS_MARGIN_SIGMAS = 3  # spare chunks cover the expected losses and this many standard deviations more
+MIN_ASSUMED_LOSS, MAX_ASSUMED_LOSS = 0.17, 0.5
+MAX_SLOW_START_CHUNKS_PER_PARCEL = (
+    56  # chunks of one parcel for a new connection, which leaves some for those about to open
+)
+MAX_DUPLICATED_CHUNKS, DUPLICATE_REQUEST_CONNECTIONS = (
+    48,
+    3,
+)  # without parity, so few missing chunks are asked of the fastest few connections
+REQUEST_OVERDUE_RTTS = 5  # round trips of our own circuit. A request that is so late is no longer counted on
 
 # The open parcels are insured once all that they lack would take this long, or less on crowded relays.
-LAST_SECONDS, LAST_SECONDS_IF_CROWDED, LAST_CHUNKS = 1.5, 0.15, 4
-RUSH_PARCELS = 3  # of those that a player waits for. A browser wants about this many before it plays
+ENDGAME_THRESHOLD_S, CROWDED_ENDGAME_THRESHOLD_S, ENDGAME_THRESHOLD_CHUNKS = 1.5, 0.15, 4
+MAX_URGENT_PARCELS = 3  # of those that a player waits for. A browser wants about this many before it plays
 
 # A new connection's rate is a guess, so it takes work only from one that has this part of that rate. If it
 # took none, it could never prove itself while a liar held all that is left.
-STALLED = 0.125
-MOST = 0.6  # of a parcel. It is over a half, so that one cannot move back and forth between connections
+STALLED_RATE_FRACTION = 0.125
+PARCEL_MAJORITY_FRACTION = (
+    0.6  # of a parcel. It is over a half, so that one cannot move back and forth between connections
+)
 
 
-def end_game(table: RequestTable, connections: list[DownloadConnection], roomy: bool, now: float) -> None:
+def end_game(
+    table: RequestTable, connections: list[DownloadConnection], relays_have_room: bool, now: float
+) -> None:
     """Rebalances the work once every parcel has been started, so that the last chunk arrives soonest."""
     for connection in connections:
         slowest = max(connections, key=DownloadConnection.finish_time)
-        if connection.is_proven or STALLED * connection.rate > slowest.rate:
-            _help(table, connection, slowest, now)
-    seconds = LAST_SECONDS if roomy else LAST_SECONDS_IF_CROWDED
+        if connection.is_proven or STALLED_RATE_FRACTION * connection.rate > slowest.rate:
+            _steal_work(table, connection, slowest, now)
+    seconds = ENDGAME_THRESHOLD_S if relays_have_room else CROWDED_ENDGAME_THRESHOLD_S
     lacking = sum(partial_piece.lacking for partial_piece in table.open.values())
-    if lacking <= LAST_CHUNKS + seconds * sum(connection.rate for connection in connections):
+    if lacking <= ENDGAME_THRESHOLD_CHUNKS + seconds * sum(connection.rate for connection in connections):
         for partial_piece in table.open.values():
-            _insure(table, connections, partial_piece, now)
+            _request_redundant_chunks(table, connections, partial_piece, now)
 
 
-def rush(table: RequestTable, connections: list[DownloadConnection], awaited: list[int], now: float) -> None:
+def prioritise_playback(
+    table: RequestTable, connections: list[DownloadConnection], awaited: list[int], now: float
+) -> None:
     """Spreads a player's next parcels over all connections, ahead of their other work, and insures them."""
     if table.throttle.rate is not None:
         return  # the spare chunks would use up what the limit allows
-    awaited = awaited[:RUSH_PARCELS]
+    awaited = awaited[:MAX_URGENT_PARCELS]
     for number in awaited:
         if table.picker.unstarted >> number & 1 and table.has_room:
             table.start(number)
         if piece := table.open.get(number):
-            _insure(table, connections, piece, now)
-            for connection in connections if piece.lacking > MOST * len(piece.chunks) else []:
+            _request_redundant_chunks(table, connections, piece, now)
+            for connection in (
+                connections if piece.lacking > PARCEL_MAJORITY_FRACTION * len(piece.chunks) else []
+            ):
                 if connection.due_at.get(number, 0) > now + connection.receiver.rtt:
-                    _make_way(table, connection, awaited)
+                    _cancel_other_parcels(table, connection, awaited)
                     connection.due_at[number] = now + connection.receiver.rtt
 
 
-def _insure(table: RequestTable, holders: list[DownloadConnection], piece: PartialPiece, now: float) -> None:
+def _request_redundant_chunks(
+    table: RequestTable, holders: list[DownloadConnection], piece: PartialPiece, now: float
+) -> None:
     """Asks for so many chunks that the parcel should be complete without any repair."""
     number = piece.number
-    holders = [each for each in holders if each.peer.has >> number & 1 and not piece.tainted]
-    holders = [each for each in holders if now < each.due_at.get(number, now) + OVERDUE * each.circuit.rtt]
-    loss = min(max(MIN_LOSS, sum(each.receiver.loss / len(holders) for each in holders)), MAX_LOSS)
-    needed = math.ceil((piece.lacking + MARGIN * math.sqrt(piece.lacking * loss)) / (1 - loss))
+    holders = [each for each in holders if each.peer.has >> number & 1 and not piece.failed_verification]
+    holders = [
+        each
+        for each in holders
+        if now < each.due_at.get(number, now) + REQUEST_OVERDUE_RTTS * each.circuit.rtt
+    ]
+    loss = min(
+        max(MIN_ASSUMED_LOSS, sum(each.receiver.loss / len(holders) for each in holders)), MAX_ASSUMED_LOSS
+    )
+    needed = math.ceil((piece.lacking + LOSS_MARGIN_SIGMAS * math.sqrt(piece.lacking * loss)) / (1 - loss))
     asked = {each: each.asked.get(number, 0).bit_count() for each in holders}
-    takers = [each for each in holders if each.is_proven or asked[each] < UNPROVEN_SHARE]
+    takers = [each for each in holders if each.is_proven or asked[each] < MAX_SLOW_START_CHUNKS_PER_PARCEL]
     for connection in takers:
         share = (needed - sum(asked.values())) * connection.rate / sum(each.rate for each in takers)
-        room = math.inf if connection.is_proven else UNPROVEN_SHARE - asked[connection]
+        room = math.inf if connection.is_proven else MAX_SLOW_START_CHUNKS_PER_PARCEL - asked[connection]
         count = math.ceil(max(0, min(share, room)))
         chunks = bits.head(piece.free, count)
         if connection.has_parity and piece.unasked_parity:
             chunks |= bits.tail(piece.unasked_parity, count - chunks.bit_count())
-        elif count and piece.lacking <= MAX_COPIED and connection in holders[:COPIES]:
+        elif (
+            count
+            and piece.lacking <= MAX_DUPLICATED_CHUNKS
+            and connection in holders[:DUPLICATE_REQUEST_CONNECTIONS]
+        ):
             chunks = piece.missing & ~connection.asked.get(number, 0)
         if chunks:
             table.ask(connection, piece, chunks, now)
             connection.urgent = True
 
 
-def _help(
+def _steal_work(
     table: RequestTable, connection: DownloadConnection, slowest: DownloadConnection, now: float
 ) -> None:
     """Moves work from the end of the longest backlog, for as long as it would arrive sooner here."""
@@ -88,8 +113,10 @@ def _help(
             continue
         lead = slowest.finish_time() - connection.finish_time(1) - connection.receiver.rtt / 2
         count = lead / (1 / connection.rate + 1 / slowest.rate)
-        if partial_piece.tainted:  # It stays with one connection, so it moves whole if most of it should.
-            count = chunks.bit_count() * (count > MOST * chunks.bit_count())
+        if (
+            partial_piece.failed_verification
+        ):  # It stays with one connection, so it moves whole if most of it should.
+            count = chunks.bit_count() * (count > PARCEL_MAJORITY_FRACTION * chunks.bit_count())
         count = int(min(count, connection.max_outstanding - connection.outstanding))
         if count < 1:
             return
@@ -98,7 +125,7 @@ def _help(
             slowest.cancel(number, chunks)
 
 
-def _make_way(table: RequestTable, connection: DownloadConnection, awaited: list[int]) -> None:
+def _cancel_other_parcels(table: RequestTable, connection: DownloadConnection, awaited: list[int]) -> None:
     """Takes back other parcels, but for what is already on its way. A seeder works in the order of asking."""
     in_flight = int(connection.rate * connection.receiver.rtt / 2)
     for number, chunks in [each for each in connection.asked.items() if each[0] not in awaited]:

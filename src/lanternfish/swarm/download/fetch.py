@@ -16,26 +16,26 @@ from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.first_piece import FirstPiece
 from lanternfish.swarm.download.manifest_turns import ManifestDeadline, ManifestTurns
 from lanternfish.swarm.download.partial_piece import PartialPiece
-from lanternfish.swarm.download.picker import Picker
+from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import Scheduler
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.messages import (
     CHUNKS_IN_PARCEL,
     EVERYTHING,
-    PARITY,
-    Share,
+    PARITY_PARCEL_OFFSET,
+    FirstPieceShare,
     chunk_count,
     manifest_parts,
 )
 from lanternfish.wire import parity
 from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
-ASSIGN_INTERVAL = 0.1
-REVIEW_INTERVAL = 0.3
+ASSIGN_INTERVAL_S = 0.1
+REVIEW_INTERVAL_S = 0.3
 
 # A manifest this small is asked for in every invitation, which saves a round trip.
-SMALL_MANIFEST = 16 * CHUNK
+SMALL_MANIFEST_BYTES = 16 * CHUNK
 
 
 class Fetch:
@@ -63,7 +63,7 @@ class Fetch:
         self._turns: ManifestTurns | None = None  # once a manifest has proved wrong, or is overdue
         self._closed = False
         self._review_at = now
-        self.table = RequestTable(Picker(host.random, seeding), throttle, self._size_of)
+        self.table = RequestTable(PiecePicker(host.random, seeding), throttle, self._size_of)
         self._scheduler = Scheduler(self.table)
         self._first_piece = FirstPiece(self.table)
         self.wants_every_piece = False  # if so, a piece may be asked for before the manifest is known
@@ -94,9 +94,9 @@ class Fetch:
         self._scheduler.awaited = []
         self.want(manifest, bits.of(pieces), now)
 
-    def be_thrifty(self) -> None:
+    def disable_endgame(self) -> None:
         """For an owner that wants a few pieces at a time: an endgame for each lot would double the cost."""
-        self._scheduler.thrifty = True
+        self._scheduler.endgame_disabled = True
 
     def prefer(self, pieces: Iterable[int]) -> None:
         numbers = [piece + self._parts for piece in pieces]
@@ -118,13 +118,13 @@ class Fetch:
         self.pool.on_released(now)
 
     def wants_manifest(self) -> bool:
-        return self._manifest_parts is not None and self._uri.manifest_size <= SMALL_MANIFEST
+        return self._manifest_parts is not None and self._uri.manifest_size <= SMALL_MANIFEST_BYTES
 
-    def first_share(self, peer: PeerState, now: float) -> Share | None:
+    def first_piece_request(self, peer: PeerState, now: float) -> FirstPieceShare | None:
         is_able = peer.descriptor.complete and peer.descriptor.has_parity and parity.AVAILABLE
-        is_sparing = self.table.throttle.rate or not self.pool.affords_copies(now)
+        is_sparing = self.table.throttle.rate or not self.pool.allows_redundant_requests(now)
         # A hello has no forward secrecy, so it must not name a piece that depends on the reader's interests.
-        is_whole = self.wants_every_piece and self.wants_manifest() and not self._scheduler.thrifty
+        is_whole = self.wants_every_piece and self.wants_manifest() and not self._scheduler.endgame_disabled
         if not (is_able and is_whole) or is_sparing or self.pool.connections:
             return None
         # Downloaders who seed begin with different pieces, so that they have something for each other.
@@ -141,11 +141,11 @@ class Fetch:
     def on_chunk(
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
     ) -> None:
-        if connection in self._first_piece.waiting and number % PARITY >= self._parts:
+        if connection in self._first_piece.waiting and number % PARITY_PARCEL_OFFSET >= self._parts:
             self._first_piece.hold(connection, (number, index, chunk))
             return
-        if number >= PARITY:
-            number, index = number - PARITY, index + CHUNKS_IN_PARCEL
+        if number >= PARITY_PARCEL_OFFSET:
+            number, index = number - PARITY_PARCEL_OFFSET, index + CHUNKS_IN_PARCEL
         if whole := self.table.receive(connection, number, index, chunk):
             self._on_whole(whole)
 
@@ -153,7 +153,7 @@ class Fetch:
         peer = connection.peer
         # A peer that claimed millions of pieces would make every operation on its holdings slow.
         real = bits.first(self._parts + self._manifest.piece_count) if self._manifest else EVERYTHING
-        peer.bound_holdings(bits.first(self._parts), real)
+        peer.clamp_holdings(bits.first(self._parts), real)
         self.table.release(connection, ~peer.has)
         self._timer.set_by(now)
 
@@ -168,24 +168,24 @@ class Fetch:
         return size(number - self._parts)
 
     def _tick(self, now: float) -> None:
-        self._timer.set(now + ASSIGN_INTERVAL)
+        self._timer.set(now + ASSIGN_INTERVAL_S)
         if self._manifest:
             for connection in list(self._first_piece.waiting):
                 for held in self._first_piece.enter(connection, self._manifest, now):
                     self.on_chunk(connection, *held, now)
         if now >= self._review_at:
-            self._review_at = now + REVIEW_INTERVAL
+            self._review_at = now + REVIEW_INTERVAL_S
             peers, picker = self.pool.peers, self.table.picker
-            picker.survey([s.has for s in peers], [s.taken for s in peers])
+            picker.count_availability([s.has for s in peers], [s.taken for s in peers])
             for peer in peers:
-                peer.surveyed(picker.has_rarities(peer.has))
+                peer.set_irreplaceable(picker.has_unique_pieces(peer.has))
             if self._manifest and not self.table.parcels_left:
                 self.pool.rest(now)
             else:
                 self.pool.review(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
         if self._manifest_parts is not None:
             self._give_turns(now)
-        self._scheduler.roomy = self.pool.affords_copies(now)
+        self._scheduler.relays_have_room = self.pool.allows_redundant_requests(now)
         self._scheduler.assign(self.pool.connections, now)
 
     def _on_whole(self, partial_piece: PartialPiece) -> None:

@@ -8,7 +8,7 @@ leave before the manifest is known, so what they bring is held here until the re
 from lanternfish.manifest import Manifest
 from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.request_table import RequestTable
-from lanternfish.swarm.messages import MAX_SHARE_CHUNKS, SHARES, Share, manifest_parts
+from lanternfish.swarm.messages import FIRST_PIECE_SHARES, MAX_SHARE_CHUNKS, FirstPieceShare, manifest_parts
 
 Chunk = tuple[int, int, bytes]  # the parcel's number, the chunk's index, and its bytes
 
@@ -22,12 +22,12 @@ class FirstPiece:
         self._piece: int | None = None
         self._shares = 0
 
-    def next_share(self, piece: int) -> Share | None:
+    def next_share(self, piece: int) -> FirstPieceShare | None:
         """The share for the next hello. All are of the piece that the first call names."""
         if self._piece is None:
             self._piece = piece
         self._shares += 1
-        return Share(self._piece, self._shares) if self._shares <= SHARES else None
+        return FirstPieceShare(self._piece, self._shares) if self._shares <= FIRST_PIECE_SHARES else None
 
     def hold(self, connection: DownloadConnection, chunk: Chunk) -> None:
         if len(self.waiting[connection]) < MAX_SHARE_CHUNKS:
@@ -45,7 +45,7 @@ class FirstPiece:
         is_head = partial_piece and partial_piece.size < manifest.parcel_size(
             number - manifest_parts(manifest.uri)
         )
-        if partial_piece and not partial_piece.tainted and not is_head:
+        if partial_piece and not partial_piece.failed_verification and not is_head:
             useful = chunks & (partial_piece.missing | partial_piece.unasked_parity)
             if useful:
                 table.ask(connection, partial_piece, useful, now)

@@ -8,9 +8,9 @@ from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
 from lanternfish.swarm.download.connection_pool import ConnectionPool
 
-LINGER = 60.0
+IDLE_POOL_LIFETIME_S = 60.0
 MAX_IDLE_POOLS = 4  # beyond it, the one that has been idle longest is closed
-REVIEW_INTERVAL = 2.0
+REVIEW_INTERVAL_S = 2.0
 
 
 class IdlePools:
@@ -23,7 +23,7 @@ class IdlePools:
     def keep(self, uri: ShareUri, pool: ConnectionPool, now: float) -> None:
         if earlier := self.take(uri):
             earlier.close(now)
-        self._pools[uri] = pool, now + LINGER
+        self._pools[uri] = pool, now + IDLE_POOL_LIFETIME_S
         self._timer.set(now)
 
     def take(self, uri: ShareUri) -> ConnectionPool | None:
@@ -41,4 +41,4 @@ class IdlePools:
             else:
                 pool.rest(now)
         if self._pools:
-            self._timer.set(now + REVIEW_INTERVAL)
+            self._timer.set(now + REVIEW_INTERVAL_S)

@@ -16,14 +16,16 @@ from lanternfish.swarm.download.peer_list import MAX_PEERS
 # The second half of a manifest is overdue once it has taken this many times as long as the first, and these
 # seconds more. Beginning again with one peer then costs less than has been wasted already.
 OVERDUE_FACTOR = 2.0
-OVERDUE_SLACK = 10.0
+OVERDUE_SLACK_S = 10.0
 
 # A turn ends after this long, or after this long without a chunk. Both double with each turn that the same
 # peer has failed to use, so that a slow but honest peer is given enough time in the end.
-FIRST_TURN = 8.0
-FIRST_SILENCE = 3.0
-MAX_SILENCE = 24.0
-MAX_DOUBLINGS = 10  # the longest turn, of over two hours, is enough for the largest manifest on a slow path
+INITIAL_TURN_TIMEOUT_S = 8.0
+INITIAL_SILENCE_TIMEOUT_S = 3.0
+MAX_SILENCE_TIMEOUT_S = 24.0
+MAX_TIMEOUT_DOUBLINGS = (
+    10  # the longest turn, of over two hours, is enough for the largest manifest on a slow path
+)
 
 
 class ManifestDeadline:
@@ -38,7 +40,7 @@ class ManifestDeadline:
         if received:
             self._began_at = min(self._began_at, now)
         if received >= self._half:
-            self._due_at = min(self._due_at, now + OVERDUE_FACTOR * (now - self._began_at) + OVERDUE_SLACK)
+            self._due_at = min(self._due_at, now + OVERDUE_FACTOR * (now - self._began_at) + OVERDUE_SLACK_S)
         return now > self._due_at
 
 
@@ -66,7 +68,7 @@ class ManifestTurns:
         if holder and holder in connected and (len(connected) == 1 or not self._is_over(holder, now)):
             return holder
         if holder in self._failures:
-            self._failures[holder] = min(self._failures.pop(holder) + 1, MAX_DOUBLINGS)
+            self._failures[holder] = min(self._failures.pop(holder) + 1, MAX_TIMEOUT_DOUBLINGS)
         self._holder = next((peer for peer in self._failures if peer in connected), None)
         self._began_at = self._heard_at = now
         trim(self._failures, MAX_PEERS)
@@ -78,5 +80,5 @@ class ManifestTurns:
 
     def _is_over(self, holder: PeerState, now: float) -> bool:
         scale = 1 << self._failures.get(holder, 0)
-        is_silent = now > self._heard_at + min(FIRST_SILENCE * scale, MAX_SILENCE)
-        return is_silent or now > self._began_at + FIRST_TURN * scale
+        is_silent = now > self._heard_at + min(INITIAL_SILENCE_TIMEOUT_S * scale, MAX_SILENCE_TIMEOUT_S)
+        return is_silent or now > self._began_at + INITIAL_TURN_TIMEOUT_S * scale

@@ -11,10 +11,10 @@ from lanternfish.swarm.download.fetch import Fetch
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.wait import Wait
 
-MAX_CACHED = 128  # pieces, or 32 MiB; the one that was used longest ago makes way
+MAX_CACHED_PIECES = 128  # pieces, or 32 MiB; the one that was used longest ago makes way
 
 
-class OnDemand:
+class OnDemandFetcher:
     """Calls `on_news` when the manifest or a piece has arrived, and when the collection is refused."""
 
     def __init__(
@@ -45,7 +45,7 @@ class OnDemand:
             on_manifest=self._on_encoded_manifest,
             on_piece=self._on_piece,
         )
-        self._fetch.be_thrifty()
+        self._fetch.disable_endgame()
         if manifest is None:
             self._fetch.want_manifest()
 
@@ -90,6 +90,6 @@ class OnDemand:
         self._fetch.table.finish()
         self._asked.discard(piece)
         self._cache[piece] = parcel
-        if len(self._cache) > MAX_CACHED:
+        if len(self._cache) > MAX_CACHED_PIECES:
             del self._cache[next(iter(self._cache))]
         self._on_news(now)

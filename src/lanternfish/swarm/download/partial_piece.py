@@ -9,9 +9,11 @@ from lanternfish.wire import parity
 from lanternfish.wire.sizes import CHUNK
 
 # Chunks kept as evidence from failed checks, to find a liar. Beyond this the oldest are forgotten.
-MAX_SUSPECTS = 512
+MAX_SUSPECT_CHUNKS = 512
 
-FIRST_TURN = 5.0  # the seconds that a peer has for a parcel that failed its check, before another gets it
+INITIAL_REFETCH_TIMEOUT_S = (
+    5.0  # the seconds that a peer has for a parcel that failed its check, before another gets it
+)
 
 
 class PartialPiece:
@@ -20,6 +22,7 @@ class PartialPiece:
     __slots__ = (
         "chunks",
         "connections",
+        "failed_verification",
         "free",
         "held_for",
         "lacking",
@@ -29,7 +32,6 @@ class PartialPiece:
         "senders",
         "size",
         "suspects",
-        "tainted",
         "unasked_parity",
     )
 
@@ -45,7 +47,7 @@ class PartialPiece:
         self.unasked_parity = PARITY_SET
         self.free = self.missing  # missing, and not expected from anyone
         self.connections: list[DownloadConnection] = []  # those that were asked for some of it
-        self.tainted = False  # it has failed a check
+        self.failed_verification = False  # it has failed a check
         self.held_for: dict[PeerState, float] = defaultdict(float)  # seconds since then, by peer
         self.suspects: list[tuple[int, PeerState, bytes]] = []
 
@@ -53,11 +55,13 @@ class PartialPiece:
     def untouched(self) -> bool:
         """Whether nothing has arrived, and nothing is expected."""
         asked = any(self.number in connection.asked for connection in self.connections)
-        return not (asked or self.tainted or self.parity) and self.free == bits.first(len(self.chunks))
+        return not (asked or self.failed_verification or self.parity) and self.free == bits.first(
+            len(self.chunks)
+        )
 
     def is_turn_over(self, holder: PeerState, successor: PeerState) -> bool:
         """Whether the holder has had its chance. Turns grow, so that slow peers still finish a parcel."""
-        return self.held_for.get(holder, 0) > 2 * self.held_for.get(successor, 0) + FIRST_TURN
+        return self.held_for.get(holder, 0) > 2 * self.held_for.get(successor, 0) + INITIAL_REFETCH_TIMEOUT_S
 
     def parcel(self) -> bytes:
         """The parcel's bytes, which have yet to be verified. It may restore some, so call it off the loop."""
@@ -71,7 +75,7 @@ class PartialPiece:
         Where several sent parts of one block, its chunks are kept until the truth is known.
         """
         guilty = []
-        self.tainted = True
+        self.failed_verification = True
         self.suspects, self.parity = self.suspects + self.parity, []
         # One wrong chunk spoils all that were restored. So those are fetched before any block is judged.
         for span in [] if self.missing else wrong:
@@ -80,7 +84,7 @@ class PartialPiece:
             if len({sender for _, sender, _ in sent}) == 1:
                 guilty.append(sent[0][1])
             else:
-                self.suspects = (self.suspects + sent)[-MAX_SUSPECTS:]
+                self.suspects = (self.suspects + sent)[-MAX_SUSPECT_CHUNKS:]
             self.missing |= bits.first(len(indexes)) << indexes.start
         self.free = self.missing
         self.lacking = self.missing.bit_count()

@@ -11,7 +11,7 @@ from lanternfish.swarm import bits
 RARITY_LEVELS = 6
 
 
-class Picker:
+class PiecePicker:
     def __init__(self, random: Random, seeding: bool) -> None:
         self.unstarted = 0
         self.preferred = 0
@@ -20,7 +20,7 @@ class Picker:
         self._seeding = seeding
         self._held_by_more_than = [0] * RARITY_LEVELS
 
-    def survey(self, holdings: Iterable[int], taken: Iterable[int] = ()) -> None:
+    def count_availability(self, holdings: Iterable[int], taken: Iterable[int] = ()) -> None:
         """Counts the holders of every piece at once: each level is one bit of a unary counter."""
         levels = [0] * RARITY_LEVELS
         for has in holdings:
@@ -32,7 +32,7 @@ class Picker:
         # A piece that is on its way to somebody ranks between those that nobody has and those that one has.
         self._held_by_more_than = [reduce(or_, taken, levels[0]), *levels]
 
-    def has_rarities(self, has: int) -> bool:
+    def has_unique_pieces(self, has: int) -> bool:
         """Whether there is a swarm, and these holdings include something we need that it lacks."""
         return bool(self.in_swarm and self.unstarted & has & ~self.in_swarm)
 

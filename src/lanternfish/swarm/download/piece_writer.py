@@ -14,29 +14,29 @@ from lanternfish.store.reuse import ReuseBatch
 from lanternfish.swarm.disk_queue import DiskQueue
 
 # A sync costs the same for one piece as for fifty.
-COMMIT_INTERVAL = 0.25
+COMMIT_INTERVAL_S = 0.25
 
 # When the disk is what is slow, one commit of the whole backlog would show no progress for seconds.
-MAX_COMMIT = 24
+MAX_PIECES_PER_COMMIT = 24
 
 # Pieces are read back between commits, this many at a time.
-AUDIT_BATCH = 64
+AUDIT_BATCH_PIECES = 64
 
 # The audit begins when a disk this slow, in pieces a second, would finish together with the download.
-SLOW_DISK = 400
+SLOW_DISK_PIECES_PER_S = 400
 
 # The audit is repeated if the download outlasts it by this long, plus twice that slow disk's reading time.
-FRESH_FOR = 5.0
+AUDIT_VALIDITY_S = 5.0
 
 
-class Owner(Protocol):
+class PieceWriterOwner(Protocol):
     def on_durable(self, pieces: list[int], now: float) -> None: ...
 
     def on_reused(self, step: ReuseBatch, now: float) -> None: ...
 
     def on_damaged(self, pieces: list[int], now: float) -> None: ...
 
-    def on_sound(self, pieces: list[int], now: float) -> None: ...
+    def on_found_intact(self, pieces: list[int], now: float) -> None: ...
 
     def on_saved(self, path: Path, now: float) -> None: ...
 
@@ -50,7 +50,7 @@ class PieceWriter:
         store: PieceStore,
         held: PieceSet,
         wanted: PieceSet,
-        owner: Owner,
+        owner: PieceWriterOwner,
     ) -> None:
         self._disk_queue = disk_queue
         self._destination = destination
@@ -87,10 +87,12 @@ class PieceWriter:
     def proceed(self, now: float) -> None:
         if self._disk_queue.busy:
             return
-        urgent = len(self._checked) >= min(len(self._lacking), MAX_COMMIT)
-        commit_at = now if urgent else self._committed_at + COMMIT_INTERVAL
+        urgent = len(self._checked) >= min(len(self._lacking), MAX_PIECES_PER_COMMIT)
+        commit_at = now if urgent else self._committed_at + COMMIT_INTERVAL_S
         if self._checked and now >= commit_at:
-            parcels = {piece: self._checked.pop(piece) for piece in list(self._checked)[:MAX_COMMIT]}
+            parcels = {
+                piece: self._checked.pop(piece) for piece in list(self._checked)[:MAX_PIECES_PER_COMMIT]
+            }
             self._committed_at = now
             self._disk_queue.run(
                 partial(self._store.commit, parcels), partial(self._on_committed, list(parcels))
@@ -116,7 +118,7 @@ class PieceWriter:
 
     @property
     def _reading_time(self) -> float:
-        return (len(self._wanted) - len(self._lacking)) / SLOW_DISK
+        return (len(self._wanted) - len(self._lacking)) / SLOW_DISK_PIECES_PER_S
 
     def _is_ending(self, now: float) -> bool:
         if self._saved or not self._fetched:
@@ -146,17 +148,17 @@ class PieceWriter:
     def _on_forgotten(self, result: tuple[list[int], list[int]], now: float) -> None:
         damaged, sound = result
         if sound:
-            self._owner.on_sound(sound, now)
+            self._owner.on_found_intact(sound, now)
         self._on_damaged(damaged, now)
 
     def _audit(self) -> tuple[list[int], bool]:
-        pieces = self._store.unaudited(AUDIT_BATCH + 1)
-        return self._store.audit(pieces[:AUDIT_BATCH]), len(pieces) <= AUDIT_BATCH
+        pieces = self._store.unaudited(AUDIT_BATCH_PIECES + 1)
+        return self._store.audit(pieces[:AUDIT_BATCH_PIECES]), len(pieces) <= AUDIT_BATCH_PIECES
 
     def _on_audited(self, result: tuple[list[int], bool], now: float) -> None:
         damaged, self._audited = result
         if self._audited and self._fresh_until == math.inf:
-            self._fresh_until = now + FRESH_FOR + 2 * self._reading_time
+            self._fresh_until = now + AUDIT_VALIDITY_S + 2 * self._reading_time
         self._on_damaged(damaged, now)
 
     def _on_damaged(self, pieces: list[int], now: float) -> None:

@@ -10,14 +10,14 @@ from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool
 from lanternfish.swarm.wait import Wait
 
-REVIEW_INTERVAL = 0.25
+REVIEW_INTERVAL_S = 0.25
 
 # Probes awaiting an echo. The oldest is forgotten, having been lost.
-MAX_UNANSWERED = 256
+MAX_UNANSWERED_PINGS = 256
 
 # The circuit is replaced after this many lost probes in a row, once they span this many seconds.
-LOSSES_WHEN_BROKEN = 12
-SILENCE_WHEN_BROKEN = 8.0
+BROKEN_AFTER_LOST_PINGS = 12
+BROKEN_AFTER_SILENCE_S = 8.0
 
 
 class Pinger:
@@ -48,7 +48,7 @@ class Pinger:
     def wants_manifest(self) -> bool:
         return False
 
-    def first_share(self, peer: PeerState, now: float) -> None:
+    def first_piece_request(self, peer: PeerState, now: float) -> None:
         pass
 
     def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
@@ -66,7 +66,7 @@ class Pinger:
         self._losses = 0
 
     def _review(self, now: float) -> None:
-        self._review_timer.set(now + REVIEW_INTERVAL)
+        self._review_timer.set(now + REVIEW_INTERVAL_S)
         for connection in self._pool.connections:
             connection.had_work_at = now
         self._pool.review(0, now)
@@ -79,15 +79,15 @@ class Pinger:
         self._probe_timer.set(now + self._interval)
         for connection in self._pool.connections[:1]:
             if (
-                self._losses >= LOSSES_WHEN_BROKEN
-                and now > connection.receiver.heard_at + SILENCE_WHEN_BROKEN
+                self._losses >= BROKEN_AFTER_LOST_PINGS
+                and now > connection.receiver.heard_at + BROKEN_AFTER_SILENCE_S
             ):
                 self._pool.drop(connection, now)
                 return
             self._seq += 1
             self._losses += 1
             self._sent_at[self._seq] = now
-            self._sent_at.pop(self._seq - MAX_UNANSWERED, None)
+            self._sent_at.pop(self._seq - MAX_UNANSWERED_PINGS, None)
             connection.receiver.ping(self._seq, now)
 
     def _on_pong(self, seq: int, now: float) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.partial_piece import PartialPiece
-from lanternfish.swarm.download.picker import Picker
+from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, EVERYTHING
 from lanternfish.wire.sizes import CHUNK
@@ -19,12 +19,12 @@ MAX_PARTIAL_PIECES = 640
 
 
 class RequestTable:
-    def __init__(self, picker: Picker, throttle: Throttle, size_of: Callable[[int], int]) -> None:
+    def __init__(self, picker: PiecePicker, throttle: Throttle, size_of: Callable[[int], int]) -> None:
         self.picker = picker
         self.throttle = throttle
         self.only: PeerState | None = None  # if set, only this peer is asked, or believed
         self.open: dict[int, PartialPiece] = {}  # oldest first
-        self.with_free: dict[int, PartialPiece] = {}
+        self.with_unrequested_chunks: dict[int, PartialPiece] = {}
         self.received_chunks = 0
         self.wasted_chunks = 0
         self._size_of = size_of
@@ -54,7 +54,7 @@ class RequestTable:
         partial_piece.free &= ~chunks
         partial_piece.unasked_parity &= ~chunks
         if not partial_piece.free:
-            self.with_free.pop(partial_piece.number, None)
+            self.with_unrequested_chunks.pop(partial_piece.number, None)
 
     def receive(
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes
@@ -72,7 +72,7 @@ class RequestTable:
             self.wasted_chunks += 1
             return None
         # A chunk that was cancelled too late is still used, except while we are looking for a liar.
-        if not asked and (partial_piece.tainted or self.only):
+        if not asked and (partial_piece.failed_verification or self.only):
             return None
         connection.delivered += 1
         self.received_chunks += 1
@@ -91,7 +91,7 @@ class RequestTable:
         if partial_piece.lacking:
             return None
         del self.open[number]
-        self.with_free.pop(number, None)
+        self.with_unrequested_chunks.pop(number, None)
         partial_piece.connections = []
         # If the check fails again, this peer goes on, and not one that left wrong chunks and then withheld.
         partial_piece.held_for.pop(connection.peer, None)
@@ -102,9 +102,9 @@ class RequestTable:
         self._in_memory -= count
 
     def reopen(self, partial_piece: PartialPiece) -> None:
-        self.open[partial_piece.number] = self.with_free[partial_piece.number] = partial_piece
+        self.open[partial_piece.number] = self.with_unrequested_chunks[partial_piece.number] = partial_piece
 
-    def cover_for(self, connection: DownloadConnection) -> None:
+    def release_for_duplication(self, connection: DownloadConnection) -> None:
         """Lets others be asked for a silent connection's chunks, without cancelling them there."""
         for number, chunks in connection.asked.items():
             self._set_free(self.open[number], chunks, connection)
@@ -115,7 +115,7 @@ class RequestTable:
         self._set_free(partial_piece, chunks, connection)
         if partial_piece.untouched:
             # It goes back to the picker, since it may not be the rarest by the time a connection has room.
-            del self.open[number], self.with_free[number]
+            del self.open[number], self.with_unrequested_chunks[number]
             self._in_memory -= 1
             self.picker.unstarted |= 1 << number
 
@@ -130,7 +130,7 @@ class RequestTable:
         for partial_piece in self.open.values():
             for connection in partial_piece.connections:
                 connection.cancel(partial_piece.number, EVERYTHING)
-        self.open, self.with_free, self._in_memory = {}, {}, 0
+        self.open, self.with_unrequested_chunks, self._in_memory = {}, {}, 0
         self.picker.unstarted = parcels
 
     def _set_free(self, partial_piece: PartialPiece, chunks: int, by: DownloadConnection) -> None:
@@ -140,4 +140,4 @@ class RequestTable:
                 chunks &= ~other.asked.get(partial_piece.number, 0)
         if chunks:
             partial_piece.free |= chunks
-            self.with_free[partial_piece.number] = partial_piece
+            self.with_unrequested_chunks[partial_piece.number] = partial_piece

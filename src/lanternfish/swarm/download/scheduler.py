@@ -15,37 +15,37 @@ from lanternfish.swarm.download.request_table import RequestTable
 
 # A connection that can fetch a parcel in this long takes it whole. Slower ones share parcels, so that pieces
 # still get finished, verified and passed on.
-BITE_TIME = 2.0
-MIN_BITE = 4
+REQUEST_BATCH_TIME_S = 2.0
+MIN_REQUEST_CHUNKS = 4
 
 # A young connection's rate multiplies each round trip, faster than we can measure it. Its youth is counted in
 # round trips of our own circuit, which is about half of the path. The connection's own round trip includes
 # queues, and would prolong its youth on crowded relays, where its rate cannot grow.
-YOUTH_IN_ROUND_TRIPS = 12
-YOUTH_DEPTH = 2.0
+STARTUP_RTTS = 12
+STARTUP_DEPTH_FACTOR = 2.0
 
 # A connection on the longest path needs this many seconds of work in transit. A round trip that calls for
 # more is mostly a queue at a relay, where the rate cannot grow. Work beyond a little over one such round
 # trip would only keep more pieces unfinished.
-LONGEST_PATH_HORIZON = 5.3
-QUEUED_HORIZON_RTTS = 1.25
+MAX_PIPELINE_TIME_S = 5.3
+QUEUED_PIPELINE_RTTS = 1.25
 
 # In multiples of a connection's horizon: a backlog that is cut back, and a request that is given up.
-OVERLOADED = 3.0
-OVERDUE = 3.0
+MAX_BACKLOG_PIPELINES = 3.0
+REQUEST_TIMEOUT_PIPELINES = 3.0
 
 # A slow connection acknowledges only every several seconds, and repairs a loss no sooner. So it acknowledges
 # early when a parcel lacks only this many chunks, which is about what a first pass loses.
-STRAGGLERS = 24
+EARLY_ACK_MISSING_CHUNKS = 24
 
 # A download keeps fewer connections than this. A parcel that has been asked of more is stuck among fakes.
-MAX_HONEST_HOLDERS = 32
+MAX_HONEST_CONNECTIONS_PER_PARCEL = 32
 
 
 class Scheduler:
     def __init__(self, table: RequestTable) -> None:
-        self.roomy = True  # relays have room for many spare chunks
-        self.thrifty = False  # there is no endgame
+        self.relays_have_room = True  # relays have room for many spare chunks
+        self.endgame_disabled = False  # there is no endgame
         self.awaited: list[int] = []  # the parcels that a player waits for, in order
         self._table = table
         self._assigned_at = math.inf
@@ -55,37 +55,41 @@ class Scheduler:
         healthy = []
         for connection in connections:
             if connection.outstanding and connection.silence(now) > 1:
-                self._table.cover_for(connection)
+                self._table.release_for_duplication(connection)
                 connection.had_work_at = now  # silent is not idle: its peer may get other connections
             elif self._table.only in (None, connection.peer):
                 healthy.append(connection)
         if healthy:
             # Until a connection has delivered something, its rate is only a guess, so it comes last.
-            self._share_out(
+            self._distribute_requests(
                 sorted(healthy, key=lambda connection: (not connection.delivered, -connection.rate)), now
             )
         for connection in connections:
             connection.flush(now)
         self._assigned_at = now
 
-    def _share_out(self, connections: list[DownloadConnection], now: float) -> None:
+    def _distribute_requests(self, connections: list[DownloadConnection], now: float) -> None:
         table = self._table
-        usual = connections[len(connections) // 4].horizon
+        usual = connections[len(connections) // 4].pipeline_time
         for connection in connections:
-            self._relieve(connection, OVERDUE * min(connection.horizon, 2 * usual), now)
-        endgame.rush(table, connections, self.awaited, now)
+            self._reclaim_excess_requests(
+                connection, REQUEST_TIMEOUT_PIPELINES * min(connection.pipeline_time, 2 * usual), now
+            )
+        endgame.prioritise_playback(table, connections, self.awaited, now)
         for connection in connections:
             self._top_up(connection, now)
-            self._try_out(connection, now)
-            self._bypass_fakes(connection, now)
-            self._chase_stragglers(connection, now)
-        if table.open and not table.picker.unstarted and not self.thrifty:
-            endgame.end_game(table, connections, self.roomy, now)
+            self._probe_new_connection(connection, now)
+            self._bypass_silent_seeders(connection, now)
+            self._report_losses_early(connection, now)
+        if table.open and not table.picker.unstarted and not self.endgame_disabled:
+            endgame.end_game(table, connections, self.relays_have_room, now)
         for partial_piece in table.open.values():
-            if partial_piece.tainted:
-                self._take_turns(partial_piece, connections, now)
+            if partial_piece.failed_verification:
+                self._rotate_failed_parcel(partial_piece, connections, now)
 
-    def _take_turns(self, piece: PartialPiece, connections: list[DownloadConnection], now: float) -> None:
+    def _rotate_failed_parcel(
+        self, piece: PartialPiece, connections: list[DownloadConnection], now: float
+    ) -> None:
         """Passes a parcel that failed its check from peer to peer, by our own clock.
 
         Such a parcel gets no spare chunks, and the other timeouts follow a round trip that the seeder
@@ -102,13 +106,16 @@ class Scheduler:
                 self._table.ask(successor, piece, holder.asked[number], now)
                 holder.cancel(number, holder.asked[number])
 
-    def _relieve(self, connection: DownloadConnection, timeout: float, now: float) -> None:
+    def _reclaim_excess_requests(self, connection: DownloadConnection, timeout: float, now: float) -> None:
         for number, due_at in list(connection.due_at.items()):
             if now > due_at + timeout:
                 self._table.take_back(connection, number, connection.asked[number])
                 connection.demote()  # or a peer that withholds a few chunks would be handed them again
         depth = _depth(connection, now)
-        if connection.outstanding > _depth(connection, now, OVERLOADED) + connection.rate * BITE_TIME:
+        if (
+            connection.outstanding
+            > _depth(connection, now, MAX_BACKLOG_PIPELINES) + connection.rate * REQUEST_BATCH_TIME_S
+        ):
             for number, chunks in reversed(list(connection.asked.items())):
                 if (excess := int(connection.outstanding - depth)) > 0:
                     self._table.take_back(connection, number, bits.tail(chunks, excess))
@@ -117,16 +124,18 @@ class Scheduler:
         table, depth = self._table, min(_depth(connection, now), connection.max_outstanding)
         while connection.outstanding < depth and connection.takes_requests and table.throttle.left(now) > 0:
             if (partial_piece := self._work_for(connection)) is None:
-                if table.has_room and (table.picker.unstarted or table.with_free):
+                if table.has_room and (table.picker.unstarted or table.with_unrequested_chunks):
                     return  # its peer has nothing that we need
                 break
             chunks = partial_piece.free & ~connection.asked.get(partial_piece.number, 0)
             # A parcel that failed its check goes to one connection, so that a second failure identifies the
             # liar.
-            if not partial_piece.tainted:
-                bite = max(MIN_BITE, depth - connection.outstanding, connection.rate * BITE_TIME)
-                bite = min(bite, connection.max_outstanding - connection.outstanding)
-                chunks = bits.head(chunks, int(bite))
+            if not partial_piece.failed_verification:
+                batch = max(
+                    MIN_REQUEST_CHUNKS, depth - connection.outstanding, connection.rate * REQUEST_BATCH_TIME_S
+                )
+                batch = min(batch, connection.max_outstanding - connection.outstanding)
+                chunks = bits.head(chunks, int(batch))
             table.ask(connection, partial_piece, chunks, now)
         connection.had_work_at = now
 
@@ -136,7 +145,7 @@ class Scheduler:
             has = rarities | has & picker.preferred  # ask it only for what no other peer has
         begun = [
             partial_piece
-            for number, partial_piece in table.with_free.items()
+            for number, partial_piece in table.with_unrequested_chunks.items()
             if has >> number & 1 and partial_piece.free & ~connection.asked.get(number, 0)
         ]
         if preferred := picker.preferred & has:
@@ -150,31 +159,39 @@ class Scheduler:
             return table.start(picked)
         return None
 
-    def _try_out(self, connection: DownloadConnection, now: float) -> None:
+    def _probe_new_connection(self, connection: DownloadConnection, now: float) -> None:
         """Gives a new connection a few chunks, even if other unproven connections hold all the work."""
         if connection.delivered or connection.outstanding:
             return
         for number, partial_piece in self._table.open.items():
             unproven = not any(other.delivered for other in partial_piece.connections)
-            if unproven and connection.peer.has >> number & 1 and not partial_piece.tainted:
-                self._table.ask(connection, partial_piece, bits.tail(partial_piece.missing, MIN_BITE), now)
+            if unproven and connection.peer.has >> number & 1 and not partial_piece.failed_verification:
+                self._table.ask(
+                    connection, partial_piece, bits.tail(partial_piece.missing, MIN_REQUEST_CHUNKS), now
+                )
                 return
 
-    def _bypass_fakes(self, connection: DownloadConnection, now: float) -> None:
+    def _bypass_silent_seeders(self, connection: DownloadConnection, now: float) -> None:
         """Asks a peer that has delivered for a parcel that a stream of silent seeders is holding."""
         if not (connection.delivered or connection.peer.has_served) or not connection.takes_requests:
             return
         for number, partial_piece in self._table.open.items():
-            is_held_up = len(partial_piece.connections) > MAX_HONEST_HOLDERS and not partial_piece.tainted
+            is_held_up = (
+                len(partial_piece.connections) > MAX_HONEST_CONNECTIONS_PER_PARCEL
+                and not partial_piece.failed_verification
+            )
             if is_held_up and connection.peer.has >> number & 1:
                 room = min(_depth(connection, now), connection.max_outstanding) - connection.outstanding
                 unasked = partial_piece.missing & ~connection.asked.get(number, 0)
                 if chunks := bits.head(unasked, max(0, int(room))):
                     self._table.ask(connection, partial_piece, chunks, now)
 
-    def _chase_stragglers(self, connection: DownloadConnection, now: float) -> None:
+    def _report_losses_early(self, connection: DownloadConnection, now: float) -> None:
         for number, asked_at in connection.asked_at.items():
-            if asked_at < connection.served_up_to and self._table.open[number].lacking <= STRAGGLERS:
+            if (
+                asked_at < connection.served_up_to
+                and self._table.open[number].lacking <= EARLY_ACK_MISSING_CHUNKS
+            ):
                 connection.receiver.report_losses(now)
                 return
 
@@ -185,8 +202,8 @@ def _depth(connection: DownloadConnection, now: float, slack: float = 1) -> floa
     `slack` applies only to the part that grows with the rate. On a crowded network the rest is already ten
     seconds' work.
     """
-    young = now < connection.opened_at + YOUTH_IN_ROUND_TRIPS * connection.circuit.rtt
-    in_transit = connection.rate * connection.horizon - CHUNKS_PER_ACK
-    longest = max(LONGEST_PATH_HORIZON, QUEUED_HORIZON_RTTS * connection.receiver.rtt)
+    young = now < connection.opened_at + STARTUP_RTTS * connection.circuit.rtt
+    in_transit = connection.rate * connection.pipeline_time - CHUNKS_PER_ACK
+    longest = max(MAX_PIPELINE_TIME_S, QUEUED_PIPELINE_RTTS * connection.receiver.rtt)
     in_transit = min(in_transit, connection.rate * longest)
-    return in_transit * slack * (YOUTH_DEPTH if young else 1) + CHUNKS_PER_ACK
+    return in_transit * slack * (STARTUP_DEPTH_FACTOR if young else 1) + CHUNKS_PER_ACK

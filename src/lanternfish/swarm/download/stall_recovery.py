@@ -15,24 +15,26 @@ from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_state import State
 
 # A download has stalled once it has known of peers for this long without getting this many chunks.
-STALLED_AFTER = 5.0
-FLOWING_CHUNKS = 16
+STALLED_AFTER_S = 5.0
+MIN_PROGRESS_CHUNKS = 16
 
 # Three ring relays can name some 200 peers. One that is silent makes way after it has had two invitations.
-SILENT_FOR = 5.0
-MAX_TRIALS = 80
+SILENT_PEER_TIMEOUT_S = 5.0
+MAX_CONCURRENT_TRIALS = 80
 # Most stalls end by themselves, when a broken connection has been replaced. So the search starts with one
 # trial a second, and doubles that at an interval. Each trial takes three circuits.
-TRIALS_DOUBLE_AFTER = 1.0
-MAX_DOUBLINGS = 4
-TRIAL_TIME = 4.0  # for a connection that opens but brings nothing
-FIRST_REST, MAX_REST = 3.0, 60.0
-ASK_AGAIN_AFTER = 12.0  # between trials of peers that we had before, while a connection still seems sound
+TRIAL_RATE_DOUBLING_S = 1.0
+MAX_TRIAL_RATE_DOUBLINGS = 4
+PEER_TRIAL_TIMEOUT_S = 4.0  # for a connection that opens but brings nothing
+INITIAL_TRIAL_BACKOFF_S, MAX_TRIAL_BACKOFF_S = 3.0, 60.0
+KNOWN_PEER_RETRY_INTERVAL_S = (
+    12.0  # between trials of peers that we had before, while a connection still seems sound
+)
 
 # The alarm sets seeders to work, so the download's own troubles must not raise it. A peer counts as tried
 # only once it has been invited, which takes a circuit that works.
-ALARM_AFTER = 12.0
-ENOUGH_TRIED = 48  # or else half of those known
+ALARM_AFTER_S = 12.0
+PEERS_TRIED_BEFORE_ALARM = 48  # or else half of those known
 
 
 class StallRecovery:
@@ -56,32 +58,37 @@ class StallRecovery:
         self._building: dict[RendezvousCircuit, PeerState] = {}
         self._invited: list[RendezvousCircuit] = []
         self._delivered: dict[DownloadConnection, int] = {}  # as of when chunks last flowed
-        self._tried_at: dict[PeerState, float] = {}  # since then; at most `ENOUGH_TRIED`
+        self._tried_at: dict[PeerState, float] = {}  # since then; at most `PEERS_TRIED_BEFORE_ALARM`
         self._flowed_at = self._alone_at = self._sent_at = now
 
     def note_trial(self, peer: PeerState, now: float) -> None:
-        if len(self._tried_at) < ENOUGH_TRIED:
+        if len(self._tried_at) < PEERS_TRIED_BEFORE_ALARM:
             self._tried_at.setdefault(peer, now)
 
     def review(self, peers: Iterable[PeerState], connections: list[DownloadConnection], now: float) -> None:
         peers = [peer for peer in peers if not peer.banned]
-        if sum(each.delivered - self._delivered.get(each, 0) for each in connections) >= FLOWING_CHUNKS:
+        if sum(each.delivered - self._delivered.get(each, 0) for each in connections) >= MIN_PROGRESS_CHUNKS:
             self._flowed_at, self._tried_at = now, {}
             self._delivered = {connection: connection.delivered for connection in connections}
         if len(peers) < 2:
             self._alone_at = now
-        stalled_for = now - max(self._flowed_at, self._alone_at) - STALLED_AFTER
+        stalled_for = now - max(self._flowed_at, self._alone_at) - STALLED_AFTER_S
         if stalled_for > 0:
-            self._search(peers, connections, 2 ** min(stalled_for / TRIALS_DOUBLE_AFTER, MAX_DOUBLINGS), now)
+            self._search(
+                peers,
+                connections,
+                2 ** min(stalled_for / TRIAL_RATE_DOUBLING_S, MAX_TRIAL_RATE_DOUBLINGS),
+                now,
+            )
         elif self.searching:
-            self._call_off(now)
-        self.alarmed = now >= self._flowed_at + ALARM_AFTER and self._tried_in_vain(peers, connections, now)
+            self._stop_search(now)
+        self.alarmed = now >= self._flowed_at + ALARM_AFTER_S and self._tried_in_vain(peers, connections, now)
 
     def rest(self, now: float) -> None:
         """Notes that nothing is wanted, so that the silence is no stall."""
         self._flowed_at = now
         self._tried_at = {}
-        self._call_off(now)
+        self._stop_search(now)
 
     def close(self, now: float) -> None:
         for rendezvous in self._building:
@@ -93,8 +100,8 @@ class StallRecovery:
     ) -> bool:
         for connection in connections:
             self.note_trial(connection.peer, connection.opened_at)
-        in_vain = sum(now > then + TRIAL_TIME for then in self._tried_at.values())
-        return in_vain >= min(ENOUGH_TRIED, len(peers) // 2)
+        in_vain = sum(now > then + PEER_TRIAL_TIMEOUT_S for then in self._tried_at.values())
+        return in_vain >= min(PEERS_TRIED_BEFORE_ALARM, len(peers) // 2)
 
     def _search(
         self,
@@ -109,15 +116,15 @@ class StallRecovery:
         # One is still asked now and then, or a fast seeder could displace the others and then withhold.
         waiting.sort(key=lambda peer: (peer.tried_at, not peer.descriptor.complete))
         if any(each.delivered and each.state is State.ACTIVE for each in connections):
-            is_due = now > max(self._flowed_at, self._sent_at) + ASK_AGAIN_AFTER
+            is_due = now > max(self._flowed_at, self._sent_at) + KNOWN_PEER_RETRY_INTERVAL_S
             untried = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
             waiting = untried or (waiting[:1] if is_due else [])
         allowed = int(min(now - self._sent_at, 1) * trials_per_second)
         for peer in waiting[:allowed]:
             if self._circuits.wait(now) or self._circuits.budget.strained(now):
                 break
-            if len(self._building) + len(self._invited) + len(connections) >= MAX_TRIALS:
-                if self._invited and now > self._invited[0].invited_at + SILENT_FOR:
+            if len(self._building) + len(self._invited) + len(connections) >= MAX_CONCURRENT_TRIALS:
+                if self._invited and now > self._invited[0].invited_at + SILENT_PEER_TIMEOUT_S:
                     self._give_up(self._invited.pop(0), now)
                 else:
                     break
@@ -150,7 +157,7 @@ class StallRecovery:
         rendezvous.close(now)
         self._on_unanswered(rendezvous, now)
 
-    def _call_off(self, now: float) -> None:
+    def _stop_search(self, now: float) -> None:
         self.close(now)
         for rendezvous in self._invited:
             if rendezvous.is_pending:
@@ -160,4 +167,4 @@ class StallRecovery:
 
 
 def _due(peer: PeerState) -> float:
-    return peer.tried_at + min(MAX_REST, FIRST_REST * (1 << peer.failures))
+    return peer.tried_at + min(MAX_TRIAL_BACKOFF_S, INITIAL_TRIAL_BACKOFF_S * (1 << peer.failures))

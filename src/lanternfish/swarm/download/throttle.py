@@ -4,7 +4,7 @@ import math
 
 from lanternfish.host import TokenBucket
 
-BURST_TIME = 1.0
+BURST_TIME_S = 1.0
 
 
 class Throttle:
@@ -15,7 +15,7 @@ class Throttle:
     def left(self, now: float) -> float:
         if self.rate is None:
             return math.inf
-        self._bucket.burst = self.rate * BURST_TIME
+        self._bucket.burst = self.rate * BURST_TIME_S
         return self._bucket.left(self.rate, now)
 
     def spend(self, size: int) -> None:

@@ -9,7 +9,7 @@ from typing import Any
 from lanternfish.host import Host
 from lanternfish.rendezvous import Connection
 from lanternfish.swarm import bits, messages
-from lanternfish.swarm.messages import PARITY, Down, Hello, Up
+from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, DownloaderMessage, Hello, SeederMessage
 from lanternfish.swarm.upload.piece_reader import PieceReader
 from lanternfish.transport import Sender
 from lanternfish.wire import Malformed, Reader, parity
@@ -19,18 +19,18 @@ from lanternfish.wire.sizes import CHUNK
 MAX_WANTED_PARCELS = 1024  # a parcel's parity counts as another
 
 # Chunks are cut this far ahead of the pace, so that the sender never waits for the disk.
-READ_AHEAD = 0.15
-MIN_READ_AHEAD = 24
+READ_AHEAD_S = 0.15
+MIN_READ_AHEAD_CHUNKS = 24
 
 # Each HAVE takes a cell from content at every relay of the path, so they are batched. A downloader with
 # requests open can wait longer. One without is waiting for exactly this news.
-NEWS_WHEN_IDLE = 0.7
-NEWS_WHEN_BUSY = 3.0
+IDLE_HAVE_INTERVAL_S = 0.7
+BUSY_HAVE_INTERVAL_S = 3.0
 
-RATE_KNOWN_AFTER = 3.0  # until then, a connection's rate is mostly its first guess
+RATE_KNOWN_AFTER_S = 3.0  # until then, a connection's rate is mostly its first guess
 
-HARDLY_EVER = 0.1
-FULL_INTERVAL = 6.0
+MAX_UNUSED_TURNS_FRACTION = 0.1
+FULL_MESSAGE_INTERVAL_S = 6.0
 
 
 class UploadConnection:
@@ -58,18 +58,18 @@ class UploadConnection:
         self._ready: deque[bytes] = deque()
         self._cancelled: dict[int, int] = {}  # since the last purge
         self._purge_timer = host.timer(self._purge)
-        self._low = MIN_READ_AHEAD
+        self._read_ahead_chunks = MIN_READ_AHEAD_CHUNKS
         self._loading = False
         self._closed = False
         self._watched = hello.watch
-        self._told = messages.read_greeting(established.greeting) & piece_reader.everything
+        self._advertised = messages.read_greeting(established.greeting) & piece_reader.everything
         self._seeds = hello.seeds
         self._knows_taken = 0
         self._turns = self._turns_passed = 0
-        self._say_full = False
+        self._full_message_due = False
         self._said_full_at = -math.inf
-        self._news_at = now
-        self._news_due = hello.watch
+        self._announced_at = now
+        self._announcement_due = hello.watch
         self._sender = Sender(
             host,
             established.keys,
@@ -108,25 +108,25 @@ class UploadConnection:
     def waited_for_uplink(self) -> bool:
         """Whether it had a cell ready at nearly every turn since the last call: our uplink limits it."""
         turns, passed, self._turns, self._turns_passed = self._turns, self._turns_passed, 0, 0
-        return passed < turns * HARDLY_EVER
+        return passed < turns * MAX_UNUSED_TURNS_FRACTION
 
     def report_rate(self, now: float) -> None:
         """Tells the circuit what it has carried since the last call, which shows if its lane has room."""
-        if self.busy and now > self._counted_at > self._opened_at + RATE_KNOWN_AFTER:
+        if self.busy and now > self._counted_at > self._opened_at + RATE_KNOWN_AFTER_S:
             self.circuit.report_rate((self.sent_chunks - self._counted) / (now - self._counted_at), now)
         self._counted = self.sent_chunks
         self._counted_at = now
 
-    def say_full(self, now: float) -> None:
-        if self._watched and now > self._said_full_at + FULL_INTERVAL:
-            self._say_full = self._news_due = True
+    def report_uplink_full(self, now: float) -> None:
+        if self._watched and now > self._said_full_at + FULL_MESSAGE_INTERVAL_S:
+            self._full_message_due = self._announcement_due = True
             self._said_full_at = now
 
-    def offer_news(self, now: float) -> None:
-        wait = NEWS_WHEN_BUSY if self.busy else NEWS_WHEN_IDLE
-        changed = self._told != self._piece_reader.held or self._newly_taken()
-        if self._watched and changed and now >= self._news_at + wait:
-            self._news_due = True
+    def announce_changes(self, now: float) -> None:
+        wait = BUSY_HAVE_INTERVAL_S if self.busy else IDLE_HAVE_INTERVAL_S
+        changed = self._advertised != self._piece_reader.held or self._newly_taken()
+        if self._watched and changed and now >= self._announced_at + wait:
+            self._announcement_due = True
             self._sender.nudge(now)
 
     def status(self) -> dict[str, Any]:
@@ -149,17 +149,17 @@ class UploadConnection:
         reader = Reader(message)
         try:
             match reader.uint(1):
-                case Up.WANT:
+                case DownloaderMessage.WANT:
                     self.asked_at = now
                     self._want(messages.read_spans(reader))
-                case Up.CANCEL:
+                case DownloaderMessage.CANCEL:
                     self._cancel(messages.read_spans(reader), now)
-                case Up.WATCH if not self._watched:
-                    self._watched = self._news_due = True
-                case Up.WATCH if not self._news_due:
+                case DownloaderMessage.WATCH if not self._watched:
+                    self._watched = self._announcement_due = True
+                case DownloaderMessage.WATCH if not self._announcement_due:
                     # send it all again: other connections may have said otherwise
-                    self._told &= ~self._piece_reader.held
-                case Up.INTRODUCE:
+                    self._advertised &= ~self._piece_reader.held
+                case DownloaderMessage.INTRODUCE:
                     self._on_introduction(reader.rest(), now)
         except Malformed:
             self._host.drops["malformed request"] += 1
@@ -170,7 +170,7 @@ class UploadConnection:
 
     def _want(self, spans: list[tuple[int, int]]) -> None:
         for number, chunks in spans:
-            parcel = number % PARITY if parity.AVAILABLE else number
+            parcel = number % PARITY_PARCEL_OFFSET if parity.AVAILABLE else number
             if (
                 parcel >= self._piece_reader.everything.bit_length()
                 or len(self._wanted) >= MAX_WANTED_PARCELS
@@ -183,7 +183,7 @@ class UploadConnection:
     def _cancel(self, spans: list[tuple[int, int]], now: float) -> None:
         for number, chunks in spans:
             self._cancelled[number] = self._cancelled.get(number, 0) | chunks
-            self._strike(number, chunks)
+            self._remove_request(number, chunks)
         self._purge_timer.set_by(now)
 
     def _purge(self, now: float) -> None:
@@ -192,28 +192,30 @@ class UploadConnection:
 
         def unwanted(message: bytes) -> bool:
             chunks = cancelled.get(int.from_bytes(message[1:4]), 0)
-            return message[0] == Down.CHUNK and bool(chunks >> message[4] & 1)
+            return message[0] == SeederMessage.CHUNK and bool(chunks >> message[4] & 1)
 
         self._ready = deque(message for message in self._ready if not unwanted(message))
         self._sender.withdraw(unwanted)
         self._refill(now)
 
-    def _strike(self, number: int, chunks: int) -> None:
+    def _remove_request(self, number: int, chunks: int) -> None:
         if left := self._wanted.get(number, 0) & ~chunks:
             self._wanted[number] = left
         else:
             self._wanted.pop(number, None)
 
     def _refill(self, now: float) -> None:
-        self._low = max(MIN_READ_AHEAD, int(self._sender.rate * READ_AHEAD))
-        while self._wanted and not self._loading and len(self._ready) < self._low:
+        self._read_ahead_chunks = max(MIN_READ_AHEAD_CHUNKS, int(self._sender.rate * READ_AHEAD_S))
+        while self._wanted and not self._loading and len(self._ready) < self._read_ahead_chunks:
             number = next(iter(self._wanted))
-            if not self._piece_reader.held >> number % PARITY & 1:
+            if not self._piece_reader.held >> number % PARITY_PARCEL_OFFSET & 1:
                 del self._wanted[number]
-                self._told |= 1 << number % PARITY  # the downloader believes that we have it, so send LACK
-                self._news_due = True
-            elif (parcel := self._piece_reader.at_hand(number)) is not None:
-                self._cut(number, parcel)
+                self._advertised |= (
+                    1 << number % PARITY_PARCEL_OFFSET
+                )  # the downloader believes that we have it, so send LACK
+                self._announcement_due = True
+            elif (parcel := self._piece_reader.cached_parcel(number)) is not None:
+                self._queue_chunks(number, parcel)
             else:
                 self._loading = True
                 self._piece_reader.load(number, partial(self._loaded, number))
@@ -222,19 +224,19 @@ class UploadConnection:
         self._loading = False
         if not self._closed:
             if parcel is not None:
-                self._cut(number, parcel)
+                self._queue_chunks(number, parcel)
             self._refill(now)
             self._sender.nudge(now)
 
-    def _cut(self, number: int, parcel: bytes) -> None:
+    def _queue_chunks(self, number: int, parcel: bytes) -> None:
         real = bits.first(messages.chunk_count(len(parcel)))
         # A slow connection cuts only a few chunks at a time, or hundreds of them would each hold a whole
         # parcel.
-        chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._low)
-        self._strike(number, chunks | ~real)
+        chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._read_ahead_chunks)
+        self._remove_request(number, chunks | ~real)
         if self._seeds:  # marked when cut, since a new connection cancels most of its first requests
-            self._piece_reader.taken |= 1 << number % PARITY
-            self._knows_taken |= 1 << number % PARITY
+            self._piece_reader.taken |= 1 << number % PARITY_PARCEL_OFFSET
+            self._knows_taken |= 1 << number % PARITY_PARCEL_OFFSET
         self._ready.extend(messages.chunk_messages(number, parcel, chunks))
 
     def _poll(self, now: float) -> bytes | None:
@@ -245,31 +247,34 @@ class UploadConnection:
         return payload
 
     def _supply(self, now: float) -> bytes | None:
-        if len(self._ready) < self._low and self._wanted and not self._loading:
+        if len(self._ready) < self._read_ahead_chunks and self._wanted and not self._loading:
             self._refill(now)
-        if self._news_due and (news := self._news(now)):
+        if self._announcement_due and (news := self._next_announcement(now)):
             return news
         if not self._ready:
             return None
         self.sent_chunks += 1
         return self._ready.popleft()
 
-    def _news(self, now: float) -> bytes | None:
+    def _next_announcement(self, now: float) -> bytes | None:
         held = self._piece_reader.held
-        for kind, changed in (Down.LACK, self._told & ~held), (Down.HAVE, held & ~self._told):
+        for kind, changed in (
+            (SeederMessage.LACK, self._advertised & ~held),
+            (SeederMessage.HAVE, held & ~self._advertised),
+        ):
             if changed:
                 encoded, left = messages.write_set(changed, messages.WORDS_IN_MESSAGE)
-                self._told ^= changed ^ left
+                self._advertised ^= changed ^ left
                 return bytes([kind]) + encoded
-        if self._say_full:
-            self._say_full = False
-            return bytes([Down.FULL, 0])
+        if self._full_message_due:
+            self._full_message_due = False
+            return bytes([SeederMessage.FULL, 0])
         if taken := self._newly_taken():
             encoded, _ = messages.write_set(taken, messages.WORDS_IN_MESSAGE)
             self._knows_taken |= taken  # only a hint, so what does not fit is not worth another cell
-            return bytes([Down.TAKEN]) + encoded
-        self._news_due = False
-        self._news_at = now
+            return bytes([SeederMessage.TAKEN]) + encoded
+        self._announcement_due = False
+        self._announced_at = now
         return None
 
     def _newly_taken(self) -> int:

@@ -7,7 +7,7 @@ from functools import partial
 from lanternfish.host import Host
 from lanternfish.store import DamagedPieces, PieceSource
 from lanternfish.swarm import bits
-from lanternfish.swarm.messages import PARITY, manifest_parts
+from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, manifest_parts
 from lanternfish.wire import parity
 from lanternfish.wire.sizes import MAX_PARCEL
 
@@ -16,15 +16,15 @@ from lanternfish.wire.sizes import MAX_PARCEL
 MAX_CACHED_PARCELS = 48
 
 # An unreadable disk may come back, so its pieces are offered again after this long.
-UNREADABLE_RETRY = 30.0
+UNREADABLE_RETRY_S = 30.0
 
 # A damaged piece may come back too, if its file is mended or its disk was only unmounted. Such pieces are
 # read again, and offered if they pass. Each that fails puts the next round off by this long, which spares the
 # disk.
-RECHECK_PAUSE = 1.0
+RECHECK_DELAY_PER_PIECE_S = 1.0
 
-Cache = OrderedDict[tuple[bytes, int], bytes]
-Loaded = Callable[[bytes | None, float], None]
+ParcelCache = OrderedDict[tuple[bytes, int], bytes]
+OnParcelLoaded = Callable[[bytes | None, float], None]
 
 
 class PieceReader:
@@ -33,7 +33,7 @@ class PieceReader:
         host: Host,
         source: PieceSource,
         pieces: int,
-        cache: Cache,
+        cache: ParcelCache,
         on_damage: Callable[[int, float], None],
     ) -> None:
         self._host = host
@@ -47,7 +47,9 @@ class PieceReader:
         self.held = pieces << self.parts | bits.first(self.parts)
         self.is_origin = self.held == self.everything
         self.taken = 0  # sent, at least in part, to downloaders who seed
-        self._waiting: dict[int, list[Loaded]] = {}  # each upload connection waits for one parcel at most
+        self._waiting: dict[
+            int, list[OnParcelLoaded]
+        ] = {}  # each upload connection waits for one parcel at most
         self._unreadable = 0
         self._retry = host.timer(self._offer_unreadable)
         self.recovered = 0  # pieces that were found damaged, and later sound
@@ -77,7 +79,7 @@ class PieceReader:
         for key in [key for key in self._cache if key[0] == self._hash]:
             del self._cache[key]
 
-    def at_hand(self, number: int) -> bytes | None:
+    def cached_parcel(self, number: int) -> bytes | None:
         if number < self.parts:
             return self._read(number)
         parcel = self._cache.get((self._hash, number))
@@ -85,7 +87,7 @@ class PieceReader:
             self._cache.move_to_end((self._hash, number))
         return parcel
 
-    def load(self, number: int, then: Loaded) -> None:
+    def load(self, number: int, then: OnParcelLoaded) -> None:
         """Reads a parcel that is not in the cache. `then` gets None if it cannot be served after all."""
         if number not in self._waiting:
             self._waiting[number] = []
@@ -99,8 +101,8 @@ class PieceReader:
         self._recheck_timer.cancel()
 
     def _read(self, number: int) -> bytes:
-        if number >= PARITY:
-            return b"".join(parity.encode(self._read(number - PARITY)))
+        if number >= PARITY_PARCEL_OFFSET:
+            return b"".join(parity.encode(self._read(number - PARITY_PARCEL_OFFSET)))
         if number >= self.parts:
             return self._source.read(number - self.parts)
         return self._source.manifest.encoded[number * MAX_PARCEL : (number + 1) * MAX_PARCEL]
@@ -113,19 +115,19 @@ class PieceReader:
             then(parcel, now)
 
     def _failed(self, asked: int, error: Exception, now: float) -> None:
-        number = asked % PARITY
+        number = asked % PARITY_PARCEL_OFFSET
         if not isinstance(error, DamagedPieces | OSError):
             self._host.drops["unexpected read error"] += 1  # a bug of ours must not stop other collections
         if not self._closed and self.held >> number & 1:
             self.held &= ~(1 << number)
             if isinstance(error, DamagedPieces):
                 self._damaged |= 1 << number
-                self._recheck_timer.set_by(now + UNREADABLE_RETRY)
+                self._recheck_timer.set_by(now + UNREADABLE_RETRY_S)
                 self._on_damage(number - self.parts, now)
                 self._start_scrub(now)
             else:
                 self._unreadable |= 1 << number
-                self._retry.set_by(now + UNREADABLE_RETRY)
+                self._retry.set_by(now + UNREADABLE_RETRY_S)
         for then in self._waiting.pop(asked):
             then(None, now)
 
@@ -143,7 +145,9 @@ class PieceReader:
         elif not self._damaged:
             self._scrubbed = False
         elif not self._closed:
-            self._recheck_timer.set(now + max(UNREADABLE_RETRY, self._damaged.bit_count() * RECHECK_PAUSE))
+            self._recheck_timer.set(
+                now + max(UNREADABLE_RETRY_S, self._damaged.bit_count() * RECHECK_DELAY_PER_PIECE_S)
+            )
 
     def _rechecked(self, number: int, parcel: bytes | None, now: float) -> None:
         if parcel is not None and self._damaged >> number & 1:

@@ -14,7 +14,7 @@ from lanternfish.store import PieceSource
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import Hello
 from lanternfish.swarm.upload.connection import UploadConnection
-from lanternfish.swarm.upload.piece_reader import Cache, PieceReader
+from lanternfish.swarm.upload.piece_reader import ParcelCache, PieceReader
 from lanternfish.swarm.wait import Wait
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK
@@ -22,32 +22,34 @@ from lanternfish.wire.sizes import CHUNK
 # Over all of a node's collections. At the limit, a newcomer takes the place of an idle connection or of one
 # of the downloader that has most. Failing that it is refused.
 MAX_CONNECTIONS = 512
-IDLE_ENOUGH_TO_EVICT = 20.0
+EVICTABLE_AFTER_IDLE_S = 20.0
 
 # Chunks kept for retransmission: 100 MB, or 400 Mbit/s for two seconds. Beyond it the connection with most in
 # flight is closed.
-MAX_IN_FLIGHT = 80_000
+MAX_CHUNKS_IN_FLIGHT = 80_000
 
 # A lost cell has used our uplink for nothing. So a downloader's part of the uplink goes to those of its
 # connections that lose nearly as little as its best. The best alone would not do: its path may be slow, and
-# what it left unused would go to other downloaders. Below GOOD_ENOUGH, a connection's weight falls with this
-# power of the chance that its cells arrive.
-GOOD_ENOUGH = 0.97
-CHOOSINESS = 16
-MIN_MERIT = 0.2  # with less it would seem broken, and could never show that it has recovered
+# what it left unused would go to other downloaders. Below FULL_WEIGHT_DELIVERY_FRACTION, a connection's
+# weight falls with this power of the chance that its cells arrive.
+FULL_WEIGHT_DELIVERY_FRACTION = 0.97
+DELIVERY_WEIGHT_EXPONENT = 16
+MIN_CONNECTION_WEIGHT = 0.2  # with less it would seem broken, and could never show that it has recovered
 
 # A connection whose acknowledgements stop is probably dead. So its weight falls once this many are missing. A
 # false alarm costs it only some turns.
-ACKS_EXCUSED = 1.2
-ACKS_EXCUSED_BY_LOSS = 10  # times the loss on the best path, since acknowledgements are lost as often
-MISSED_ACK = 0.02  # what one more leaves of its weight
+TOLERATED_MISSED_ACKS = 1.2
+TOLERATED_MISSED_ACKS_PER_LOSS = (
+    10  # times the loss on the best path, since acknowledgements are lost as often
+)
+MISSED_ACK_WEIGHT_FACTOR = 0.02  # what one more leaves of its weight
 
-FULL_ABOVE = 0.95  # of the uplink. Below it, connections wait for the uplink only by chance
+FULL_UPLINK_FRACTION = 0.95  # of the uplink. Below it, connections wait for the uplink only by chance
 
-REVIEW_INTERVAL = 0.25
-CENSUS_INTERVAL = 0.7
-DAMAGE_REPORT_INTERVAL = 2.0
-WATCH_INTERVAL = 5.0  # trouble that is seen twice in a row is reported
+REVIEW_INTERVAL_S = 0.25
+UPLINK_CHECK_INTERVAL_S = 0.7
+DAMAGE_REPORT_INTERVAL_S = 2.0
+ANNOUNCE_CHECK_INTERVAL_S = 5.0  # trouble that is seen twice in a row is reported
 
 
 class Seeder:
@@ -55,30 +57,30 @@ class Seeder:
 
     def __init__(self, host: Host, uplink: Uplink) -> None:
         self.host = host
-        self.cache = Cache()
+        self.cache = ParcelCache()
         self._uplink = uplink
         self._connections: list[UploadConnection] = []
-        self._census_at = 0.0
+        self._uplink_check_at = 0.0
         self._sent_bytes = 0  # at the last census
         self._timer = host.timer(self._review)
 
     def has_room(self, token: bytes, now: float) -> bool:
         if self._uplink.crowded(now):
             return False
-        return len(self._connections) < MAX_CONNECTIONS or self._expendable(token, now) is not None
+        return len(self._connections) < MAX_CONNECTIONS or self._eviction_candidate(token, now) is not None
 
     def add(self, connection: UploadConnection, now: float) -> None:
         self._connections.append(connection)
-        self._timer.set_by(now + REVIEW_INTERVAL)
+        self._timer.set_by(now + REVIEW_INTERVAL_S)
         if len(self._connections) > MAX_CONNECTIONS:
-            (self._expendable(connection.token, now) or connection).close(now)
+            (self._eviction_candidate(connection.token, now) or connection).close(now)
 
     def remove(self, connection: UploadConnection) -> None:
         self._connections.remove(connection)
 
-    def _expendable(self, token: bytes, now: float) -> UploadConnection | None:
+    def _eviction_candidate(self, token: bytes, now: float) -> UploadConnection | None:
         idlest = min(self._connections, key=lambda connection: connection.asked_at)
-        if now - idlest.asked_at > IDLE_ENOUGH_TO_EVICT:
+        if now - idlest.asked_at > EVICTABLE_AFTER_IDLE_S:
             return idlest
         established = Counter(connection.token for connection in self._connections)
         greediest = max(self._connections, key=lambda connection: established[connection.token])
@@ -86,48 +88,62 @@ class Seeder:
 
     def _review(self, now: float) -> None:
         established = Counter(connection.token for connection in self._connections if connection.busy)
-        self._weigh(now)
+        self._set_weights(now)
         for connection in self._connections:
-            connection.offer_news(now)
+            connection.announce_changes(now)
             connection.report_rate(now)
-        if now >= self._census_at:
+        if now >= self._uplink_check_at:
             sent, self._sent_bytes = self._uplink.sent_bytes - self._sent_bytes, self._uplink.sent_bytes
-            full = sent > FULL_ABOVE * self._uplink.rate * (now - self._census_at + CENSUS_INTERVAL)
-            self._census_at = now + CENSUS_INTERVAL
-            while sum(connection.in_flight for connection in self._connections) > MAX_IN_FLIGHT:
+            full = sent > FULL_UPLINK_FRACTION * self._uplink.rate * (
+                now - self._uplink_check_at + UPLINK_CHECK_INTERVAL_S
+            )
+            self._uplink_check_at = now + UPLINK_CHECK_INTERVAL_S
+            while sum(connection.in_flight for connection in self._connections) > MAX_CHUNKS_IN_FLIGHT:
                 max(self._connections, key=lambda connection: connection.in_flight).close(now)
             waited = Counter(
                 connection.token for connection in self._connections if connection.waited_for_uplink()
             )
             for connection in self._connections:
                 if full and 2 * waited[connection.token] > established[connection.token]:
-                    connection.say_full(now)
+                    connection.report_uplink_full(now)
         if self._connections:
-            self._timer.set(now + REVIEW_INTERVAL)
+            self._timer.set(now + REVIEW_INTERVAL_S)
 
-    def _weigh(self, now: float) -> None:
+    def _set_weights(self, now: float) -> None:
         """Sets weights that make the uplink fair between downloaders, instead of between circuits."""
         by_token: dict[bytes, list[UploadConnection]] = {}
         for connection in self._connections:
             by_token.setdefault(connection.token, []).append(connection)
         for connections in by_token.values():
-            merits = _merits(connections, now)
+            weights = _relative_weights(connections, now)
             total = sum(
-                merit for connection, merit in zip(connections, merits, strict=True) if connection.busy
+                relative_weight
+                for connection, relative_weight in zip(connections, weights, strict=True)
+                if connection.busy
             )
-            for connection, merit in zip(connections, merits, strict=True):
-                connection.circuit.weight = merit / max(merit, total)
+            for connection, relative_weight in zip(connections, weights, strict=True):
+                connection.circuit.weight = relative_weight / max(relative_weight, total)
 
 
-def _merits(connections: list[UploadConnection], now: float) -> list[float]:
-    good = GOOD_ENOUGH * max((each.delivery for each in connections if each.delivery), default=1)
-    excused = max(ACKS_EXCUSED, ACKS_EXCUSED_BY_LOSS * (1 - good / GOOD_ENOUGH))
-    merits = []
+def _relative_weights(connections: list[UploadConnection], now: float) -> list[float]:
+    good = FULL_WEIGHT_DELIVERY_FRACTION * max(
+        (each.delivery for each in connections if each.delivery), default=1
+    )
+    tolerated = max(
+        TOLERATED_MISSED_ACKS, TOLERATED_MISSED_ACKS_PER_LOSS * (1 - good / FULL_WEIGHT_DELIVERY_FRACTION)
+    )
+    weights = []
     for connection in connections:
-        merit = 1 if connection.delivery is None else min(1, connection.delivery / good) ** CHOOSINESS
-        missed = max(0, connection.missed_acks(now) - excused)
-        merits.append(max(MIN_MERIT, merit) * math.pow(MISSED_ACK, min(1, missed)))
-    return merits
+        relative_weight = (
+            1
+            if connection.delivery is None
+            else min(1, connection.delivery / good) ** DELIVERY_WEIGHT_EXPONENT
+        )
+        missed = max(0, connection.missed_acks(now) - tolerated)
+        weights.append(
+            max(MIN_CONNECTION_WEIGHT, relative_weight) * math.pow(MISSED_ACK_WEIGHT_FACTOR, min(1, missed))
+        )
+    return weights
 
 
 class Seeding:
@@ -154,7 +170,9 @@ class Seeding:
         self._trouble: str | None = None
         self._waiting: Wait | None = None
         # While a download is incomplete, it reports its own waits instead.
-        self._watch_timer = self._host.timer(self._watch, now + WATCH_INTERVAL if self._complete else None)
+        self._watch_timer = self._host.timer(
+            self._watch, now + ANNOUNCE_CHECK_INTERVAL_S if self._complete else None
+        )
         self._offer = listener.offer(
             self.manifest.uri,
             self._complete,
@@ -218,7 +236,7 @@ class Seeding:
             self._report("sharing")
 
     def _watch(self, now: float) -> None:
-        self._watch_timer.set(now + WATCH_INTERVAL)
+        self._watch_timer.set(now + ANNOUNCE_CHECK_INTERVAL_S)
         before, self._trouble = self._trouble, self._offer.waiting
         waiting = Wait("announcing", self._trouble) if before and self._trouble else None
         if waiting and waiting != self._waiting:
@@ -262,7 +280,7 @@ class Seeding:
 
     def _damaged(self, piece: int, now: float) -> None:
         self._damaged_pieces += 1
-        self._damage_report.set_by(now + DAMAGE_REPORT_INTERVAL)
+        self._damage_report.set_by(now + DAMAGE_REPORT_INTERVAL_S)
         if self._on_damage:
             self._on_damage(piece, now)
 

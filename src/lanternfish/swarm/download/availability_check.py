@@ -15,14 +15,15 @@ from lanternfish.swarm.download.fetch import Fetch
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.messages import manifest_parts
 
-# A seeder fails once it is PATIENCE behind MIN_RATE, so one that trickles cannot drag the proof out.
-PATIENCE = 120.0
-MIN_RATE = 20_000
+# A seeder fails once it is PATIENCE behind MIN_SEEDER_BYTES_PER_S, so one that trickles cannot drag the proof
+# out.
+SEEDER_TIMEOUT_S = 120.0
+MIN_SEEDER_BYTES_PER_S = 20_000
 MAX_SEEDERS_TRIED = 4  # when this many have failed, the verdict is that nobody has the collection
-REVIEW_INTERVAL = 0.5
+REVIEW_INTERVAL_S = 0.5
 
 
-class Witness:
+class AvailabilityCheck:
     """Calls `on_verdict` once: with True if a single seeder, not one of our own, has served every piece."""
 
     def __init__(
@@ -54,7 +55,7 @@ class Witness:
         """Starts afresh, so that nothing which one seeder sent is credited to the next."""
         self._seeder: PeerState | None = None
         self._missing = bits.first(self._manifest.piece_count)
-        self._deadline = now + PATIENCE
+        self._deadline = now + SEEDER_TIMEOUT_S
         self._fetch = Fetch(
             self._host,
             self._manifest.uri,
@@ -65,7 +66,7 @@ class Witness:
             on_manifest=ignore,
             on_piece=self._on_piece,
         )
-        self._fetch.be_thrifty()
+        self._fetch.disable_endgame()
 
     def _choose_seeder(self, now: float) -> None:
         candidates = [
@@ -78,7 +79,7 @@ class Witness:
         if candidates:
             self._seeder = self._fetch.table.only = self._host.random.choice(candidates)
             self._tried.append(self._seeder.descriptor.key)
-            self._deadline = now + PATIENCE
+            self._deadline = now + SEEDER_TIMEOUT_S
             self._fetch.want(self._manifest, self._missing, now)
 
     def _claims_everything(self, peer: PeerState) -> bool:
@@ -86,11 +87,11 @@ class Witness:
 
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         self._missing &= ~(1 << piece)
-        self._deadline = min(self._deadline + len(parcel) / MIN_RATE, now + PATIENCE)
+        self._deadline = min(self._deadline + len(parcel) / MIN_SEEDER_BYTES_PER_S, now + SEEDER_TIMEOUT_S)
         self._fetch.table.finish()
 
     def _review(self, now: float) -> None:
-        self._timer.set(now + REVIEW_INTERVAL)
+        self._timer.set(now + REVIEW_INTERVAL_S)
         if not self._seeder:
             if now > self._deadline or len(self._tried) >= MAX_SEEDERS_TRIED:
                 self._conclude(False, now)

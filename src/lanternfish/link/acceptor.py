@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from lanternfish.crypto import PrivateKey, derive, hybrid
 from lanternfish.host import Host, TokenBucket, budget, trim
 from lanternfish.link import handshake, probe
-from lanternfish.link.cell import INDEX, WIRE_BYTES
+from lanternfish.link.cell import INDEX_SIZE, WIRE_BYTES
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, Malformed
@@ -24,19 +24,19 @@ PROVEN_HANDSHAKES_PER_S = 500
 HANDSHAKES_PER_NETBLOCK_PER_S = 4
 HANDSHAKE_BURST = 256
 NETBLOCK_BURST = 16
-BUSY_LOAD = 0.95
+REQUIRE_COOKIES_ABOVE_CPU_LOAD = 0.95
 
 # The most of the uplink that each kind of answer may take.
-REPLY_FRACTION = 0.1  # for proven addresses, and as much again for the rest
-COOKIE_FRACTION = 0.2
-RESET_FRACTION = 0.02
-COURTESY_FRACTION = 0.05
+REPLY_UPLINK_FRACTION = 0.1  # for proven addresses, and as much again for the rest
+COOKIE_UPLINK_FRACTION = 0.2
+RESET_UPLINK_FRACTION = 0.02
+IDLE_PONG_UPLINK_FRACTION = 0.05
 
-COOKIE_PERIOD = 120
+COOKIE_PERIOD_S = 120
 
 # Anybody can collect reset tokens, so they expire. A link that was opened before the change learns of a
 # restart only by silence, until it next changes keys.
-TOKEN_PERIOD = 86_400
+RESET_TOKEN_PERIOD_S = 86_400
 
 # When either table is full, its oldest entry is dropped.
 MAX_HALF_OPEN = budget.HALF_OPEN_LINKS.entries
@@ -54,7 +54,7 @@ def netblock_of(address: Address, testing: bool = False) -> str:
 
 
 @dataclass(frozen=True, slots=True, repr=False)
-class HalfOpen:
+class HalfOpenLink:
     session: Session
     address: Address
     hello_mac: bytes
@@ -62,7 +62,7 @@ class HalfOpen:
     since: float
 
 
-class Gate:
+class LinkAcceptor:
     def __init__(
         self,
         host: Host,
@@ -74,7 +74,7 @@ class Gate:
         testing: bool,
     ) -> None:
         self.identity = identity
-        self.half_open: dict[bytes, HalfOpen] = {}  # by our index
+        self.half_open: dict[bytes, HalfOpenLink] = {}  # by our index
         # Recognises an authority's call, which gets its RESET even when a flood has used up the ration.
         self.admits_call: Callable[[bytes, float], bool] = lambda datagram, now: False
         self._host = host
@@ -84,32 +84,34 @@ class Gate:
         self._is_busy = is_busy
         self._testing = testing
         # With the address in the key, a HELLO replayed from elsewhere cannot collect this one's reply.
-        self._by_hello: dict[tuple[bytes, Address], HalfOpen] = {}
+        self._by_hello: dict[tuple[bytes, Address], HalfOpenLink] = {}
         self._reset_key = derive(identity.secret, b"lanternfish reset")  # must outlive a restart
         self._cookie_key = host.random.randbytes(32)
         self._netblocks: dict[str, TokenBucket] = {}
         self._unproven, self._proven = TokenBucket(HANDSHAKE_BURST), TokenBucket(HANDSHAKE_BURST)
         # Rate limits for each kind of answer. Bursts are in cells.
         self._unproven_replies, self._proven_replies = TokenBucket(128), TokenBucket(64)
-        self._cookies, self._resets, self._courtesies = TokenBucket(32), TokenBucket(32), TokenBucket(128)
+        self._cookies, self._resets, self._idle_pongs = TokenBucket(32), TokenBucket(32), TokenBucket(128)
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        index = datagram[:INDEX]
+        index = datagram[:INDEX_SIZE]
         hello = handshake.read_hello(self.identity.public, datagram)
         if hello is None:
             self._host.drops["unknown link"] += 1
-            if self._affords(self._resets, RESET_FRACTION, now) or self.admits_call(datagram, now):
+            if self._within_rate_limit(self._resets, RESET_UPLINK_FRACTION, now) or self.admits_call(
+                datagram, now
+            ):
                 self._answer(handshake.reset(index, self._token(index, now)), source, now)
             return
         known = self._by_hello.get((hello.mac, source))
-        period = int(now // COOKIE_PERIOD)
+        period = int(now // COOKIE_PERIOD_S)
         if any(hmac.compare_digest(hello.cookie, self._cookie(source, at)) for at in (period, period - 1)):
             if not self._admits_proven(source, now):
                 self._host.drops["too many handshakes"] += 1
                 return
         elif not self._admits_unproven(known is not None, now):
             self._host.drops["handshake without cookie"] += 1
-            if self._affords(self._cookies, COOKIE_FRACTION, now):
+            if self._within_rate_limit(self._cookies, COOKIE_UPLINK_FRACTION, now):
                 self._answer(handshake.cookie_reply(hello.message, self._cookie(source, period)), source, now)
             return
         try:
@@ -122,7 +124,7 @@ class Gate:
     def answer_probe(self, datagram: bytes, source: Address, now: float) -> bool:
         """Answers the datagram if it is a PROBE, and says whether it was one."""
         answer = probe.answer(self.identity.public, datagram)
-        if answer and self._affords(self._resets, RESET_FRACTION, now):
+        if answer and self._within_rate_limit(self._resets, RESET_UPLINK_FRACTION, now):
             self._uplink.send_handshake(answer, source, now)
         return bool(answer)
 
@@ -131,37 +133,39 @@ class Gate:
         index = self._new_index()
         payload = index + self._token(index, now)
         keys, reply = hybrid.respond(self.identity, prologue, message, payload, self._host.random)
-        return Session(keys, index, message[:INDEX]), reply
+        return Session(keys, index, message[:INDEX_SIZE]), reply
 
     def challenge(self, cell: bytes, address: Address, now: float) -> None:
         """Sends a cell to an address that a link may have moved to."""
-        if self._affords(self._proven_replies, REPLY_FRACTION, now):
+        if self._within_rate_limit(self._proven_replies, REPLY_UPLINK_FRACTION, now):
             self._uplink.send_handshake(cell, address, now)
 
-    def affords_courtesy(self, address: Address, now: float) -> bool:
+    def may_answer_idle_ping(self, address: Address, now: float) -> bool:
         """Whether a link that carries no circuit may have an answer to its ping."""
-        return self._is_relay(address) or self._affords(self._courtesies, COURTESY_FRACTION, now)
+        return self._is_relay(address) or self._within_rate_limit(
+            self._idle_pongs, IDLE_PONG_UPLINK_FRACTION, now
+        )
 
     def forget(self, index: bytes) -> None:
         entry = self.half_open.pop(index)
         del self._by_hello[entry.hello_mac, entry.address]
 
-    def _open(self, hello: handshake.Hello, source: Address, now: float) -> HalfOpen:
+    def _open(self, hello: handshake.Hello, source: Address, now: float) -> HalfOpenLink:
         session, reply = self.respond(handshake.PROLOGUE, hello.message, now)
         if len(self.half_open) >= MAX_HALF_OPEN:
             self.forget(next(iter(self.half_open)))
-        entry = HalfOpen(session, source, hello.mac, reply, now)
+        entry = HalfOpenLink(session, source, hello.mac, reply, now)
         self.half_open[session.index] = self._by_hello[hello.mac, source] = entry
         return entry
 
     def _admits_unproven(self, repeat: bool, now: float) -> bool:
         if not repeat and (
-            self._host.load > BUSY_LOAD
+            self._host.load > REQUIRE_COOKIES_ABOVE_CPU_LOAD
             or self._is_busy()
             or not self._unproven.take(UNPROVEN_HANDSHAKES_PER_S, now)
         ):
             return False
-        return self._affords(self._unproven_replies, REPLY_FRACTION, now)
+        return self._within_rate_limit(self._unproven_replies, REPLY_UPLINK_FRACTION, now)
 
     def _admits_proven(self, source: Address, now: float) -> bool:
         if not self._is_relay(source):
@@ -171,11 +175,11 @@ class Gate:
                 trim(self._netblocks, MAX_NETBLOCKS)
             if self._is_busy() or not self._netblocks[netblock].take(HANDSHAKES_PER_NETBLOCK_PER_S, now):
                 return False
-        return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._affords(
-            self._proven_replies, REPLY_FRACTION, now
+        return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._within_rate_limit(
+            self._proven_replies, REPLY_UPLINK_FRACTION, now
         )
 
-    def _affords(self, bucket: TokenBucket, fraction: float, now: float) -> bool:
+    def _within_rate_limit(self, bucket: TokenBucket, fraction: float, now: float) -> bool:
         return bucket.take(fraction * self._uplink.rate / WIRE_BYTES, now)
 
     def _answer(self, start: bytes, address: Address, now: float) -> None:
@@ -185,5 +189,5 @@ class Gate:
         return handshake.mac(self._cookie_key, b"address", f"{period} {address[0]} {address[1]}".encode())
 
     def _token(self, index: bytes, now: float) -> bytes:
-        day = int(self._host.unix_time(now) // TOKEN_PERIOD)
-        return handshake.mac(self._reset_key, b"token", index + day.to_bytes(8), handshake.TOKEN)
+        day = int(self._host.unix_time(now) // RESET_TOKEN_PERIOD_S)
+        return handshake.mac(self._reset_key, b"token", index + day.to_bytes(8), handshake.RESET_TOKEN_SIZE)

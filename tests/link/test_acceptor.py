@@ -3,7 +3,7 @@ from random import Random
 from lab import MBIT
 from lab.rigs.link import End, Rig, arrivals, cells_per_second
 from lanternfish.crypto import hybrid
-from lanternfish.link import Kind, gate, handshake, links
+from lanternfish.link import Kind, acceptor, handshake, links
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.wire import sizes
 
@@ -23,7 +23,7 @@ def flood(rig, relay, datagrams, per_second):
 
 
 def test_under_a_flood_of_forged_hellos_circuits_keep_moving_and_newcomers_get_in(monkeypatch):
-    monkeypatch.setattr(gate, "MAX_HALF_OPEN", 300)
+    monkeypatch.setattr(acceptor, "MAX_HALF_OPEN", 300)
     rig = Rig(loss=0.03)
     relay, other, user = rig.relay(10, up=10 * MBIT), rig.relay(100), rig.user()
     bulk = rig.bulk(relay, other)
@@ -34,7 +34,7 @@ def test_under_a_flood_of_forged_hellos_circuits_keep_moving_and_newcomers_get_i
     rig.run(5)
     assert end.link.is_open
     assert len(arrivals(bulk, other, since=5)) / 5 > 0.6 * cells_per_second(10)
-    assert len(relay.node.links._gate.half_open) <= 300
+    assert len(relay.node.links._acceptor.half_open) <= 300
 
 
 def test_many_idle_links_cannot_ping_circuits_out_of_the_uplink():
@@ -45,7 +45,7 @@ def test_many_idle_links_cannot_ping_circuits_out_of_the_uplink():
     bulk = rig.bulk(relay, other)
     for _ in range(120):
         for link in idle:
-            link._watch.cancel()  # an attacker does not mind going unanswered
+            link._liveness_timer.cancel()  # an attacker does not mind going unanswered
             link.send(Kind.PING, 0, b"", rig.now)
         rig.run(0.05)
     assert sum(link.is_open for link in idle) > 15
@@ -85,7 +85,7 @@ def test_a_damaged_hello_does_not_take_the_place_of_its_sound_copy():
     for datagram in sound[:1200] + bytes(8) + sound[1208:], sound:
         rig.inject(datagram, ("192.0.2.1", 1), relay)
     rig.run(1)
-    assert initiator.finish(answers[-1][4 : 4 + handshake.REPLY])
+    assert initiator.finish(answers[-1][4 : 4 + handshake.NOISE_REPLY_SIZE])
 
 
 def test_two_relays_cannot_be_set_to_answering_each_other():
@@ -113,14 +113,14 @@ def test_a_token_that_a_stranger_collected_lapses():
     rig = Rig()
     relay, stranger, tokens = rig.relay(100), rig.user(), []
     rig.taps.append(lambda sender, to, datagram, now: tokens.append(handshake.read_reset(datagram)))
-    for wait in 1, gate.TOKEN_PERIOD, 1:
+    for wait in 1, acceptor.RESET_TOKEN_PERIOD_S, 1:
         rig.inject(handshake.pad(b"abcd", Random(1)), stranger.address, relay)
         rig.run(wait)
     assert tokens[0] == tokens[1] != tokens[2]
 
 
 def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monkeypatch):
-    monkeypatch.setattr(links, "MAX_INCOMING_BY_NETBLOCK", 3)
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
     rig = Rig()
     relay, user = rig.relay(100), rig.user()
     ends = []
@@ -133,10 +133,10 @@ def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monke
 
 
 def test_ipv6_addresses_are_counted_by_subnet():
-    assert gate.netblock_of(("2001:db8::1", 1)) == gate.netblock_of(("2001:db8::ffff:2", 2))
-    assert gate.netblock_of(("2001:db8::1", 1)) != gate.netblock_of(("2001:db8:0:1::1", 1))
+    assert acceptor.netblock_of(("2001:db8::1", 1)) == acceptor.netblock_of(("2001:db8::ffff:2", 2))
+    assert acceptor.netblock_of(("2001:db8::1", 1)) != acceptor.netblock_of(("2001:db8:0:1::1", 1))
 
 
 def test_the_vector_in_the_protocol_document():
-    datagram = handshake.hello(bytes(range(32)), bytes(handshake.MESSAGE), b"")
+    datagram = handshake.hello(bytes(range(32)), bytes(handshake.NOISE_MESSAGE_SIZE), b"")
     assert datagram == bytes(1216) + bytes.fromhex("7e13ae23c69422c2")
