@@ -12,7 +12,7 @@ from lab import MBIT
 from lab.options import new_parser
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
-from lanternfish.daemon.page.playback import READ_AHEAD
+from lanternfish.daemon.page.playback import MAX_READ_AHEAD_PIECES
 
 POSITION = 300  # a piece
 
@@ -24,7 +24,7 @@ def trial(tape: Original, seed: int) -> float:
     sim, reader = world.sim, world.downloader(tape)
     sim.run(15)
     began, download = sim.now, reader.download
-    download.prefer(range(POSITION, POSITION + READ_AHEAD), began)
+    download.prefer(range(POSITION, POSITION + MAX_READ_AHEAD_PIECES), began)
     sim.run_until(lambda: {POSITION, POSITION + 1} <= download.held, 60, step=0.05)
     return sim.now - began
 

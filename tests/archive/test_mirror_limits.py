@@ -18,7 +18,7 @@ def world():
 
 
 def test_trickling_seeders_do_not_keep_every_slot(world, monkeypatch):
-    monkeypatch.setattr(mirror_policy, "TIME_SLICE_SECONDS", 60)
+    monkeypatch.setattr(mirror_policy, "TIME_SLICE_S", 60)
     trickled = [Original.make(f"slow {n}", [4_000_000]) for n in range(AT_ONCE)]
     for original in trickled:
         world.seeder(original, public=True).machine.node.limit(8000, None)
@@ -30,9 +30,9 @@ def test_trickling_seeders_do_not_keep_every_slot(world, monkeypatch):
 
 
 def test_a_download_keeps_its_slot_for_as_long_as_it_is_fast_enough():
-    turn, rate = mirror_policy.DownloadTimeSlice(1000, 0), 2 * mirror_policy.MIN_BYTES_PER_SECOND
+    turn, rate = mirror_policy.DownloadTimeSlice(1000, 0), 2 * mirror_policy.MIN_BYTES_PER_S
     assert not any(turn.is_over(rate * now, now) for now in range(0, 36_001, 5))
-    assert turn.is_over(rate * 36_000, 36_001 + mirror_policy.TIME_SLICE_SECONDS)
+    assert turn.is_over(rate * 36_000, 36_001 + mirror_policy.TIME_SLICE_S)
 
 
 @pytest.mark.parametrize(

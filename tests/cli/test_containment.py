@@ -7,7 +7,7 @@ import socket
 
 import pytest
 
-from lanternfish.daemon.page.door import MAX_CONNECTIONS
+from lanternfish.daemon.page.connection_limiter import MAX_CONNECTIONS
 from lanternfish.runtime import ask
 from tests.cli.test_page import Visitor
 

@@ -7,7 +7,7 @@ import pytest
 from lab.rigs.directory import NETWORK as ANOTHER_NETWORK
 from lanternfish.api import Lanternfish, Refused
 from lanternfish.archive.invitation import Invitation
-from lanternfish.daemon.remote import Remote
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Home
 from tests.store.rig import put
 
@@ -75,7 +75,7 @@ def test_a_program_takes_the_same_invitation(archivist, invited, tmp_path, monke
 
 def test_a_stored_monthly_limit_holds_for_the_daemon_and_for_commands(reader, archivist):
     link = archivist.offer("tapes", {"tape": (tape := random.Random(1).randbytes(8_000_000))})
-    daemon, remote = reader.daemon("--download-limit", "8Mbit"), Remote(Home(reader.home))
+    daemon, remote = reader.daemon("--download-limit", "8Mbit"), DaemonClient(Home(reader.home))
     with pytest.raises(Refused, match="was given when"):
         remote.call("configure", download_limit=None)
     assert remote.call("configure", monthly_limit=1_000_000)["fixed"] == ["download_limit"]

@@ -3,7 +3,7 @@
 import pytest
 
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.daemon.remote import Remote
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.library.keys import signer_of
 from lanternfish.runtime import Home
 
@@ -11,7 +11,7 @@ pytestmark = pytest.mark.slow
 
 
 def test_a_subscription_outlasts_a_crash_before_any_answer(archivist, reader):
-    home, api = Home(archivist.home), Remote(Home(reader.home))
+    home, api = Home(archivist.home), DaemonClient(Home(reader.home))
     link, regretted = str(signer_of(home).uri), str(CatalogueUri.of(bytes(32)))
     daemon = reader.daemon()
     api.call("subscribe", link=link)

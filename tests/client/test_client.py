@@ -165,7 +165,7 @@ def test_a_client_with_a_public_share_takes_on_nothing_hidden(owner, kind):
     assert len(owner.client.transfers) == 1
 
 
-def test_an_errand_fails_at_the_monthly_limit_and_a_transfer_waits(owner, reader):
+def test_a_one_shot_task_fails_at_the_monthly_limit_and_a_transfer_waits(owner, reader):
     link = owner.share("tape").link
     reader.client.suspend(events.Waiting("monthly limit", "it is used up", 1000), reader.sim.now)
     with pytest.raises(Refused, match=r"^Stopped, since it is used up$"):

@@ -163,7 +163,9 @@ def test_a_check_whose_command_has_gone_still_says_what_it_found(owner, voices):
     owner.sim.run(1.5)
     follower.close(owner.sim.now)
     owner.sim.run(20)
-    assert owner.call("summary", id="voices")["fixity"]["state"] == "damaged" and not owner.client.errands
+    assert (
+        owner.call("summary", id="voices")["fixity"]["state"] == "damaged" and not owner.client.one_shot_tasks
+    )
 
 
 def test_a_daemon_whose_library_is_deleted_keeps_its_transfers_and_serves_nothing(owner, voices):

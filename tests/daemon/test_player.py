@@ -11,8 +11,8 @@ from aiohttp.test_utils import make_mocked_request
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
-from lanternfish.daemon.page.playback import READ_AHEAD, Playback, lead
-from lanternfish.daemon.player import KEEP_WARM
+from lanternfish.daemon.page.playback import MAX_READ_AHEAD_PIECES, Playback, read_ahead_pieces
+from lanternfish.daemon.player import VIEWER_IDLE_TIMEOUT_S
 from lanternfish.manifest import PIECE, ShareUri
 from lanternfish.runtime import Refused
 from tests.store.rig import put
@@ -93,7 +93,7 @@ def test_a_saved_copy_is_read_from_the_disk_after_a_restart(owner, reader, link)
     reader.start()
     assert reader.call("look", link=link)["transfer"] == id
     assert read(reader, link, 1) == FILES["b.pdf"]
-    assert not reader.client.errands
+    assert not reader.client.one_shot_tasks
 
 
 def test_what_a_paused_download_lacks_is_viewed_and_not_stored(reader, link):
@@ -107,7 +107,7 @@ def test_an_owner_never_asks_the_network_for_its_own_share(owner, link):
     assert read(owner, link, 0) == FILES["a.txt"]
     owner.call("pause", id=link)
     assert owner.call("look", link=link)["name"] is None
-    assert not owner.client.errands
+    assert not owner.client.one_shot_tasks
 
 
 def test_nor_for_a_collection_of_its_own_catalogue(owner):
@@ -116,24 +116,24 @@ def test_nor_for_a_collection_of_its_own_catalogue(owner):
     assert read(owner, listed["link"], 0) == FILES["a.txt"]
     owner.call("pause", id=id)
     assert owner.call("look", link=listed["link"])["yours"]
-    assert not owner.client.errands
+    assert not owner.client.one_shot_tasks
 
 
 def test_nor_for_a_link_that_it_gave_out_earlier(owner, link):
     id = owner.do("share", path=str(put(owner.folder / "voices", {"d.txt": b"side B"})))["id"]
     owner.call("pause", id=id)
     assert owner.call("look", link=link)["yours"]
-    assert not owner.client.errands
+    assert not owner.client.one_shot_tasks
 
 
 def test_a_collection_that_was_left_is_no_longer_sought_while_another_is_read(world, reader, link):
     reader.call("look", link=str(ShareUri(bytes(32), 100)))
     for _ in range(3):
-        world.sim.run(KEEP_WARM / 2)
+        world.sim.run(VIEWER_IDLE_TIMEOUT_S / 2)
         read(reader, link, 0)
-    assert len(reader.client.errands) == 1
-    world.sim.run(KEEP_WARM + 1)
-    assert not reader.client.errands
+    assert len(reader.client.one_shot_tasks) == 1
+    world.sim.run(VIEWER_IDLE_TIMEOUT_S + 1)
+    assert not reader.client.one_shot_tasks
 
 
 def test_what_was_fetched_ahead_for_a_slow_reader_is_kept_while_a_quick_one_reads(owner, reader, monkeypatch):
@@ -170,7 +170,12 @@ def test_responses_from_one_collection_share_the_lead():
             await asyncio.wait(responses)
 
     asyncio.run(respond_thrice())
-    assert leads == [READ_AHEAD, READ_AHEAD // 2, READ_AHEAD // 3, READ_AHEAD]
+    assert leads == [
+        MAX_READ_AHEAD_PIECES,
+        MAX_READ_AHEAD_PIECES // 2,
+        MAX_READ_AHEAD_PIECES // 3,
+        MAX_READ_AHEAD_PIECES,
+    ]
 
 
 def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, reader):
@@ -187,8 +192,13 @@ def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, 
 
 
 def test_a_recordings_lead_grows_as_it_is_played_and_a_documents_is_whole_at_once():
-    assert lead("tape.wav", 0) < lead("tape.wav", 10) < lead("tape.wav", 1000) == READ_AHEAD
-    assert lead("minutes.pdf", 0) == READ_AHEAD
+    assert (
+        read_ahead_pieces("tape.wav", 0)
+        < read_ahead_pieces("tape.wav", 10)
+        < read_ahead_pieces("tape.wav", 1000)
+        == MAX_READ_AHEAD_PIECES
+    )
+    assert read_ahead_pieces("minutes.pdf", 0) == MAX_READ_AHEAD_PIECES
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])

@@ -8,7 +8,7 @@ from pathlib import PurePath
 
 import pytest
 
-from lanternfish.daemon.remote import Remote
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Home, running_commands
 from tests.cli.conftest import TIMEOUT, wait_for
 
@@ -20,7 +20,7 @@ def test_it_opens_onto_an_invitation_to_a_sample_archive_and_leaves_nothing_runn
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as playground:
         try:
             url = next(line for line in playground.stdout if "http://" in line)
-            reader = Remote(Home(tmp_path / "reader"))
+            reader = DaemonClient(Home(tmp_path / "reader"))
             assert reader.call("list")["network"] is None
             reader.call("join", text=re.search("lanternfish:invitation-.*", url)[0])
             collections = wait_for(lambda: reader.call("search")["collections"])

@@ -325,6 +325,6 @@ def verify_ignores_later_files():
 def partial_copy_is_shown_as_saved():
     """A download of some files does not say that there are others."""
     return [
-        patch.object(pieces, "part_of", lambda *_: None),
-        patch("lanternfish.client.tasks.download.part_of", lambda *_: None),
+        patch.object(pieces, "partial_copy_size", lambda *_: None),
+        patch("lanternfish.client.tasks.download.partial_copy_size", lambda *_: None),
     ]

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Self
 
 from lanternfish.api.remote_file import RemoteFile
-from lanternfish.api.runner import Runner
+from lanternfish.api.runner import ClientRunner
 from lanternfish.client.client import Limits
 from lanternfish.client.events import Event, Progress, Saved, Sharing, Waiting
 from lanternfish.client.task import TransferTask
@@ -20,7 +20,9 @@ from lanternfish.runtime import Driver, Home, Refused, Udp
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.network_file import reaches_by_ipv4, read_network
 
-FAREWELL_TIME = 0.05  # Seconds to keep running after `close`, so that the cells that close circuits are sent.
+SHUTDOWN_DELAY_S = (
+    0.05  # Seconds to keep running after `close`, so that the cells that close circuits are sent.
+)
 
 StrPath = str | os.PathLike[str]
 
@@ -62,10 +64,10 @@ class Lanternfish:
             self._bridge = undo.enter_context(
                 contextlib.closing(ThreadBridge(driver, "This Lanternfish has been closed."))
             )
-            runner = Runner(driver, library, joined, limits or Limits(), metered=False)
+            runner = ClientRunner(driver, library, joined, limits or Limits(), metered=False)
             self._client = undo.enter_context(contextlib.closing(runner)).client
             self._resources = undo.pop_all()
-        self._patience = math.inf if patience is None else patience
+        self._timeout_s = math.inf if patience is None else patience
         self._thread = threading.Thread(target=self._run, name="lanternfish", daemon=True)
         self._thread.start()
 
@@ -80,7 +82,7 @@ class Lanternfish:
 
         def stop(now: float) -> None:
             self._client.stop(now)
-            self._driver.stop(now + FAREWELL_TIME)
+            self._driver.stop(now + SHUTDOWN_DELAY_S)
 
         self._driver.post(stop)
         self._thread.join()
@@ -117,7 +119,7 @@ class Lanternfish:
 
         Only the parts that are read are fetched, with some read-ahead.
         """
-        return RemoteFile(self._bridge, self._client, share_link(link), path, self._patience)
+        return RemoteFile(self._bridge, self._client, share_link(link), path, self._timeout_s)
 
     def _run(self) -> None:
         with self._resources:
@@ -126,13 +128,13 @@ class Lanternfish:
     def _perform(self, request: Get | Share, progress: Callable[[Progress], object] | None) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
         task = self._bridge.run(self._client.add(request))
-        seeds, told = visibility_of(task.transfer.request) is not None, None
+        seeds, last_reported = visibility_of(task.transfer.request) is not None, None
         # If an earlier call started seeding this collection, a failure of this call must not stop that
         # seeding.
         keep = seeds and task.transfer.round > 1
         try:
-            while isinstance(found := self._bridge.run(self._news(task, told)), Progress):
-                told = found
+            while isinstance(found := self._bridge.run(self._next_event(task, last_reported)), Progress):
+                last_reported = found
                 if progress:
                     progress(found)
             # A download that does not seed is removed, so that the same link can be downloaded again to
@@ -145,7 +147,7 @@ class Lanternfish:
                 with contextlib.suppress(Refused):
                     self._bridge.run(self._client.change(Remove(task.id)))
 
-    async def _news(self, task: TransferTask, told: Progress | None) -> Event:
+    async def _next_event(self, task: TransferTask, last_reported: Progress | None) -> Event:
         """Waits for a progress event other than the one last reported, or for the transfer's outcome."""
 
         def news() -> Event | None:
@@ -154,10 +156,10 @@ class Lanternfish:
             if not (task.settled or task.id in client.transfers):
                 raise Refused("Another thread requested the same transfer, and has cancelled it.")
             latest = next((event for event in task.recap() if isinstance(event, Progress)), None)
-            return latest if latest and latest != told else task.outcome
+            return latest if latest and latest != last_reported else task.outcome
 
         client = self._client
-        if found := await client.news.until(news, self._patience):
+        if found := await client.news.until(news, self._timeout_s):
             return found
         waits = (event.cause for event in client.recap(task, client.host.now) if isinstance(event, Waiting))
         raise TimeoutError(next(waits, "nothing has arrived"))

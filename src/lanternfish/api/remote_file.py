@@ -4,7 +4,7 @@ import io
 from typing import TYPE_CHECKING
 
 from lanternfish.client.client import Client
-from lanternfish.client.tasks.errands import Viewer
+from lanternfish.client.tasks.one_shots import Viewer
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused
@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 
 # The most pieces to read ahead. Read-ahead starts at zero and doubles while reads are sequential, so a few
 # scattered reads cost little.
-MAX_READ_AHEAD = 64
+MAX_READ_AHEAD_PIECES = 64
 
 
 class RemoteFile(io.RawIOBase):
@@ -24,20 +24,20 @@ class RemoteFile(io.RawIOBase):
     """
 
     def __init__(
-        self, bridge: ThreadBridge, client: Client, link: str, path: str | None, patience: float
+        self, bridge: ThreadBridge, client: Client, link: str, path: str | None, timeout_s: float
     ) -> None:
         async def begin() -> Viewer:
             return Viewer(client, link)
 
         self._bridge = bridge
-        self._patience = patience
+        self._timeout_s = timeout_s
         self._position = 0
         # The most recently fetched piece, and its offset in the file.
         self._content, self._content_at = memoryview(b""), 0
         self._read_ahead = 0
         self._viewer = bridge.run(begin())
         try:
-            self._manifest = bridge.run(self._viewer.manifest(patience))
+            self._manifest = bridge.run(self._viewer.manifest(timeout_s))
             self._file = _find(self._manifest, path)
         except BaseException:
             self.close()
@@ -85,12 +85,12 @@ class RemoteFile(io.RawIOBase):
             raise ValueError("the file is closed")
 
     def _load(self, at: int, stop: int) -> None:
-        goes_on = self._content and at == self._content_at + len(self._content)
-        self._read_ahead = min(MAX_READ_AHEAD, 2 * self._read_ahead or 1) if goes_on else 0
+        is_sequential = self._content and at == self._content_at + len(self._content)
+        self._read_ahead = min(MAX_READ_AHEAD_PIECES, 2 * self._read_ahead or 1) if is_sequential else 0
         first = at // PIECE
-        count = min(MAX_READ_AHEAD, max((stop - 1) // PIECE - first, self._read_ahead)) + 1
+        count = min(MAX_READ_AHEAD_PIECES, max((stop - 1) // PIECE - first, self._read_ahead)) + 1
         pieces = self._manifest.pieces_of(self._file)[first : first + count]
-        parcel = self._bridge.run(self._viewer.parcel(pieces, self._patience))
+        parcel = self._bridge.run(self._viewer.parcel(pieces, self._timeout_s))
         for span, content in self._manifest.unpack(pieces[0], parcel):
             if span.file == self._file:
                 self._content, self._content_at = content, span.offset

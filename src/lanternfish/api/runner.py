@@ -10,7 +10,7 @@ from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.traffic_meter import TrafficMeter
 
 
-class Runner:
+class ClientRunner:
     """Connects a `Client` to an event loop and a traffic meter.
 
     The commands, the daemon and the Python interface each create one.

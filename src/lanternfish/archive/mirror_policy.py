@@ -43,11 +43,11 @@ MAX_ACCRUED_DELETE_FRACTION = 0.1
 
 # A mirror's download that stays below the minimum rate, in verified bytes per second, for a whole time slice
 # gives up its slot to a waiting download, and resumes later.
-TIME_SLICE_SECONDS = 600.0
-MIN_BYTES_PER_SECOND = 50_000
+TIME_SLICE_S = 600.0
+MIN_BYTES_PER_S = 50_000
 # A partly fetched manifest cannot be resumed, so the first time slice is extended as if the manifest arrived
 # at this many bytes per second.
-MIN_MANIFEST_BYTES_PER_SECOND = 2000
+MIN_MANIFEST_BYTES_PER_S = 2000
 
 K = TypeVar("K")
 
@@ -56,7 +56,7 @@ class DownloadTimeSlice:
     """Limits how long a slow download may occupy one of a mirror's few download slots."""
 
     def __init__(self, manifest_size: int, now: float) -> None:
-        self._ends_at = now + TIME_SLICE_SECONDS + manifest_size / MIN_MANIFEST_BYTES_PER_SECOND
+        self._ends_at = now + TIME_SLICE_S + manifest_size / MIN_MANIFEST_BYTES_PER_S
         self._verified_bytes = 0
 
     def is_over(self, verified_bytes: int, now: float) -> bool:
@@ -64,9 +64,9 @@ class DownloadTimeSlice:
 
         It is renewed whenever the download has made enough progress.
         """
-        if verified_bytes >= self._verified_bytes + MIN_BYTES_PER_SECOND * TIME_SLICE_SECONDS:
+        if verified_bytes >= self._verified_bytes + MIN_BYTES_PER_S * TIME_SLICE_S:
             self._verified_bytes = verified_bytes
-            self._ends_at = now + TIME_SLICE_SECONDS
+            self._ends_at = now + TIME_SLICE_S
         return now > self._ends_at
 
 

@@ -29,13 +29,13 @@ from lanternfish.cli import (
 from lanternfish.cli.output import printable
 from lanternfish.runtime import Refused, describe_os_error
 
-FAILED = 1
-MISUSED = 2
-INTERRUPTED = 130
+EXIT_FAILED = 1
+EXIT_USAGE = 2
+EXIT_INTERRUPTED = 130
 
 
 # The modules that define commands, grouped by the headings under which `--help` lists them.
-SECTIONS = {
+HELP_SECTIONS = {
     "Reading and sharing": (desktop, invitation, transfers, daemon),
     "Keeping an archive": (preservation, catalogue),
     "Running the network": (relay, monitor, federation),
@@ -45,7 +45,7 @@ SECTIONS = {
 
 class _Sections(click.Group):
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
-        for heading, modules in SECTIONS.items():
+        for heading, modules in HELP_SECTIONS.items():
             commands = [command for module in modules for command in module.COMMANDS]
             with formatter.section(heading):
                 formatter.write_dl([(f"{one.name:10}", one.get_short_help_str(120)) for one in commands])
@@ -53,7 +53,9 @@ class _Sections(click.Group):
 
 @click.group(
     cls=_Sections,
-    commands=[command for modules in SECTIONS.values() for module in modules for command in module.COMMANDS],
+    commands=[
+        command for modules in HELP_SECTIONS.values() for module in modules for command in module.COMMANDS
+    ],
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )
 @click.version_option(__version__)
@@ -71,16 +73,18 @@ def main() -> NoReturn:
         sys.exit(lanternfish.main(prog_name="lanternfish", standalone_mode=False))
     except click.exceptions.NoArgsIsHelpError as error:
         error.show()
-        sys.exit(MISUSED)
+        sys.exit(EXIT_USAGE)
     except click.UsageError as error:
         path = error.ctx.command_path if error.ctx else "lanternfish"
-        _fail(f"{_sentence(error.format_message())} See '{path} --help'.", MISUSED, _sentence(error.message))
+        _fail(
+            f"{_sentence(error.format_message())} See '{path} --help'.", EXIT_USAGE, _sentence(error.message)
+        )
     except click.Abort:
-        _fail("Interrupted.", INTERRUPTED)
+        _fail("Interrupted.", EXIT_INTERRUPTED)
     except Refused as refusal:
-        _fail(_sentence(str(refusal)), FAILED)
+        _fail(_sentence(str(refusal)), EXIT_FAILED)
     except OSError as error:
-        _fail(_sentence(describe_os_error(error)), FAILED)
+        _fail(_sentence(describe_os_error(error)), EXIT_FAILED)
 
 
 def _sentence(text: str) -> str:

@@ -7,21 +7,21 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn
 from rich.table import Column
 
-from lanternfish.cli.output import Narrator, describe_wait, printable, remark
+from lanternfish.cli.output import EventPrinter, describe_wait, print_notice, printable
 from lanternfish.host import Event
 from lanternfish.runtime.units import show_duration, show_size
 
 # The displayed download rate is averaged over this many seconds.
-RATE_WINDOW = 5
-LOG_PERIOD = 10  # When stderr is not a terminal, a progress line is printed at this interval in seconds.
+RATE_WINDOW_S = 5
+LOG_INTERVAL_S = 10  # When stderr is not a terminal, a progress line is printed at this interval in seconds.
 
 
-class Bar:
+class ProgressBar:
     """Shows a download's events on stderr: as a progress bar on a terminal, and otherwise as lines."""
 
     def __init__(self) -> None:
         console = Console(stderr=True)
-        self._narrate = Narrator()
+        self._print_event = EventPrinter()
         self._drawing = console.is_terminal
         self._progress = Progress(
             SpinnerColumn(),
@@ -49,11 +49,11 @@ class Bar:
                 self._progress.update(self._task, detail=printable(describe_wait(event)))
             case {"event": "saved"}:
                 self.close()
-                self._narrate(event, now)
+                self._print_event(event, now)
             case {"event": "sharing"}:
                 pass  # Do not print the link, which the user has just supplied.
             case _:
-                self._narrate(event, now)
+                self._print_event(event, now)
 
     def close(self) -> None:
         if self._drawing:
@@ -66,7 +66,7 @@ class Bar:
         if self._reports == 2:
             samples.clear()  # Exclude the wait for the first piece, which would distort the rate estimate.
         samples.append((now, verified))
-        while len(samples) > 2 and samples[1][0] < now - RATE_WINDOW:
+        while len(samples) > 2 and samples[1][0] < now - RATE_WINDOW_S:
             samples.popleft()
         since, before = samples[0]
         detail = f"{show_size(verified)} of {show_size(total)}"
@@ -74,6 +74,6 @@ class Bar:
             rate = (verified - before) / (now - since)
             detail += f", {show_size(rate)}/s, {show_duration((total - verified) / rate)} left"
         self._progress.update(self._task, completed=verified, total=total, detail=detail)
-        if not self._drawing and now >= self._logged_at + LOG_PERIOD:
+        if not self._drawing and now >= self._logged_at + LOG_INTERVAL_S:
             self._logged_at = now
-            remark(f"Verified {detail}")
+            print_notice(f"Verified {detail}")

@@ -10,9 +10,26 @@ from typing import TYPE_CHECKING, Any, BinaryIO
 
 import click
 
-from lanternfish.cli.options import DURATION, SIZE, Common, Parsed, common, limits, link_text, rules
-from lanternfish.cli.output import Narrator, describe_size, emit, emit_event, printable, remark, result
-from lanternfish.cli.work import daemon_of, perform, perform_errand
+from lanternfish.cli.options import (
+    DURATION,
+    SIZE,
+    CommonOptions,
+    ParsedParameter,
+    common,
+    limits,
+    link_text,
+    rules,
+)
+from lanternfish.cli.output import (
+    EventPrinter,
+    describe_size,
+    print_event_json,
+    print_json,
+    print_notice,
+    print_result,
+    printable,
+)
+from lanternfish.cli.work import perform_one_shot, perform_transfers, running_daemon
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 
@@ -23,7 +40,7 @@ if TYPE_CHECKING:
     from lanternfish.library.subscriptions import Subscription, Subscriptions
     from lanternfish.store import SelectionRules
 
-NONE_FOLLOWED = "You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`."
+NO_SUBSCRIPTIONS_MESSAGE = "You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`."
 
 
 def _parse_link(text: str) -> "CatalogueUri":
@@ -32,7 +49,7 @@ def _parse_link(text: str) -> "CatalogueUri":
     return CatalogueUri.parse(link_text(text))
 
 
-CATALOGUE_LINK = Parsed("link", _parse_link)
+CATALOGUE_LINK = ParsedParameter("link", _parse_link)
 
 
 @click.group()
@@ -73,7 +90,7 @@ def catalogue() -> None:
 @common
 @limits
 def publish(
-    common: Common,
+    common: CommonOptions,
     paths: tuple[Path, ...],
     subfolders: tuple[str, ...],
     keep: bool,
@@ -107,23 +124,25 @@ def publish(
             )
     if not (paths or subfolders or keep):
         raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
-    narrator, library = Narrator(), Library(common.home)
+    printer, library = EventPrinter(), Library(common.home)
 
-    def narrate(event: Event, now: float) -> None:
+    def print_event(event: Event, now: float) -> None:
         if event["event"] == "published":
-            remark(
+            print_notice(
                 f"Published the edition of {_date(event['edition'])}, with the fingerprint {event['signer']}."
             )
-            remark("This link stays the same from one edition to the next.")
+            print_notice("This link stays the same from one edition to the next.")
             if (key := describe_key(library)) and key["needs_backup"]:
-                remark("Give out that fingerprint with the link, so that readers can tell that it is yours.")
-                remark(
+                print_notice(
+                    "Give out that fingerprint with the link, so that readers can tell that it is yours."
+                )
+                print_notice(
                     "Without the catalogue's secret key you could never update it. To copy the key,"
                     " run: lanternfish catalogue backup FOLDER"
                 )
-            result(event["link"])
+            print_result(event["link"])
         elif event["event"] != "sharing":
-            narrator(event, now)
+            printer(event, now)
 
     typed = Publish(
         paths=[*map(os.path.abspath, paths)],
@@ -149,9 +168,11 @@ def publish(
     if preview:
         from lanternfish.daemon.edition_preview import preview_edition
 
-        (emit if common.json else _show_changes)(preview_edition(library, wanted))
+        (print_json if common.json else _show_changes)(preview_edition(library, wanted))
     else:
-        perform(common, "publish", [wanted], limits, emit_event if common.json else narrate)
+        perform_transfers(
+            common, "publish", [wanted], limits, print_event_json if common.json else print_event
+        )
 
 
 def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | Description]":
@@ -178,19 +199,19 @@ def _show_changes(preview: dict[str, Any]) -> None:
         if one["status"] == "new":
             details = [describe_size(one["files"], one["bytes"])]
         details += ["new description"] * one["described"]
-        result(f"{one['status']:9}{one['name']}" + f" ({', '.join(details)})" * bool(details))
+        print_result(f"{one['status']:9}{one['name']}" + f" ({', '.join(details)})" * bool(details))
         if one["trouble"]:
-            result(f"{'':9}{one['trouble']}")
+            print_result(f"{'':9}{one['trouble']}")
     if question := preview["question"]:
-        result(f"{question['text']} To give them all out, add --confirm {question['code']}")
+        print_result(f"{question['text']} To give them all out, add --confirm {question['code']}")
     counts = ", ".join(f"{count:,} {status}" for status, count in preview["counts"].items())
-    remark(f"Collections: {counts}. Nothing has been published yet.")
+    print_notice(f"Collections: {counts}. Nothing has been published yet.")
 
 
 @catalogue.command()
 @click.argument("folder", type=click.Path(exists=True, file_okay=False))
 @common
-def backup(common: Common, folder: str) -> None:
+def backup(common: CommonOptions, folder: str) -> None:
     """Copy the catalogue's secret key into FOLDER, ideally on a disk that you can lock away."""
     from lanternfish.library.keys import back_up_key
     from lanternfish.library.library import Library
@@ -199,15 +220,15 @@ def backup(common: Common, folder: str) -> None:
     key = back_up_key(Library(common.home), BackUpKey(os.path.abspath(folder)))
     assert key
     if common.json:
-        emit(key)
+        print_json(key)
     else:
-        result(f"The key of {key['fingerprint']} has been copied to {key['backup']}. Keep it secret.")
+        print_result(f"The key of {key['fingerprint']} has been copied to {key['backup']}. Keep it secret.")
 
 
 @catalogue.command()
 @click.argument("lasting", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
 @common
-def rekey(common: Common, lasting: Path) -> None:
+def rekey(common: CommonOptions, lasting: Path) -> None:
     """Replace the key that signs editions, and keep the catalogue's link.
 
     FILE holds the catalogue's master key, and belongs on a disk that you can lock away. The first time, the
@@ -218,10 +239,12 @@ def rekey(common: Common, lasting: Path) -> None:
     with common.home.exclusive("catalogue"):
         link = replace_key(common.home, lasting, _subscriptions(common), datetime.now(UTC).timestamp())
     if common.json:
-        emit({"event": "rekeyed", "link": str(link), "signer": link.fingerprint})
+        print_json({"event": "rekeyed", "link": str(link), "signer": link.fingerprint})
     else:
-        remark(f"This home has a new key for {link.fingerprint}. Lock {lasting} away, with a copy elsewhere.")
-        remark(
+        print_notice(
+            f"This home has a new key for {link.fingerprint}. Lock {lasting} away, with a copy elsewhere."
+        )
+        print_notice(
             "Now publish again. Readers who have seen the new edition will reject editions signed by an"
             " earlier key."
         )
@@ -231,7 +254,7 @@ def rekey(common: Common, lasting: Path) -> None:
 @click.argument("link", type=CATALOGUE_LINK)
 @common
 @limits
-def subscribe(common: Common, link: "CatalogueUri", limits: "Limits") -> None:
+def subscribe(common: CommonOptions, link: "CatalogueUri", limits: "Limits") -> None:
     """Fetch a catalogue's newest edition, and remember the catalogue. Give - to read LINK from stdin."""
     refresh(common, [link], None, limits)
 
@@ -240,19 +263,19 @@ def subscribe(common: Common, link: "CatalogueUri", limits: "Limits") -> None:
 @click.option("--patience", type=DURATION, default="1m", help="How long to wait for a catalogue.")
 @common
 @limits
-def update(common: Common, patience: float, limits: "Limits") -> None:
+def update(common: CommonOptions, patience: float, limits: "Limits") -> None:
     """Fetch the newest edition of each catalogue that you follow."""
     from lanternfish.archive.pointer import CatalogueUri
     from lanternfish.library.database import Database
 
     if not (links := Database(common.home).read().catalogues):
-        raise Refused(NONE_FOLLOWED)
+        raise Refused(NO_SUBSCRIPTIONS_MESSAGE)
     refresh(common, [*map(CatalogueUri.parse, links)], patience, limits)
 
 
 @catalogue.command("list")
 @common
-def list_(common: Common) -> None:
+def list_(common: CommonOptions) -> None:
     """Show the catalogues that you follow, and who signed them."""
     for subscription in _chosen(common, None):
         _show_heading(common, subscription)
@@ -264,7 +287,7 @@ def list_(common: Common) -> None:
     "--news", is_flag=True, help="Only what is new or changed since the edition that you had before."
 )
 @common
-def browse(common: Common, which: str | None, news: bool) -> None:
+def browse(common: CommonOptions, which: str | None, news: bool) -> None:
     """List the collections in your catalogues. WHICH is a link, a fingerprint, or part of a title."""
     for known in _chosen(common, which):
         every = range(len(known.catalogue.collections) if known.catalogue else 0)
@@ -279,7 +302,7 @@ def browse(common: Common, which: str | None, news: bool) -> None:
 @click.option("--rights", help="Only those with this licence.")
 @click.option("--decade", help="Only those of a decade, such as 1970s.")
 @common
-def search(common: Common, words: tuple[str, ...], **options: str | None) -> None:
+def search(common: CommonOptions, words: tuple[str, ...], **options: str | None) -> None:
     """Find collections by title, description and file name. The words never leave this machine."""
     from lanternfish.archive.search import SearchIndex, filtered
 
@@ -298,13 +321,13 @@ def search(common: Common, words: tuple[str, ...], **options: str | None) -> Non
         if places:
             _show(common, subscription, places)
     if not common.json and not any(places for _, places in found):
-        remark(f"No collection has all of those {'values' if filters else 'words'}.")
+        print_notice(f"No collection has all of those {'values' if filters else 'words'}.")
 
 
 @catalogue.command()
 @click.argument("which")
 @common
-def unsubscribe(common: Common, which: str) -> None:
+def unsubscribe(common: CommonOptions, which: str) -> None:
     """Forget a catalogue, and which editions of it you have seen."""
     from lanternfish.library.library import Library
     from lanternfish.library.requests import Unsubscribe
@@ -313,7 +336,7 @@ def unsubscribe(common: Common, which: str) -> None:
     if len(chosen) > 1:
         raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its fingerprint or its link.")
     request = Unsubscribe(str(chosen[0].uri))
-    daemon.send(request) if (daemon := daemon_of(common)) else Library(common.home).follow(request)
+    daemon.send(request) if (daemon := running_daemon(common)) else Library(common.home).follow(request)
 
 
 @catalogue.command()
@@ -334,27 +357,29 @@ def unsubscribe(common: Common, which: str) -> None:
 @common
 @limits
 def mirror(
-    common: Common, link: "CatalogueUri", to: Path, disk: int | None, public: bool, limits: "Limits"
+    common: CommonOptions, link: "CatalogueUri", to: Path, disk: int | None, public: bool, limits: "Limits"
 ) -> None:
     """Download and seed what a catalogue lists, and follow its new editions, until stopped."""
     from lanternfish.library.requests import Mirror
 
-    narrator = Narrator()
+    printer = EventPrinter()
 
-    def narrate(event: Event, now: float) -> None:
+    def print_event(event: Event, now: float) -> None:
         if event["event"] == "failed" and event["link"] != str(link):
-            remark(f"{event['message']} (to be tried again)")
+            print_notice(f"{event['message']} (to be tried again)")
         elif event["event"] != "sharing":
-            narrator(event, now)
+            printer(event, now)
 
     wanted = Mirror(str(link), os.path.abspath(to), public, disk)
-    perform(common, "mirror", [wanted], limits, emit_event if common.json else narrate)
+    perform_transfers(common, "mirror", [wanted], limits, print_event_json if common.json else print_event)
 
 
-def refresh(common: Common, links: list["CatalogueUri"], patience: float | None, limits: "Limits") -> None:
+def refresh(
+    common: CommonOptions, links: list["CatalogueUri"], patience: float | None, limits: "Limits"
+) -> None:
     from lanternfish.library.requests import UpdateCatalogues
 
-    narrate = emit_event if common.json else Narrator()
+    print_event = print_event_json if common.json else EventPrinter()
     outdated: list[Event] = []
 
     def show(event: Event, now: float) -> None:
@@ -362,31 +387,31 @@ def refresh(common: Common, links: list["CatalogueUri"], patience: float | None,
         if event["event"] == "outdated":
             outdated.append(event)
         elif event["event"] == "waiting" and "link" not in event:
-            narrate(event, now)
+            print_event(event, now)
 
     try:
-        done = perform_errand(
+        done = perform_one_shot(
             common, "catalogue", UpdateCatalogues([*map(str, links)], patience), limits, show
         )
     finally:
         for known in filter(None, map(_subscriptions(common).get, links)):
             _show_heading(common, known)
         for event in outdated:
-            narrate(event, 0)
+            print_event(event, 0)
     if not done:
         raise Refused("The command was stopped before the catalogues were brought up to date. Run it again.")
 
 
-def _subscriptions(common: Common) -> "Subscriptions":
+def _subscriptions(common: CommonOptions) -> "Subscriptions":
     from lanternfish.library.database import Database
     from lanternfish.library.subscriptions import Subscriptions
 
     return Subscriptions(Database(common.home))
 
 
-def _chosen(common: Common, which: str | None) -> list["Subscription"]:
+def _chosen(common: CommonOptions, which: str | None) -> list["Subscription"]:
     if not (known := _subscriptions(common).all()):
-        raise Refused(NONE_FOLLOWED)
+        raise Refused(NO_SUBSCRIPTIONS_MESSAGE)
     if which is None:
         return known
     # Match links and fingerprints before titles, because a publisher could put another catalogue's link in
@@ -399,10 +424,10 @@ def _chosen(common: Common, which: str | None) -> list["Subscription"]:
     raise Refused(f"No catalogue of yours matches {which!r}. See them with `lanternfish catalogue list`.")
 
 
-def _show_heading(common: Common, subscription: "Subscription") -> None:
+def _show_heading(common: CommonOptions, subscription: "Subscription") -> None:
     link, document = subscription.uri, subscription.catalogue
     if common.json:
-        emit(
+        print_json(
             {
                 "event": "catalogue",
                 "link": str(link),
@@ -416,25 +441,27 @@ def _show_heading(common: Common, subscription: "Subscription") -> None:
             }
         )
         return
-    result(document.title if document else "(not fetched yet)")
+    print_result(document.title if document else "(not fetched yet)")
     if document and document.publisher:
-        result(f"  Published by {document.publisher} (anybody can write any name, so check the fingerprint)")
-    result(f"  Fingerprint {link.fingerprint}")
+        print_result(
+            f"  Published by {document.publisher} (anybody can write any name, so check the fingerprint)"
+        )
+    print_result(f"  Fingerprint {link.fingerprint}")
     if document and subscription.version is not None:
         count = len(document.collections)
         listed = f"{count:,} {'collection' if count == 1 else 'collections'}"
-        result(f"  Edition of {_date(_time(subscription.version))}, listing {listed}")
+        print_result(f"  Edition of {_date(_time(subscription.version))}, listing {listed}")
     if subscription.news and (
         news := [f"{n:,} {what}" for what, n in subscription.news.counts().items() if n]
     ):
-        result(f"  Since the edition that you had before: {', '.join(news)}")
+        print_result(f"  Since the edition that you had before: {', '.join(news)}")
     if not subscription.up_to_date:
         newest = _date(_time(subscription.newest.version))
-        result(f"  There is a newer edition, of {newest}, that has not arrived")
-    result(f"  {link}")
+        print_result(f"  There is a newer edition, of {newest}, that has not arrived")
+    print_result(f"  {link}")
 
 
-def _show(common: Common, subscription: "Subscription", places: Sequence[int]) -> None:
+def _show(common: CommonOptions, subscription: "Subscription", places: Sequence[int]) -> None:
     import msgspec
 
     _show_heading(common, subscription)
@@ -444,20 +471,20 @@ def _show(common: Common, subscription: "Subscription", places: Sequence[int]) -
         item = subscription.catalogue.collections[place]
         if common.json:
             head = {"event": "collection", "signer": subscription.uri.fingerprint, "news": news.get(place)}
-            emit(head | msgspec.to_builtins(item))
+            print_json(head | msgspec.to_builtins(item))
             continue
-        result("")
-        result(
+        print_result("")
+        print_result(
             f"  {item.name} ({describe_size(item.files, item.bytes)})"
             + f", {news.get(place)}" * (place in news)
         )
         for name, value in item.dublin_core().stated().items():
             text = "; ".join(value) if name == "subject" else " ".join(value.split())
             label = "Licence" if name == "rights" else name.capitalize()
-            result(f"    {text}" if name == "description" else f"    {label}: {text}")
-        result(f"    {item.link}")
+            print_result(f"    {text}" if name == "description" else f"    {label}: {text}")
+        print_result(f"    {item.link}")
     if not common.json:
-        result("")
+        print_result("")
 
 
 def _time(version: int) -> int:

@@ -6,10 +6,18 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from lanternfish.cli.options import Common, common, limits, setting
-from lanternfish.cli.output import describe_part, describe_wait, emit, emit_event, printable, remark, result
-from lanternfish.cli.process import Process
-from lanternfish.daemon.remote import Remote
+from lanternfish.cli.options import CommonOptions, common, limits, setting
+from lanternfish.cli.output import (
+    describe_part,
+    describe_wait,
+    print_event_json,
+    print_json,
+    print_notice,
+    print_result,
+    printable,
+)
+from lanternfish.cli.process import NodeProcess
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event, ignore
 from lanternfish.runtime import Home, Refused, ask
 from lanternfish.runtime.control_socket import daemon_socket
@@ -22,7 +30,7 @@ log = logging.getLogger(__name__)
 
 # Seconds for which the daemon keeps circuits ready after a download, since users often start another. After
 # that, an idle daemon keeps no circuits.
-STAND_BY = 60
+KEEP_CIRCUITS_READY_S = 60
 
 
 @click.command()
@@ -33,37 +41,39 @@ STAND_BY = 60
 )
 @common
 @limits
-def daemon(common: Common, page: bool, page_port: int, downloads: Path | None, limits: "Limits") -> None:
+def daemon(
+    common: CommonOptions, page: bool, page_port: int, downloads: Path | None, limits: "Limits"
+) -> None:
     """Keep downloads and shares going, across restarts.
 
     While it runs, other commands in the same home hand their work to it.
     """
     import platformdirs
 
-    from lanternfish.api.runner import Runner
+    from lanternfish.api.runner import ClientRunner
     from lanternfish.client.events import to_json
     from lanternfish.daemon.api import Api
-    from lanternfish.daemon.server import Server
+    from lanternfish.daemon.server import ApiServer
     from lanternfish.library.library import Library
 
     def stop(now: float) -> None:
         client.stop(now)
         process.finish(now)
 
-    with Process(common, "daemon") as process:
+    with NodeProcess(common, "daemon") as process:
         process.enter_context(common.home.exclusive("daemon"))
         driver, network = process.driver, common.known_network
         library = Library(common.home, for_daemon=True)
-        runner = Runner(driver, library, network, limits, metered=True, stand_by=STAND_BY)
+        runner = ClientRunner(driver, library, network, limits, metered=True, stand_by=KEEP_CIRCUITS_READY_S)
         process.callback(runner.close)
         client = runner.client
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
         api = Api(client, folder, driver.now(), runner.meter, folder_is_fixed=downloads is not None)
-        server = Server(api, driver, common.home, client, page_port)
+        server = ApiServer(api, driver, common.home, client, page_port)
         process.enter_context(server.keeping_bookmark())
         process.host.report("ready", **({"page": server.page_url()} if page else {}))
         process.show = ignore
-        show = emit_event if common.json else _log
+        show = print_event_json if common.json else _log
         client.listeners.append(lambda event, _: show(to_json(event), driver.now()))
         process.run(client, on_signal=stop, answer=server.answer)
 
@@ -72,10 +82,10 @@ def _log(event: Event, now: float) -> None:
     """Logs a daemon event. Logs are kept for a long time, so they never name what was shared or read."""
     match event:
         case {"event": "ready", "page": url}:
-            remark("The daemon is running. Open this address in a browser, and keep it to yourself:")
-            result(url)
+            print_notice("The daemon is running. Open this address in a browser, and keep it to yourself:")
+            print_result(url)
         case {"event": "ready"}:
-            remark("The daemon is running. See `lanternfish list`, or `lanternfish page`.")
+            print_notice("The daemon is running. See `lanternfish list`, or `lanternfish page`.")
         case {"event": "waiting"} if "link" not in event:
             log.info("%s", printable(describe_wait(event)))
         case {"event": "upgrade" | "warning", "message": message}:
@@ -86,23 +96,23 @@ def _log(event: Event, now: float) -> None:
 
 @click.command()
 @common
-def page(common: Common) -> None:
+def page(common: CommonOptions) -> None:
     """Print the address of the daemon's web page."""
-    answer = Remote(common.home).call("page")
-    emit(answer) if common.json else result(answer["url"])
+    answer = DaemonClient(common.home).call("page")
+    print_json(answer) if common.json else print_result(answer["url"])
 
 
 @click.command("list")
 @click.option("--links", is_flag=True, help="Show each collection's link too.")
 @common
-def list_(common: Common, links: bool) -> None:
+def list_(common: CommonOptions, links: bool) -> None:
     """List the daemon's downloads and shares."""
-    overview = Remote(common.home).call("list")
+    overview = DaemonClient(common.home).call("list")
     if common.json:
-        emit(overview)
+        print_json(overview)
         return
     row = "{:8}{:13}{:>20}{:>12}{:>9}  {}".format
-    result(
+    print_result(
         row("ID", "STATE", "VERIFIED", "SPEED", "LEFT", "NAME") if overview["transfers"] else "Nothing yet."
     )
     for one in overview["transfers"]:
@@ -110,7 +120,7 @@ def list_(common: Common, links: bool) -> None:
         left = show_duration(one["left_s"]) if one["left_s"] else ""
         part = one.get("part")
         state = "partly saved" if part and one["state"] == "saved" else one["state"]
-        result(row(one["id"], state, _amount(one), speed, left, one["name"] or ""))
+        print_result(row(one["id"], state, _amount(one), speed, left, one["name"] or ""))
         for note in (
             part and f"A partial copy: {describe_part(part)}",
             one["waiting"] and describe_wait(one["waiting"]),
@@ -119,10 +129,10 @@ def list_(common: Common, links: bool) -> None:
             links and one["link"],
         ):
             if note:
-                result(f"{'':8}{note}")
+                print_result(f"{'':8}{note}")
     month = overview["month"]
     limit = f" of {show_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
-    remark(f"Traffic this month: {show_size(month['used_bytes'])}{limit}.")
+    print_notice(f"Traffic this month: {show_size(month['used_bytes'])}{limit}.")
 
 
 def _check(transfer: dict[str, Any]) -> str | None:
@@ -154,15 +164,15 @@ def _complete(ctx: click.Context, _: click.Parameter, start: str) -> list[str]:
 which = click.argument("which", metavar="ID_OR_NAME", shell_complete=_complete)
 
 
-def _act(common: Common, method: str, done: str, **params: Any) -> None:
-    transfer = Remote(common.home).call(method, **params)
-    emit(transfer) if common.json else result(done.format(transfer["name"] or transfer["id"]))
+def _act(common: CommonOptions, method: str, done: str, **params: Any) -> None:
+    transfer = DaemonClient(common.home).call(method, **params)
+    print_json(transfer) if common.json else print_result(done.format(transfer["name"] or transfer["id"]))
 
 
 @click.command()
 @which
 @common
-def pause(common: Common, which: str) -> None:
+def pause(common: CommonOptions, which: str) -> None:
     """Pause one of the daemon's downloads or shares."""
     _act(common, "pause", "Paused {}.", id=which)
 
@@ -170,7 +180,7 @@ def pause(common: Common, which: str) -> None:
 @click.command()
 @which
 @common
-def resume(common: Common, which: str) -> None:
+def resume(common: CommonOptions, which: str) -> None:
     """Resume a download or share that was paused, or that failed."""
     _act(common, "resume", "Resumed {}.", id=which)
 
@@ -179,7 +189,7 @@ def resume(common: Common, which: str) -> None:
 @which
 @click.option("--discard", is_flag=True, help="Also delete the data of a download that is not finished.")
 @common
-def remove(common: Common, which: str, discard: bool) -> None:
+def remove(common: CommonOptions, which: str, discard: bool) -> None:
     """Remove a download or share from the daemon's list. Saved and shared files stay."""
     _act(common, "remove", "Removed {}.", id=which, discard=discard)
 

@@ -9,17 +9,19 @@ import time
 import click
 
 from lanternfish import system
-from lanternfish.cli.options import LINK, Common, Parsed, common, link_text
-from lanternfish.cli.output import emit, remark, result
+from lanternfish.cli.options import LINK, CommonOptions, ParsedParameter, common, link_text
+from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.work import agree_on_network
-from lanternfish.daemon.remote import ABSENT, Remote
+from lanternfish.daemon.remote import NO_DAEMON_ERRORS, DaemonClient
 from lanternfish.runtime import Home, Refused, ask
 from lanternfish.runtime.control_socket import daemon_socket
 
-LOG = "daemon.log"  # The file in the home that receives the daemon's error output. Each start overwrites it.
+DAEMON_LOG_FILE = (
+    "daemon.log"  # The file in the home that receives the daemon's error output. Each start overwrites it.
+)
 # Seconds to wait for the daemon to start or stop. A virus scanner may first read every library that it loads.
-PATIENCE = 120
-POLL_INTERVAL = 0.1
+DAEMON_TIMEOUT_S = 120
+POLL_INTERVAL_S = 0.1
 
 
 def _parse_target(argument: str) -> object:
@@ -39,13 +41,15 @@ def _parse_target(argument: str) -> object:
 
 
 @click.command("open")
-@click.argument("link", metavar="[LINK_OR_INVITATION]", type=Parsed("link", _parse_target), required=False)
+@click.argument(
+    "link", metavar="[LINK_OR_INVITATION]", type=ParsedParameter("link", _parse_target), required=False
+)
 @click.option("--browser/--no-browser", default=True, help="Start a browser, or only print the address.")
 @click.option("--handle-links/--no-handle-links", default=None, help="From now on, open clicked links.")
 @click.option("--at-login/--no-at-login", default=None, help="From now on, start the daemon at login.")
 @common
 def open_(
-    common: Common, link: object, browser: bool, handle_links: bool | None, at_login: bool | None
+    common: CommonOptions, link: object, browser: bool, handle_links: bool | None, at_login: bool | None
 ) -> None:
     """Open the web page, starting the daemon if need be.
 
@@ -56,16 +60,16 @@ def open_(
     from lanternfish.library.settings import command_for, configure
     from lanternfish.system import desktop
 
-    remote = Remote(common.home)
+    remote = DaemonClient(common.home)
     network = remote.network()
     if handle_links is not None:
         # A clicked link is untrusted, so it is passed after `--`, where it cannot be parsed as an option.
         desktop.handle_links([*command_for("open", common.home), "--"] if handle_links else None)
-        remark(f"A click on a link {'now opens' if handle_links else 'no longer opens'} Lanternfish.")
+        print_notice(f"A click on a link {'now opens' if handle_links else 'no longer opens'} Lanternfish.")
     if at_login is not None:
         request = Configure(at_login=at_login)
         configure(Library(common.home), request) if network is None else remote.send(request)
-        remark(f"Lanternfish {'now starts' if at_login else 'no longer starts'} when you log in.")
+        print_notice(f"Lanternfish {'now starts' if at_login else 'no longer starts'} when you log in.")
     if {handle_links, at_login} - {None} == {False} and not link:
         return  # The user only turned desktop integration off, so do not start the daemon.
     if network is None:
@@ -74,18 +78,18 @@ def open_(
         agree_on_network(common, remote, network)
     url = remote.call("page")["url"] + (f"&{link}" if link else "")
     if common.json:
-        emit({"url": url})
+        print_json({"url": url})
     # The address contains a secret token. Desktop launchers may log standard output, so print it only to a
     # terminal or on request.
     elif sys.stdout.isatty() or not browser:
-        result(url)
+        print_result(url)
     if browser and not desktop.browse(url, common.home.folder("run")):
-        remark("No browser could be started. Open the address that `lanternfish page` prints.")
+        print_notice("No browser could be started. Open the address that `lanternfish page` prints.")
 
 
-def _start_daemon(common: Common, remote: Remote, command: list[str]) -> None:
+def _start_daemon(common: CommonOptions, remote: DaemonClient, command: list[str]) -> None:
     named = ["--network", str(common.network_file.absolute())] if common.network_file else []
-    log = common.home.folder() / LOG
+    log = common.home.folder() / DAEMON_LOG_FILE
     system.touch_private(log)
     with open(log, "wb") as errors:
         daemon = subprocess.Popen(
@@ -97,11 +101,11 @@ def _start_daemon(common: Common, remote: Remote, command: list[str]) -> None:
             cwd=os.path.expanduser("~"),
             **system.DETACHED,
         )
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + DAEMON_TIMEOUT_S
     while remote.network() is None:
         # Our daemon may have exited because another `open` started one first, as after a double click on a
         # link. In that case, keep waiting for the other daemon.
-        if daemon.poll() is not None and not _is_held(common.home):
+        if daemon.poll() is not None and not _daemon_holds_lock(common.home):
             last = log.read_text("utf-8", "replace").strip().rpartition("\n")[2]
             raise Refused(
                 last.removeprefix("lanternfish: ")
@@ -112,10 +116,10 @@ def _start_daemon(common: Common, remote: Remote, command: list[str]) -> None:
             )
         if time.monotonic() > deadline:
             raise Refused(f"The daemon has not started. See {log}.")
-        time.sleep(POLL_INTERVAL)
+        time.sleep(POLL_INTERVAL_S)
 
 
-def _is_held(home: Home) -> bool:
+def _daemon_holds_lock(home: Home) -> bool:
     with contextlib.suppress(Refused), home.exclusive("daemon"):
         return False
     return True
@@ -123,18 +127,20 @@ def _is_held(home: Home) -> bool:
 
 @click.command()
 @common
-def stop(common: Common) -> None:
+def stop(common: CommonOptions) -> None:
     """Stop the daemon. Its transfers resume when it is next started."""
-    running = Remote(common.home).network() is not None
+    running = DaemonClient(common.home).network() is not None
     if running:
-        with contextlib.suppress(*ABSENT):  # The daemon may exit before its reply arrives.
+        with contextlib.suppress(*NO_DAEMON_ERRORS):  # The daemon may exit before its reply arrives.
             ask(daemon_socket(common.home), "stop")
-        deadline = time.monotonic() + PATIENCE
-        while _is_held(common.home):
+        deadline = time.monotonic() + DAEMON_TIMEOUT_S
+        while _daemon_holds_lock(common.home):
             if time.monotonic() > deadline:
                 raise Refused("The daemon has not stopped yet. It may be waiting for a disk.")
-            time.sleep(POLL_INTERVAL)
-    emit({"stopped": running}) if common.json else result("Stopped." if running else "It was not running.")
+            time.sleep(POLL_INTERVAL_S)
+    print_json({"stopped": running}) if common.json else print_result(
+        "Stopped." if running else "It was not running."
+    )
 
 
 COMMANDS = (open_, stop)

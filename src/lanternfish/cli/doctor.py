@@ -14,9 +14,9 @@ from typing import Literal, NamedTuple
 import click
 
 from lanternfish import system
-from lanternfish.cli.options import SECONDS, Common, common
-from lanternfish.cli.output import emit, remark, result
-from lanternfish.cli.process import Process
+from lanternfish.cli.options import SECONDS, CommonOptions, common
+from lanternfish.cli.output import print_json, print_notice, print_result
+from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import RelayList, Side
 from lanternfish.host import ignore
 from lanternfish.link.probe import PathProbe
@@ -24,20 +24,20 @@ from lanternfish.runtime import Refused, Udp, describe_os_error
 from lanternfish.runtime.units import show_duration, show_size
 from lanternfish.wire import Address, sizes
 
-LOOK_INTERVAL = 0.1
-LITTLE_SPACE = 1_000_000_000
-SMALL_BUFFER = 1_000_000
-RELAYS_FOR_PUBLIC = 3
-RELAYS_FOR_HIDDEN = 8
+POLL_INTERVAL_S = 0.1
+LOW_DISK_SPACE_BYTES = 1_000_000_000
+SMALL_UDP_BUFFER_BYTES = 1_000_000
+MIN_RELAYS_FOR_PUBLIC_SEEDERS = 3
+MIN_RELAYS_FOR_HIDDEN_SEEDERS = 8
 
 # The clock is reported as wrong if the newest relay list seems to be from further in the future, or further
 # in the past, than these limits. A list is signed every few minutes, and takes a few more to reach every
 # client.
-FUTURE_LIST_ABOVE = 300
-OLD_LIST_ABOVE = 3600
+MAX_RELAY_LIST_FUTURE_S = 300
+MAX_RELAY_LIST_AGE_S = 3600
 
 
-class Finding(NamedTuple):
+class Diagnosis(NamedTuple):
     """The result of one of `doctor`'s checks, with advice if something is wrong."""
 
     check: str
@@ -50,43 +50,43 @@ class Finding(NamedTuple):
 @click.option("--to", type=click.Path(path_type=Path), default=".", help="The folder you download to.")
 @click.option("--patience", type=SECONDS, default="20", help="How long to wait for the network.")
 @common
-def doctor(common: Common, to: Path, patience: float) -> None:
+def doctor(common: CommonOptions, to: Path, patience: float) -> None:
     """Check the network file, UDP, the clock and the disk."""
     problems = 0
     for finding in _examine(common, to, patience):
         problems += finding.verdict == "problem"
         if common.json:
-            emit({"event": "finding"} | finding._asdict())
+            print_json({"event": "finding"} | finding._asdict())
         else:
-            result(f"{finding.verdict:9}{finding.check}: {finding.found}")
+            print_result(f"{finding.verdict:9}{finding.check}: {finding.found}")
             if finding.advice:
-                result(f"{'':9}{finding.advice}")
+                print_result(f"{'':9}{finding.advice}")
     if problems:
         raise Refused(
             "Some checks found problems. Follow the advice above, and run `lanternfish doctor` again."
         )
 
 
-def _examine(common: Common, to: Path, patience: float) -> Iterator[Finding]:
+def _examine(common: CommonOptions, to: Path, patience: float) -> Iterator[Diagnosis]:
     yield (home := check_folder("home", common.home.path, private=True))
     yield check_folder("downloads", to.absolute())
     try:
         network = common.network()
     except Refused as refusal:
-        yield Finding("network file", "problem", str(refusal), "Whoever runs your network has a copy.")
+        yield Diagnosis("network file", "problem", str(refusal), "Whoever runs your network has a copy.")
         return
     found = f"names {len(network.authorities)} directories"
     if network.testing:
-        yield Finding("network file", "warning", f"{found}, for testing", "Do not rely on it to hide you.")
+        yield Diagnosis("network file", "warning", f"{found}, for testing", "Do not rely on it to hide you.")
     else:
-        yield Finding("network file", "ok", found)
+        yield Diagnosis("network file", "ok", found)
     if home.verdict != "problem":
         if not common.json:
-            remark("Joining the network...")
+            print_notice("Joining the network...")
         yield from _join(common, patience)
 
 
-def check_folder(check: str, path: Path, private: bool = False) -> Finding:
+def check_folder(check: str, path: Path, private: bool = False) -> Diagnosis:
     nearest = next(folder for folder in (path, *path.parents) if os.path.exists(folder))
     try:
         with tempfile.TemporaryFile(dir=nearest) as probe:
@@ -95,19 +95,21 @@ def check_folder(check: str, path: Path, private: bool = False) -> Finding:
             os.fsync(probe.fileno())
     except OSError as error:
         found = f"cannot write in {nearest}: {error.strerror or describe_os_error(error)}"
-        return Finding(check, "problem", found, "Make room, correct its permissions, or name another folder.")
+        return Diagnosis(
+            check, "problem", found, "Make room, correct its permissions, or name another folder."
+        )
     free = shutil.disk_usage(nearest).free
     found = f"{path} can be written, and has {show_size(free)} free"
     if private and nearest == path and not system.is_private(path):
-        return Finding(
+        return Diagnosis(
             check, "warning", f"others may look into {path}", f"Run: {system.how_to_make_private(path)}"
         )
-    if free < LITTLE_SPACE:
-        return Finding(check, "warning", found, "Make room. A download waits while its disk is full.")
-    return Finding(check, "ok", found)
+    if free < LOW_DISK_SPACE_BYTES:
+        return Diagnosis(check, "warning", found, "Make room. A download waits while its disk is full.")
+    return Diagnosis(check, "ok", found)
 
 
-def _join(common: Common, patience: float) -> Iterator[Finding]:
+def _join(common: CommonOptions, patience: float) -> Iterator[Diagnosis]:
     from lanternfish.node.user import UserNode
 
     answered: set[Address] = set()
@@ -122,13 +124,13 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
             user.keep_circuits_ready(False, now)
             process.finish(now)
         else:
-            timer.set(now + LOOK_INTERVAL)
+            timer.set(now + POLL_INTERVAL_S)
 
     def receive(datagram: bytes, source: Address, now: float) -> None:
         probe.receive(datagram)
         user.links.receive(datagram, source, now)
 
-    with Process(common, "doctor") as process:
+    with NodeProcess(common, "doctor") as process:
         process.show = ignore
         began = process.driver.now()
         user = UserNode(process.host, process.network, began)
@@ -148,66 +150,66 @@ def _join(common: Common, patience: float) -> Iterator[Finding]:
         if probe.too_narrow:
             found = f"short packets get through, but those of {sizes.MTU:,} bytes do not"
             advice = f"Raise the MTU of your VPN, tunnel or router to {sizes.MTU}, or use another line."
-            yield Finding("UDP", "problem", found, advice)
+            yield Diagnosis("UDP", "problem", found, advice)
             return
         if probe.cells_pass:
             found = "gets through, but no directory accepts a link"
             advice = "Check that the network file is current. If it is, they are busy: try again later."
-            yield Finding("UDP", "problem", found, advice)
+            yield Diagnosis("UDP", "problem", found, advice)
             return
         refusals = [reason for reason in process.host.drops if reason.startswith("send")]
         found = f"nobody answered within {patience:g} s" + "".join(f" ({reason})" for reason in refusals[:1])
         advice = (
             "Check that you are online, that no firewall blocks outgoing UDP, and that the file is current."
         )
-        yield Finding("UDP", "problem", found, advice)
+        yield Diagnosis("UDP", "problem", found, advice)
         return
-    yield Finding("UDP", "ok", "the network answers")
+    yield Diagnosis("UDP", "ok", "the network answers")
     yield buffers
     if (relays := user.directory_client.current) is None:
-        yield Finding(
+        yield Diagnosis(
             "relay list", "problem", user.directory_client.waiting or "", "Tell whoever runs your network."
         )
         return
     yield check_clock(process.host.unix_time(process.driver.now()) - relays.serial)
     yield check_relays(relays)
     if circuits:
-        yield Finding("circuits", "ok", "built one through three relays")
+        yield Diagnosis("circuits", "ok", "built one through three relays")
     else:
         advice = (
             "The relays may be down or busy, or a firewall may let only some UDP through. Try again later."
         )
-        yield Finding("circuits", "problem", f"none could be built within {patience:g} s", advice)
+        yield Diagnosis("circuits", "problem", f"none could be built within {patience:g} s", advice)
 
 
-def check_buffers(udp: Udp) -> Finding:
+def check_buffers(udp: Udp) -> Diagnosis:
     size = min(sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) for sock in udp.sockets.values())
     found = f"the system holds {show_size(size)} of waiting datagrams"
-    if size < SMALL_BUFFER:
+    if size < SMALL_UDP_BUFFER_BYTES:
         advice = "For more than about 50 Mbit/s, have root run: sysctl -w net.core.rmem_max=4194304"
-        return Finding("UDP buffer", "warning", found, advice)
-    return Finding("UDP buffer", "ok", found)
+        return Diagnosis("UDP buffer", "warning", found, advice)
+    return Diagnosis("UDP buffer", "ok", found)
 
 
-def check_clock(list_age: float) -> Finding:
+def check_clock(list_age: float) -> Diagnosis:
     """Checks the local clock against the newest signed relay list, which needs no time server."""
     advice = "Turn on automatic time, for example with: timedatectl set-ntp true"
-    if list_age < -FUTURE_LIST_ABOVE:
-        return Finding("clock", "problem", f"is {show_duration(-list_age)} behind the directories'", advice)
-    if list_age > OLD_LIST_ABOVE:
+    if list_age < -MAX_RELAY_LIST_FUTURE_S:
+        return Diagnosis("clock", "problem", f"is {show_duration(-list_age)} behind the directories'", advice)
+    if list_age > MAX_RELAY_LIST_AGE_S:
         found = f"is {show_duration(list_age)} ahead, or else the directories have stopped signing"
-        return Finding("clock", "problem", found, advice)
-    return Finding("clock", "ok", "agrees with the newest relay list")
+        return Diagnosis("clock", "problem", found, advice)
+    return Diagnosis("clock", "ok", "agrees with the newest relay list")
 
 
-def check_relays(relays: RelayList) -> Finding:
+def check_relays(relays: RelayList) -> Diagnosis:
     count = len(relays.relays)
     advice = "The network needs more volunteers, on both sides."
-    if count < RELAYS_FOR_PUBLIC or {relay.side for relay in relays.relays} != set(Side):
-        return Finding("relay list", "problem", f"{count} relays cannot make a circuit to a seeder", advice)
-    if count < RELAYS_FOR_HIDDEN:
-        return Finding("relay list", "warning", f"{count} relays may be too few for hidden seeders", advice)
-    return Finding("relay list", "ok", f"{count} relays")
+    if count < MIN_RELAYS_FOR_PUBLIC_SEEDERS or {relay.side for relay in relays.relays} != set(Side):
+        return Diagnosis("relay list", "problem", f"{count} relays cannot make a circuit to a seeder", advice)
+    if count < MIN_RELAYS_FOR_HIDDEN_SEEDERS:
+        return Diagnosis("relay list", "warning", f"{count} relays may be too few for hidden seeders", advice)
+    return Diagnosis("relay list", "ok", f"{count} relays")
 
 
 COMMANDS = (doctor,)

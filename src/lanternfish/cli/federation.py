@@ -7,9 +7,9 @@ import click
 
 from lanternfish import __version__
 from lanternfish.cli.catalogue import CATALOGUE_LINK
-from lanternfish.cli.options import ADDRESS, RATE, RELEASE, Common, common, setting
-from lanternfish.cli.output import emit, remark, result
-from lanternfish.cli.process import Process
+from lanternfish.cli.options import ADDRESS, RATE, RELEASE, CommonOptions, common, setting
+from lanternfish.cli.output import print_json, print_notice, print_result
+from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import Network, public_key_text
 from lanternfish.directory.versions import Release, UpgradeAdvice
 from lanternfish.runtime import Refused
@@ -26,13 +26,13 @@ def directory() -> None:
 
 @directory.command()
 @common
-def keygen(common: Common) -> None:
+def keygen(common: CommonOptions) -> None:
     """Print this home's public directory key, making it if need be."""
     word = public_key_text(common.home.secret("directory"))
     if common.json:
-        emit({"key": word})
+        print_json({"key": word})
     else:
-        result(word)
+        print_result(word)
 
 
 @directory.command()
@@ -55,7 +55,7 @@ def keygen(common: Common) -> None:
 @setting("--require", type=RELEASE, default="0.0.0", help="Vote that older releases stop using the network.")
 @common
 def run(
-    common: Common,
+    common: CommonOptions,
     listen: Address,
     listen6: Address | None,
     bandwidth: float,
@@ -73,7 +73,7 @@ def run(
     secret = common.home.secret("directory")
     if public_key_text(secret) not in members:
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
-    with Process(common, "directory", "directory", listen, listen6) as process:
+    with NodeProcess(common, "directory", "directory", listen, listen6) as process:
         advice, now = UpgradeAdvice(recommend, require), process.driver.now()
         process.run(AuthorityNode(process.host, process.network, secret, now, bandwidth, advice))
 
@@ -94,14 +94,14 @@ def network() -> None:
 )
 @click.option("--testing", is_flag=True, help="Allow private addresses, and shorten waits to seconds.")
 @common
-def create(common: Common, members: tuple[str, ...], testing: bool) -> None:
+def create(common: CommonOptions, members: tuple[str, ...], testing: bool) -> None:
     """Print a network file, which every member, volunteer and reader needs a copy of."""
     try:
         text = Network.create(members, testing).to_toml()
     except ValueError as error:
         raise click.BadParameter(str(error), param_hint="'--directory'") from None
     if common.json:
-        emit({"network": text})
+        print_json({"network": text})
     else:
         click.echo(text, nl=False)
 
@@ -113,7 +113,7 @@ def create(common: Common, members: tuple[str, ...], testing: bool) -> None:
     "--file", type=click.Path(dir_okay=False, path_type=Path), help="Such as federation.lanternfish."
 )
 @common
-def invite(common: Common, links: "tuple[CatalogueUri, ...]", name: str, file: Path | None) -> None:
+def invite(common: CommonOptions, links: "tuple[CatalogueUri, ...]", name: str, file: Path | None) -> None:
     """Print an invitation to this network and to some catalogues, as a link. With --file, save it too.
 
     It gives the titles of the catalogues that this home publishes or follows.
@@ -135,10 +135,10 @@ def invite(common: Common, links: "tuple[CatalogueUri, ...]", name: str, file: P
         except FileExistsError:
             raise Refused(f"{file} exists already. Delete it first, or name another file.") from None
     if common.json:
-        emit({"link": str(invitation), "fingerprint": invitation.fingerprint})
+        print_json({"link": str(invitation), "fingerprint": invitation.fingerprint})
     else:
-        result(str(invitation))
-        remark(
+        print_result(str(invitation))
+        print_notice(
             f"Its fingerprint is {invitation.fingerprint}. Make that known where people already trust you."
         )
 

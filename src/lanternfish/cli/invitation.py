@@ -7,9 +7,9 @@ from typing import TYPE_CHECKING
 import click
 
 from lanternfish.cli.catalogue import refresh
-from lanternfish.cli.options import DURATION, TESTING_WARNING, Common, common, limits, link_text
-from lanternfish.cli.output import emit, remark
-from lanternfish.daemon.remote import Remote
+from lanternfish.cli.options import DURATION, TESTING_WARNING, CommonOptions, common, limits, link_text
+from lanternfish.cli.output import print_json, print_notice
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
@@ -27,7 +27,7 @@ if TYPE_CHECKING:
 @common
 @limits
 def join(
-    common: Common, source: str, yes: bool, leave_network: bool, patience: float, limits: "Limits"
+    common: CommonOptions, source: str, yes: bool, leave_network: bool, patience: float, limits: "Limits"
 ) -> None:
     """Accept an invitation, which is a link or a file: join its network, and follow its catalogues."""
     from lanternfish.library import joining
@@ -45,30 +45,34 @@ def join(
     _present(invitation)
     if not yes and not (sys.stdin.isatty() and click.confirm("Join?", err=True)):
         raise Refused("Nothing was joined. To join without being asked, add --yes.")
-    daemon = Remote(common.home)
+    daemon = DaemonClient(common.home)
     if leave_network or daemon.network() is None:
         with common.home.exclusive("daemon") if leave_network else contextlib.nullcontext():
             joining.join(Library(common.home), invitation, leave=leave_network)
     else:
         daemon.send(Join(str(invitation)))
     if common.json:
-        emit({"event": "joined", "name": invitation.name, "fingerprint": invitation.fingerprint})
+        print_json({"event": "joined", "name": invitation.name, "fingerprint": invitation.fingerprint})
     else:
-        remark("Joined. Browse with `lanternfish open`.")
+        print_notice("Joined. Browse with `lanternfish open`.")
     if invitation.catalogues:
         # Make a new options object, because the old one has cached the network from before joining.
-        joined = Common(common.home, None, common.json)
+        joined = CommonOptions(common.home, None, common.json)
         refresh(joined, [*invitation.catalogues], patience, limits)
 
 
 def _present(invitation: "Invitation") -> None:
-    remark(f"This invitation says that it is from: {invitation.name}")
-    remark(f"Its fingerprint is {invitation.fingerprint}. If in doubt, ask them for theirs, and compare.")
+    print_notice(f"This invitation says that it is from: {invitation.name}")
+    print_notice(
+        f"Its fingerprint is {invitation.fingerprint}. If in doubt, ask them for theirs, and compare."
+    )
     for uri, title in invitation.catalogues.items():
-        remark(f"  Catalogue: {title or '(no title given)'}, fingerprint {uri.fingerprint}")
-    remark("Whoever runs a network can learn what you read and share on it. Join only if you trust them.")
+        print_notice(f"  Catalogue: {title or '(no title given)'}, fingerprint {uri.fingerprint}")
+    print_notice(
+        "Whoever runs a network can learn what you read and share on it. Join only if you trust them."
+    )
     if invitation.network.testing:
-        remark(TESTING_WARNING)
+        print_notice(TESTING_WARNING)
 
 
 COMMANDS = (join,)

@@ -7,48 +7,51 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from lanternfish.cli.options import Common, common
-from lanternfish.cli.output import emit, result
+from lanternfish.cli.options import CommonOptions, common
+from lanternfish.cli.output import print_json, print_result
 from lanternfish.runtime import Refused, running_commands
 from lanternfish.runtime.units import show_duration, show_size
 
 if TYPE_CHECKING:
     from rich.table import Table
 
-REFRESH_INTERVAL = 1.0
+REFRESH_INTERVAL_S = 1.0
 # When the output is not a terminal, a status line is printed at this interval in seconds.
-LOG_INTERVAL = 10.0
-HISTORY = 60
-AWAY = "The relay is away."
-BARS = "▁▂▃▄▅▆▇█"
+LOG_INTERVAL_S = 10.0
+RATE_HISTORY_SAMPLES = 60
+RELAY_STOPPED_MESSAGE = "The relay is away."
+SPARKLINE_CHARACTERS = "▁▂▃▄▅▆▇█"
 
 
 @click.command()
 @common
-def monitor(common: Common) -> None:
+def monitor(common: CommonOptions) -> None:
     """Watch this home's relay, until Ctrl-C. In a pipe or a file, it writes a line every ten seconds."""
     from rich.console import Console
     from rich.live import Live
 
     if (status := _relay_status(common)) is None:
         raise Refused(f"No relay is running in {common.home.path}. Name its home with --home.")
-    history: deque[float] = deque(maxlen=HISTORY)
+    history: deque[float] = deque(maxlen=RATE_HISTORY_SAMPLES)
     with contextlib.suppress(KeyboardInterrupt), contextlib.ExitStack() as stack:
         drawn = not common.json and Console().is_interactive
         live = stack.enter_context(Live(auto_refresh=False)) if drawn else None
         while True:
             history.append(_sending(status) if status else 0)
             if live:
-                live.update(view(status, list(history)) if status else AWAY, refresh=True)
+                live.update(view(status, list(history)) if status else RELAY_STOPPED_MESSAGE, refresh=True)
             elif common.json:
-                emit(status or {})
+                print_json(status or {})
             else:
-                result(f"{time.strftime('%Y-%m-%d %H:%M:%S')} {_line(status) if status else AWAY}")
-            time.sleep(REFRESH_INTERVAL if live or common.json else LOG_INTERVAL)
+                print_result(
+                    f"{time.strftime('%Y-%m-%d %H:%M:%S')}"
+                    f" {_line(status) if status else RELAY_STOPPED_MESSAGE}"
+                )
+            time.sleep(REFRESH_INTERVAL_S if live or common.json else LOG_INTERVAL_S)
             status = _relay_status(common)
 
 
-def _relay_status(common: Common) -> dict[str, Any] | None:
+def _relay_status(common: CommonOptions) -> dict[str, Any] | None:
     return next((one for one in running_commands(common.home) if one.get("role") == "relay"), None)
 
 
@@ -68,7 +71,12 @@ def view(status: dict[str, Any], history: list[float]) -> "Table":
         "Circuits": f"{status['circuits']}, over {links['links']} links",
         "Sending": f"{_mbit(_sending(status))} of {_mbit(upload)}"
         + (shaped if links["uplink_rate"] < 0.9 * upload else ""),
-        "Last minute": "".join(BARS[min(int(len(BARS) * rate / upload), len(BARS) - 1)] for rate in history),
+        "Last minute": "".join(
+            SPARKLINE_CHARACTERS[
+                min(int(len(SPARKLINE_CHARACTERS) * rate / upload), len(SPARKLINE_CHARACTERS) - 1)
+            ]
+            for rate in history
+        ),
         "Processor": f"{status['load']:.0%} of one core",
         "This month": f"{show_size(month['used_bytes'])}{limit}, sent and received",
         "Turned away": _commonest(status["circuits_refused"]),

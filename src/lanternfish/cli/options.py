@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
-from lanternfish.cli.output import remark
+from lanternfish.cli.output import print_notice
 from lanternfish.directory import Network, parse_address
 from lanternfish.directory.versions import Release
 from lanternfish.runtime import Home, Refused, units
@@ -28,14 +28,16 @@ if TYPE_CHECKING:
 Function = Callable[..., Any]
 
 SETTINGS_FILE = "settings.toml"
-MAX_LINK = 8192  # The most characters read from stdin as a link. An invitation is the longest kind of link.
+MAX_LINK_CHARACTERS = (
+    8192  # The most characters read from stdin as a link. An invitation is the longest kind of link.
+)
 
 TESTING_WARNING = "Warning: this is a --testing network. Do not rely on it to hide anybody."
 
 _setting_names: set[str] = set()
 
 
-class Parsed(click.ParamType):  # type: ignore[type-arg]
+class ParsedParameter(click.ParamType):  # type: ignore[type-arg]
     """A command-line parameter type, parsed by a function that raises ValueError with a plain message."""
 
     def __init__(self, name: str, parse: Callable[[str], object]) -> None:
@@ -59,7 +61,7 @@ def link_text(argument: str) -> str:
     """Returns a link argument, reading it from stdin if the argument is `-`."""
     # Stdin keeps the link private: every user of a machine can read a process's arguments, and anybody who
     # has a link can download the collection.
-    return (sys.stdin.readline(MAX_LINK) if argument == "-" else argument).strip()
+    return (sys.stdin.readline(MAX_LINK_CHARACTERS) if argument == "-" else argument).strip()
 
 
 def _parse_seconds(text: str) -> float:
@@ -71,13 +73,13 @@ def _parse_seconds(text: str) -> float:
     raise ValueError(f"{text!r} is not a number of seconds. Write one such as 1 or 0.5, and at least 0.01.")
 
 
-ADDRESS = Parsed("host:port", parse_address)
-DURATION = Parsed("duration", units.parse_duration)
-LINK = Parsed("link", _parse_link)
-RATE = Parsed("rate", units.parse_rate)
-RELEASE = Parsed("release", Release.parse)
-SECONDS = Parsed("seconds", _parse_seconds)
-SIZE = Parsed("size", units.parse_size)
+ADDRESS = ParsedParameter("host:port", parse_address)
+DURATION = ParsedParameter("duration", units.parse_duration)
+LINK = ParsedParameter("link", _parse_link)
+RATE = ParsedParameter("rate", units.parse_rate)
+RELEASE = ParsedParameter("release", Release.parse)
+SECONDS = ParsedParameter("seconds", _parse_seconds)
+SIZE = ParsedParameter("size", units.parse_size)
 
 
 class _Setting(click.Option):
@@ -99,7 +101,7 @@ def setting(flag: str, **details: Any) -> Callable[[Function], Function]:
 
 
 @dataclass(frozen=True)
-class Common:
+class CommonOptions:
     """The options that every command accepts: `--home`, `--network` and `--json`."""
 
     home: Home
@@ -138,12 +140,12 @@ def common(function: Function) -> Function:
     @click.option("--json", is_flag=True, help="Print one JSON object a line, for scripts.")
     @functools.wraps(function)
     def command(home: Home, network: Path | None, json: bool, **rest: Any) -> Any:
-        common = Common(home, network, json)
+        common = CommonOptions(home, network, json)
         # Ignore a missing or invalid network file here. A command that needs the network reports the problem
         # itself.
         with contextlib.suppress(Refused, OSError):
             if common.network().testing:
-                remark(TESTING_WARNING)
+                print_notice(TESTING_WARNING)
         return function(common, **rest)
 
     return command

@@ -10,25 +10,27 @@ from lanternfish.host import Event
 from lanternfish.runtime.units import show_duration, show_size
 
 
-def emit(value: Any) -> None:
+def print_json(value: Any) -> None:
     sys.stdout.write(json.dumps(value) + "\n")
     sys.stdout.flush()
 
 
-def result(text: str) -> None:
+def print_result(text: str) -> None:
     print(printable(text), flush=True)
 
 
-def remark(text: str) -> None:
+def print_notice(text: str) -> None:
     print(printable(text), file=sys.stderr, flush=True)
 
 
 def printable(text: str) -> str:
     """Replaces control characters, so that an untrusted file name cannot send commands to the terminal."""
-    return "".join(c if c.isprintable() or _spells(c) else "\N{REPLACEMENT CHARACTER}" for c in text)
+    return "".join(
+        c if c.isprintable() or _is_space_or_joiner(c) else "\N{REPLACEMENT CHARACTER}" for c in text
+    )
 
 
-def _spells(character: str) -> bool:
+def _is_space_or_joiner(character: str) -> bool:
     """Whether a character is a space or joiner that Python calls unprintable but that languages need.
 
     French uses no-break spaces, for example, and Persian uses zero-width non-joiners.
@@ -50,7 +52,7 @@ def describe_wait(wait: dict[str, Any]) -> str:
     return f"Waiting ({wait['stage']}): {wait['cause']}{retry}."
 
 
-class Narrator:
+class EventPrinter:
     """Prints a node's events as sentences, omitting internal events and repeated waiting messages."""
 
     def __init__(self) -> None:
@@ -61,22 +63,22 @@ class Narrator:
             case {"event": "waiting", "stage": stage, "cause": cause}:
                 if self._last_wait != (stage, cause):
                     self._last_wait = stage, cause
-                    remark(describe_wait(event))
+                    print_notice(describe_wait(event))
             case {"event": "ready"}:
-                remark("Ready. Press Ctrl-C to stop.")
+                print_notice("Ready. Press Ctrl-C to stop.")
             case {"event": "sharing", "name": name, "link": link}:
-                remark(f"Sharing {name}. Anyone who has this link can download it:")
-                result(link)
+                print_notice(f"Sharing {name}. Anyone who has this link can download it:")
+                print_result(link)
             case {"event": "saved", "path": path, "part": part}:
-                result(f"Saved part of {path} ({describe_part(part)})")
+                print_result(f"Saved part of {path} ({describe_part(part)})")
             case {"event": "saved", "path": path}:
-                result(f"Saved {path}")
+                print_result(f"Saved {path}")
             case {"event": "pong", "seq": seq, "rtt_ms": rtt_ms}:
-                result(f"Echo {seq} took {rtt_ms:.0f} ms")
+                print_result(f"Echo {seq} took {rtt_ms:.0f} ms")
             # A failure is not printed here, because it ends the command and is printed as its error.
             case {"event": kind, "message": message} if kind != "failed":
-                remark(message)
+                print_notice(message)
 
 
-def emit_event(event: Event, now: float) -> None:
-    emit(event)
+def print_event_json(event: Event, now: float) -> None:
+    print_json(event)

@@ -10,10 +10,18 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
-from lanternfish.cli.options import DURATION, Common, common, limits
-from lanternfish.cli.output import Narrator, describe_part, describe_size, emit, emit_event, remark, result
-from lanternfish.cli.work import daemon_of, perform_here
-from lanternfish.daemon.remote import Remote
+from lanternfish.cli.options import DURATION, CommonOptions, common, limits
+from lanternfish.cli.output import (
+    EventPrinter,
+    describe_part,
+    describe_size,
+    print_event_json,
+    print_json,
+    print_notice,
+    print_result,
+)
+from lanternfish.cli.work import perform_in_process, running_daemon
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 from lanternfish.runtime.units import show_duration
@@ -22,10 +30,10 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.library.requests import VerifyOptions
 
-NAMES_SHOWN = 10  # The most file names printed for each kind of problem. The fixity log lists them all.
+MAX_NAMES_SHOWN = 10  # The most file names printed for each kind of problem. The fixity log lists them all.
 # Sleep for at most this many seconds at a time, because a sleep does not count time during which the machine
 # is suspended.
-MAX_SLEEP = 60
+MAX_SLEEP_S = 60
 
 
 @click.command()
@@ -47,7 +55,7 @@ MAX_SLEEP = 60
 @common
 @limits
 def verify(
-    common: Common,
+    common: CommonOptions,
     paths: tuple[Path, ...],
     repair: bool,
     every: float | None,
@@ -78,16 +86,18 @@ def verify(
     )
     places = [os.path.abspath(path) for path in paths]
     if unschedule:
-        Remote(common.home).send(Verify(paths=places, every=0))
+        DaemonClient(common.home).send(Verify(paths=places, every=0))
         return
     common.home.stamp()
     record, checker = open_log(common.home, options), _Checker(common, options, limits)
     if every and checker.daemon:
         checker.daemon.send(Verify(paths=places, every=every, **asdict(options)))
         if common.json:
-            emit({"event": "scheduled", "paths": places, "every_s": every})
+            print_json({"event": "scheduled", "paths": places, "every_s": every})
         else:
-            remark(f"The daemon checks these every {show_duration(every)}, until `verify --unschedule PATH`.")
+            print_notice(
+                f"The daemon checks these every {show_duration(every)}, until `verify --unschedule PATH`."
+            )
     elif every:
         checker.watch(places, every, record.last_checks())
     elif unsound := sum(not checker.inspect(path) for path in places):
@@ -97,12 +107,12 @@ def verify(
 class _Checker:
     """Runs fixity checks, in the daemon if one is running, and prints their progress and results."""
 
-    def __init__(self, common: Common, options: "VerifyOptions", limits: "Limits") -> None:
-        self.daemon = daemon_of(common, needs_network=False)
+    def __init__(self, common: CommonOptions, options: "VerifyOptions", limits: "Limits") -> None:
+        self.daemon = running_daemon(common, needs_network=False)
         self._common = common
         self._options = options
         self._limits = limits
-        self._narrate = emit_event if common.json else Narrator()
+        self._print_event = print_event_json if common.json else EventPrinter()
         self._passed = False
 
     def watch(self, paths: Sequence[str], every: float, checked: dict[str, str]) -> None:
@@ -112,10 +122,10 @@ class _Checker:
         while True:
             path = min(due, key=due.__getitem__)
             if not self._common.json and due[path] > time.time():
-                remark(f"The next check is of {path}, in {show_duration(due[path] - time.time())}.")
+                print_notice(f"The next check is of {path}, in {show_duration(due[path] - time.time())}.")
             while (left := due[path] - time.time()) > 0:
-                time.sleep(min(left, MAX_SLEEP))
-            self.daemon = daemon_of(self._common, needs_network=False)
+                time.sleep(min(left, MAX_SLEEP_S))
+            self.daemon = running_daemon(self._common, needs_network=False)
             self.inspect(path)
             due[path] = time.time() + every
 
@@ -141,35 +151,35 @@ class _Checker:
 
         inspection = Inspection(Library(self._common.home), path, self._options)
         try:
-            self._tell(inspection.check())
-            errand = partial(repair, inspection)
-            if inspection.to_repair and not perform_here(
-                self._common, "verify", self._limits, self._show, errand=errand
+            self._print_entry(inspection.check())
+            one_shot = partial(repair, inspection)
+            if inspection.to_repair and not perform_in_process(
+                self._common, "verify", self._limits, self._show, one_shot=one_shot
             ):
                 raise click.Abort
             entry = inspection.conclude()
         except FAULTS as error:
             entry = inspection.fail(error)
         if entry:
-            self._tell(entry)
+            self._print_entry(entry)
 
     def _show(self, event: Event, now: float) -> None:
         if event["event"] == "fixity":
-            self._tell(event["entry"])
+            self._print_entry(event["entry"])
         # Hide the "saved" and "failed" events of the repair's scratch download. The repair reports its own
         # outcome.
         elif event["event"] == "waiting" or (self._common.json and event["event"] not in ("saved", "failed")):
-            self._narrate(event, now)
+            self._print_event(event, now)
 
-    def _tell(self, entry: dict[str, Any]) -> None:
+    def _print_entry(self, entry: dict[str, Any]) -> None:
         from lanternfish.client.tasks.verify import has_passed
 
         self._passed = has_passed(entry)
         if self._common.json:
-            emit(entry)
+            print_json(entry)
         else:
             for line in _lines(entry):
-                result(line)
+                print_result(line)
 
 
 def _lines(entry: dict[str, Any]) -> list[str]:
@@ -199,9 +209,9 @@ def _lines(entry: dict[str, Any]) -> list[str]:
 def _listing(lists: dict[str, list[str]]) -> list[str]:
     lines = []
     for kind, names in lists.items():
-        lines += [f"  {kind:8}{name}" for name in names[:NAMES_SHOWN]]
-        if len(names) > NAMES_SHOWN:
-            lines.append(f"  {kind:8}and {len(names) - NAMES_SHOWN:,} more")
+        lines += [f"  {kind:8}{name}" for name in names[:MAX_NAMES_SHOWN]]
+        if len(names) > MAX_NAMES_SHOWN:
+            lines.append(f"  {kind:8}and {len(names) - MAX_NAMES_SHOWN:,} more")
     return lines
 
 
@@ -209,7 +219,7 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
 @click.argument("path", type=click.Path(exists=True, path_type=Path))
 @click.option("--to", type=click.Path(path_type=Path), help="The bag to make. By default, PATH.bag.")
 @common
-def bag(common: Common, path: Path, to: Path | None) -> None:
+def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
     """Copy a finished download into a BagIt bag."""
     from lanternfish.archive import bags
     from lanternfish.archive.downloads import as_spelled_on_disk, download_at
@@ -226,12 +236,16 @@ def bag(common: Common, path: Path, to: Path | None) -> None:
     if not target.parent.is_dir():
         raise Refused(f"{target.parent} is not a folder. Name another place with --to.")
     if len(holding.files) < len(holding.manifest.files):
-        remark(f"Only {len(holding.files):,} of its {len(holding.manifest.files):,} files were fetched.")
+        print_notice(
+            f"Only {len(holding.files):,} of its {len(holding.manifest.files):,} files were fetched."
+        )
     try:
         bags.save(holding, target)
     except StoreError as error:
         raise Refused(str(error)) from None
-    emit({"event": "bagged", "path": str(target)}) if common.json else result(f"Made the bag {target}")
+    print_json({"event": "bagged", "path": str(target)}) if common.json else print_result(
+        f"Made the bag {target}"
+    )
 
 
 COMMANDS = (verify, bag)

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfish import system
-from lanternfish.cli.options import Common
-from lanternfish.cli.output import Narrator, emit_event
+from lanternfish.cli.options import CommonOptions
+from lanternfish.cli.output import EventPrinter, print_event_json
 from lanternfish.directory import Network
 from lanternfish.host import Event, Node, ignore
 from lanternfish.runtime import ControlServer, Driver, Refused, Udp
@@ -21,10 +21,10 @@ log = logging.getLogger(__name__)
 
 # Seconds to keep running before exit, so that the cells that close circuits are sent. If they are lost,
 # relays expire the circuits anyway.
-FAREWELL_TIME = 0.05
+SHUTDOWN_DELAY_S = 0.05
 
 
-class Process(contextlib.ExitStack):
+class NodeProcess(contextlib.ExitStack):
     """The socket, event loop and control socket of a command that runs a node.
 
     Construction performs every check that can fail, before the node sends any packet.
@@ -32,7 +32,7 @@ class Process(contextlib.ExitStack):
 
     def __init__(
         self,
-        common: Common,
+        common: CommonOptions,
         command: str,
         role: str = "user",
         listen: Address | None = None,
@@ -53,7 +53,7 @@ class Process(contextlib.ExitStack):
             self.enter_context(undo.pop_all())
         self.host = self.driver.host
         self.host.has_ipv4 = network is None or reaches_by_ipv4(network)
-        self.show: Callable[[Event, float], object] = emit_event if common.json else Narrator()
+        self.show: Callable[[Event, float], object] = print_event_json if common.json else EventPrinter()
         self.driver.listeners.append(lambda event, now: self.show(event, now))
         self.signalled = False
         self._started = self.driver.now()
@@ -108,7 +108,7 @@ class Process(contextlib.ExitStack):
         self.driver.run(node)
 
     def finish(self, now: float) -> None:
-        self.driver.stop(now + FAREWELL_TIME)
+        self.driver.stop(now + SHUTDOWN_DELAY_S)
 
     def status(self, node: Node, now: float) -> dict[str, Any]:
         return node.status(now) | {

@@ -4,9 +4,9 @@ import ipaddress
 
 import click
 
-from lanternfish.cli.options import ADDRESS, RATE, SIZE, Common, common, setting
-from lanternfish.cli.output import remark
-from lanternfish.cli.process import Process
+from lanternfish.cli.options import ADDRESS, RATE, SIZE, CommonOptions, common, setting
+from lanternfish.cli.output import print_notice
+from lanternfish.cli.process import NodeProcess
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Side
 from lanternfish.directory.addresses import is_public
@@ -36,7 +36,7 @@ from lanternfish.wire import Address
 @setting("--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1.")
 @common
 def relay(
-    common: Common,
+    common: CommonOptions,
     listen: Address,
     listen6: Address | None,
     upload: float,
@@ -57,7 +57,7 @@ def relay(
         raise Refused("With --upnp the router says what the public address is. Leave out --announce.")
     if listen6 and ipaddress.ip_address(listen6[0]).is_unspecified:
         raise Refused("Users need an address at which to reach a relay. Give the real one in --listen6.")
-    with Process(common, "relay", "relay", listen, listen6) as process:
+    with NodeProcess(common, "relay", "relay", listen, listen6) as process:
         host, driver = process.host, process.driver
         # Keep running after losing the listening address only if that address is public. A private address
         # may belong to a VPN tunnel, and the operator may not want the relay to continue without the tunnel.
@@ -89,7 +89,7 @@ def relay(
         if mapping:
             volunteer.keep_mapped(mapping, now)
         if not common.json:
-            remark(f"Asking the directories to list this relay, on UDP port {address[1]}.")
+            print_notice(f"Asking the directories to list this relay, on UDP port {address[1]}.")
         process.run(volunteer, on_signal=lambda now: volunteer.stop(process.finish, now))
 
 

@@ -5,31 +5,32 @@ from typing import Any
 
 import click
 
-from lanternfish.cli.options import Common, common
-from lanternfish.cli.output import emit, result
+from lanternfish.cli.options import CommonOptions, common
+from lanternfish.cli.output import print_json, print_result
 from lanternfish.runtime import running_commands
 
 # When several commands are running in a home, the top-level fields of the JSON output come from the first of
 # these that is running.
-PRECEDENCE = ("relay", "directory", "daemon")
+COMMAND_PRECEDENCE = ("relay", "directory", "daemon")
 
 
 @click.command()
 @common
-def status(common: Common) -> None:
+def status(common: CommonOptions) -> None:
     """Describe what is running in this home."""
     running = sorted(
-        running_commands(common.home), key=lambda one: (*PRECEDENCE, one["command"]).index(one["command"])
+        running_commands(common.home),
+        key=lambda one: (*COMMAND_PRECEDENCE, one["command"]).index(one["command"]),
     )
     if common.json:
-        emit((running[0] if running else {}) | {"running": running})
+        print_json((running[0] if running else {}) | {"running": running})
         return
     if not running:
-        result(f"Nothing is running in {common.home.path}.")
+        print_result(f"Nothing is running in {common.home.path}.")
     for one in running:
-        result(one.pop("command"))
+        print_result(one.pop("command"))
         for line in outline(one, "  "):
-            result(line)
+            print_result(line)
 
 
 def outline(fields: dict[str, Any], indent: str) -> Iterator[str]:

@@ -10,10 +10,10 @@ from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish.cli.options import LINK, SECONDS, Common, common, limits, rules
-from lanternfish.cli.output import Narrator, emit, emit_event, remark, result
-from lanternfish.cli.work import Show, daemon_of, perform, perform_errand, perform_here
-from lanternfish.daemon.remote import Remote
+from lanternfish.cli.options import LINK, SECONDS, CommonOptions, common, limits, rules
+from lanternfish.cli.output import EventPrinter, print_event_json, print_json, print_notice, print_result
+from lanternfish.cli.work import Show, perform_in_process, perform_one_shot, perform_transfers, running_daemon
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
@@ -48,7 +48,7 @@ if TYPE_CHECKING:
 @common
 @limits
 def get(
-    common: Common,
+    common: CommonOptions,
     link: "ShareUri",
     to: str,
     only: tuple[str, ...],
@@ -68,11 +68,11 @@ def get(
     replace = Path(replace).name if replace else _only_download_in(Path(to)) if update else None
     request = Get(str(link), os.path.abspath(to), only=[*only], seed=seed, circuits=circuits, replace=replace)
     if detach:
-        added = (daemon_of(common) or Remote(common.home)).send(request)
-        emit({"event": "added"} | added) if common.json else result(added["id"])
+        added = (running_daemon(common) or DaemonClient(common.home)).send(request)
+        print_json({"event": "added"} | added) if common.json else print_result(added["id"])
         return
     with _progress(common) as show:
-        perform(common, "get", [request], limits, show)
+        perform_transfers(common, "get", [request], limits, show)
 
 
 @click.command()
@@ -82,7 +82,7 @@ def get(
 @common
 @limits
 def share(
-    common: Common,
+    common: CommonOptions,
     paths: tuple[str, ...],
     public: bool,
     rules: "SelectionRules",
@@ -101,32 +101,34 @@ def share(
         Share(path, public, exclude_as_is=True, confirm=confirm, **asdict(its_rules))
         for path, its_rules in each.items()
     ]
-    perform(common, "share", wanted, limits, emit_event if common.json else Narrator())
+    perform_transfers(common, "share", wanted, limits, print_event_json if common.json else EventPrinter())
 
 
 @click.command()
 @click.argument("link", type=LINK)
 @common
 @limits
-def files(common: Common, link: "ShareUri", limits: "Limits") -> None:
+def files(common: CommonOptions, link: "ShareUri", limits: "Limits") -> None:
     """List a collection's files without fetching them."""
     from lanternfish.library.requests import ListFiles
 
-    narrate = emit_event if common.json else Narrator()
+    print_event = print_event_json if common.json else EventPrinter()
 
     def show(event: Event, now: float) -> None:
         if event["event"] != "listed":
-            narrate(event, now)
+            print_event(event, now)
             return
         for index, (path, size) in enumerate(event["files"]):
             if common.json:
-                emit({"event": "file", "index": index, "path": path, "size": size})
+                print_json({"event": "file", "index": index, "path": path, "size": size})
             else:
-                result(f"{show_size(size):>9}  {path}")
+                print_result(f"{show_size(size):>9}  {path}")
         if not common.json:
-            remark(f"{show_size(sum(size for _, size in event['files'])):>9}  in all, in {event['name']}")
+            print_notice(
+                f"{show_size(sum(size for _, size in event['files'])):>9}  in all, in {event['name']}"
+            )
 
-    if not perform_errand(common, "files", ListFiles(str(link)), limits, show):
+    if not perform_one_shot(common, "files", ListFiles(str(link)), limits, show):
         raise Refused("Stopped before the list of files arrived.")
 
 
@@ -134,15 +136,15 @@ def files(common: Common, link: "ShareUri", limits: "Limits") -> None:
 @click.argument("link", type=LINK)
 @click.option("--interval", type=SECONDS, default="1", help="The time between probes.")
 @common
-def ping(common: Common, link: "ShareUri", interval: float) -> None:
+def ping(common: CommonOptions, link: "ShareUri", interval: float) -> None:
     """Measure the round-trip time to a seeder."""
     from lanternfish.client.client import Limits
-    from lanternfish.client.tasks import errands
+    from lanternfish.client.tasks import one_shots
 
     # Always ping from this process. In the daemon, the probes would queue behind its transfers, which would
     # distort the measurement.
-    show = emit_event if common.json else Narrator()
-    perform_here(common, "ping", Limits(), show, errand=partial(errands.ping, link, interval))
+    show = print_event_json if common.json else EventPrinter()
+    perform_in_process(common, "ping", Limits(), show, one_shot=partial(one_shots.ping, link, interval))
 
 
 def _only_download_in(folder: Path) -> str | None:
@@ -156,13 +158,13 @@ def _only_download_in(folder: Path) -> str | None:
 
 
 @contextlib.contextmanager
-def _progress(common: Common) -> Iterator[Show]:
+def _progress(common: CommonOptions) -> Iterator[Show]:
     if common.json:
-        yield emit_event
+        yield print_event_json
         return
-    from lanternfish.cli.bar import Bar
+    from lanternfish.cli.bar import ProgressBar
 
-    with contextlib.closing(Bar()) as bar:
+    with contextlib.closing(ProgressBar()) as bar:
         yield bar
 
 

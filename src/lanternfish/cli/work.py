@@ -9,10 +9,10 @@ from typing import TYPE_CHECKING
 import click
 from click.core import ParameterSource
 
-from lanternfish.cli.options import Common
-from lanternfish.cli.output import remark
-from lanternfish.cli.process import Process
-from lanternfish.daemon.remote import Remote
+from lanternfish.cli.options import CommonOptions
+from lanternfish.cli.output import print_notice
+from lanternfish.cli.process import NodeProcess
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event as Report
 from lanternfish.host import ignore
 from lanternfish.runtime import Refused
@@ -22,22 +22,22 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.client.events import Event
     from lanternfish.client.task import Task
-    from lanternfish.client.tasks.errands import Work
-    from lanternfish.library.requests import ErrandRequest, TransferRequest
+    from lanternfish.client.tasks.one_shots import Work
+    from lanternfish.library.requests import OneShotRequest, TransferRequest
 
 Show = Callable[[Report, float], object]
 
 # These commands count their traffic only if there is a monthly limit, because counting costs a disk write at
 # start-up.
-UNMETERED = ("get", "share", "files", "ping")
+UNMETERED_COMMANDS = ("get", "share", "files", "ping")
 
 
-def daemon_of(common: Common, *, needs_network: bool = True) -> Remote | None:
+def running_daemon(common: CommonOptions, *, needs_network: bool = True) -> DaemonClient | None:
     """Returns a connection to the daemon of this home, or None if no daemon is running.
 
     Raises Refused if the command line has options that the daemon would not honour.
     """
-    daemon = Remote(common.home)
+    daemon = DaemonClient(common.home)
     if (network := daemon.network()) is None:
         return None
     if needs_network or common.known_network:
@@ -48,7 +48,7 @@ def daemon_of(common: Common, *, needs_network: bool = True) -> Remote | None:
     return daemon
 
 
-def agree_on_network(common: Common, daemon: Remote, its_network: str) -> None:
+def agree_on_network(common: CommonOptions, daemon: DaemonClient, its_network: str) -> None:
     """Checks that the daemon uses this command's network. A daemon with no network is made to join it."""
     if not its_network:
         from lanternfish.archive.invitation import Invitation
@@ -58,15 +58,15 @@ def agree_on_network(common: Common, daemon: Remote, its_network: str) -> None:
         raise Refused("The daemon in this home is on another network. Use another home, with --home.")
 
 
-def perform(
-    common: Common, command: str, requests: "Sequence[TransferRequest]", limits: "Limits", show: Show
+def perform_transfers(
+    common: CommonOptions, command: str, requests: "Sequence[TransferRequest]", limits: "Limits", show: Show
 ) -> None:
     """Runs transfers. Raises Refused at the first failure, or on a signal before all have succeeded.
 
     If there is no daemon to continue seeding, this process seeds until it is stopped.
     """
-    if (daemon := daemon_of(common)) is None:
-        if not perform_here(common, command, limits, show, requests=requests):
+    if (daemon := running_daemon(common)) is None:
+        if not perform_in_process(common, command, limits, show, requests=requests):
             raise Refused("Stopped before the end. Run the same command again to resume.")
         return
     from lanternfish.library.requests import Share, ShareAll
@@ -75,33 +75,33 @@ def perform(
     added = daemon.send(ShareAll(shares)) if shares[1:] else map(daemon.send, requests)
     ids = [summary["id"] for summary in added]
     for id in [] if common.json else ids:
-        remark(f"Lanternfish does this in the background. To end it, run: lanternfish remove {id}")
+        print_notice(f"Lanternfish does this in the background. To end it, run: lanternfish remove {id}")
     if not _show_all(itertools.chain.from_iterable(map(daemon.follow, ids)), show):
         raise Refused("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
 
 
-def perform_errand(
-    common: Common, command: str, request: "ErrandRequest", limits: "Limits", show: Show
+def perform_one_shot(
+    common: CommonOptions, command: str, request: "OneShotRequest", limits: "Limits", show: Show
 ) -> bool:
     """Runs a request that is not stored for later. Returns False if a signal interrupted it."""
-    from lanternfish.client.tasks.errands import work_for
+    from lanternfish.client.tasks.one_shots import work_for
 
-    if daemon := daemon_of(common):
+    if daemon := running_daemon(common):
         return _show_all(daemon.run(request), show)
-    return perform_here(common, command, limits, show, errand=work_for(request))
+    return perform_in_process(common, command, limits, show, one_shot=work_for(request))
 
 
-def perform_here(
-    common: Common,
+def perform_in_process(
+    common: CommonOptions,
     command: str,
     limits: "Limits",
     show: Show,
     *,
     requests: "Sequence[TransferRequest]" = (),
-    errand: "Work | None" = None,
+    one_shot: "Work | None" = None,
 ) -> bool:
     """Starts a node in this process and runs transfers or a one-shot task. Returns whether they finished."""
-    from lanternfish.api.runner import Runner
+    from lanternfish.api.runner import ClientRunner
     from lanternfish.client.events import Saved, to_json
     from lanternfish.library.library import Library
 
@@ -111,7 +111,7 @@ def perform_here(
     # marked as settled.
     saved: set[Task] = set()
 
-    def hear(event: "Event", concerned: "Iterable[Task]") -> None:
+    def on_event(event: "Event", concerned: "Iterable[Task]") -> None:
         if isinstance(event, Saved):
             saved.update(task for task in concerned if task.is_outcome(event))
         show(to_json(event), monotonic())
@@ -136,12 +136,14 @@ def perform_here(
     network, library = common.network(), Library(common.home)
     # Store the requests first, so that an invalid one is refused before the node sends any packet.
     ids = library.add(*requests)
-    with Process(common, command) as process:
+    with NodeProcess(common, command) as process:
         process.show = ignore
-        runner = Runner(process.driver, library, network, limits, metered=command not in UNMETERED)
+        runner = ClientRunner(
+            process.driver, library, network, limits, metered=command not in UNMETERED_COMMANDS
+        )
         client = process.enter_context(contextlib.closing(runner)).client
-        tasks: list[Task] = [client.begin(errand)] if errand else [client.transfers[id] for id in ids]
-        client.listeners.append(hear)
+        tasks: list[Task] = [client.begin(one_shot)] if one_shot else [client.transfers[id] for id in ids]
+        client.listeners.append(on_event)
         client.host.spawn(note_success())
         client.host.spawn(stop_when_over())
         process.run(client, on_signal=stop)

@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 from lanternfish.client.download_queue import MAX_AT_ONCE, MAX_CHECKS_AT_ONCE, DownloadQueue
 from lanternfish.client.events import Event, Failed, Waiting, from_json
 from lanternfish.client.seeds import Seeds
-from lanternfish.client.task import Errand, Task, TransferTask
+from lanternfish.client.task import OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.directory import Network, Side
 from lanternfish.host import Event as Report
@@ -82,7 +82,7 @@ class Client:
         self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
         self.choices = Choices()  # those that the tasks and seeds were last made to match
         self.transfers: dict[str, TransferTask] = {}  # by id, oldest first
-        self.errands: dict[str, Errand] = {}
+        self.one_shot_tasks: dict[str, OneShotTask] = {}
         self.seeds = Seeds(self)
         self.listeners: list[Listener] = []
         self.news = Signal(host)  # notified of every event, and whenever any task may have changed
@@ -168,21 +168,23 @@ class Client:
             await task.discard()
         return task
 
-    def begin(self, work: Callable[[Errand], Awaitable[object]], side: Side | None = Side.DOWNLOAD) -> Errand:
-        """Begins an errand, which is kept until `end` is called, even once it has finished."""
-        errand = Errand(self, new_id(self.errands.keys() | self.transfers.keys()), work, side)
-        self.errands[errand.id] = errand
+    def begin(
+        self, work: Callable[[OneShotTask], Awaitable[object]], side: Side | None = Side.DOWNLOAD
+    ) -> OneShotTask:
+        """Starts a one-shot task, which is kept until `end` is called, even once it has finished."""
+        one_shot = OneShotTask(self, new_id(self.one_shot_tasks.keys() | self.transfers.keys()), work, side)
+        self.one_shot_tasks[one_shot.id] = one_shot
         self._timer.set_by(0)
-        return errand
+        return one_shot
 
-    def end(self, errand: Errand, now: float) -> None:
-        errand.abandoned = True
-        if errand.running and errand.ends_by_itself:
-            if errand.side:
-                errand.interrupt("not repaired, since it was stopped")
+    def end(self, one_shot: OneShotTask, now: float) -> None:
+        one_shot.abandoned = True
+        if one_shot.running and one_shot.ends_by_itself:
+            if one_shot.side:
+                one_shot.interrupt("not repaired, since it was stopped")
         else:
-            self.errands.pop(errand.id, None)
-            errand.stop(now)
+            self.one_shot_tasks.pop(one_shot.id, None)
+            one_shot.stop(now)
         self._timer.set_by(now)
 
     def _try_again(self, *ids: str) -> list[TransferTask]:
@@ -238,7 +240,7 @@ class Client:
         self.host.now = now
         event = from_json(report)
         if "task" in report:
-            task = self.transfers.get(report["task"]) or self.errands.get(report["task"])
+            task = self.transfers.get(report["task"]) or self.one_shot_tasks.get(report["task"])
             if task and isinstance(event, Failed):
                 task.interrupt(event.message)
             elif task:
@@ -268,7 +270,7 @@ class Client:
     # The reconciler.
 
     def suspend(self, reason: Waiting | None, now: float) -> None:
-        """Nothing uses the network until this is called with None. Errands that need it fail."""
+        """Nothing uses the network until this is called with None. One-shot tasks that need it fail."""
         self._reason_to_suspend = reason
         self._suspended_at = now
         if reason:
@@ -303,15 +305,21 @@ class Client:
         queued = self._queue.must_wait(fetching, now)
         queued |= self._rechecks.must_wait([task for task in downloads if task.needs_checking], now)
         wanted: set[Task] = {task for task in ready if task not in outgoing and task not in queued}
-        self.errands = {id: one for id, one in self.errands.items() if one.running or not one.abandoned}
-        wanted |= {errand for errand in self.errands.values() if not (errand.failure or errand.finished)}
+        self.one_shot_tasks = {
+            id: one for id, one in self.one_shot_tasks.items() if one.running or not one.abandoned
+        }
+        wanted |= {
+            one_shot
+            for one_shot in self.one_shot_tasks.values()
+            if not (one_shot.failure or one_shot.finished)
+        }
         holds, self._holds = self._holds, dict.fromkeys(outgoing, "update") | dict.fromkeys(queued, "queue")
-        for task in *self.transfers.values(), *self.errands.values():
+        for task in *self.transfers.values(), *self.one_shot_tasks.values():
             if task in wanted and not task.running:
                 task.start()
             elif task.running and task not in wanted:
                 task.stop(now)
-            if self._suspension and isinstance(task, Errand) and task.side:
+            if self._suspension and isinstance(task, OneShotTask) and task.side:
                 task.interrupt(f"Stopped, since {self._suspension.cause}")
             if (wait := self.held_back(task, now)) and wait.link:
                 self._holds[task] = wait.stage
@@ -339,7 +347,7 @@ class Client:
         if self._user:
             self._user.keep_circuits_ready(False, now)
         self.seeds.match({}, now)
-        for task in *self.transfers.values(), *self.errands.values():
+        for task in *self.transfers.values(), *self.one_shot_tasks.values():
             task.stop(now)
 
     def _adopt(self, now: float) -> None:
@@ -425,7 +433,7 @@ class Client:
         standing_by = now < self._stand_by_until and not self._suspension
         self.user.keep_circuits_ready(standing_by, now)
         seeds = any(requests.visibility_of(transfer.request) for transfer in self.choices.transfers.values())
-        tasks = *self.transfers.values(), *self.errands.values()
+        tasks = *self.transfers.values(), *self.one_shot_tasks.values()
         fetches = standing_by or any(task.running and task.fetches for task in tasks)
         # An idle node still needs some guards, or it would fetch each consensus from an authority.
         self.user.use_sides([Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now)
@@ -436,7 +444,7 @@ class Client:
             if task.failure and now >= task.failed_at + RETRY_AFTER and not task.transfer.paused:
                 task.failure = None
             if isinstance(task, DownloadTask):
-                task.survey(now)
+                task.check_saved_files(now)
         self.reconcile(now)
         if self.library.has_unsaved_resume_data:
             self.host.run("library", self.library.save_resume_data, ignore, ignore)

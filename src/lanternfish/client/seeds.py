@@ -57,7 +57,7 @@ class Seed:
     async def _serve(self) -> None:
         from lanternfish.library import links  # not above, where every download would wait for it
 
-        def survey() -> links.Condition:
+        def check_files() -> links.Condition:
             links.require_in_place(self.offer.root)
             return links.condition_of(shared_path)
 
@@ -71,7 +71,7 @@ class Seed:
             self.refusal = None
             seeds.notify(self.offer.root)
             while True:
-                self.sound_bytes, trouble = await host.job("survey", survey)
+                self.sound_bytes, trouble = await host.job("survey", check_files)
                 if trouble != self.trouble:
                     self.trouble = trouble
                     seeding.recheck(host.now)

@@ -139,11 +139,11 @@ class Task(ABC):
         self.client.changed()
 
 
-class Errand(Task):
+class OneShotTask(Task):
     """Work that lasts only as long as somebody waits for it, and so is never written down."""
 
     def __init__(
-        self, client: "Client", id: str, work: Callable[["Errand"], Awaitable[object]], side: Side | None
+        self, client: "Client", id: str, work: Callable[["OneShotTask"], Awaitable[object]], side: Side | None
     ) -> None:
         super().__init__(client, id)
         self.side = side  # whose relays it is using, if any

@@ -16,16 +16,16 @@ from msgspec.structs import replace
 from lanternfish.archive.mirror_policy import ENOUGH_SEEDERS
 from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
-from lanternfish.client.tasks.errands import work_for
+from lanternfish.client.tasks.one_shots import work_for
 from lanternfish.client.tasks.verify import open_log
 from lanternfish.daemon import folders
-from lanternfish.daemon.catalogues import Catalogues, Search
-from lanternfish.daemon.checks import Checks
+from lanternfish.daemon.catalogues import CatalogueService, SearchCatalogues
+from lanternfish.daemon.checks import FixityScheduler
 from lanternfish.daemon.edition_preview import preview_edition
-from lanternfish.daemon.followers import Follower
-from lanternfish.daemon.player import NOT_LISTED, Player
-from lanternfish.daemon.setup import Setup
-from lanternfish.daemon.views import Contents, Views, list_files, map_pieces
+from lanternfish.daemon.followers import EventStream
+from lanternfish.daemon.player import NO_MANIFEST_MESSAGE, PreviewReader
+from lanternfish.daemon.setup import SetupService
+from lanternfish.daemon.views import TransferSnapshot, TransferViews, list_files, map_pieces
 from lanternfish.library import keys, requests
 from lanternfish.library.library import NO_SUCH_TRANSFER
 from lanternfish.library.requests import Count, Request
@@ -35,7 +35,7 @@ from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.traffic_meter import TrafficMeter
 
 
-class List(Request, tag="list", frozen=True):
+class ListTransfers(Request, tag="list", frozen=True):
     """An API request for the node's state, and for a summary of each transfer that matches the filters."""
 
     search: str = ""
@@ -44,21 +44,21 @@ class List(Request, tag="list", frozen=True):
     limit: Count | None = None
 
 
-class Summary(Request, tag="summary", frozen=True):
+class SummariseTransfer(Request, tag="summary", frozen=True):
     """An API request for the summary of one transfer."""
 
     id: str
 
 
-class Show(Summary, tag="show", frozen=True):
+class ShowTransfer(SummariseTransfer, tag="show", frozen=True):
     """An API request for one transfer's summary, with its rate history, circuits and map of pieces."""
 
 
-class Follow(Summary, tag="follow", frozen=True):
+class FollowTransfer(SummariseTransfer, tag="follow", frozen=True):
     """An API request for a stream of one transfer's events."""
 
 
-class Files(Summary, tag="files", frozen=True):
+class ListTransferFiles(SummariseTransfer, tag="files", frozen=True):
     """An API request for one page of a collection's file list."""
 
     indices: list[Count] | None = None
@@ -67,7 +67,7 @@ class Files(Summary, tag="files", frozen=True):
     limit: Count = 1000
 
 
-class Look(Request, tag="look", frozen=True):
+class InspectLink(Request, tag="look", frozen=True):
     """An API request for a collection's name and size. It fetches the manifest, but starts no download."""
 
     link: str
@@ -84,19 +84,19 @@ class CountSeeders(Request, tag="count_seeders", frozen=True):
     catalogue: str | None = None
 
 
-class Folders(Request, tag="folders", frozen=True):
+class CompleteFolderPath(Request, tag="folders", frozen=True):
     """An API request for the local folders whose paths start with a prefix, for autocompletion."""
 
     prefix: str = ""
 
 
-class Browse(Request, tag="browse", frozen=True):
+class BrowseFolder(Request, tag="browse", frozen=True):
     """An API request for the contents of a local folder."""
 
     path: str = "~"
 
 
-class Preview(requests.WithRules, tag="preview", frozen=True):
+class PreviewShare(requests.WithRules, tag="preview", frozen=True):
     """An API request for the files that sharing a path would publish, and those it would leave out."""
 
     path: str
@@ -106,7 +106,7 @@ class PreviewEdition(requests.Publish, tag="preview_edition", frozen=True):
     """An API request for the differences between the last catalogue edition and a proposed one."""
 
 
-class Key(Request, tag="key", frozen=True):
+class DescribeKey(Request, tag="key", frozen=True):
     """An API request for the fingerprint and backup status of the key that signs the user's catalogue."""
 
 
@@ -120,8 +120,14 @@ class ShowSettings(Request, tag="settings", frozen=True):
     """An API request for the current settings."""
 
 
-STREAMS = Follow, requests.ListFiles, requests.FetchCopies, requests.UpdateCatalogues, requests.Inspect
-_STREAMS_BY_METHOD = {str(kind.__struct_config__.tag): kind for kind in STREAMS}
+STREAMING_REQUESTS = (
+    FollowTransfer,
+    requests.ListFiles,
+    requests.FetchCopies,
+    requests.UpdateCatalogues,
+    requests.Inspect,
+)
+_STREAMS_BY_METHOD = {str(kind.__struct_config__.tag): kind for kind in STREAMING_REQUESTS}
 
 
 def is_stream(method: str) -> bool:
@@ -144,48 +150,51 @@ class Api:
 
         The user's stored setting overrides it, unless `folder_is_fixed` is true.
         """
-        self.player = Player(client, self._link_of)
+        self.player = PreviewReader(client, self._link_of)
         self._client = client
         self._host = host = client.host
         library = client.library
-        self._views = Views(client, meter, now)
-        self._catalogues = catalogues = Catalogues(client)
-        self._checks = Checks(client)
-        self._setup = setup = Setup(client, catalogues, folder, folder_is_fixed)
+        self._views = TransferViews(client, meter, now)
+        self._catalogues = catalogues = CatalogueService(client)
+        self._checks = FixityScheduler(client)
+        self._setup = setup = SetupService(client, catalogues, folder, folder_is_fixed)
         self._methods: dict[str, tuple[type[Request], Callable[[Any], Awaitable[Any]]]] = {}
-        self.offer(self._add, requests.Get, requests.Share, requests.Publish, requests.Mirror)
-        self.offer(self._share_all, requests.ShareAll)
-        self.offer(self._change, requests.Choose, requests.Pause, requests.Resume, requests.Remove)
-        self.offer(self._verify, requests.Verify)
-        self.offer(catalogues.subscribe, requests.Subscribe)
-        self.offer(catalogues.unsubscribe, requests.Unsubscribe)
-        self.offer(setup.join, requests.Join)
-        self.offer(setup.configure, requests.Configure)
-        self.offer(lambda asked: setup.invitation(asked.text), ReadInvitation)
-        self.offer(lambda _: setup.settings(), ShowSettings)
-        self.offer(self._list, List)
-        self.offer(lambda asked: self._summary(self._find(asked.id)), Summary)
-        self.offer(self._show, Show)
-        self.offer(self._files, Files)
-        self.offer(lambda asked: self.player.look(share_link(asked.link), asked.patience), Look)
-        self.offer(lambda _: catalogues.describe(), ListCatalogues)
-        self.offer(catalogues.search, Search)
-        self.offer(lambda asked: catalogues.count_seeders(_catalogue(asked)), CountSeeders)
-        self.offer(lambda asked: host.job("browsing", partial(folders.complete, asked.prefix)), Folders)
-        self.offer(
-            lambda asked: host.job("browsing", partial(folders.browse, Path(absolute(asked.path)))), Browse
+        self.register(self._add, requests.Get, requests.Share, requests.Publish, requests.Mirror)
+        self.register(self._share_all, requests.ShareAll)
+        self.register(self._change, requests.Choose, requests.Pause, requests.Resume, requests.Remove)
+        self.register(self._verify, requests.Verify)
+        self.register(catalogues.subscribe, requests.Subscribe)
+        self.register(catalogues.unsubscribe, requests.Unsubscribe)
+        self.register(setup.join, requests.Join)
+        self.register(setup.configure, requests.Configure)
+        self.register(lambda query: setup.invitation(query.text), ReadInvitation)
+        self.register(lambda _: setup.settings(), ShowSettings)
+        self.register(self._list, ListTransfers)
+        self.register(lambda query: self._summary(self._find(query.id)), SummariseTransfer)
+        self.register(self._show, ShowTransfer)
+        self.register(self._files, ListTransferFiles)
+        self.register(lambda query: self.player.look(share_link(query.link), query.patience), InspectLink)
+        self.register(lambda _: catalogues.describe(), ListCatalogues)
+        self.register(catalogues.search, SearchCatalogues)
+        self.register(lambda query: catalogues.count_seeders(_catalogue(query)), CountSeeders)
+        self.register(
+            lambda query: host.job("browsing", partial(folders.complete, query.prefix)), CompleteFolderPath
         )
-        self.offer(self._preview, Preview)
-        self.offer(
-            lambda asked: host.job("previews", partial(preview_edition, library, asked)), PreviewEdition
+        self.register(
+            lambda query: host.job("browsing", partial(folders.browse, Path(absolute(query.path)))),
+            BrowseFolder,
         )
-        self.offer(lambda _: host.job("library", partial(keys.describe_key, library)), Key)
-        self.offer(
-            lambda asked: client.commit(partial(keys.back_up_key, library, asked), "backup"),
+        self.register(self._preview, PreviewShare)
+        self.register(
+            lambda query: host.job("previews", partial(preview_edition, library, query)), PreviewEdition
+        )
+        self.register(lambda _: host.job("library", partial(keys.describe_key, library)), DescribeKey)
+        self.register(
+            lambda query: client.commit(partial(keys.back_up_key, library, query), "backup"),
             requests.BackUpKey,
         )
 
-    def offer(self, handler: Callable[[Any], Awaitable[Any]], *kinds: type[Request]) -> None:
+    def register(self, handler: Callable[[Any], Awaitable[Any]], *kinds: type[Request]) -> None:
         """Registers a handler for these types of request."""
         for kind in kinds:
             self._methods[str(kind.__struct_config__.tag)] = kind, handler
@@ -200,17 +209,17 @@ class Api:
         except OSError as error:
             raise Refused(f"The request failed: {describe_os_error(error)}.") from None
 
-    async def open_stream(self, method: str, params: dict[str, Any]) -> Follower:
+    async def open_stream(self, method: str, params: dict[str, Any]) -> EventStream:
         """Starts an API method that replies with a stream of events. The caller must close the stream."""
         client = self._client
         match request := _decoded(_STREAMS_BY_METHOD[method], params):
-            case Follow():
-                return Follower(client, self._find(request.id), self._host.now)
+            case FollowTransfer():
+                return EventStream(client, self._find(request.id), self._host.now)
             case requests.Inspect():
-                errand = self._checks.begin(absolute(request.path), with_absolute_log(request.options))
+                one_shot = self._checks.begin(absolute(request.path), with_absolute_log(request.options))
             case _:
-                errand = client.begin(work_for(request))
-        return Follower(client, errand, self._host.now)
+                one_shot = client.begin(work_for(request))
+        return EventStream(client, one_shot, self._host.now)
 
     def _find(self, which: str) -> TransferTask:
         """Finds a transfer by its id, name or link."""
@@ -270,18 +279,18 @@ class Api:
 
     # Handlers for read-only queries.
 
-    async def _list(self, asked: List) -> dict[str, Any]:
-        everything, search = self._client.transfers.values(), asked.search.casefold()
+    async def _list(self, query: ListTransfers) -> dict[str, Any]:
+        everything, search = self._client.transfers.values(), query.search.casefold()
         found = [
             task
             for task in everything
             if any(search in (name or "").casefold() for name in (task.resume_data.name, self._title(task)))
         ]
-        if asked.kind:
-            found = [task for task in found if task.transfer.request.__struct_config__.tag == asked.kind]
-        if asked.at_risk:
-            found = [task for task in found if self._care(task)["at_risk"]]
-        shown = found if asked.limit is None else found[::-1][: asked.limit]
+        if query.kind:
+            found = [task for task in found if task.transfer.request.__struct_config__.tag == query.kind]
+        if query.at_risk:
+            found = [task for task in found if self._risk_status(task)["at_risk"]]
+        shown = found if query.limit is None else found[::-1][: query.limit]
         overview = self._views.overview(self._host.now) | {
             "transfers": [self._describe(task) for task in shown],
             "matches": len(found),
@@ -296,49 +305,51 @@ class Api:
         await self._client.save_resume_data()
         return summary
 
-    async def _show(self, asked: Show) -> dict[str, Any]:
-        task = self._find(asked.id)
+    async def _show(self, query: ShowTransfer) -> dict[str, Any]:
+        task = self._find(query.id)
         contents = self._views.contents(task, self._host.now)
         shown = self._views.details(task, contents, self._host.now) | await self._summary(task)
         return shown | {"pieces": await self._host.job("views", partial(map_pieces, contents))}
 
-    async def _files(self, asked: Files) -> dict[str, Any]:
-        if asked.id.startswith(SCHEME):
-            tasks, manifest = self.player.transfers(asked.id), self.player.known_manifest(asked.id)
+    async def _files(self, query: ListTransferFiles) -> dict[str, Any]:
+        if query.id.startswith(SCHEME):
+            tasks, manifest = self.player.transfers(query.id), self.player.known_manifest(query.id)
         else:
-            tasks, manifest = [self._find(asked.id)], None
+            tasks, manifest = [self._find(query.id)], None
         contents = self._views.contents(tasks[0], self._host.now) if tasks else None
         # The user is previewing this collection and has no transfer for it, so no pieces are held.
         if contents is None and manifest:
-            contents = Contents(manifest, frozenset(), ())
+            contents = TransferSnapshot(manifest, frozenset(), ())
         if contents is None:
-            raise Refused(NOT_LISTED)
+            raise Refused(NO_MANIFEST_MESSAGE)
         return await self._host.job(
-            "views", partial(list_files, contents, asked.indices, asked.search, asked.offset, asked.limit)
+            "views", partial(list_files, contents, query.indices, query.search, query.offset, query.limit)
         )
 
-    async def _preview(self, asked: Preview) -> dict[str, Any]:
+    async def _preview(self, query: PreviewShare) -> dict[str, Any]:
         library = self._client.library
         return await self._host.job(
-            "previews", lambda: folders.preview(library, Path(readable(asked.path)), asked.rules)
+            "previews", lambda: folders.preview(library, Path(readable(query.path)), query.rules)
         )
 
     def _describe(self, task: TransferTask) -> dict[str, Any]:
-        return self._views.summary(task, self._host.now) | self._care(task) | {"title": self._title(task)}
+        return (
+            self._views.summary(task, self._host.now) | self._risk_status(task) | {"title": self._title(task)}
+        )
 
     def _title(self, task: TransferTask) -> str | None:
         return self._catalogues.titles.get(task.link or "", task.resume_data.name)
 
-    def _care(self, task: TransferTask) -> dict[str, Any]:
+    def _risk_status(self, task: TransferTask) -> dict[str, Any]:
         """Returns a transfer's fixity status and seeder count, and whether either puts it at risk.
 
         A catalogue gets the worst values among its collections.
         """
         fixity, known = self._checks.describe(task), self._catalogues.seeders
         seeders = min((known[link] for link in task.seeded if link in known), default=None)
-        unsound = fixity is not None and fixity["state"] in ("damaged", "failed")
+        damaged = fixity is not None and fixity["state"] in ("damaged", "failed")
         scarce = seeders is not None and seeders < ENOUGH_SEEDERS
-        return {"fixity": fixity, "seeders": seeders, "at_risk": unsound or scarce}
+        return {"fixity": fixity, "seeders": seeders, "at_risk": damaged or scarce}
 
 
 def _decoded(kind: type[Request], params: dict[str, Any]) -> Any:
@@ -348,5 +359,5 @@ def _decoded(kind: type[Request], params: dict[str, Any]) -> Any:
         raise Refused(f"Bad parameters for {kind.__struct_config__.tag!r}: {error}.") from None
 
 
-def _catalogue(asked: CountSeeders) -> str | None:
-    return catalogue_link(asked.catalogue) if asked.catalogue else None
+def _catalogue(query: CountSeeders) -> str | None:
+    return catalogue_link(query.catalogue) if query.catalogue else None

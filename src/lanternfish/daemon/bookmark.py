@@ -9,20 +9,21 @@ from pathlib import Path
 
 from lanternfish.runtime import Home
 
-NAME = "bookmark.html"
+BOOKMARK_FILE = "bookmark.html"
 _HEAD = '<!doctype html><html lang="en"><meta charset="utf-8"><title>Lanternfish</title>'
 
 
 def exists(home: Home) -> bool:
-    return (home.path / NAME).exists()
+    return (home.path / BOOKMARK_FILE).exists()
 
 
-def point(home: Home, url: str | None) -> Path:
+def redirect_to(home: Home, url: str | None) -> Path:
     """Rewrites the bookmark file to redirect to `url`, or to say that the daemon is stopped if it is None."""
     if url:
-        home.write(NAME, f'{_HEAD}<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n')
+        home.write(BOOKMARK_FILE, f'{_HEAD}<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n')
     else:
         home.write(
-            NAME, f"{_HEAD}<p>Lanternfish is not running. Start it with <code>lanternfish open</code>.\n"
+            BOOKMARK_FILE,
+            f"{_HEAD}<p>Lanternfish is not running. Start it with <code>lanternfish open</code>.\n",
         )
-    return home.path.absolute() / NAME
+    return home.path.absolute() / BOOKMARK_FILE

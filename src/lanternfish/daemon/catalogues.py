@@ -15,8 +15,8 @@ from lanternfish.archive.dublin_core import SEARCH_FILTERS
 from lanternfish.archive.pointer import CatalogueUri, time_of
 from lanternfish.archive.search import SearchIndex, count_facets, filtered, matching_names
 from lanternfish.client.client import Client
-from lanternfish.client.task import Errand
-from lanternfish.client.tasks.errands import count_seeders
+from lanternfish.client.task import OneShotTask
+from lanternfish.client.tasks.one_shots import count_seeders
 from lanternfish.client.tasks.subscriber import QUEUE, update_catalogues
 from lanternfish.daemon.views import media_kind
 from lanternfish.directory import Side
@@ -26,21 +26,21 @@ from lanternfish.library.subscriptions import Subscription, Subscriptions
 from lanternfish.library.validation import catalogue_link, share_link
 from lanternfish.runtime.errors import Refused
 
-PATIENCE = 120  # Seconds to wait for a catalogue's newest edition before reporting a failure.
+UPDATE_TIMEOUT_S = 120  # Seconds to wait for a catalogue's newest edition before reporting a failure.
 # The most catalogue updates at once, including failed ones that are still displayed. Further ones are
 # refused.
-MAX_UPDATES = 64
+MAX_CONCURRENT_UPDATES = 64
 # A title or publisher's name is truncated to this many characters, since every search result repeats it.
-MAX_TITLE = 200
-NAMES_SHOWN = 5  # The most matching file names returned for each collection in a search result.
+MAX_TITLE_CHARACTERS = 200
+MAX_NAMES_SHOWN = 5  # The most matching file names returned for each collection in a search result.
 # A collection's seeders are counted again after this many seconds.
-RECOUNT_AFTER = 3600
+RECOUNT_SEEDERS_AFTER_S = 3600
 # A count of zero seeders is repeated sooner, because a new seeder may not have been announced yet.
-RECOUNT_FEW_AFTER = 120
+RECOUNT_NO_SEEDERS_AFTER_S = 120
 INDEX_QUEUE = "index"
 
 
-class Search(Request, tag="search", frozen=True):
+class SearchCatalogues(Request, tag="search", frozen=True):
     """An API request to search the subscribed catalogues by words and filters."""
 
     words: str = ""
@@ -53,7 +53,7 @@ class Search(Request, tag="search", frozen=True):
     limit: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 20
 
 
-class Catalogues:
+class CatalogueService:
     """Updates, lists and searches the catalogues to which the user subscribes."""
 
     def __init__(self, client: Client) -> None:
@@ -62,8 +62,8 @@ class Catalogues:
         self.titles: dict[str, str] = {}
         self._client = client
         self._host = client.host
-        self._updates: dict[str, Errand] = {}  # The most recent update task of each catalogue, by link.
-        self._counts: dict[Side, Errand] = {}
+        self._updates: dict[str, OneShotTask] = {}  # The most recent update task of each catalogue, by link.
+        self._counts: dict[Side, OneShotTask] = {}
         self._counted_at: dict[str, float] = {}
         # The following three attributes are used only by jobs on the search index's queue.
         self._indexed: dict[str, Followed] = {}
@@ -75,7 +75,7 @@ class Catalogues:
     async def describe(self) -> Sequence[dict[str, Any]]:
         # Take the list of unfinished updates before reading the database. An update that has already finished
         # has then stored its edition in time for that read.
-        updates = {link: errand.error for link, errand in self._unfinished_updates().items()}
+        updates = {link: one_shot.error for link, one_shot in self._unfinished_updates().items()}
         known = {str(one.uri): one for one in await self._host.job(INDEX_QUEUE, self._refresh)}
         transfers = self._client.transfers.values()
         own = {task.link for task in transfers if isinstance(task.transfer.request, Publish)}
@@ -94,13 +94,13 @@ class Catalogues:
 
     def require_room(self, links: Sequence[str]) -> None:
         """Raises Refused if updating these catalogues would exceed the limit on simultaneous updates."""
-        if len(self._unfinished_updates().keys() | links) > MAX_UPDATES:
+        if len(self._unfinished_updates().keys() | links) > MAX_CONCURRENT_UPDATES:
             raise Refused("Too many catalogues are being looked for. Remove those that were not found.")
 
     def look_for(self, links: Sequence[str]) -> None:
         """Starts updating these catalogues, and any subscribed catalogue that has never been fetched."""
         awaited = [link for link, followed in self._client.choices.catalogues.items() if followed.awaited]
-        for link in list(dict.fromkeys([*links, *awaited]))[:MAX_UPDATES]:
+        for link in list(dict.fromkeys([*links, *awaited]))[:MAX_CONCURRENT_UPDATES]:
             self._begin_update(link)
 
     async def unsubscribe(self, request: Unsubscribe) -> None:
@@ -116,7 +116,7 @@ class Catalogues:
                 self._begin_update(link)
             raise
 
-    async def search(self, asked: Search) -> dict[str, Any]:
+    async def search(self, asked: SearchCatalogues) -> dict[str, Any]:
         if asked.filters.keys() - SEARCH_FILTERS:
             raise Refused(f"There is no such filter. The filters are {', '.join(SEARCH_FILTERS)}.")
         return await self._host.job(INDEX_QUEUE, partial(self._search, asked))
@@ -152,19 +152,19 @@ class Catalogues:
         return side in self._counts and not (self._counts[side].finished or self._counts[side].error)
 
     def _is_stale(self, link: str) -> bool:
-        wait = RECOUNT_AFTER if self.seeders.get(link) else RECOUNT_FEW_AFTER
+        wait = RECOUNT_SEEDERS_AFTER_S if self.seeders.get(link) else RECOUNT_NO_SEEDERS_AFTER_S
         return link not in self._counted_at or self._host.now >= self._counted_at[link] + wait
 
     def _begin_update(self, link: str) -> None:
         self._end_update(link)
-        self._updates[link] = self._client.begin(partial(update_catalogues, [link], PATIENCE))
+        self._updates[link] = self._client.begin(partial(update_catalogues, [link], UPDATE_TIMEOUT_S))
 
     def _end_update(self, link: str) -> None:
-        if errand := self._updates.pop(link, None):
-            self._client.end(errand, self._host.now)
+        if one_shot := self._updates.pop(link, None):
+            self._client.end(one_shot, self._host.now)
 
-    def _unfinished_updates(self) -> dict[str, Errand]:
-        for link in [link for link, errand in self._updates.items() if errand.finished]:
+    def _unfinished_updates(self) -> dict[str, OneShotTask]:
+        for link in [link for link, one_shot in self._updates.items() if one_shot.finished]:
             self._end_update(link)
         return self._updates
 
@@ -194,7 +194,7 @@ class Catalogues:
             self._known, self._indexed = known, followed
         return self._known
 
-    def _search(self, asked: Search) -> dict[str, Any]:
+    def _search(self, asked: SearchCatalogues) -> dict[str, Any]:
         known = [one for one in self._refresh() if one.catalogue]
         headings, news = (
             [_heading(str(one.uri), one) for one in known],
@@ -215,7 +215,7 @@ class Catalogues:
             hits.sort(key=lambda hit: self.seeders.get(hit.item.link, 1.5))
         found = []
         for at, item, place, _ in hits[asked.offset : asked.offset + asked.limit]:
-            heading, names = headings[at], matching_names(item, asked.words)[:NAMES_SHOWN]
+            heading, names = headings[at], matching_names(item, asked.words)[:MAX_NAMES_SHOWN]
             about = item.dublin_core()
             found.append(
                 {key: getattr(item, key) for key in ("name", "link", "files", "bytes", "description")}
@@ -233,7 +233,7 @@ class Catalogues:
 
 
 def _title(item: CatalogueEntry) -> str:
-    return (item.dublin_core().title or item.name)[:MAX_TITLE]
+    return (item.dublin_core().title or item.name)[:MAX_TITLE_CHARACTERS]
 
 
 def _natural(title: str) -> str:
@@ -256,8 +256,8 @@ def _heading(link: str, known: Subscription | None) -> dict[str, Any]:
     return {
         "link": link,
         "signer": CatalogueUri.parse(link).fingerprint,
-        "title": catalogue and catalogue.title[:MAX_TITLE],
-        "publisher": catalogue and catalogue.publisher[:MAX_TITLE],
+        "title": catalogue and catalogue.title[:MAX_TITLE_CHARACTERS],
+        "publisher": catalogue and catalogue.publisher[:MAX_TITLE_CHARACTERS],
         "collections": catalogue and len(catalogue.collections),
         "edition": known and known.version and time_of(known.version),
         "newest_edition": known and time_of(known.newest.version),

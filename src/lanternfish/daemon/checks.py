@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from lanternfish.archive.fixity import FixityLog
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Fixity
-from lanternfish.client.task import Errand, TransferTask
+from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.verify import LOG, QUEUE, Entry, due_at, inspect
 from lanternfish.library.choices import Schedule
@@ -27,11 +27,11 @@ log = logging.getLogger(__name__)
 
 # Sleep for at most this many seconds at a time, because a sleep does not count time during which the machine
 # is suspended.
-MAX_SLEEP = 60
-WORST_FIRST = ["damaged", "failed", "unchecked", "recorded", "repaired", "intact"]
+MAX_SLEEP_S = 60
+STATES_WORST_FIRST = ["damaged", "failed", "unchecked", "recorded", "repaired", "intact"]
 
 
-class Checks:
+class FixityScheduler:
     """Runs each scheduled fixity check when it is due, and remembers the latest result for each path."""
 
     def __init__(self, client: Client) -> None:
@@ -40,10 +40,10 @@ class Checks:
         self._results: dict[str, dict[str, Any]] = {}  # The latest check result for each path.
         # The Unix time at which each path was last checked, for paths checked since the daemon started.
         self._checked_at: dict[str, float] = {}
-        self._paths: dict[Errand, str] = {}  # The path that each waiting or running check is for.
+        self._paths: dict[OneShotTask, str] = {}  # The path that each waiting or running check is for.
         # Paths whose next one-off check has the user's permission to undo edits.
-        self._insisted_on: set[str] = set()
-        client.listeners.append(self._hear)
+        self._may_undo_edits: set[str] = set()
+        client.listeners.append(self._on_event)
         client.host.spawn(self._run())
 
     async def schedule(self, request: Verify) -> None:
@@ -55,16 +55,18 @@ class Checks:
         is_single = request.every is None
         stored = replace(request, insist=False) if is_single else request
         await self._host.job("library", partial(self._client.library.schedule, stored))
-        self._insisted_on.difference_update(request.paths)
+        self._may_undo_edits.difference_update(request.paths)
         if is_single and request.insist:
-            self._insisted_on.update(request.paths)
+            self._may_undo_edits.update(request.paths)
         self._client.reconcile(self._host.now)
 
-    def begin(self, path: str, options: VerifyOptions) -> Errand:
-        errand = self._client.begin(partial(inspect, Path(path), options), None)
-        self._paths = {one: path for one, path in self._paths.items() if one.id in self._client.errands}
-        self._paths[errand] = path
-        return errand
+    def begin(self, path: str, options: VerifyOptions) -> OneShotTask:
+        one_shot = self._client.begin(partial(inspect, Path(path), options), None)
+        self._paths = {
+            one: path for one, path in self._paths.items() if one.id in self._client.one_shot_tasks
+        }
+        self._paths[one_shot] = path
+        return one_shot
 
     def describe(self, task: TransferTask) -> dict[str, Any] | None:
         """Returns the worst of the latest check results for a transfer's paths.
@@ -83,8 +85,8 @@ class Checks:
             if (subject := result.pop("download", None)) and download and subject != download:
                 result.update(_result(result["path"], "unchecked"))
         schedules = list(filter(None, map(self._client.choices.schedules.get, paths)))
-        running = any(errand.running and path in paths for errand, path in self._paths.items())
-        worst = min(results, key=lambda one: (WORST_FIRST.index(one["state"]), one["time"] or ""))
+        running = any(one_shot.running and path in paths for one_shot, path in self._paths.items())
+        worst = min(results, key=lambda one: (STATES_WORST_FIRST.index(one["state"]), one["time"] or ""))
         return worst | {
             "checking": running or any(schedule.at_once for schedule in schedules),
             "every_s": next((schedule.every for schedule in schedules if schedule.every), None),
@@ -100,31 +102,33 @@ class Checks:
             due = {path: self._due(path, schedule, unix_time) for path, schedule in schedules.items()}
             if (wait := min(due.values(), default=math.inf) - unix_time) > 0:
                 changed = partial(lambda seen: client.choices.schedules != seen, schedules)
-                await client.news.until(changed, min(wait, MAX_SLEEP))
+                await client.news.until(changed, min(wait, MAX_SLEEP_S))
             else:
                 path = min(due, key=due.__getitem__)
                 await self._check(path, schedules[path])
 
     async def _check(self, path: str, schedule: Schedule) -> None:
         options = schedule.at_once or schedule.options
-        if schedule.at_once and path in self._insisted_on:
-            self._insisted_on.remove(path)
+        if schedule.at_once and path in self._may_undo_edits:
+            self._may_undo_edits.remove(path)
             options = replace(options, insist=True)
-        client, errand = self._client, self.begin(path, options)
-        await client.news.until(lambda: errand.finished or errand.error)
-        client.end(errand, self._host.now)
+        client, one_shot = self._client, self.begin(path, options)
+        await client.news.until(lambda: one_shot.finished or one_shot.error)
+        client.end(one_shot, self._host.now)
         self._checked_at[path] = unix_time = self._host.unix_time(self._host.now)
         # Record an unexpected error, such as an unwritable log, as a failed check, so that other checks
         # continue.
-        if errand.error:
+        if one_shot.error:
             when = datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="seconds")
-            _note(self._results, {"event": "failed", "path": path, "time": when, "message": errand.error})
+            _apply_log_entry(
+                self._results, {"event": "failed", "path": path, "time": when, "message": one_shot.error}
+            )
         if schedule.at_once:
             try:
                 await client.commit(partial(client.library.settle_check, path, schedule))
             # The check could not be marked as done, so it stays due and will be repeated.
             except (OSError, Refused):
-                await self._host.sleep(MAX_SLEEP)
+                await self._host.sleep(MAX_SLEEP_S)
 
     def _due(self, path: str, schedule: Schedule, unix_time: float) -> float:
         if schedule.at_once or not schedule.every:
@@ -133,9 +137,9 @@ class Checks:
             return min(self._checked_at[path], unix_time) + schedule.every
         return due_at(self._results.get(path, {}).get("time"), schedule.every, unix_time)
 
-    def _hear(self, event: Event, _: object) -> None:
+    def _on_event(self, event: Event, _: object) -> None:
         if isinstance(event, Fixity):
-            _note(self._results, event.entry)
+            _apply_log_entry(self._results, event.entry)
             if self._results[event.entry["path"]]["state"] in ("damaged", "failed"):
                 log.warning("A collection did not pass its check. See `lanternfish list`.")
 
@@ -150,24 +154,24 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
         # Skip a corrupted line of the log.
         with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):
             due_at(entry["time"], 0, 0)
-            _note(results, entry)
+            _apply_log_entry(results, entry)
     return results
 
 
-def _note(results: dict[str, dict[str, Any]], entry: Entry) -> None:
+def _apply_log_entry(results: dict[str, dict[str, Any]], entry: Entry) -> None:
     """Updates the latest result for a path from one entry of the fixity log."""
     path, state, message = entry["path"], entry["event"], entry.get("message")
     if state == "checked":
         state = {True: "intact", False: "damaged", None: "recorded"}[entry["intact"]]
-        if unsound := entry["damaged"] + entry["missing"]:
-            message = f"damaged or missing: {join_truncated(unsound, 3)}"
+        if damaged := entry["damaged"] + entry["missing"]:
+            message = f"damaged or missing: {join_truncated(damaged, 3)}"
     elif state == "repaired":
         message = f"replaced with sound copies: {join_truncated(entry['files'], 3)}."
         if entry["kept_in"]:
             message += f" The old files are in {entry['kept_in']}"
     elif state == "failed" and ("changed" in entry or results.get(path, {}).get("state") == "damaged"):
         state = "damaged"  # After a failed repair, keep reporting the damage that made the repair necessary.
-    if state in WORST_FIRST:
+    if state in STATES_WORST_FIRST:
         results[path] = _result(path, state) | {
             "time": entry["time"],
             "message": message,

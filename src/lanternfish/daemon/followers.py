@@ -6,30 +6,30 @@ from typing import Any
 
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Progress, to_json
-from lanternfish.client.task import Errand, Task
+from lanternfish.client.task import OneShotTask, Task
 from lanternfish.client.tasks.publish import PublishTask
 
 # The most events buffered for a client that is not reading. Beyond this, the oldest are dropped.
-MAX_BACKLOG = 1024
+MAX_BUFFERED_EVENTS = 1024
 # An idle stream sends a heartbeat at this interval, because only a failed write reveals that the client has
 # gone.
-HEARTBEAT_INTERVAL = 1.0
+HEARTBEAT_INTERVAL_S = 1.0
 
 
-class Follower:
+class EventStream:
     """Buffers the events of one task for one API client. Closing the stream cancels a one-shot task."""
 
     def __init__(self, client: Client, task: Task, now: float) -> None:
         self._client = client
         self._task = task
-        self._backlog = deque(client.recap(task, now), MAX_BACKLOG)
+        self._backlog = deque(client.recap(task, now), MAX_BUFFERED_EVENTS)
         self._asked = task.transfer if isinstance(task, PublishTask) else None
         self._is_superseded = False
-        client.listeners.append(self._hear)
+        client.listeners.append(self._on_event)
 
     def close(self, now: float) -> None:
-        self._client.listeners.remove(self._hear)
-        if isinstance(self._task, Errand):
+        self._client.listeners.remove(self._on_event)
+        if isinstance(self._task, OneShotTask):
             self._client.end(self._task, now)
 
     async def next_lines(self) -> list[dict[str, Any]]:
@@ -37,7 +37,7 @@ class Follower:
 
         The final line of a stream has the key `over` or `error`.
         """
-        await self._client.news.until(lambda: self._backlog or self._last_line(), HEARTBEAT_INTERVAL)
+        await self._client.news.until(lambda: self._backlog or self._last_line(), HEARTBEAT_INTERVAL_S)
         events, last_line, outcome = list(self._backlog), self._last_line(), self._task.outcome
         self._backlog.clear()
         # Move the outcome to the end, because scripts read the last event, and seeding may have produced
@@ -51,7 +51,7 @@ class Follower:
 
     def _last_line(self) -> dict[str, Any] | None:
         task = self._task
-        if task.id not in self._client.errands and self._client.transfers.get(task.id) is not task:
+        if task.id not in self._client.one_shot_tasks and self._client.transfers.get(task.id) is not task:
             return {"error": "The transfer has been removed from the daemon."}
         if isinstance(task, PublishTask) and self._asked and task.request != self._asked.request:
             self._is_superseded = task.transfer.answered < self._asked.round
@@ -62,7 +62,7 @@ class Follower:
             return {"error": task.refusal}
         return {"over": True} if task.settled else None
 
-    def _hear(self, event: Event, tasks: Sequence[Task]) -> None:
+    def _on_event(self, event: Event, tasks: Sequence[Task]) -> None:
         if self._task in tasks or not (tasks or getattr(event, "link", None)):
             if isinstance(event, Progress) and self._backlog and isinstance(self._backlog[-1], Progress):
                 self._backlog.pop()

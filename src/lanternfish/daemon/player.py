@@ -12,25 +12,27 @@ from typing import Any
 from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.client.tasks.errands import Viewer
+from lanternfish.client.tasks.one_shots import Viewer
 from lanternfish.host import ignore
 from lanternfish.manifest import Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import DamagedPieces
 from lanternfish.swarm.download import store_queue
 
-POLL_INTERVAL = 0.1
-KEEP_WARM = 60  # A viewer keeps its connections to seeders for this many seconds after its last read.
+POLL_INTERVAL_S = 0.1
+VIEWER_IDLE_TIMEOUT_S = (
+    60  # A viewer keeps its connections to seeders for this many seconds after its last read.
+)
 # The most collections previewed at once. Each viewer holds pieces in memory, so the least recently read is
 # closed.
 MAX_VIEWERS = 4
 # The most manifests cached from previews, which outlive their viewers. The oldest is evicted first.
-MAX_MANIFESTS = 4
+MAX_CACHED_MANIFESTS = 4
 
-NOT_LISTED = "The collection's list of files has not arrived yet. Try again shortly."
+NO_MANIFEST_MESSAGE = "The collection's list of files has not arrived yet. Try again shortly."
 
 
-class Player:
+class PreviewReader:
     """Supplies verified pieces of any collection to the web page, from disk or from the network."""
 
     def __init__(self, client: Client, link_of: Callable[[str], str | None]) -> None:
@@ -61,9 +63,11 @@ class Player:
         }
 
     async def manifest(self, id: str) -> Manifest:
-        if (link := self._link_of(id)) and (manifest := await self._find_manifest(link, KEEP_WARM / 2)):
+        if (link := self._link_of(id)) and (
+            manifest := await self._find_manifest(link, VIEWER_IDLE_TIMEOUT_S / 2)
+        ):
             return manifest
-        raise Refused(NOT_LISTED)
+        raise Refused(NO_MANIFEST_MESSAGE)
 
     async def parcel(self, id: str, manifest: Manifest, file: int, coming: list[int]) -> bytes:
         """Waits for the first piece in `coming`, verifies it and returns it. The rest are read ahead."""
@@ -72,7 +76,7 @@ class Player:
                 if await self._host.job("playback", partial(verify_piece, manifest, coming[0], parcel)):
                     raise DamagedPieces(coming[:1])
                 return parcel
-            await self._host.sleep(POLL_INTERVAL)
+            await self._host.sleep(POLL_INTERVAL_S)
         raise Refused("The collection has changed while it was being read. Open the file again.")
 
     def known_manifest(self, link: str) -> Manifest | None:
@@ -92,7 +96,7 @@ class Player:
             return await self._client.news.until(partial(self.known_manifest, link), patience)
         with contextlib.suppress(TimeoutError), self._viewing(link, None) as viewer:
             self._manifests[link] = await viewer.manifest(patience)
-            if len(self._manifests) > MAX_MANIFESTS:
+            if len(self._manifests) > MAX_CACHED_MANIFESTS:
                 del self._manifests[next(iter(self._manifests))]
         return self._manifests.get(link)
 
@@ -105,7 +109,7 @@ class Player:
                 return await task.parcel(coming)
         if not self._is_own(link):
             with contextlib.suppress(TimeoutError), self._viewing(link, manifest) as viewer:
-                return await viewer.parcel(coming, KEEP_WARM / 2)
+                return await viewer.parcel(coming, VIEWER_IDLE_TIMEOUT_S / 2)
         return None
 
     def _is_own(self, link: str) -> bool:
@@ -137,7 +141,10 @@ class Player:
     def _close_viewers(self, now: float) -> None:
         """Closes idle and surplus viewers, and sets the timer for the next viewer to expire."""
         for link in list(self._viewers):
-            if len(self._viewers) <= MAX_VIEWERS and (expiry := self._read_at[link] + KEEP_WARM) > now:
+            if (
+                len(self._viewers) <= MAX_VIEWERS
+                and (expiry := self._read_at[link] + VIEWER_IDLE_TIMEOUT_S) > now
+            ):
                 self._timer.set(expiry)
                 return
             self._close_viewer(link, now)

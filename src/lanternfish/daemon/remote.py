@@ -15,11 +15,11 @@ if TYPE_CHECKING:
 
 # Seconds before reopening an event stream. A command whose stream is cut because the daemon has too many
 # still shows progress twice a second.
-RECONNECT_AFTER = 0.4
-ABSENT = (FileNotFoundError, NotADirectoryError, ConnectionError)
+RECONNECT_DELAY_S = 0.4
+NO_DAEMON_ERRORS = (FileNotFoundError, NotADirectoryError, ConnectionError)
 
 
-class Remote:
+class DaemonClient:
     """Calls the API of the daemon that runs in a home."""
 
     def __init__(self, home: Home) -> None:
@@ -31,14 +31,14 @@ class Remote:
 
         The text is empty if the daemon has not joined a network. Returns None if no daemon is running.
         """
-        with contextlib.suppress(*ABSENT):
+        with contextlib.suppress(*NO_DAEMON_ERRORS):
             return str(ask(self._path, "network"))
         return None
 
     def call(self, method: str, **params: Any) -> Any:
         try:
             return ask(self._path, method, params)
-        except ABSENT:
+        except NO_DAEMON_ERRORS:
             home = self._home.path
             raise Refused(f"No daemon is running in {home}. Start one with `lanternfish daemon`.") from None
         except TimeoutError:
@@ -87,12 +87,12 @@ class Remote:
                         latest[type(event)] = event
                         if told.pop(type(event), None) != event:
                             yield event
-            except (*ABSENT, TimeoutError):
+            except (*NO_DAEMON_ERRORS, TimeoutError):
                 cause = "it has stopped, and will carry on when it is started again"
-            if cause and latest.get(Waiting) != (wait := Waiting("daemon", cause, RECONNECT_AFTER)):
+            if cause and latest.get(Waiting) != (wait := Waiting("daemon", cause, RECONNECT_DELAY_S)):
                 latest[Waiting] = wait
                 yield wait
-            time.sleep(RECONNECT_AFTER)
+            time.sleep(RECONNECT_DELAY_S)
 
 
 def _encoded(request: "Request") -> tuple[str, dict[str, Any]]:

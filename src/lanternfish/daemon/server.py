@@ -15,26 +15,26 @@ from lanternfish.runtime.bridge import ThreadBridge
 
 # The shortest time between batches of streamed events. Each batch costs a disk sync, to store the progress
 # that it reports.
-MIN_BATCH_INTERVAL = 0.1
+MIN_BATCH_INTERVAL_S = 0.1
 
 
-class Page(Request, tag="page", frozen=True):
+class GetPageUrl(Request, tag="page", frozen=True):
     """An API request for the web page's address, which starts the page's server if necessary."""
 
 
-class Bookmark(Request, tag="bookmark", frozen=True):
+class GetBookmark(Request, tag="bookmark", frozen=True):
     """An API request for a local file that redirects to the web page, and that can be bookmarked."""
 
 
-class NetworkFile(Request, tag="network", frozen=True):
+class GetNetworkFile(Request, tag="network", frozen=True):
     """An API request for the text of the daemon's network file."""
 
 
-class Server:
+class ApiServer:
     """Passes API calls from other threads to the event loop. It must not be called on the loop's thread."""
 
     def __init__(self, api: Api, driver: Driver, home: Home, client: Client, page_port: int) -> None:
-        async def network_file(_: NetworkFile) -> str:
+        async def network_file(_: GetNetworkFile) -> str:
             return client.network.to_toml() if client.network else ""
 
         self._api = api
@@ -43,9 +43,9 @@ class Server:
         self._page_port = page_port
         self._page_url: str | None = None
         self._starting_page = threading.Lock()
-        api.offer(network_file, NetworkFile)
-        api.offer(lambda _: driver.host.job("page", lambda: {"url": self.page_url()}), Page)
-        api.offer(lambda _: driver.host.job("page", self._bookmark), Bookmark)
+        api.register(network_file, GetNetworkFile)
+        api.register(lambda _: driver.host.job("page", lambda: {"url": self.page_url()}), GetPageUrl)
+        api.register(lambda _: driver.host.job("page", self._bookmark), GetBookmark)
 
     def answer(self, method: str, params: dict[str, Any]) -> Any:
         """Returns an API method's result, or a generator of its events. Raises Refused on failure."""
@@ -75,10 +75,10 @@ class Server:
         finally:
             with contextlib.suppress(Refused, OSError):
                 if bookmark.exists(self._home):
-                    bookmark.point(self._home, None)
+                    bookmark.redirect_to(self._home, None)
 
     def _bookmark(self) -> dict[str, str]:
-        return {"url": bookmark.point(self._home, self.page_url()).as_uri()}
+        return {"url": bookmark.redirect_to(self._home, self.page_url()).as_uri()}
 
     def _stream(self, method: str, params: dict[str, Any]) -> Iterator[dict[str, Any] | None]:
         """Yields events, with None as a heartbeat."""
@@ -86,14 +86,14 @@ class Server:
             # Send a heartbeat before starting the work. If the control socket has no room for another stream,
             # it closes this one here, and nothing has been started.
             yield None
-        follower = self._bridge.run(self._api.open_stream(method, params))
+        stream = self._bridge.run(self._api.open_stream(method, params))
         try:
             while True:
-                lines = self._bridge.run(follower.next_lines())
+                lines = self._bridge.run(stream.next_lines())
                 yield from lines
                 if lines and "event" not in lines[-1]:
                     return
                 yield None
-                time.sleep(MIN_BATCH_INTERVAL)
+                time.sleep(MIN_BATCH_INTERVAL_S)
         finally:
-            self._bridge.post(follower.close)
+            self._bridge.post(stream.close)

@@ -8,20 +8,22 @@ import msgspec
 
 from lanternfish.archive.invitation import Invitation
 from lanternfish.client.client import Client
-from lanternfish.daemon.catalogues import Catalogues
+from lanternfish.daemon.catalogues import CatalogueService
 from lanternfish.library import joining, settings
 from lanternfish.library.requests import Configure, Join
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.network_file import reaches_by_ipv4
 
 
-class Setup:
+class SetupService:
     """Handles the API's requests about invitations and settings.
 
     A value given at the daemon's start, by a flag or in settings.toml, overrides the stored setting.
     """
 
-    def __init__(self, client: Client, catalogues: Catalogues, folder: Path, folder_is_fixed: bool) -> None:
+    def __init__(
+        self, client: Client, catalogues: CatalogueService, folder: Path, folder_is_fixed: bool
+    ) -> None:
         self._client = client
         self._catalogues = catalogues
         self._folder = str(folder)

@@ -16,12 +16,12 @@ from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.store import PieceSet
 
 # The seconds of rate history that are kept for each transfer's chart.
-HISTORY_SPAN = 120
-SETTLING_TIME = 10  # A download's remaining time is estimated from its mean rate over this many seconds.
+RATE_HISTORY_S = 120
+ETA_WINDOW_S = 10  # A download's remaining time is estimated from its mean rate over this many seconds.
 # No remaining time is estimated if the current rate has fallen below the mean rate divided by this factor.
-COLLAPSE = 4
+ETA_MAX_SLOWDOWN_FACTOR = 4
 MAX_WARNINGS = 4  # Only this many of the most recent warnings are kept for the page.
-MAX_MARKS = 440  # The most cells in the page's map of a download's pieces.
+MAX_PIECE_MAP_CELLS = 440  # The most cells in the page's map of a download's pieces.
 
 # The only content types that the browser may display directly. SVG is absent because it can contain scripts.
 MEDIA_TYPES = {
@@ -67,7 +67,7 @@ def _extension(name: str) -> str:
 
 
 @dataclass(frozen=True, slots=True)
-class Contents:
+class TransferSnapshot:
     """A snapshot of a transfer's manifest, selected files and stored pieces, for use on another thread."""
 
     manifest: Manifest
@@ -78,7 +78,7 @@ class Contents:
 @dataclass(slots=True)
 class _Rates:
     # The bytes transferred in each recent second.
-    history: deque[int] = field(default_factory=lambda: deque(maxlen=HISTORY_SPAN))
+    history: deque[int] = field(default_factory=lambda: deque(maxlen=RATE_HISTORY_S))
     total: int = 0
 
     def count(self, total: int) -> None:
@@ -90,7 +90,7 @@ class _Rates:
         return sum(recent) // len(recent) if recent else 0
 
 
-class Views:
+class TransferViews:
     """Describes the node and its transfers for the API, and records the history of their rates."""
 
     def __init__(self, client: Client, meter: TrafficMeter | None, now: float) -> None:
@@ -100,7 +100,7 @@ class Views:
         self._up, self._down = _Rates(), _Rates()
         self._timer = client.host.timer(self._sample, now + 1)
         self._warnings: deque[str] = deque(maxlen=MAX_WARNINGS)
-        self._client.listeners.append(self._hear)
+        self._client.listeners.append(self._on_event)
 
     def overview(self, now: float) -> dict[str, Any]:
         client = self._client
@@ -129,8 +129,8 @@ class Views:
         )
         rates = self._rates.get(transfer.id, _Rates()) if transfer.running else _Rates()
         under_way = activity["state"] == "downloading" and known.verified_bytes
-        pace = rates.mean(SETTLING_TIME) if under_way and not activity.get("waiting") else 0
-        if rates.mean(3) * COLLAPSE < pace:
+        pace = rates.mean(ETA_WINDOW_S) if under_way and not activity.get("waiting") else 0
+        if rates.mean(3) * ETA_MAX_SLOWDOWN_FACTOR < pace:
             pace = 0
         is_away = isinstance(transfer, DownloadTask) and transfer.absence
         saved = known.saved if transfer.settled and not is_away else None
@@ -156,7 +156,9 @@ class Views:
             "notice": known.notice or transfer.transfer.refusal,
         }
 
-    def details(self, transfer: TransferTask, contents: Contents | None, now: float) -> dict[str, Any]:
+    def details(
+        self, transfer: TransferTask, contents: TransferSnapshot | None, now: float
+    ) -> dict[str, Any]:
         """Returns the fields that `show` adds to a transfer's summary, except for the map of pieces."""
         collections = transfer.collections if isinstance(transfer, PublishTask) else []
         return {
@@ -166,7 +168,7 @@ class Views:
             "circuits": self._activity(transfer, now).get("circuits", []),
         }
 
-    def contents(self, transfer: TransferTask, now: float) -> Contents | None:
+    def contents(self, transfer: TransferTask, now: float) -> TransferSnapshot | None:
         files = None
         if isinstance(transfer, DownloadTask):
             transfer.look_inside(now)
@@ -178,7 +180,9 @@ class Views:
             # The piece store is still being opened. Reporting now would make the stored pieces seem lost.
             return None
         chosen = None if files is None else frozenset(files)
-        return Contents(transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held)
+        return TransferSnapshot(
+            transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held
+        )
 
     def _activity(self, transfer: TransferTask, now: float) -> dict[str, Any]:
         if error := transfer.error:
@@ -195,7 +199,7 @@ class Views:
         wait = self._client.held_back(transfer, now)
         return {"state": "waiting", "waiting": wait and wait.described()}
 
-    def _hear(self, event: Event, _: object) -> None:
+    def _on_event(self, event: Event, _: object) -> None:
         is_warning = isinstance(event, Notice) and event.report["event"] == "warning"
         if is_warning and (message := to_json(event)["message"]) not in self._warnings:
             self._warnings.append(message)
@@ -214,7 +218,7 @@ class Views:
                 self._rates[id].history.append(activity.get("rate", 0))
 
 
-def map_pieces(contents: Contents | None) -> dict[str, Any]:
+def map_pieces(contents: TransferSnapshot | None) -> dict[str, Any]:
     """Draws a download's pieces as text, with one character for each group of adjacent pieces.
 
     `#` means all verified, `+` some verified, `.` none verified, and a space means not selected.
@@ -226,7 +230,7 @@ def map_pieces(contents: Contents | None) -> dict[str, Any]:
     wanted: Collection[int] = range(count)
     if contents.chosen is not None:
         wanted = PieceSet(piece for file in contents.chosen for piece in manifest.pieces_of(file))
-    marks = min(count, MAX_MARKS)
+    marks = min(count, MAX_PIECE_MAP_CELLS)
     text, total = "", 0
     for mark in range(marks):
         run = [
@@ -240,7 +244,7 @@ def map_pieces(contents: Contents | None) -> dict[str, Any]:
 
 
 def list_files(
-    contents: Contents, indices: list[int] | None, search: str, offset: int, limit: int
+    contents: TransferSnapshot, indices: list[int] | None, search: str, offset: int, limit: int
 ) -> dict[str, Any]:
     manifest, search = contents.manifest, search.casefold()
     matches: Collection[int] = range(len(manifest.files))
@@ -254,7 +258,7 @@ def list_files(
     }
 
 
-def _file(contents: Contents, index: int) -> dict[str, Any]:
+def _file(contents: TransferSnapshot, index: int) -> dict[str, Any]:
     path, size, _ = contents.manifest.files[index]
     pieces = enumerate(contents.manifest.pieces_of(index))
     return {

@@ -247,4 +247,4 @@ class Inspect(VerifyOptions, tag="inspect", frozen=True):
     path: str
 
 
-ErrandRequest = ListFiles | FetchCopies | UpdateCatalogues
+OneShotRequest = ListFiles | FetchCopies | UpdateCatalogues

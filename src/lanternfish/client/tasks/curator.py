@@ -16,7 +16,7 @@ from lanternfish.archive.copies import MirroredCopy, MirrorFolder, disk_usage_by
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
 from lanternfish.client.events import Event, Holdings, Kept, Released, Waiting
 from lanternfish.client.task import message_of
-from lanternfish.client.tasks.errands import survey
+from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.manifest import ShareUri
@@ -104,7 +104,7 @@ class Curator:
         self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
         self._to_take = []
         self._instruct()
-        tallies = await survey(self._user, Side.DOWNLOAD, [*self._offered, *self._held])
+        tallies = await query_tallies(self._user, Side.DOWNLOAD, [*self._offered, *self._held])
         if tallies and not any(tallies.values()):
             return False
         self._learn(tallies)

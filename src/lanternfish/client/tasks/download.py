@@ -242,7 +242,7 @@ class DownloadTask(TransferTask):
         if earlier := [task for task in downloads if task.resume_data.saved and self.replaces(task)]:
             self.host.run(self._queue, find, found, ignore)
 
-    def survey(self, now: float) -> None:
+    def check_saved_files(self, now: float) -> None:
         """Looks whether a finished download is still in its place, or where a seeded one lies now."""
 
         def look() -> bool:
@@ -367,7 +367,7 @@ class DownloadTask(TransferTask):
         if self._excluded[0] != hash(choices.exclusions):
             if self._survey_at < math.inf:  # it may have been moved a moment ago
                 self._survey_at = 0
-                self.survey(self.host.now)
+                self.check_saved_files(self.host.now)
             names = (choices.excluded_from_copy(place, self._manifest) for place in self._places)
             self._excluded = hash(choices.exclusions), next(filter(None, names), None)
         return self._excluded[1]

@@ -12,7 +12,7 @@ from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE_BYTES, Catalo
 from lanternfish.archive.edition_cache import EditionCache
 from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of
 from lanternfish.client.events import Event, Failed, Outdated, Waiting
-from lanternfish.client.task import Errand, closing, message_of
+from lanternfish.client.task import OneShotTask, closing, message_of
 from lanternfish.client.tasks.announcing import SETTLING, PointerAnnouncer, look_up
 from lanternfish.client.tasks.fetching import Fetching
 from lanternfish.directory import Side
@@ -166,10 +166,10 @@ class Subscriber:
             await self._host.sleep(DISK_RETRY_INTERVAL_S)
 
 
-async def update_catalogues(links: Sequence[str], patience: float | None, errand: Errand) -> None:
+async def update_catalogues(links: Sequence[str], patience: float | None, one_shot: OneShotTask) -> None:
     """Fetches the newest edition of each catalogue. The files pass through a folder in the home."""
-    host, user, library = errand.host, errand.client.user, errand.client.library
-    scratch = await host.job(QUEUE, partial(library.home.folder, "edition")) / f"update-{errand.id}"
+    host, user, library = one_shot.host, one_shot.client.user, one_shot.client.library
+    scratch = await host.job(QUEUE, partial(library.home.folder, "edition")) / f"update-{one_shot.id}"
     subscriptions = Subscriptions(library.database)
     subscribers = [Subscriber(user, CatalogueUri.parse(link), subscriptions, scratch) for link in links]
     deadline = host.now + (math.inf if patience is None else patience)
@@ -183,7 +183,7 @@ async def update_catalogues(links: Sequence[str], patience: float | None, errand
                 if host.now >= explain_at:
                     explain_at += EXPLAIN_INTERVAL
                     for subscriber in filter(_is_behind, subscribers):
-                        errand.report(subscriber.explain(EXPLAIN_INTERVAL))
+                        one_shot.report(subscriber.explain(EXPLAIN_INTERVAL))
     finally:
         host.run(QUEUE, partial(shutil.rmtree, system.native(scratch), ignore_errors=True), ignore, ignore)
     await host.job(QUEUE, ignore)  # until that has been done
@@ -194,7 +194,7 @@ async def update_catalogues(links: Sequence[str], patience: float | None, errand
             troubles.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.waiting}")
         elif known and heard and heard.version < known.newest.version:
             message = f"Only an older edition, of {date_of(heard.version)}, was on offer. It was ignored."
-            errand.report(Outdated(str(known.uri), message))
+            one_shot.report(Outdated(str(known.uri), message))
     if troubles:
         raise Refused(f"Not brought up to date. {'; '.join(troubles)}. Try again later.")
 

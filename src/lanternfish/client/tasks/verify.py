@@ -11,8 +11,8 @@ from lanternfish.archive.downloads import as_spelled_on_disk
 from lanternfish.archive.fixity import FixityLog, check, expected_collection, has_fixity_record
 from lanternfish.archive.repair import Repair, deliberate_changes
 from lanternfish.client.events import Fixity, Waiting
-from lanternfish.client.task import Errand, message_of
-from lanternfish.client.tasks.errands import fetch_copies
+from lanternfish.client.task import OneShotTask, message_of
+from lanternfish.client.tasks.one_shots import fetch_copies
 from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.library.library import Library
@@ -42,38 +42,38 @@ FAULTS = StoreError, Refused, OSError  # that end one check, and are logged as i
 Entry = dict[str, Any]  # a line of the log
 
 
-async def inspect(path: Path, options: VerifyOptions, errand: Errand) -> None:
-    job = partial(errand.host.job, QUEUE)
-    if errand.client.checking.full:
-        errand.report(Waiting("queue", "another check is running", None))
-    with await errand.client.checking.acquire():
-        errand.ends_by_itself = True
-        inspection = await job(partial(Inspection, errand.client.library, path, with_absolute_log(options)))
+async def inspect(path: Path, options: VerifyOptions, one_shot: OneShotTask) -> None:
+    job = partial(one_shot.host.job, QUEUE)
+    if one_shot.client.checking.full:
+        one_shot.report(Waiting("queue", "another check is running", None))
+    with await one_shot.client.checking.acquire():
+        one_shot.ends_by_itself = True
+        inspection = await job(partial(Inspection, one_shot.client.library, path, with_absolute_log(options)))
         try:
-            errand.report(Fixity(await job(inspection.check)))
+            one_shot.report(Fixity(await job(inspection.check)))
             if inspection.to_repair:
-                await repair(inspection, errand)
+                await repair(inspection, one_shot)
             entry = await job(inspection.conclude)
         except FAULTS as error:
-            errand.side = None
+            one_shot.side = None
             entry = await job(partial(inspection.fail, error))
         if entry:
-            errand.report(Fixity(entry))
+            one_shot.report(Fixity(entry))
 
 
-async def repair(inspection: "Inspection", errand: Errand) -> None:
+async def repair(inspection: "Inspection", one_shot: OneShotTask) -> None:
     """Fetches sound copies on the side, and then exchanges the damaged files for them."""
-    host, uri = errand.host, inspection.source.manifest.uri
-    with errand.client.keeping_away_from(str(uri)):
+    host, uri = one_shot.host, inspection.source.manifest.uri
+    with one_shot.client.keeping_away_from(str(uri)):
         await host.job(store_queue(uri), ignore)  # a stopped download lets go of its files in its last job
         if (mending := await host.job(QUEUE, inspection.prepare_repair)) is not None:
-            if errand.abandoned:
+            if one_shot.abandoned:
                 raise Refused("not repaired, since it was stopped")
-            errand.side = Side.DOWNLOAD
-            errand.client.reconcile(host.now)
-            await fetch_copies(uri, mending.scratch, mending.files, inspection.options.patience, errand)
-            errand.side = None
-        errand.report(Fixity(await host.job(QUEUE, partial(inspection.finish_repair, mending))))
+            one_shot.side = Side.DOWNLOAD
+            one_shot.client.reconcile(host.now)
+            await fetch_copies(uri, mending.scratch, mending.files, inspection.options.patience, one_shot)
+            one_shot.side = None
+        one_shot.report(Fixity(await host.job(QUEUE, partial(inspection.finish_repair, mending))))
 
 
 def open_log(home: Home, options: VerifyOptions) -> FixityLog:

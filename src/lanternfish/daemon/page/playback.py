@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 from aiohttp import web
 
-from lanternfish.daemon.player import Player
+from lanternfish.daemon.player import PreviewReader
 from lanternfish.daemon.views import media_kind, media_type
 from lanternfish.manifest import PIECE, Manifest, ShareUri
 from lanternfish.runtime.bridge import ThreadBridge
@@ -20,20 +20,20 @@ from lanternfish.store import DamagedPieces, StoreError
 
 # The most pieces to request ahead of playback. A piece takes several seconds from request to disk, so a short
 # read-ahead would limit the bit rate.
-READ_AHEAD = 64
+MAX_READ_AHEAD_PIECES = 64
 # For audio and video, read-ahead starts at this many pieces and grows by one per piece read, since the user
 # may soon seek or stop.
-FIRST_LEAD = 8
+INITIAL_READ_AHEAD_PIECES = 8
 
 # The content security policy for a collection's files. Even in a tab of its own, such a file runs no scripts
 # and does not share the web page's origin.
-SANDBOX = "sandbox; default-src 'none'; frame-ancestors 'none'"
+SANDBOX_POLICY = "sandbox; default-src 'none'; frame-ancestors 'none'"
 
 
 class Playback:
     """Answers HTTP requests for the content of a collection's files."""
 
-    def __init__(self, bridge: ThreadBridge, player: Player) -> None:
+    def __init__(self, bridge: ThreadBridge, player: PreviewReader) -> None:
         self._bridge = bridge
         self._player = player
         self._responding: list[ShareUri] = []  # The collection of each response that is in progress.
@@ -56,7 +56,7 @@ class Playback:
                 "Content-Type": kind or "application/octet-stream",
                 "Content-Disposition": f"{disposition}; filename*=UTF-8''{quote(path[-1])}",
                 "Content-Length": str(stop - start),
-                "Content-Security-Policy": SANDBOX,
+                "Content-Security-Policy": SANDBOX_POLICY,
             }
         )
         if "Range" in request.headers:
@@ -68,8 +68,8 @@ class Playback:
             for at, piece in enumerate(pieces):
                 # Concurrent responses for one collection share a piece cache, so they divide the read-ahead
                 # to avoid overflowing it.
-                share = max(1, READ_AHEAD // self._responding.count(manifest.uri))
-                coming = [*pieces[at : at + min(share, lead(path[-1], at))]]
+                share = max(1, MAX_READ_AHEAD_PIECES // self._responding.count(manifest.uri))
+                coming = [*pieces[at : at + min(share, read_ahead_pieces(path[-1], at))]]
                 if kind and start == at == 0:
                     # Fetch the file's last piece early, because many media formats keep an index there that
                     # the player needs.
@@ -96,10 +96,14 @@ class Playback:
             self._responding.remove(uri)
 
 
-def lead(name: str, pieces_read: int) -> int:
+def read_ahead_pieces(name: str, pieces_read: int) -> int:
     """Returns how many pieces of a file to request ahead of the piece that is being sent."""
     is_recording = media_kind(name) in ("audio", "video")
-    return min(READ_AHEAD, FIRST_LEAD + pieces_read) if is_recording else READ_AHEAD
+    return (
+        min(MAX_READ_AHEAD_PIECES, INITIAL_READ_AHEAD_PIECES + pieces_read)
+        if is_recording
+        else MAX_READ_AHEAD_PIECES
+    )
 
 
 def _range(request: web.Request, size: int) -> tuple[int, int]:

@@ -22,7 +22,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from lanternfish.daemon.api import Api
-from lanternfish.daemon.page.door import Door
+from lanternfish.daemon.page.connection_limiter import ConnectionLimiter
 from lanternfish.daemon.page.playback import Playback
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.control_socket import MAX_REQUEST_BYTES
@@ -38,7 +38,7 @@ STATIC_TYPES = {
     "svg": "image/svg+xml",
     "wasm": "application/wasm",
 }
-HEADERS = {
+SECURITY_HEADERS = {
     # Otherwise the browser's cache would keep a record of what the user has read.
     "Cache-Control": "no-store",
     "Content-Security-Policy": (
@@ -74,12 +74,12 @@ def serve(api: Api, bridge: ThreadBridge, port: int) -> str:
         raise Refused(
             f"Cannot serve the page on port {port}: {describe_os_error(error)}. Change --page-port."
         ) from None
-    site = Site(api, bridge, listener.getsockname()[1])
+    site = PageServer(api, bridge, listener.getsockname()[1])
     threading.Thread(target=asyncio.run, args=(site.run(listener),), daemon=True).start()
     return f"http://127.0.0.1:{site.port}/#{site.token}"
 
 
-class Site:
+class PageServer:
     """Routes and authenticates the web page's HTTP requests: static files, API calls and file content."""
 
     def __init__(self, api: Api, bridge: ThreadBridge, port: int) -> None:
@@ -89,7 +89,7 @@ class Site:
         self.token = secrets.token_urlsafe(24)
         self._daemon = api
         self._bridge = bridge
-        self._door = Door()
+        self._limiter = ConnectionLimiter()
         self._playback = Playback(bridge, api.player)
         self._static = dict(_read_static(resources.files(__package__) / "static"))
 
@@ -106,7 +106,7 @@ class Site:
         runner = web.AppRunner(app, access_log=None, logger=_QUIET, handler_cancellation=True)
         await runner.setup()
         assert runner.server
-        await self._door.keep(listener, runner.server)
+        await self._limiter.accept_forever(listener, runner.server)
 
     def _refusal(self, request: web.Request) -> web.Response | None:
         host = request.headers.get("Host")
@@ -127,7 +127,7 @@ class Site:
     async def _api(self, request: web.Request) -> web.Response:
         if not _same(request.headers.get("Authorization", ""), f"Bearer {self.token}"):
             return _error(401, "This page needs its key. Open the whole address printed by: lanternfish page")
-        self._door.trust(request.transport)
+        self._limiter.mark_authenticated(request.transport)
         try:
             params = await request.json()
         except (ValueError, LookupError, RecursionError):
@@ -150,8 +150,8 @@ class Site:
 
     async def _content(self, request: web.Request) -> web.StreamResponse:
         id, ticket, file = (request.match_info[part] for part in ("id", "ticket", "file"))
-        if _same(ticket.partition("-")[0], self._seal(id)):
-            self._door.trust(request.transport)
+        if _same(ticket.partition("-")[0], self._mac(id)):
+            self._limiter.mark_authenticated(request.transport)
             try:
                 manifest = await self._playback.manifest(id)
                 if _same(ticket, self._ticket(id, str(manifest.uri))):
@@ -166,9 +166,9 @@ class Site:
         A share keeps its id when its files change, but gets a new link. The old ticket then stops working, so
         a player that seeks cannot receive bytes of a different file.
         """
-        return f"{self._seal(id)}-{self._seal(f'{id} {link}')}"
+        return f"{self._mac(id)}-{self._mac(f'{id} {link}')}"
 
-    def _seal(self, text: str) -> str:
+    def _mac(self, text: str) -> str:
         return hmac.digest(self.token.encode(), _bytes(text), "sha256")[:16].hex()
 
 
@@ -190,7 +190,7 @@ def _pdf_policy(frame: bytes) -> str:
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
-    for name, value in HEADERS.items():
+    for name, value in SECURITY_HEADERS.items():
         response.headers.setdefault(name, value)
 
 

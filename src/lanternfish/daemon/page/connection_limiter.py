@@ -13,18 +13,20 @@ from lanternfish.runtime.control_socket import ACCEPT_RETRY_AFTER_S
 MAX_CONNECTIONS = 32  # The most connections to the web page at once. One browser opens six.
 
 
-class Door:
+class ConnectionLimiter:
     """Limits the open connections, by closing the oldest unauthenticated one when there are too many."""
 
     def __init__(self) -> None:
         # Whether each open connection has authenticated, oldest connection first.
-        self._trusted: dict[asyncio.BaseTransport, bool] = {}
+        self._authenticated: dict[asyncio.BaseTransport, bool] = {}
 
-    def trust(self, transport: asyncio.BaseTransport | None) -> None:
-        if transport in self._trusted:
-            self._trusted[transport] = True
+    def mark_authenticated(self, transport: asyncio.BaseTransport | None) -> None:
+        if transport in self._authenticated:
+            self._authenticated[transport] = True
 
-    async def keep(self, listener: socket.socket, new_protocol: Callable[[], asyncio.Protocol]) -> NoReturn:
+    async def accept_forever(
+        self, listener: socket.socket, new_protocol: Callable[[], asyncio.Protocol]
+    ) -> NoReturn:
         loop = asyncio.get_running_loop()
         listener.setblocking(False)
         while True:
@@ -36,13 +38,17 @@ class Door:
                 continue
             # A connection that is closing still counts, because it keeps its file descriptor while its peer
             # does not read.
-            self._trusted = {one: trusted for one, trusted in self._trusted.items() if _is_open(one)}
-            self._trusted[transport] = False
-            if len(self._trusted) > MAX_CONNECTIONS:
-                stranger = next(one for one, trusted in self._trusted.items() if not trusted)
-                del self._trusted[stranger]
-                assert isinstance(stranger, asyncio.Transport)
-                stranger.abort()
+            self._authenticated = {
+                one: authenticated for one, authenticated in self._authenticated.items() if _is_open(one)
+            }
+            self._authenticated[transport] = False
+            if len(self._authenticated) > MAX_CONNECTIONS:
+                oldest_anonymous = next(
+                    one for one, authenticated in self._authenticated.items() if not authenticated
+                )
+                del self._authenticated[oldest_anonymous]
+                assert isinstance(oldest_anonymous, asyncio.Transport)
+                oldest_anonymous.abort()
 
 
 def _is_open(transport: asyncio.BaseTransport) -> bool:

@@ -1,4 +1,4 @@
-"""Small pieces of work for somebody who waits. Each is given its errand, through which it reports."""
+"""Short operations that a command waits for. Each reports its events through its `OneShotTask`."""
 
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
@@ -7,7 +7,7 @@ from statistics import median_high
 
 from lanternfish.client.client import Client
 from lanternfish.client.events import Listed
-from lanternfish.client.task import Errand, closing
+from lanternfish.client.task import OneShotTask, closing
 from lanternfish.client.tasks.fetching import Fetching
 from lanternfish.directory import Side
 from lanternfish.host import ignore
@@ -22,10 +22,10 @@ from lanternfish.store import Destination
 from lanternfish.swarm.download import OnDemandFetcher, store_queue
 from lanternfish.swarm.wait import Wait
 
-Work = Callable[[Errand], Awaitable[object]]
+Work = Callable[[OneShotTask], Awaitable[object]]
 
 
-def work_for(request: requests.ErrandRequest) -> Work:
+def work_for(request: requests.OneShotRequest) -> Work:
     """The work that a request asks for. Raises Refused if it is malformed."""
     match request:
         case requests.ListFiles():
@@ -41,33 +41,33 @@ def work_for(request: requests.ErrandRequest) -> Work:
             return partial(update_catalogues, [*map(catalogue_link, request.links)], request.patience)
 
 
-async def list_files(uri: ShareUri, errand: Errand) -> None:
-    client = errand.client
+async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
+    client = one_shot.client
     claim = partial(Destination, uri, client.library.home.path)
-    with await Fetching.begin(client.user, uri, claim, files=[], task=errand.id) as fetching:
+    with await Fetching.begin(client.user, uri, claim, files=[], task=one_shot.id) as fetching:
         manifest = await fetching.news.until(lambda: fetching.download.manifest)
     assert manifest
-    await errand.host.job(store_queue(uri), ignore)  # until the download has cleared its empty folder away
-    errand.report(Listed(manifest.name, [("/".join(file.path), file.size) for file in manifest.files]))
+    await one_shot.host.job(store_queue(uri), ignore)  # until the download has cleared its empty folder away
+    one_shot.report(Listed(manifest.name, [("/".join(file.path), file.size) for file in manifest.files]))
 
 
 async def fetch_copies(
-    uri: ShareUri, folder: Path, files: Sequence[int], patience: float, errand: Errand
+    uri: ShareUri, folder: Path, files: Sequence[int], patience: float, one_shot: OneShotTask
 ) -> None:
     claim = partial(Destination, uri, folder)
-    with await Fetching.begin(errand.client.user, uri, claim, files=files, task=errand.id) as fetching:
+    with await Fetching.begin(one_shot.client.user, uri, claim, files=files, task=one_shot.id) as fetching:
         if not await fetching.until_saved(lambda: fetching.idle_time() > patience):
             raise Refused("not repaired, since no sound copy could be reached; try again later")
-    await errand.host.job(store_queue(uri), ignore)  # the copies may be moved once the download has let go
+    await one_shot.host.job(store_queue(uri), ignore)  # the copies may be moved once the download has let go
 
 
-async def ping(uri: ShareUri, interval: float, errand: Errand) -> None:
+async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:
     """It goes on until its process ends, so a daemon does not take it."""
-    errand.client.user.ping(uri, interval, errand.host.now)
-    await errand.host.forever()
+    one_shot.client.user.ping(uri, interval, one_shot.host.now)
+    await one_shot.host.forever()
 
 
-async def survey(user: UserNode, side: Side, uris: Sequence[ShareUri]) -> dict[ShareUri, list[Tally]]:
+async def query_tallies(user: UserNode, side: Side, uris: Sequence[ShareUri]) -> dict[ShareUri, list[Tally]]:
     """What the ring says of each collection."""
     host, circuits = user.host, user.circuits(side)
     return await host.called_back(
@@ -75,11 +75,11 @@ async def survey(user: UserNode, side: Side, uris: Sequence[ShareUri]) -> dict[S
     )
 
 
-async def count_seeders(links: Sequence[str], counts: dict[str, int], errand: Errand) -> None:
+async def count_seeders(links: Sequence[str], counts: dict[str, int], one_shot: OneShotTask) -> None:
     """Adds to `counts` those collections of which the ring says anything."""
-    assert errand.side
+    assert one_shot.side
     for uri, tallies in (
-        await survey(errand.client.user, errand.side, [*map(ShareUri.parse, links)])
+        await query_tallies(one_shot.client.user, one_shot.side, [*map(ShareUri.parse, links)])
     ).items():
         if tallies:
             counts[str(uri)] = median_high(tally.seeders for tally in tallies)
@@ -93,10 +93,10 @@ class Viewer:
         self._uri = ShareUri.parse(link)
         self._known_manifest = manifest
         self._pieces: OnDemandFetcher | None = None
-        self._errand = client.begin(self._run)
+        self._task = client.begin(self._run)
 
     def close(self, now: float) -> None:
-        self._client.end(self._errand, now)
+        self._client.end(self._task, now)
 
     @property
     def waiting(self) -> Wait | None:
@@ -133,17 +133,17 @@ class Viewer:
             raise self._timeout()
         return parcel
 
-    async def _run(self, errand: Errand) -> None:
+    async def _run(self, one_shot: OneShotTask) -> None:
         pieces = self._client.user.on_demand(
-            self._uri, errand.host.now, self._client.news.notify, self._known_manifest
+            self._uri, one_shot.host.now, self._client.news.notify, self._known_manifest
         )
-        with closing(errand.host, pieces) as self._pieces:
-            await errand.host.forever()
+        with closing(one_shot.host, pieces) as self._pieces:
+            await one_shot.host.forever()
 
     def _source(self) -> OnDemandFetcher | None:
-        if refusal := (self._pieces and self._pieces.refusal) or self._errand.error:
+        if refusal := (self._pieces and self._pieces.refusal) or self._task.error:
             raise Refused(refusal)
-        if self._errand.id not in self._client.errands:
+        if self._task.id not in self._client.one_shot_tasks:
             raise Refused("The reading has stopped.")
         return self._pieces
 
