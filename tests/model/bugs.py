@@ -86,7 +86,7 @@ def update_erases_earlier_edition():
                 earlier.path_of(index).unlink(missing_ok=True)
         real(update, earlier, in_view)
 
-    return [around(EditionUpdate, "_sort_out", sort_out)]
+    return [around(EditionUpdate, "_merge_earlier_edition", sort_out)]
 
 
 @bug(
@@ -290,9 +290,7 @@ def abandoned_update_undoes_later():
     under_way = EditionUpdate.under_way
     return [
         patch.object(EditionUpdate, "_may_replace", lambda *_: True),
-        patch.object(
-            EditionUpdate, "under_way", lambda *arguments, wanted: under_way(*arguments, wanted=True)
-        ),
+        patch.object(EditionUpdate, "resume", lambda *arguments, wanted: under_way(*arguments, wanted=True)),
     ]
 
 
@@ -318,7 +316,7 @@ def verify_ignores_later_files():
             **options,
         )
 
-    return [around(verify, "expected_at", expected_at)]
+    return [around(verify, "expected_collection", expected_at)]
 
 
 @bug("reading", "a partial copy is shown as saved", call.get(which=0, only=0, fault=None))

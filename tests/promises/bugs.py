@@ -57,7 +57,7 @@ def shows_drafts() -> Patch:
 
 
 def leaves_a_file_out() -> Patch:
-    return around(FileLocations, "show", lambda show, places, files: show(places, files[:-1]))
+    return around(FileLocations, "move_to_final_paths", lambda show, places, files: show(places, files[:-1]))
 
 
 def never_syncs() -> Patch:
