@@ -21,19 +21,22 @@ test: .venv/installed-dev
 slow-test: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 16 --dist worksteal -m slow --durations 10
 
-## The source archive, the wheel, and the Windows installer and bundle. Needs NSIS. NETWORK=FILE puts a network file
-## in those two, and WINDOWS_PYTHON=ZIP names another embeddable Python 3.11 than that of deploy/windows/python.txt.
+## Builds the source archive, the wheel, the Windows installer and bundle, and their checksums. Needs NSIS.
+## NETWORK=FILE builds a network file into the installer and the bundle. WINDOWS_PYTHON=ZIP replaces the embeddable
+## Python 3.11 that deploy/windows/python.txt names.
 dist: .venv/installed-dev
 	rm -rf dist
 	LANTERNFISH_PURE=1 $(BIN)/python -m build --quiet
 	$(BIN)/python deploy/windows/bundle.py dist/*.whl \
 		$(if $(NETWORK),--network '$(NETWORK)') $(if $(WINDOWS_PYTHON),--python '$(WINDOWS_PYTHON)')
+	cd dist && sha256sum lanternfish* | tee SHA256SUMS
 
-## Installs each of those somewhere clean, and downloads with it. Needs Wine, MinGW and Chromium: see .ci/run.
-## With addresses at random, the heap now and then lies where Wine must put a page, and Wine does not start.
+## Installs each of those in a clean place, and downloads with it. Needs Wine, MinGW and Chromium: see .ci/run.
+## setarch turns off address randomisation, which sometimes puts the heap where Wine must map a page.
 dist-test: dist
 	$(BIN)/mypy --platform win32 --cache-dir .mypy_cache/win32 -p lanternfish.system
 	$(BIN)/mypy --platform darwin --cache-dir .mypy_cache/darwin -p lanternfish.system
+	cd dist && sha256sum --check --quiet SHA256SUMS
 	DIST=dist setarch -R $(BIN)/pytest -q -n 4 --dist worksteal tests/installed --durations 6
 
 ## Fuzz every decoder and state machine for FUZZ_S seconds each. Atheris has wheels for few platforms, so it comes here.
