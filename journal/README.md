@@ -1,80 +1,121 @@
 # The design journal
 
-One entry for each decision that could have gone another way: the problem, what was tried, the figures with the
-commands behind them, and what went wrong. An entry's figures are those of its day.
-[docs/performance.md](../docs/performance.md) has the current ones.
+Each entry records one design decision: the problem, the options that were tried, their measurements with the commands that
+produced them, and what went wrong. An entry's figures are from the commit on which it was written, and later entries sometimes
+replace its design. [docs/performance.md](../docs/performance.md) has the current figures, and
+[the glossary](../docs/architecture.md#words) defines the terms.
 
-| entry | the question |
+If you read only a few entries, read these five:
+
+1. [Loss recovery](loss-recovery.md): why the two ends repair losses, and relays do not.
+2. [Congestion control](congestion.md): how a sender finds its rate when packet loss is not a sign of congestion.
+3. [The fair queue](queue.md): how a relay keeps thousands of circuits from delaying each other.
+4. [The multipath controller](multipath.md): how a download decides how many circuits to use.
+5. [Lanes](lanes.md): how a seeder's guards are hidden, and which attacks still find them.
+
+## Links, relays and circuits
+
+| entry | the question that it answers |
 |---|---|
-| [baseline](baseline.md) | How did the first version that worked perform? |
-| **Links and circuits** | |
-| [links](links.md) | How does a link keep floods out, and notice a death without chatter? |
-| [narrow-paths](narrow-paths.md) | Small cells for everybody, or cut them up where a line is narrow? |
-| [hybrid-handshake](hybrid-handshake.md) | How does a post-quantum handshake fit one small packet? |
-| [queue](queue.md) | In which order do cells leave, so that a crowd delays nobody? |
-| [governor](governor.md) | How does a node learn its uplink's real rate? |
-| [cell-cost](cell-cost.md) | Where does a cell's processor time go? |
-| [thin-flows](thin-flows.md) | And with many links, or too few cores? |
-| [circuit-building](circuit-building.md) | Build a circuit in one pass, or hop by hop? |
-| [crowd](crowd.md) | What goes wrong with 2,000 circuits on one relay? |
-| [pauses](pauses.md) | Why does a relay pause, and what holds a seeder's memory? |
-| [relay-memory](relay-memory.md) | What can strangers make a relay hold? |
-| **Channels** | |
-| [congestion](congestion.md) | How fast may a channel send, when loss says nothing and feedback is old? |
-| [loss-recovery](loss-recovery.md) | Repair losses at the ends or at each hop, and with copies or with a code? |
-| [downlink](downlink.md) | How do a dozen channels leave room for the rest of the household? |
-| **Directories** | |
-| [relay-list](relay-list.md) | How do three directories agree on one list, and get it to everybody? |
-| [home-lines](home-lines.md) | What can a relay behind NAT do, and how does it find that out? |
-| [capacity](capacity.md) | How are relays measured, cheaply, when they may lie? |
-| [ring](ring.md) | How is the ring kept unforeseeable, without seeders and readers ever disagreeing? |
-| [path-weights](path-weights.md) | How are paths drawn so that all relays fill at one pace? |
-| **Finding seeders** | |
-| [rendezvous](rendezvous.md) | How few round trips lead from a link to a channel? |
-| [floods](floods.md) | How does a real seeder stay findable among fakes? |
-| [side-channels](side-channels.md) | How is a guard hidden from a peer who times links and round trips? |
-| [lanes](lanes.md) | Why does a seeder use each guard with one middle, and when are guards drawn again? |
-| **Attacks** | |
-| [cryptography-review](cryptography-review.md) | What did a second reader find in the cryptography? |
-| [keys](keys.md) | What can a recording yield later, and what does a forged cell do? |
-| [fuzzing](fuzzing.md) | How is code behind the encryption fuzzed, and what broke? |
-| [checking-promises](checking-promises.md) | Do the promises hold when everything fails, and can the checks fail? |
-| **Downloading** | |
-| [scheduling](scheduling.md) | Which channel is asked for which chunks, and when? |
-| [start](start.md) | How does a first piece arrive in four seconds instead of ten, and is an erasure code worth having? |
-| [fleet-size](fleet-size.md) | How many channels should a download take? |
-| [multipath](multipath.md) | Which one controller holds the peak, without any report of load? |
-| [ordering](ordering.md) | Short and old downloads go first when relays are full |
-| [retry-budget](retry-budget.md) | Why did overload end in collapse, and what stops it? |
-| [rules-off](rules-off.md) | Which of the swarm's rules earn their keep? |
-| [going-round-trouble](going-round-trouble.md) | How is a dead or slow relay left behind? |
-| **Content** | |
-| [manifests](manifests.md) | How can a piece be checked with nothing but the manifest? |
-| [store](store.md) | Which order of writes survives a power cut? |
-| [archives](archives.md) | How are catalogues kept current, and damaged files repaired? |
-| [editions](editions.md) | How does a new edition cost only what has changed, and safely replace the old? |
-| [cheaper-bytes](cheaper-bytes.md) | Mirrors, shorter paths or caches: how can a byte cost the relays less? |
-| [downloader-paths](downloader-paths.md) | Should a downloader have fresh middles, lasting ones, or none? |
-| [deleting](deleting.md) | What proof is enough to delete or replace a file, and when must a repair ask? |
-| [mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it know? |
-| **On a person's machine** | |
-| [daemon](daemon.md) | What makes a download start quickly, alone and in the daemon? |
-| [descriptors](descriptors.md) | How does a daemon seed 2,000 collections within 256 descriptors? |
-| [first-start](first-start.md) | How does a newcomer get a network, and how are collections described? |
-| [reading-room](reading-room.md) | How are a stranger's files shown safely, without saving them, in a page that stays quick? |
-| [web-page](web-page.md) | How is the page built, and a recording played while it downloads? |
-| [library](library.md) | How does the page search, publish and check collections, and what is left out of one? |
-| [other-systems](other-systems.md) | How do the promises hold on Windows and macOS? |
-| [stalling-seeders](stalling-seeders.md) | How long can seeders that spoil or withhold a manifest keep a reader from an honest one? |
-| **At scale** | |
-| [many-machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
-| [honest-crowds](honest-crowds.md) | How do hundreds of seeders share a topic, and thousands of newcomers a directory? |
-| [overload-at-scale](overload-at-scale.md) | With processors that can be overloaded, do 3,000 relays survive a rush, and the loss of half of them? |
-| **The code** | |
-| [upgrades](upgrades.md) | How do releases of different ages share a network, and a disk? |
-| [one-client](one-client.md) | How does every command get the same client, with or without a daemon? |
-| [one-store](one-store.md) | How is it made impossible to forget an exclusion, or to act on a request that is then refused? |
-| [attacking-the-store](attacking-the-store.md) | What did each new attacker find in the rebuilt layer, and what were the causes? |
-| [asking-first](asking-first.md) | When does a request stop and ask before it gives out a file, and why not always? |
-| [model-based-test](model-based-test.md) | How do we search for the sequence of requests and faults that loses or leaks a file? |
-| [names](names.md) | Whose words does the code use, and how was it renamed without changing it? |
+| [Links](links.md) | How does a link resist handshake floods, and detect a dead neighbour without constant keepalives? |
+| [Narrow paths](narrow-paths.md) | Should all cells be small, or should large cells be fragmented where the path MTU is low? |
+| [The post-quantum handshake](hybrid-handshake.md) | How does a hybrid handshake fit into one 1,280-byte packet? |
+| [The fair queue](queue.md) | In which order should a relay send cells, so that bulk circuits do not delay quiet ones? |
+| [The uplink estimator](governor.md) | How does a node discover the real rate of its uplink? |
+| [The cost of a cell](cell-cost.md) | Where does a relay's processor time go? |
+| [Thin flows](thin-flows.md) | How does that cost change with many slow links, or with too few cores? |
+| [Building circuits](circuit-building.md) | Should a circuit be built in one pass, or hop by hop? |
+| [The crowd](crowd.md) | What goes wrong with 2,000 circuits on one relay? |
+| [Pauses](pauses.md) | Why does a relay sometimes stop forwarding for a moment, and what uses a seeder's memory? |
+| [Relay memory](relay-memory.md) | How much memory can attackers make a relay use? |
+
+## End-to-end transport
+
+| entry | the question that it answers |
+|---|---|
+| [Congestion control](congestion.md) | How fast may a connection send, when loss is random and feedback is a second old? |
+| [Loss recovery](loss-recovery.md) | Should losses be repaired at the ends or at each hop, and by retransmission or with an erasure code? |
+| [The downlink](downlink.md) | How do a dozen connections leave bandwidth for the rest of the household? |
+
+## The directory
+
+| entry | the question that it answers |
+|---|---|
+| [The relay list](relay-list.md) | How do three authorities agree on one list, and distribute it to every user? |
+| [Home lines](home-lines.md) | What can a relay behind NAT do, and how does it detect that it is behind NAT? |
+| [Measuring relays](capacity.md) | How can authorities cheaply measure relays that may lie about their capacity? |
+| [The ring](ring.md) | How is the ring's order kept unpredictable, while seeders and downloaders always agree on it? |
+| [Path weights](path-weights.md) | How should relays be chosen, so that they are all equally loaded? |
+
+## Finding seeders
+
+| entry | the question that it answers |
+|---|---|
+| [Rendezvous](rendezvous.md) | How few round trips are needed to get from a share URI to a connection? |
+| [Floods](floods.md) | How does a real seeder stay findable among fake announcements? |
+| [Honest crowds](honest-crowds.md) | How do hundreds of seeders share one topic, and thousands of newcomers one authority? |
+
+## Downloading
+
+| entry | the question that it answers |
+|---|---|
+| [Scheduling](scheduling.md) | Which chunks are requested on which connection, and when? |
+| [The first seconds](start.md) | How does the first piece arrive in four seconds instead of ten, and is an erasure code worthwhile? |
+| [The number of connections](fleet-size.md) | How many connections should a download open? This was the first design. |
+| [The multipath controller](multipath.md) | Which single controller replaced that design, without any load reports from relays? |
+| [Ordering downloads](ordering.md) | When relays are full, how do short and old downloads get to go first? |
+| [The retry budget](retry-budget.md) | Why did overload cause a collapse, and what prevents it? |
+| [Switching rules off](rules-off.md) | Which of the download heuristics measurably help? |
+| [Avoiding bad relays](going-round-trouble.md) | How does a download move away from a relay that has died or slowed? |
+| [Stalling seeders](stalling-seeders.md) | How long can seeders that corrupt or withhold the manifest keep a downloader from an honest one? |
+
+## Anonymity and security
+
+| entry | the question that it answers |
+|---|---|
+| [Side channels](side-channels.md) | How is a guard hidden from a peer who measures round trips and handshake times? |
+| [Lanes](lanes.md) | Why does a seeder pair each guard with one fixed middle, and when are guards replaced? |
+| [A downloader's middles](downloader-paths.md) | Should a downloader use fresh middles, long-lived ones, or none? |
+| [Cryptography review](cryptography-review.md) | What did a review of the cryptography find? |
+| [Keys](keys.md) | What can an attacker learn later from recorded traffic, and what does a forged cell do? |
+| [Fuzzing](fuzzing.md) | How is the code behind the encryption fuzzed, and which bugs did that find? |
+
+## Content and archives
+
+| entry | the question that it answers |
+|---|---|
+| [Manifests](manifests.md) | How can a piece be verified with nothing but the manifest? |
+| [The store](store.md) | Which order of disk writes survives a power cut? |
+| [Catalogues and fixity](archives.md) | How are catalogues kept current, and damaged files repaired? |
+| [Editions](editions.md) | How does an update fetch only what has changed, and safely replace the old edition? |
+| [Deleting files](deleting.md) | What proof is needed before a file is deleted or replaced, and when must a repair ask first? |
+| [Cheaper bytes](cheaper-bytes.md) | Which reduces the relays' work most: mirrors, shorter paths or caches? |
+| [Mirrors](mirrors.md) | What should a mirror with a small disk hold, and how can it learn the demand? |
+
+## The application
+
+| entry | the question that it answers |
+|---|---|
+| [The daemon](daemon.md) | What makes a download start quickly, with and without a daemon? |
+| [File descriptors](descriptors.md) | How does a daemon seed 2,000 collections with only 256 open files? |
+| [The first start](first-start.md) | How does a newcomer join a network, and how are collections described? |
+| [The web page](web-page.md) | How is the page built, and how does it play a recording that is still downloading? |
+| [Viewing files](reading-room.md) | How does the page show untrusted files safely and quickly, without saving them? |
+| [The library](library.md) | How does the page search, publish and check collections, and which files are left out? |
+| [Other systems](other-systems.md) | How are the promises kept on Windows and macOS? |
+| [Upgrades](upgrades.md) | How do different releases share a network, and a home folder? |
+| [One client](one-client.md) | How does every command use the same client code, with or without a daemon? |
+| [One store for choices](one-store.md) | How does the design make it impossible to forget an exclusion, or to act on a refused request? |
+| [Names](names.md) | Whose terms does the code use, and how was it renamed without changing its behaviour? |
+
+## Testing and measuring
+
+| entry | the question that it answers |
+|---|---|
+| [The baseline](baseline.md) | How did the first working version perform? |
+| [Performance history](performance-history.md) | How did each later commit perform, and how did Tor, I2P and Tribler? |
+| [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |
+| [The model-based test](model-based-test.md) | How do we search for a sequence of requests and faults that loses or leaks a file? |
+| [Attacking the application](attacking-the-store.md) | Which bugs did each round of attacks find in the application layer, and what caused them? |
+| [Many machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
+| [Overload at scale](overload-at-scale.md) | With limited processors, do 3,000 relays survive a rush of newcomers, and the loss of half of the relays? |

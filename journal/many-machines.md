@@ -1,6 +1,6 @@
 # What broke on many machines
 
-The figures are in [docs/performance.md](../docs/performance.md#on-many-machines), and the commands in
+The figures are in [performance-history.md](performance-history.md#on-many-machines), and the commands in
 [docs/lab.md](../docs/lab.md). This is what the runs taught, in order.
 
 ## How to put 43,000 nodes on 100 machines

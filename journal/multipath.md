@@ -59,7 +59,7 @@ we ended it whenever the seeder said FULL. On real packets that let archives sag
 |---|---|---|
 | a discount of 2, which ends at FULL | 1.66, 5.06 (seed 1); 1.62, 5.22 (seed 2) | 1.03 |
 | 2.5, which never ends | 1.59, 4.95 (seed 2) | 1.29 |
-| **2.5, which ends at FULL only where relays have room** | [see the final runs](../docs/performance.md) | 1.05 |
+| **2.5, which ends at FULL only where relays have room** | [see the final runs](performance-history.md) | 1.05 |
 
 "Room" is 50 chunks a second on a typical connection, the mark that already decided whether the endgame may send copies. A seeder that lies
 about being public can hold a download only while it gives two fifths of what others do.

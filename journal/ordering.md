@@ -135,7 +135,7 @@ chunks delivered by 150 s from 72,000 to 91,000.
 
 ## What is left
 
-[docs/performance.md](../docs/performance.md) has the judge's figures. Most targets for full relays are still missed.
+[performance-history.md](performance-history.md) has the judge's figures. Most targets for full relays are still missed.
 
 - **Recovery is slower than it was.** A minute after half of 3,000 relays return, goodput is at 72% of the 232 Mbit/s before
   (`python -m lab.benchmarks.population.recovery`, at 2c8f69c). It used to be 85%, and the target is 90. The uplinks are as full as before the outage,

@@ -57,7 +57,7 @@ The second copy buys only the last percentile, for 17 KB. Three whole lists of 3
 A relay is dropped after 16 unanswered probes in a row. On the worst links a dead one left the list in 10.6 to 15.3 s
 under `--testing`, and no live one was dropped in an hour. With 4 probes it was 4.5 to 9.2 s, but in one of two such hours
 three lists lacked a live relay. Users route round a dead relay long before either, so we keep the patience. All this
-costs a relay 15.5 kbit/s under `--testing`; [docs/performance.md](../docs/performance.md) has a real network's costs.
+costs a relay 15.5 kbit/s under `--testing`; [performance-history.md](performance-history.md) has a real network's costs.
 
 ## Places on the ring
 

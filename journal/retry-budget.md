@@ -43,7 +43,7 @@ has waited long for a few cells believes them.
 | refusals that arrive, and at the first hop; strained downloads (simulator) | all | 3.07 | 9.0 |
 | fewer tail probes, no new connections at the end, no second search (judge) | all | 3.06 | 8.4 |
 
-[docs/performance.md](../docs/performance.md) has the final figures on every seed, and at other loads.
+[performance-history.md](performance-history.md) has the final figures on every seed, and at other loads.
 
 ## Wrong guesses
 

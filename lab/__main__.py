@@ -15,6 +15,7 @@ from lab import demo as demonstration
 from lab import records
 from lab.fingerprint import fingerprint as take_fingerprint
 from lab.layout import Layout
+from lab.performance import documents
 from lab.population import population as make_population
 from lab.rack import Rack
 from lab.rehearsal import Rehearsal
@@ -204,6 +205,17 @@ def report(
 
         plots.draw(merged, plot)
     conclude(merged.figures())
+
+
+@lab.command()
+@click.argument("commit")
+def results(commit: str) -> None:
+    """Regenerate the tables and plots of docs/performance.md and the README from lab/results/COMMIT."""
+    try:
+        for path in documents.write(commit):
+            click.echo(f"Wrote {path.relative_to(documents.ROOT)}")
+    except ValueError as error:
+        raise click.ClickException(str(error)) from None
 
 
 if __name__ == "__main__":

@@ -3,6 +3,8 @@
 import re
 from pathlib import Path
 
+from lanternfish import __version__
+
 ROOT = Path(__file__).parents[1]
 FOLDERS = ("docs", "journal", "lab", "src", "tests", "yardstick")
 DOCUMENTS = [*ROOT.glob("*.md"), *(path for name in FOLDERS for path in (ROOT / name).rglob("*.md"))]
@@ -56,3 +58,8 @@ def test_the_indexes_are_whole():
         index = (ROOT / folder / "README.md").read_text()
         names = [path.stem for path in (ROOT / folder).glob(kind) if path.stem not in ("README", "__init__")]
         assert [name for name in names if not re.search(rf"[`(]{name}[`.]", index)] == []
+
+
+def test_the_changelog_and_the_readme_name_this_version():
+    assert re.search(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[1] == __version__
+    assert f"version {__version__}" in (ROOT / "README.md").read_text()

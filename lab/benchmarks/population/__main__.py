@@ -1,4 +1,4 @@
-"""python -m lab.benchmarks.population steady|crowd|plot; see docs/performance.md for the results."""
+"""python -m lab.benchmarks.population steady|crowd|plot; see journal/performance-history.md."""
 
 import gc
 import json
