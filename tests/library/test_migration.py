@@ -37,7 +37,8 @@ def contents(home):
 )
 def test_a_kill_before_any_change_to_the_disk_costs_no_choice(tmp_path, monkeypatch, release, name):
     with tarfile.open(Path(__file__).parents[1] / "upgrade" / f"{release}.tar.xz") as tar:
-        tar.extractall(tmp_path, filter="data")
+        tar.extraction_filter = getattr(tarfile, "data_filter", None)  # new in Python 3.11.4
+        tar.extractall(tmp_path)
     expected = contents(shutil.copytree(tmp_path / name, tmp_path / "whole"))
     assert expected[0].transfers or expected[0].paths
 

@@ -42,7 +42,8 @@ def people(unpacked, network_file):
         names = "archivist", "reader", "keeper", "stranger"
         users = [stack.enter_context(User(ROOT / name, network_file)) for name in names]
         with tarfile.open(Path(__file__).with_name("c5145e2.tar.xz")) as tar:
-            tar.extractall(ROOT, filter="tar")
+            tar.extraction_filter = getattr(tarfile, "tar_filter", None)  # new in Python 3.11.4
+            tar.extractall(ROOT)
         yield users
 
 

@@ -27,7 +27,8 @@ from tests.upgrade.make_fixture import DIRECTORY, FILES, HOST, RELAYS
 @pytest.fixture
 def old(tmp_path):
     with tarfile.open(Path(__file__).with_name("79e9ced.tar.xz")) as tar:
-        tar.extractall(tmp_path, filter="data")
+        tar.extraction_filter = getattr(tarfile, "data_filter", None)  # new in Python 3.11.4
+        tar.extractall(tmp_path)
     facts = json.loads((tmp_path / "facts.json").read_text())
     library = tmp_path / "daemon" / "library.json"
     library.write_text(library.read_text().replace(json.dumps(facts["root"])[1:-1], tmp_path.as_posix()))
