@@ -382,3 +382,43 @@ def test_descriptions_outlast_a_second_request_before_the_signature(owner):
     owner.machine.job_seconds = 0.001
     owner.follow("Harbour")
     assert listed(owner)["maps"]["about"]["rights"] == "Public domain"
+
+
+@pytest.mark.parametrize("content", [None, "00" * 32])
+def test_a_lost_or_changed_key_does_not_begin_a_new_catalogue(owner, content):
+    publish(owner, paths=[owner.voices])
+    key = owner.home / "catalogue.key"
+    key.write_text(content) if content else key.unlink()
+    with pytest.raises(Refused, match="lost its catalogue's key"):
+        publish(owner)
+
+
+def test_what_a_failed_request_typed_and_left_out_is_kept_for_the_next(owner):
+    publish(owner, paths=[owner.voices, owner.maps])
+    bag = str(put(owner.folder / "bag", {"bagit.txt": b"not valid"}))
+    with pytest.raises(Refused, match="not a valid bag"):
+        publish(owner, paths=[bag], without=[owner.maps], descriptions={owner.voices: "An hour of typing"})
+    publish(owner)
+    assert {name: one["description"] for name, one in listed(owner).items()} == {
+        "voices": "An hour of typing"
+    }
+
+
+def test_a_new_computer_does_not_take_over_a_field_that_may_have_been_redacted(owner, reader):
+    put(Path(owner.voices), {"bag-info.txt": b"Title: Voices\nContributor: Jane Roe\n"})
+    reader.stream("update_catalogues", links=[publish(owner, paths=[owner.voices])])
+    owner.kill()
+    shutil.copy(owner.home / "catalogue.key", reader.home)
+    put(Path(owner.voices), {"bag-info.txt": b"Title: Voices\n"})
+    with pytest.raises(Refused, match="these fields: contributor"):
+        publish(reader, paths=[owner.voices])
+    publish(reader, keep=False, paths=[owner.voices], descriptions={owner.voices: {"contributor": ""}})
+    assert listed(reader)["voices"]["about"] == {"title": "Voices"}
+
+
+def test_a_bag_is_not_shared_without_a_file_that_its_tag_manifest_lists(owner):
+    bag = bagit.make_bag(owner.voices)
+    put(Path(owner.voices), {"metadata/donors.csv": b"private"})
+    bag.save()
+    with pytest.raises(Refused, match="not be valid without metadata"):
+        owner.call("share", path=owner.voices, exclude=["metadata"])

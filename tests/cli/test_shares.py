@@ -90,4 +90,9 @@ def test_a_share_that_is_stopped_before_it_has_a_link_fails(archivist):
 def test_a_wildcard_after_without_publishes_nothing(archivist):
     matches = [put(archivist.folder / "holdings" / name, FILES) for name in ("donors-1", "donors-2")]
     done = archivist.run("catalogue", "publish", "--subfolders", matches[0].parent, "--without", *matches)
-    assert done.returncode and "donors-2 would be published" in done.stderr
+    assert done.returncode and "donors-2 would be shared" in done.stderr
+
+
+def test_an_empty_variable_does_not_publish_the_working_folder(archivist):
+    done = archivist.run("catalogue", "publish", "--subfolders", "", "--title", "Harbour", "--preview")
+    assert done.returncode and "does not exist" in done.stderr

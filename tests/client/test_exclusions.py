@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.cli.options import refuse_expanded_wildcards
 from lanternfish.library.choices import key_of
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
@@ -15,7 +17,7 @@ from lanternfish.store import LOCAL, SelectionRules
 from lanternfish.store.hashes import cache_file_for, save
 from tests.client.test_reconciling import INVALID_BAG, owner, served, settle, voices, world  # noqa: F401
 from tests.library.rig import offer
-from tests.store.rig import link, put
+from tests.store.rig import link, put, rot
 
 # ruff: noqa: F811
 
@@ -115,12 +117,24 @@ def test_a_file_that_is_given_out_beside_its_excluded_twin_is_not_refused_later(
         owner.do("share", path=voices, exclude=["drafts"])
 
 
-@pytest.mark.parametrize("paths", [["voices", "voices/b.csv"], ["voices/tape", "voices/b.csv"]])
-def test_a_wildcard_that_the_shell_has_expanded_is_refused(tmp_path, paths):
-    put(tmp_path / "voices", dict.fromkeys(["tape", "a.csv", "b.csv"], b"x"))
-    library, rules = Library(Home(tmp_path / "home")), SelectionRules(exclude=("voices/a.csv",))
-    with pytest.raises(Refused, match="in quotes"):
-        library.resolve([str(tmp_path / path) for path in paths], rules, tmp_path)
+@pytest.mark.parametrize(
+    ("command", "is_refused"),
+    [
+        ("share voices --exclude voices/a.csv voices/b.csv", True),
+        ("share voices/tape --exclude voices/a.csv voices/b.csv", True),
+        ("share voices --exclude voices/private maps/private", True),
+        ("catalogue publish maps --csv voices/a.csv voices/b.csv", True),
+        ("catalogue publish --csv voices/a.csv maps", False),
+        ("share --exclude voices/private voices", False),
+        ("share --exclude *.csv voices", False),
+    ],
+)
+def test_a_wildcard_that_the_shell_has_expanded_is_refused(tmp_path, monkeypatch, command, is_refused):
+    names = ["voices/tape", "voices/a.csv", "voices/b.csv", "voices/private/a", "maps/private/a"]
+    monkeypatch.chdir(put(tmp_path, dict.fromkeys(names, b"x")))
+    monkeypatch.setattr("sys.argv", ["lanternfish", *command.split()])
+    with pytest.raises(Refused, match="in quotes") if is_refused else contextlib.nullcontext():
+        refuse_expanded_wildcards(command.split()[-1:])
 
 
 def test_an_inner_shares_exclusion_holds_above_although_a_folder_ends_in_a_dot(owner, voices):
@@ -246,8 +260,7 @@ def test_an_exclusion_follows_a_folder_behind_a_symbolic_link_until_it_is_lifted
     owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     put(Path(voices), {"interviews/names.csv": b"edited since"})
     link(Path(voices), Path(voices).rename(owner.folder / "larger disk"))
-    assert "names.csv" not in question(owner, "publish", keep=True)[0]
-    confirm(owner, "publish", keep=True)
+    owner.do("publish", keep=True)
     assert served(owner) == PUBLIC
     for exclude in [""], None:
         owner.do("publish", keep=True, exclude=exclude)
@@ -337,3 +350,68 @@ def test_a_request_that_is_tried_again_gives_out_nothing_that_came_after_it(owne
     put(Path(voices), {late: b"written after the request"})
     owner.sim.run(150)
     assert not served(owner) and late in owner.call("summary", id="Harbour")["error"]
+
+
+def test_a_pattern_that_another_folder_remembers_does_not_excuse_a_mistyped_path(owner, voices):
+    strike = put(owner.folder / "strike", {"leaflet": b"1", "notes/tape": b"private"})
+    owner.do("share", path=voices, exclude=[f"{voices}/tape"])
+    with pytest.raises(Refused, match="matches nothing"):
+        owner.call("publish", paths=[voices, str(strike)], title="Harbour", exclude=[f"{strike}/tape"])
+
+
+def test_two_names_of_one_folder_are_one_collection(owner, voices):
+    maps = str(put(owner.folder / "maps", {"sheet": b"sheet"}))
+    link(owner.folder / "shortcut", owner.folder / "holdings")
+    alias = str(owner.folder / "shortcut" / "voices")
+    choices = {alias: {"exclude": ["*.csv"]}, voices: {"hidden": True}}
+    owner.do("publish", paths=[alias, voices, maps], title="Harbour", choices=choices)
+    assert served(owner) == PUBLIC | {"sheet"}
+    notice = owner.do("publish", keep=True, paths=[voices], without=[voices])["notice"]
+    assert served(owner) == {"sheet"} and f"No longer listed: {alias}" in notice
+
+
+def test_another_home_is_never_shared(owner, voices):
+    Library(other := Home(Path(voices, "second home")), for_daemon=True)
+    other.secret("catalogue")
+    with pytest.raises(Refused, match="is a Lanternfish home"):
+        owner.call("share", path=voices)
+    with pytest.raises(Refused, match="secret key"):
+        owner.call("share", path=str(other.path / "catalogue.key"))
+
+
+def test_the_owners_own_download_does_not_go_on_seeding_an_excluded_file(world, owner, voices, tmp_path):
+    owner.do("publish", paths=[voices], title="Harbour")
+    [collection] = owner.call("show", id="Harbour")["collections"]
+    friend = SimulatedDaemon(world, tmp_path / "friend")
+    friend.do("share", path=str(shutil.copytree(voices, friend.folder / "voices")))
+    owner.do("get", link=collection["link"], to=str(owner.folder / "room"), seed=True)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    owner.start()
+    assert settle(owner) == PUBLIC
+
+
+def test_a_file_that_was_excluded_in_a_temporary_place_stays_excluded_when_it_is_back(owner, voices):
+    owner.do("share", path=voices)
+    elsewhere = (owner.folder / "holdings").rename(owner.folder / "holdings1")
+    owner.do("share", path=str(elsewhere / "voices"), exclude=["*.csv"])
+    elsewhere.rename(owner.folder / "holdings")
+    assert "names.csv" not in settle(owner)
+
+
+def test_links_and_hashes_follow_a_folder_behind_a_symbolic_link(owner, voices):
+    request = {"subfolders": [str(owner.folder / "holdings")], "title": "Harbour"}
+    for name in "first", "second":
+        put(Path(voices), {name: name.encode()})
+        owner.do("publish", **request)
+    before = {offer.link for offer in owner.client.choices.offers.values()}
+    rot(Path(voices, "second"))
+    link(Path(voices), Path(voices).rename(owner.folder / "larger disk"))
+    assert "second" in owner.do("publish", **request)["notice"]
+    assert {offer.link for offer in owner.client.choices.offers.values()} == before
+
+
+def test_a_stopped_daemons_hidden_links_cannot_be_shared_publicly(owner, voices):
+    owner.do("share", path=voices)
+    owner.kill()
+    with pytest.raises(Refused, match="hidden shares"):
+        offer(Path(voices), owner.home, public=True)

@@ -62,7 +62,7 @@ def test_a_pattern_that_matches_nothing_is_refused(voices, drafts, tmp_path, pat
 
 
 def test_a_remembered_pattern_may_be_repeated_after_its_files_have_gone(voices):
-    assert resolve_exclusions([voices], ["*.tmp"], remembered=["*.tmp"]) == {voices: ("*.tmp",)}
+    assert resolve_exclusions([voices], ["*.tmp"], remembered={voices: ["*.tmp"]}) == {voices: ("*.tmp",)}
 
 
 def test_a_wildcard_applies_to_every_folder_and_a_path_only_to_its_own(voices, drafts, tmp_path):

@@ -58,7 +58,16 @@ def open_shared_path(path: Path, cache: Path, rules: SelectionRules | None = Non
 def require_complete_bag(path: Path, selection: Selection) -> None:
     """Refuses to share a bag with files left out, since downloaders would receive an invalid bag."""
     left_out = [*selection.hidden, *selection.excluded, *selection.unacceptable]
-    if is_bag(path) and (needed := [shown("/".join(p)) for p in left_out if _is_of_the_bag(p[0])]):
+    if not (left_out and is_bag(path)):
+        return
+    tag_manifests = (one for one in path.glob("tagmanifest-*.txt") if (one.name,) not in left_out)
+    lines = (line for one in tag_manifests for line in one.read_text("utf-8", "replace").splitlines())
+    tag_files = [tuple(name.lstrip("*").split("/")) for line in lines for name in line.split(None, 1)[1:]]
+    if needed := [
+        shown("/".join(parts))
+        for parts in left_out
+        if _is_of_the_bag(parts[0]) or any(file[: len(parts)] == parts for file in tag_files)
+    ]:
         raise StoreError(
             f"{shown(path)} is a bag, and would not be valid without {join_truncated(needed, 3)}, which"
             " would be left out; share the whole bag, with --hidden if necessary, or make a new bag without"

@@ -1,7 +1,6 @@
 """The `catalogue` commands, which publish, subscribe to, browse, search and mirror catalogues."""
 
 import os
-import sys
 from collections.abc import Sequence
 from dataclasses import asdict
 from datetime import UTC, datetime
@@ -18,6 +17,7 @@ from lanternfish.cli.options import (
     common,
     limits,
     link_text,
+    refuse_expanded_wildcards,
     rules,
 )
 from lanternfish.cli.output import (
@@ -30,6 +30,7 @@ from lanternfish.cli.output import (
     printable,
 )
 from lanternfish.cli.work import perform_one_shot, perform_transfers, running_daemon
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 
@@ -60,7 +61,11 @@ def catalogue() -> None:
 @catalogue.command()
 @click.argument("paths", metavar="[PATH]...", nargs=-1, type=click.Path(exists=True, path_type=Path))
 @click.option(
-    "--subfolders", metavar="FOLDER", multiple=True, help="List each subfolder of FOLDER. Repeatable."
+    "--subfolders",
+    metavar="FOLDER",
+    type=click.Path(exists=True, file_okay=False),
+    multiple=True,
+    help="List each subfolder of FOLDER. Repeatable.",
 )
 @click.option("--keep", is_flag=True, help="Also list every collection of the last edition.")
 @click.option("--without", metavar="PATH", multiple=True, help="Do not list this collection. Repeatable.")
@@ -109,19 +114,13 @@ def publish(
     """Share each PATH, and list them all in your catalogue. Run it again to publish a new edition."""
     from msgspec.structs import replace
 
+    from lanternfish.library.database import Database
     from lanternfish.library.descriptions import expanded
     from lanternfish.library.keys import describe_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import Publish, WithRules
 
-    # A shell expands `--without *.tmp` so that only the first match goes to the option. The other matches
-    # would become paths to publish, which is the opposite of what the user meant.
-    for option, following in zip(sys.argv, sys.argv[2:], strict=False):
-        if option == "--without" and Path(following) in paths:
-            raise click.UsageError(
-                f"{following} would be published, although it follows --without. Give it a --without of"
-                " its own, or name it first."
-            )
+    refuse_expanded_wildcards(paths)
     if not (paths or subfolders or keep):
         raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
     printer, library = EventPrinter(), Library(common.home)
@@ -156,12 +155,9 @@ def publish(
         without=[*map(os.path.abspath, without)],
         csv=csv.read().decode(errors="replace") if csv else None,
     )
-    wanted = expanded(typed, library.database.read())
-    # Pass `keep` on unresolved, because only the daemon knows whether a newer edition is being prepared.
-    if keep:
-        listings = edition.listings if (edition := library.database.choices.edition) else ()
-        dropped = [listing.path for listing in listings if listing.path not in wanted.paths]
-        wanted = replace(wanted, keep=True, without=dropped)
+    # A running daemon's table of transfers says whether an earlier request is waiting or has failed.
+    has_daemon = DaemonClient(common.home).network() is not None
+    wanted = expanded(typed, Database(common.home, for_daemon=has_daemon).read())
     each = library.resolve(wanted.paths, rules, Path.cwd())
     choices = {path: WithRules(**asdict(its_rules)) for path, its_rules in each.items()}
     wanted = replace(wanted, choices=choices, exclude_as_is=True)

@@ -6,9 +6,10 @@ A setting is an option that can also be given in the environment or in the home'
 
 import contextlib
 import functools
+import os
 import sys
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -202,6 +203,23 @@ def rules(function: Function) -> Function:
         return function(*first, rules=SelectionRules(hidden, exclude or None, skip_bad_names), **rest)
 
     return command
+
+
+def refuse_expanded_wildcards(paths: Sequence[str | Path]) -> None:
+    """Refuses a path to share that may have been meant for the option before it.
+
+    A shell gives an option the first match of an unquoted wildcard, and makes paths to share of the others.
+    """
+    named = {*map(Path, paths)}
+    for option, value, following in zip(sys.argv, sys.argv[1:], sys.argv[2:], strict=False):
+        if option not in ("--exclude", "--without", "--csv") or not following or Path(following) not in named:
+            continue
+        is_inside = Path(os.path.abspath(value)).is_relative_to(os.path.abspath(following))
+        if os.path.lexists(value) and not is_inside and (option != "--csv" or os.path.isfile(following)):
+            raise Refused(
+                f"{following} would be shared, and may have been meant for {option}. Put a wildcard in"
+                f" quotes, or give each path its own {option}. To share that path, name it first."
+            )
 
 
 def _enter_home(ctx: click.Context, _: click.Parameter, path: Path | None) -> Home:

@@ -10,7 +10,15 @@ from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish.cli.options import LINK, SECONDS, CommonOptions, common, limits, rules
+from lanternfish.cli.options import (
+    LINK,
+    SECONDS,
+    CommonOptions,
+    common,
+    limits,
+    refuse_expanded_wildcards,
+    rules,
+)
 from lanternfish.cli.output import EventPrinter, print_event_json, print_json, print_notice, print_result
 from lanternfish.cli.work import Show, perform_in_process, perform_one_shot, perform_transfers, running_daemon
 from lanternfish.daemon.remote import DaemonClient
@@ -96,6 +104,7 @@ def share(
     from lanternfish.library.library import Library
     from lanternfish.library.requests import Share
 
+    refuse_expanded_wildcards(paths)
     each = Library(common.home).resolve([*map(os.path.abspath, paths)], rules, Path.cwd())
     wanted = [
         Share(path, public, exclude_as_is=True, confirm=confirm, **asdict(its_rules))

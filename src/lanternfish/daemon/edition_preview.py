@@ -76,6 +76,7 @@ def _row(library: Library, describer: Describer, path: str, survey: Survey | Non
             entry = describer.describe(
                 path,
                 now,
+                row["bytes"],
                 lambda name, most: LOCAL.read(below(Path(path), name), 0, most) if name in now else b"",
             )
             row |= {"about": entry.about.stated(), "cover": entry.cover, "trouble": trouble}

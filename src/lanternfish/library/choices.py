@@ -95,6 +95,7 @@ class OwnPath(Record, frozen=True):
     doubted: bool = False  # since damage that may have cost the exclusions of a folder above or inside it
     proposal: Proposal | None = None
     links: tuple[IssuedLink, ...] = ()  # the latest first
+    past_links: tuple[str, ...] = ()  # `key_of` each link that it has had, even one that has been ended
     has_early_link: bool = False  # see `links.early_link`
     moved_to: str | None = None  # where a symbolic link now leads, once its exclusions have been copied there
     typed: Description | None = None  # as it was last listed, in case it has missed an edition since
@@ -258,6 +259,11 @@ class Choices:
         path = self.paths.get(key_of(root))
         return path.links if path else ()
 
+    def patterns_of(self, root: str) -> set[str]:
+        """The exclusion patterns that were stated for this very path."""
+        rules = self.paths.get(key_of(root), OwnPath()).rules
+        return {*filter(None, (rules and rules.exclude) or ())}
+
     def in_force(
         self, root: str, own: SelectionRules, transfer: str | None = None, *, as_proposed: bool = False
     ) -> RulesInForce:
@@ -289,11 +295,18 @@ class Choices:
         return frozenset((key, path.rules) for key, path in paths if not path.rules or path.rules.exclude)
 
     def excluded_from_copy(self, root: str, manifest: Manifest) -> str | None:
-        """An excluded file in a download. To exclude the whole download only keeps it out of a share."""
-        own = self.paths.get(key_of(root), OwnPath()).rules or UNCHANGED_RULES
-        rules = self.in_force(root, SelectionRules(exclude=own.exclude))
-        files = manifest.files if manifest.is_folder and (rules.exclude or rules.others) else ()
-        return next(("/".join(file.path) for file in files if rules.excludes(file.path)), None)
+        """Returns an excluded file in a download, which may also be a copy of one of the owner's own links.
+
+        Excluding the whole download only keeps it out of a share.
+        """
+        link = key_of(str(manifest.uri))
+        originals = [path.root for path in self.paths.values() if path.root and link in path.past_links]
+        for place in (root, *originals) if manifest.is_folder else ():
+            rules = self.in_force(place, SelectionRules(exclude=tuple(self.patterns_of(place))))
+            for file in manifest.files if rules.exclude or rules.others else ():
+                if rules.excludes(file.path):
+                    return "/".join(file.path)
+        return None
 
     def _related_to(self, root: str) -> dict[str, OwnPath]:
         """The other known paths that lie above a root or inside it, by their own roots."""

@@ -5,11 +5,11 @@ Whatever comes from a collection's own files is read afresh for each edition, an
 collection gives out. So no edition is signed that quotes an excluded file.
 """
 
-import contextlib
+import dataclasses
 import os
 import unicodedata
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path, PurePath
 from typing import NamedTuple
 
@@ -19,7 +19,7 @@ from lanternfish.archive import bags
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.library.choices import Choices, Listing, OwnPath, key_of
-from lanternfish.library.requests import Description, Publish
+from lanternfish.library.requests import Description, Publish, WithRules
 from lanternfish.library.spreadsheets import read_descriptions
 from lanternfish.library.validation import absolute, readable
 from lanternfish.manifest import shown
@@ -41,36 +41,52 @@ class Entry(NamedTuple):
 
 
 def expanded(request: Publish, choices: Choices) -> Publish:
-    """The same request, with every path in `paths` and every description in `descriptions`."""
-    kept = [listing.path for listing in choices.edition.listings] if choices.edition and request.keep else []
-    # Keeping the last edition's list would undo the request before, and bring back what that had left out.
-    if request.keep and any(
-        one.unanswered and isinstance(one.request, Publish) for one in choices.transfers.values()
-    ):
-        raise Refused(
-            "The edition that you asked for last has not been signed yet. Wait for it, or remove it."
-        )
-    inner = [path for folder in request.subfolders for path in _subfolders(readable(folder))]
-    paths = dict.fromkeys([*kept, *map(absolute, request.paths), *inner])
-    for path in dict.fromkeys(map(absolute, request.without)):
-        if path not in paths:  # a mistyped name must not leave the folder that was meant in the edition
-            raise Refused(f"{shown(path)} is not among the paths to publish, so it cannot be left out.")
-        del paths[path]
-    for path in map(absolute, request.without):
-        for outer in filter(paths.__contains__, map(str, PurePath(path).parents)):
-            raise Refused(f"{shown(path)} would still go out inside {shown(outer)}. Use --exclude instead.")
-    descriptions = {} if request.csv is None else read_descriptions(request.csv, [*paths])
-    for path, stated in request.descriptions.items():
-        description = _as_description(stated).over(descriptions.get(absolute(path), DublinCore()))
-        if absolute(path) not in paths:
+    """Returns the same request, with every path in `paths` and every description in `descriptions`.
+
+    A folder that has several names, through symbolic links, is listed once, by the first of them.
+    """
+    listed = [listing.path for listing in choices.edition.listings] if choices.edition else []
+    unsigned = _unsigned_request(request, choices)
+    # A collection that the last request left out stays out, even if that request failed.
+    kept = [path for path in listed if request.keep and (not unsigned or path in unsigned.paths)]
+    inner = [path for folder in request.subfolders for path in _subfolders(readable(folder), listed)]
+    by_root: dict[Path, str] = {}
+    for path in *kept, *map(absolute, request.paths), *inner:
+        by_root.setdefault(_root_of(path), path)
+    known = {*by_root, *map(_root_of, listed if request.keep else ())}
+    by_root = {root: by_root[root] for root in _without(request.without, by_root, known)}
+
+    def listed_as(path: str) -> str:
+        if (root := _root_of(path)) not in by_root:
             raise Refused(f"{shown(path)} is not among the paths to publish.")
+        return by_root[root]
+
+    rules: dict[str, WithRules] = {}
+    for path, own in request.choices.items():
+        if _root_of(path) in by_root or _root_of(path) not in known:
+            both = own.rules.beside(rules.get(listed_as(path), WithRules()).rules)
+            rules[listed_as(path)] = WithRules(**dataclasses.asdict(both))
+    paths = [*by_root.values()]
+    earlier = unsigned.descriptions.items() if unsigned else ()
+    descriptions: dict[str, str | Description] = {}
+    for path, stated in (
+        *(item for item in earlier if _root_of(item[0]) in by_root),
+        *(() if request.csv is None else read_descriptions(request.csv, paths).items()),
+        *request.descriptions.items(),
+    ):
+        description = _as_description(stated).over(
+            _as_description(descriptions.get(listed_as(path), Description()))
+        )
         if objection := description.validation_error():
             raise Refused(f"In the description of {shown(path)}, {objection}.")
-        descriptions[absolute(path)] = description
+        descriptions[listed_as(path)] = description
     return replace(
         request,
-        paths=[*paths],
-        descriptions=dict(descriptions),
+        paths=paths,
+        title=request.title or (unsigned.title if unsigned else None),
+        publisher=unsigned.publisher if unsigned and request.publisher is None else request.publisher,
+        descriptions=descriptions,
+        choices=rules,
         keep=False,
         subfolders=[],
         without=[],
@@ -78,12 +94,42 @@ def expanded(request: Publish, choices: Choices) -> Publish:
     )
 
 
-def _subfolders(folder: str) -> list[str]:
-    """Hidden folders are left out, and so are symbolic links, which could lead to something private."""
+def _root_of(path: str) -> Path:
+    return LOCAL.resolve(Path(absolute(path)))
+
+
+def _unsigned_request(request: Publish, choices: Choices) -> Publish | None:
+    """Returns the previous request if it is waiting or has failed, since only it records what was typed."""
+    number = choices.edition.number if choices.edition else 0
+    for transfer in choices.transfers.values():
+        if isinstance(transfer.request, Publish):
+            if request.keep and transfer.unanswered:
+                raise Refused(
+                    "The edition that you asked for last has not been signed yet. Wait for it, or remove it."
+                )
+            return transfer.request if transfer.follows == number else None
+    return None
+
+
+def _without(unwanted: Sequence[str], by_root: Mapping[Path, str], known: Collection[Path]) -> list[Path]:
+    """Returns the roots that remain. A mistyped name is refused, or the folder that was meant would stay."""
+    dropped = {_root_of(path): path for path in unwanted}
+    for root, path in dropped.items():
+        if root not in known:
+            raise Refused(f"{shown(path)} is not among the paths to publish, so it cannot be left out.")
+        for outer in (by_root[one] for one in root.parents if one in by_root and one not in dropped):
+            raise Refused(f"{shown(path)} would still go out inside {shown(outer)}. Use --exclude instead.")
+    return [root for root in by_root if root not in dropped]
+
+
+def _subfolders(folder: str, listed: Collection[str]) -> list[str]:
+    """Leaves out hidden folders. A symbolic link could lead to something private, so it must be `listed`."""
     names = (name for name in LOCAL.names(Path(folder)) if name != STAGING_FOLDER and not is_hidden((name,)))
-    entries = ((name, LOCAL.stat(Path(folder, name))) for name in sorted(names))
+    entries = ((os.path.join(folder, name), LOCAL.stat(Path(folder, name))) for name in sorted(names))
     if found := [
-        os.path.join(folder, name) for name, entry in entries if entry and entry.kind is EntryKind.FOLDER
+        path
+        for path, entry in entries
+        if entry and (entry.kind is EntryKind.FOLDER or (path in listed and os.path.isdir(path)))
     ]:
         return found
     raise Refused(f"{shown(folder)} has no subfolders. Add it as one collection instead.")
@@ -115,11 +161,16 @@ class Describer:
         listing = self._listings.get(path)
         return listing, self._items.get(listing.link) if listing else self._moved.get(PurePath(path).name)
 
-    def describe(self, path: str, files: Collection[str], read: Callable[[str, int], bytes]) -> Entry:
-        """`files` are those that the collection gives out, and `read` returns one unless it is too large."""
+    def describe(
+        self, path: str, files: Collection[str], size: int, read: Callable[[str, int], bytes]
+    ) -> Entry:
+        """`files` are those that the collection gives out, with `size` bytes in all.
+
+        `read` returns one of them, unless it is too large.
+        """
         stated = _as_description(self._request.descriptions.get(path, Description()))
-        typed = stated.over(self._typed_before(path))
         bagged = bags.read_metadata(read) if bags.INFO in files else DublinCore()
+        typed = stated.over(self._typed_before(path, stated, bagged, size))
         spellings = {_folded(name): name for name in files}
         wanted = USUAL_COVERS if typed.cover is None else [typed.cover]
         cover = next(filter(None, (spellings.get(_folded(name)) for name in wanted)), None)
@@ -131,19 +182,25 @@ class Describer:
         quoted = [bags.INFO] * bool(bagged.stated().keys() - typed.stated().keys()) + [cover or ""]
         return Entry(typed, typed.over(bagged).bounded(), cover, tuple(filter(None, quoted)))
 
-    def _typed_before(self, path: str) -> Description:
+    def _typed_before(self, path: str, stated: Description, bagged: DublinCore, size: int) -> Description:
         listing, item = self.last_of(path)
         own = self._paths.get(key_of(LOCAL.resolve(Path(path))), OwnPath()).typed
         typed = listing.typed if listing else own or (self._typed.get(item.link) if item else None)
         if typed or not item:
             return typed or Description()
         # An earlier release, or another home, made the last edition. What the bag does not say was typed.
-        bagged = DublinCore()
-        with contextlib.suppress(OSError):
-            bagged = bags.read_metadata(lambda name, most: LOCAL.read(Path(path, name), 0, most))
-        return Description(
-            **{k: v for k, v in item.dublin_core().stated().items() if k not in bagged.stated()}
+        inferred = {
+            name: value for name, value in item.dublin_core().stated().items() if name not in bagged.stated()
+        }
+        is_changed_bag = (
+            not listing and item.bytes != size and (bagged.stated() or bags.INFO in (item.names or ()))
         )
+        if is_changed_bag and (unsure := sorted(inferred.keys() - stated.stated().keys())):
+            raise Refused(
+                f"The last edition gave {shown(path)} these fields: {', '.join(unsure)}. They may have come"
+                f" from a {bags.INFO} that has been edited since. State each again, or as '' to clear it"
+            )
+        return Description(**inferred)
 
 
 def _folded(name: str) -> str:

@@ -50,7 +50,9 @@ def draft_edition(library: Library, request: Publish, readings: dict[str, links.
     last = last_catalogue(library)
     describer = Describer(request, library.database.read(), last)
     entries = {
-        path: describer.describe(path, _names(one.shared_path), one.shared_path.content_of)
+        path: describer.describe(
+            path, _names(one.shared_path), one.shared_path.manifest.total_bytes, one.shared_path.content_of
+        )
         for path, one in readings.items()
     }
     room_for_names = min(MAX_FILE_NAMES_BYTES_PER_COLLECTION, MAX_FILE_NAMES_BYTES // len(readings))

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, generation_of
 from lanternfish.archive.signer import ENCODED_SIZE, CatalogueSigner
-from lanternfish.library.choices import LATEST
+from lanternfish.library.choices import LATEST, Edition
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import BackUpKey
@@ -22,11 +22,15 @@ from lanternfish.runtime.home import SECRET_BYTES, Home
 from lanternfish.store import LOCAL, below
 from lanternfish.store.selection import Selection
 from lanternfish.wire import Malformed
+from lanternfish.wire.stamps import STAMP_FILE
 
 ROLE = "catalogue"
 WORKING = "catalogue-working.key"
 # In hexadecimal, with any ending of the line.
 _KEY_FILE_SIZES = {2 * size + ending for size in (SECRET_BYTES, ENCODED_SIZE) for ending in range(3)}
+
+
+_HOME_FILES = {(name,) for name in ("library.db", "user.db", "relay.key", "directory.key")}
 
 
 def has_key(home: Home) -> bool:
@@ -42,13 +46,29 @@ def signer_of(home: Home) -> CatalogueSigner:
     raise Refused(f"{home.path / WORKING} is damaged. Make another with `lanternfish catalogue rekey`.")
 
 
+def require_key_of_edition(home: Home, edition: Edition | None) -> None:
+    """Refuses to publish with a missing or damaged key, which would begin a new catalogue in silence."""
+    if edition and not (has_key(home) and str(signer_of(home).uri) == edition.link):
+        raise Refused(
+            f"This home has lost its catalogue's key, or has a different one. Move any {ROLE}.key or"
+            f" {WORKING} out of {home.path}, and give your backup to `lanternfish catalogue rekey`. To begin"
+            " a new catalogue, use another home"
+        )
+
+
 def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
-    """Raises Refused if a selection has one of the catalogue's keys, whatever its place and name."""
+    """Raises Refused if a selection has another home, or a catalogue's key under any name."""
+    for parts in selection.files:
+        if parts[-1:] in _HOME_FILES and (*parts[:-1], STAMP_FILE) in selection.files:
+            raise Refused(
+                f"{shown(below(root, *parts[:-1]))} is a Lanternfish home, which holds secrets."
+                " Move it, or leave it out."
+            )
     likely = [
         below(root, *parts) for parts, entry in selection.files.items() if entry.size in _KEY_FILE_SIZES
     ]
     for path in likely:  # a new computer has no key yet to compare its backup with
-        if path.match("lanternfish-*.key"):
+        if any(map(path.match, ("lanternfish-*.key", f"{ROLE}.key", WORKING))):
             raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
     if not (likely and has_key(home)):
         return

@@ -30,7 +30,6 @@ from lanternfish.library.choices import (
 from lanternfish.library.database import EXCLUSIONS_LOST, Database
 from lanternfish.library.requests import (
     Choose,
-    Description,
     Get,
     Mirror,
     Pause,
@@ -126,6 +125,7 @@ class Library:
             validated = [self._validated(request) for request in requests]
             review = self._require_shareable(validated) if any(one.roots for one in validated) else None
             stack.callback(self.roles.claim(*(role for one in validated for role in roles_of(one.request))))
+            self._refuse_to_unmask_daemon(requests)
             staged = [not isinstance(one.request, Get) or is_staged(one.request) for one in validated]
             with self.database.transaction(transfers_only=review is None) as draft:
                 if review:
@@ -137,7 +137,7 @@ class Library:
         from lanternfish.library.review import review  # not above, where every download would wait for it
 
         transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
-        self._follow_moves()
+        self._follow_moves({Path(path).name for transfer in transfers for path in transfer.roots})
         for root in (root for transfer in transfers for root in transfer.roots.values()):
             self._locate_inner_paths(root)
         before = self.database.read()
@@ -264,16 +264,21 @@ class Library:
         own, path = self.rules_for(choices, root), choices.paths.get(key_of(root))
         return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id, as_proposed=True)
 
-    def _follow_moves(self) -> None:
-        """Where a known path has come to lead elsewhere, this copies its exclusions there, once."""
+    def _follow_moves(self, names: Collection[str]) -> None:
+        """Where a known path has come to lead elsewhere, this copies its exclusions and links there, once.
+
+        A disk may hang, so a path that has no exclusions is looked at only if it has one of the `names`.
+        """
         for key, path in self.database.read().paths.items():
-            if not (path.root and path.rules and path.rules.exclude):
+            if not (path.root and path.rules and (path.rules.exclude or Path(path.root).name in names)):
                 continue
             if (place := str(LOCAL.resolve(Path(path.root)))) not in (path.root, path.moved_to):
                 with self.database.transaction() as draft:
-                    new = draft.paths.get(key_of(place), OwnPath()).located_at(place)
-                    rules = new.rules and stricter(new.rules, path.rules)
-                    draft.paths[key_of(place)] = replace(new, rules=rules, proposal=None)
+                    new = draft.paths.get(key_of(place), replace(path, waived=()))
+                    rules = new.rules and stricter(new.located_at(place).rules or new.rules, path.rules)
+                    draft.paths[key_of(place)] = replace(
+                        new, root=place, rules=rules, proposal=None, moved_to=None
+                    )
                     draft.paths[key] = replace(draft.paths[key], moved_to=place)
 
     def _locate_inner_paths(self, root: str) -> None:
@@ -296,11 +301,9 @@ class Library:
         """Each path's rules, with typed exclusions made into patterns. Refuses one that matches nothing."""
         if not asked.exclude:
             return dict.fromkeys(paths, asked)
-        if cwd:
-            _refuse_expanded_wildcard([*map(Path, paths)], asked.exclude, cwd)
         with refusing():
-            known = (self.database.read().paths.get(key_of(LOCAL.resolve(Path(path)))) for path in paths)
-            remembered = {one for path in known if path and path.rules for one in path.rules.exclude or ()}
+            choices = self.database.read()
+            remembered = {Path(path): choices.patterns_of(str(LOCAL.resolve(Path(path)))) for path in paths}
             patterns = resolve_exclusions([*map(Path, paths)], asked.exclude, cwd=cwd, remembered=remembered)
         return {path: dataclasses.replace(asked, exclude=patterns.get(Path(path))) for path in paths}
 
@@ -339,20 +342,19 @@ class Library:
         return request
 
     def _validated_publish(self, request: Publish) -> Publish:
-        from lanternfish.library import descriptions, editions  # not above, for every download's sake
+        from lanternfish.library import descriptions, editions, keys  # not above, for every download's sake
 
         request = descriptions.expanded(request, self.database.read())
         if not (paths := [*map(readable, request.paths)]):
             raise Refused("A catalogue must list something. Give the path of a file or folder.")
+        keys.require_key_of_edition(self.home, self.database.choices.edition)
         if not request.title:
             editions.require_title(self)
         return self.with_rules_resolved(replace(request, paths=paths))
 
     def with_rules_resolved(self, request: Publish) -> Publish:
         """The same request, with each path's rules in `choices`, and typed exclusions made into patterns."""
-        paths, own = request.paths, {absolute(path): choice.rules for path, choice in request.choices.items()}
-        if strays := sorted(own.keys() - paths):
-            raise Refused(f"{strays[0]} is not among the paths to publish.")
+        paths, own = request.paths, {path: choice.rules for path, choice in request.choices.items()}
         rules = dict.fromkeys(paths, request.rules)
         if not request.exclude_as_is:
             rules = self.resolve(paths, request.rules)
@@ -370,6 +372,13 @@ class Library:
         if review.question and all(request.confirm != review.question.code for request in requests):
             raise review.question.refusal()
         return review
+
+    def _refuse_to_unmask_daemon(self, requests: Sequence[TransferRequest]) -> None:
+        """A daemon that is stopped holds no lock, but its hidden links are just as secret."""
+        if not self.database.for_daemon and "public" in map(visibility_of, requests):
+            stored = Database(self.home, for_daemon=True).read() if self.database.path.exists() else Choices()
+            if any(visibility_of(transfer.request) == "hidden" for transfer in stored.transfers.values()):
+                raise Refused(MIXED_SHARES.format("hidden"))
 
     # Applying.
 
@@ -395,19 +404,6 @@ class Library:
 
     def _asked_again(self, id: str, old: Transfer, new: Transfer, staged: bool) -> Transfer:
         match old.request, new.request:
-            case Publish() as before, Publish() as again if old.unanswered:
-                # The earlier request is the only record of what was typed in it.
-                typed = {path: one for path, one in before.descriptions.items() if path in again.paths}
-                for path, one in again.descriptions.items():
-                    earlier = typed.get(path)
-                    if isinstance(one, Description) and isinstance(earlier, Description):
-                        one = one.over(earlier)
-                    typed[path] = one
-                publisher = before.publisher if again.publisher is None else again.publisher
-                request = replace(
-                    again, descriptions=typed, title=again.title or before.title, publisher=publisher
-                )
-                return replace(new, request=request, round=old.round + 1, answered=old.answered)
             case (Share(), Share()) | (Publish(), Publish()):
                 return replace(new, round=old.round + 1, answered=old.answered)
             case Mirror() as before, Mirror() as again if before.to == again.to:
@@ -484,21 +480,6 @@ class Library:
 
     def _is_saved(self, id: str) -> bool:
         return bool((resume_data := self.resume_data.get(id)) and resume_data.saved)
-
-
-def _refuse_expanded_wildcard(paths: Sequence[Path], typed: Sequence[str], cwd: Path) -> None:
-    """Without quotes, a shell gives `--exclude` a wildcard's first match, and the rest as paths to share."""
-    for excluded in (
-        Path(os.path.normpath(cwd / pattern)) for pattern in typed if pattern and "\0" not in pattern
-    ):
-        for path in paths if os.path.lexists(excluded) else ():
-            is_inner = any(other in path.parents for other in paths)
-            is_alike = path.suffix and (path.parent, path.suffix) == (excluded.parent, excluded.suffix)
-            if path != excluded and (is_inner or is_alike):
-                raise Refused(
-                    f"{shown(path)} would be shared, and may have been meant for --exclude. Put a wildcard in"
-                    " quotes, or give each path its own --exclude. Otherwise share it by itself."
-                )
 
 
 def _roots_of(request: Share | Publish) -> dict[str, str]:

@@ -45,6 +45,7 @@ from lanternfish.store.selection import is_hidden, join_truncated, select
 
 # Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
 MAX_LINKS = 32
+MAX_PAST_LINKS = 256  # The oldest are forgotten beyond it.
 NAMES_SHOWN = 3
 
 Document = tuple[str, HashesByPath]  # a collection's name, and its files
@@ -114,6 +115,7 @@ def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
     assert not isinstance(request, Get | Mirror)
     path = draft.paths.get(key_of(reading.root)) or OwnPath(reading.root)
     new = record_of_link(reading.shared_path, request.public, library.database.add_document)
+    earlier = path.links
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
         replace(one, whole=reading.whole.get(one.link, one.whole))
@@ -124,6 +126,8 @@ def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
     best = sorted(others, key=lambda one: not one.whole)[: MAX_LINKS - 1]
     kept = [one for one in others if one in best or one.link in signed]
     path = replace(path, links=(replace(new, listed=was_listed or not isinstance(request, Share)), *kept))
+    past = dict.fromkeys([*(key_of(one.link) for one in (new, *earlier)), *path.past_links])
+    path = replace(path, past_links=tuple(past)[:MAX_PAST_LINKS])
     draft.paths[key_of(reading.root)] = path.as_proposed_by(id)
     return new.link
 

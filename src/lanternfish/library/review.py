@@ -8,7 +8,9 @@ Two rules keep a file from going out without its owner's knowledge.
    doubt. The answer is the same request with the question's code, which stands for exactly that list.
 """
 
+import glob
 import hashlib
+import os
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -20,13 +22,13 @@ from msgspec.structs import replace
 
 from lanternfish.archive.bags import require_complete_bag
 from lanternfish.library import withheld
-from lanternfish.library.choices import Choices, OwnPath, Transfer, key_of
+from lanternfish.library.choices import Choices, Transfer, key_of
 from lanternfish.library.database import Database
 from lanternfish.library.keys import refuse_to_give_out
 from lanternfish.library.library import Library, refuse_if_barred
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.store import LOCAL, UNCHANGED_RULES, SelectionRules, StoreError, below
+from lanternfish.store import LOCAL, SelectionRules, StoreError, below
 from lanternfish.store.disk import Stat
 from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import ANCHORED_PREFIX, MAX_NAMES_IN_ERROR, Selection, join_truncated, select
@@ -72,11 +74,15 @@ class Review(NamedTuple):
     surveys: dict[str, Survey]  # by root
     question: Question | None
     changes: withheld.Record | None  # to the record of withheld files, if the request is committed
+    exclusions: dict[str, SelectionRules]  # by root, to be added to folders that are away
 
     def commit(self, database: Database, draft: Choices, transfers: Sequence[Transfer]) -> list[Transfer]:
         """In a transaction: records the withheld files, and returns the transfers with their approvals."""
         if self.changes is not None:
             withheld.update(database, draft, self.changes)
+        for root, added in self.exclusions.items():
+            if (path := draft.paths.get(key_of(root))) and path.rules:
+                draft.paths[key_of(root)] = replace(path, rules=added.over(path.rules), proposal=None)
         # A root has no survey if a symbolic link was changed meanwhile, and then none of its files goes out.
         approvals = defaultdict(bytes, {root: survey.approval for root, survey in self.surveys.items()})
         return [
@@ -102,7 +108,7 @@ def review(library: Library, before: Choices, draft: Choices, transfers: Mapping
     missing = [entry for entry in gone if entry[1:] not in arrived]
 
     # Whoever excludes a folder of drafts for the first time does not mean to exclude their final copies.
-    originals = [*record, *(one for root in found if _patterns(before, root) for one in found[root])]
+    originals = [*record, *(one for root in found if before.patterns_of(root) for one in found[root])]
     alarm = _DAMAGED if stored is None else _describe_missing(missing)
     auditor = _Auditor(originals, missing, _lasting_patterns(before, surveys))
     doubts: dict[Path, _Doubt] = {}
@@ -117,9 +123,28 @@ def review(library: Library, before: Choices, draft: Choices, transfers: Mapping
     unwatched += gone if question else set(gone).difference(missing)
     changes = dict.fromkeys(unwatched, False) | current
     changes = {entry: watched for entry, watched in changes.items() if record.get(entry) != watched}
+    exclusions = _exclusions_for_absent_folders(library, before, [one for one in changes if changes[one]])
     if stored is None:  # A damaged record is replaced only once its owner has been told.
-        return Review(surveys, question, changes if question else None)
-    return Review(surveys, question, changes or None)
+        return Review(surveys, question, changes if question else None, exclusions)
+    return Review(surveys, question, changes or None, exclusions)
+
+
+def _exclusions_for_absent_folders(
+    library: Library, choices: Choices, excluded: Sequence[withheld.Entry]
+) -> dict[str, SelectionRules]:
+    """Excludes newly excluded files in their former places too.
+
+    A disk may come up under another name for a while. Its old links are served again when it is back.
+    """
+    files = {(entry.path.name, entry.size, entry.modified) for entry in excluded if entry.size}
+    found = {}
+    for path in choices.paths.values() if files else ():
+        if path.root and not os.path.exists(path.root):
+            hashes = (item for link in path.links for item in library.hashes_in(link.document).items())
+            if names := {name for name, one in hashes if (name.rpartition("/")[2], *one[:2]) in files}:
+                patterns = (ANCHORED_PREFIX + glob.escape(name) for name in sorted(names))
+                found[path.root] = SelectionRules(exclude=tuple(patterns))
+    return found
 
 
 def require_approved(root: Path, hashes: HashesByPath, approval: bytes) -> None:
@@ -159,15 +184,9 @@ def _survey(library: Library, draft: Choices, id: str, root: str) -> Survey:
     return Survey(rules, selection, None)
 
 
-def _patterns(choices: Choices, root: str) -> set[str]:
-    return {
-        *filter(None, (choices.paths.get(key_of(root), OwnPath()).rules or UNCHANGED_RULES).exclude or ())
-    }
-
-
 def _lasting_patterns(before: Choices, surveys: Mapping[str, Survey]) -> list[str]:
     """The names and wildcards that earlier requests excluded from any of these paths, and this one keeps."""
-    kept = (_patterns(before, root).intersection(one.rules.exclude or ()) for root, one in surveys.items())
+    kept = (before.patterns_of(root).intersection(one.rules.exclude or ()) for root, one in surveys.items())
     return sorted(
         {pattern for patterns in kept for pattern in patterns if not pattern.startswith(ANCHORED_PREFIX)}
     )

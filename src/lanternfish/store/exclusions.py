@@ -8,7 +8,7 @@ way is refused, because the user wrongly believes that it keeps something privat
 import contextlib
 import os
 from collections import deque
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path
 
@@ -19,18 +19,24 @@ from lanternfish.store.source import StoreError
 
 
 def resolve_exclusions(
-    roots: Sequence[Path], typed: Sequence[str], *, cwd: Path | None = None, remembered: Collection[str] = ()
+    roots: Sequence[Path],
+    typed: Sequence[str],
+    *,
+    cwd: Path | None = None,
+    remembered: Mapping[Path, Collection[str]] | None = None,
 ) -> dict[Path, tuple[str, ...]]:
     """Returns the exclusion patterns for each shared path that has any.
 
     Raises StoreError for a pattern that matches nothing, or that matches a whole shared path. Without `cwd`,
     only absolute patterns are interpreted as paths on this machine. A `remembered` pattern was accepted
-    earlier, so it may be repeated even after the files that it matched have been deleted.
+    earlier for the same path, so it may be repeated even after the files that it matched have been deleted.
     """
     resolved: dict[Path, list[str]] = {}
     for pattern in typed:
         interpretations = _interpretations(roots, pattern, cwd)
-        is_new = not any(one in remembered for patterns in interpretations.values() for one in patterns)
+        is_new = not remembered or all(
+            {*patterns}.isdisjoint(remembered[root]) for root, patterns in interpretations.items()
+        )
         if pattern and len(roots) > 1:
             _refuse_whole_root(roots, pattern, cwd)
         if pattern and is_new and not any(_matches(root, interpretations[root]) for root in interpretations):

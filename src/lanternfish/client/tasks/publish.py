@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
 WATCH_INTERVAL = 0.25
+MAX_DROPPED_SHOWN = 20
 
 
 class PublishTask(OfferingTask):
@@ -100,14 +101,18 @@ class PublishTask(OfferingTask):
             finally:
                 self._announced = None
 
-    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> None:
+    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> str | None:
         host, library = self.host, self.client.library
+        before = edition.listings if (edition := self.client.choices.edition) else ()
+        roots = {*transfer.roots, *transfer.roots.values()}
+        dropped = [shown(one.path) for one in before if roots.isdisjoint((one.path, one.root))]
         draft = await host.job("covers", partial(editions.draft_edition, library, self.request, readings))
         await self.client.commit(
             partial(
                 editions.answer_publish, library, self.id, transfer, readings, draft, host.unix_time(host.now)
             )
         )
+        return f"No longer listed: {join_truncated(dropped, MAX_DROPPED_SHOWN)}." if dropped else None
 
     @property
     def error(self) -> str | None:

@@ -34,8 +34,8 @@ class OfferingTask(TransferTask):
         self._outcome: Event | None = None
 
     @abstractmethod
-    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> None:
-        """Commits the new links."""
+    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> str | None:
+        """Commits the new links, and returns any remark on the request as a whole."""
 
     @abstractmethod
     def _reached(self) -> Event | None:
@@ -71,10 +71,10 @@ class OfferingTask(TransferTask):
             self.report(Reading(f"Reading {path}"))
             reading = partial(links.read, self.client.library, self.id, transfer, path)
             readings[path] = await host.job("hashing", reading)  # one queue, as a disk reads fastest in order
-        await self._issue(transfer, readings)
+        remark = await self._issue(transfer, readings)
         for root, link in self._main_links():  # issuing a link again mends its record
             self.client.seeds.retry(root, link, host.now)
-        self._remarks = _joined([reading.notice for reading in readings.values()])
+        self._remarks = _joined([remark, *(reading.notice for reading in readings.values())])
 
     async def _give_up_round(self, refusal: str) -> None:
         """Goes on with the links that it had. If even that cannot be recorded, the round is tried again."""

@@ -105,7 +105,7 @@ function Edition({ publication, hasEdition }) {
   }
   const adding = (list, path) => (old) => ({ [list]: [...new Set([...(old[list] ?? []), path])] });
   const setting = (table, path, value) => (old) => ({ [table]: { ...old[table], [path]: { ...old[table]?.[path], ...value } } });
-  const restoring = (path) => (old) => ({ without: old.without?.filter((one) => one !== path) });
+  const restoring = (path) => (old) => ({ ...adding("paths", path)(old), without: old.without?.filter((one) => one !== path) });
   async function importCsv({ target }) {
     const [file] = target.files;
     const bytes = await file.slice(0, MAX_CSV).arrayBuffer();
@@ -117,7 +117,7 @@ function Edition({ publication, hasEdition }) {
   }
   async function add(typed) {
     const { path } = await call("preview", { path: typed }); // which refuses what is missing or may not be shared
-    await change((old) => ({ ...adding("paths", path)(old), ...restoring(path)(old) }));
+    await change(restoring(path));
   }
   const terms = { title: preview?.title ?? "", publisher: preview?.publisher ?? "", public: publication?.public ?? false, ...heading };
   // The request names the very paths that are on the screen. A subfolder made since must not go out unseen.
@@ -147,7 +147,7 @@ function Edition({ publication, hasEdition }) {
         <div class="actions">
           <h3 class="grow"><bdi>${about.title ?? name}</bdi> <span class="pill" data-tone=${TONES[status]}>${t(`edition.${status}`)}</span></h3>
           ${status !== "removed" && [button("describe", describe), button("review", review), button("leave", act(() => change(adding("without", path))))]}
-          ${status === "removed" && draft.without?.includes(path) && button("restore", act(() => change(restoring(path))))}
+          ${status === "removed" && button("restore", act(() => change(restoring(path))))}
         </div>
         <small>${dotted(path, status !== "removed" && extent(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
           ...changes, status === "changed" && one.described && t("publish.described"))}</small>
