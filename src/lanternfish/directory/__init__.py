@@ -1,10 +1,10 @@
-"""Who the relays are: how the authorities agree on one consensus, how it travels, and how paths are drawn.
+"""The directory protocol: how authorities agree on the list of relays, and how users pick paths from it.
 
 client      everybody keeps the consensus fresh, and users choose guards and paths from it
 relay       a relay also gets itself listed, and caches the consensus for its neighbours
 authority   an authority also tests relays, and votes
 
-The modules here are the formats that all three share.
+The modules at this level define the formats that those three roles share.
 """
 
 from lanternfish.directory.addresses import format_address, parse_address

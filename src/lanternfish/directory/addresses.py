@@ -1,4 +1,4 @@
-"""IPv4 and IPv6 addresses: how they are written, packed, and grouped by who probably controls them."""
+"""Parses, formats and packs IPv4 and IPv6 addresses, and groups them by their probable operator."""
 
 from functools import lru_cache
 from ipaddress import IPv4Address, IPv6Address, ip_address
@@ -7,7 +7,10 @@ from lanternfish.wire import Address, Malformed, Reader
 
 
 def parse_address(text: str) -> Address:
-    """Reads `192.0.2.1:7400` or `[2001:db8::1]:7400`. Names are refused: resolving one would leak."""
+    """Parses `192.0.2.1:7400` or `[2001:db8::1]:7400`.
+
+    Host names are refused, because a DNS lookup would reveal which node we are contacting.
+    """
     host, _, port = text.rpartition(":")
     try:
         ip = IPv6Address(host[1:-1]) if host.startswith("[") and host.endswith("]") else IPv4Address(host)
@@ -32,7 +35,8 @@ def is_public(address: Address) -> bool:
     return ip.is_global and not ip.is_multicast
 
 
-@lru_cache(maxsize=16384)  # choosing a path compares subnets, and parsing would be most of its cost
+# Cached because path selection compares subnets, and parsing addresses would be most of its cost.
+@lru_cache(maxsize=16384)
 def pack_address(address: Address) -> bytes:
     return ip_address(address[0]).packed + address[1].to_bytes(2)
 
@@ -40,19 +44,23 @@ def pack_address(address: Address) -> bytes:
 def read_address(reader: Reader, ipv6: bool) -> Address:
     ip = IPv6Address(reader.take(16)) if ipv6 else IPv4Address(reader.take(4))
     port = reader.uint(2)
-    # An IPv4-mapped address would escape the limits on its machine and subnet.
+    # An IPv4 address written in IPv6 form is refused, because it would escape the limits on relays per
+    # machine and per subnet.
     if not port or ip.is_unspecified or (isinstance(ip, IPv6Address) and ip.ipv4_mapped):
         raise Malformed("nobody can listen there")
     return str(ip), port
 
 
 def machine_prefix(address: Address, testing: bool) -> bytes:
-    """What one subscriber holds: an IPv4 address or an IPv6 /48. Under test, each port is a machine."""
+    """Returns the address prefix that one subscriber controls: an IPv4 address or an IPv6 /48.
+
+    On a testing network, each port counts as a separate machine.
+    """
     packed = pack_address(address)
     return packed if testing else packed[: 6 if is_ipv6(address) else 4]
 
 
 def subnet(address: Address, testing: bool) -> bytes:
-    """What one provider holds: an IPv4 /16 or an IPv6 /32."""
+    """Returns the address prefix that one internet provider controls: an IPv4 /16 or an IPv6 /32."""
     packed = pack_address(address)
     return packed if testing else packed[: 4 if is_ipv6(address) else 2]

@@ -1,11 +1,12 @@
-"""Which guards an outbound-only relay keeps links to. They are called its anchors.
+"""Computes the anchors of an outbound-only relay: the guards to which that relay keeps links open.
 
-Nobody can open a link to such a relay, so a downloader can take it as a middle only behind one of its
-anchors. The relay and the downloader work out the same answer from the list, and never exchange it.
+An outbound-only relay is behind NAT or a firewall, so no other node can open a link to it. A downloader can
+use such a relay as a middle hop only after one of its anchors. The relay and the downloader each compute the
+anchors from the consensus, and never exchange them.
 
-Each pair of an outbound-only relay and a guard has a fixed random number. The guard is an anchor if that
-number is below a threshold, which grows with the guard's capacity. So a change in the list moves few anchors,
-and a downloader needs to look only at the pairs that include its own guards.
+Each pair of an outbound-only relay and a guard has a fixed pseudorandom number. The guard is an anchor if
+that number is below a threshold, which grows with the guard's capacity. A change in the consensus therefore
+moves few anchors, and a downloader needs to examine only the pairs that include its own guards.
 """
 
 import hashlib
@@ -13,14 +14,17 @@ import hashlib
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.directory.versions import OUTBOUND_PROTOCOL
 
-MEAN_ANCHORS_PER_RELAY = 44  # of one relay, on average. Each costs it a cell in every keepalive interval
+# The average number of guards to which one outbound-only relay keeps a link open. Each link costs the relay
+# one cell per keepalive interval.
+MEAN_ANCHORS_PER_RELAY = 44
 
-# A relay keeps a few more links than downloaders count on, since their lists may be older than its own.
+# An outbound-only relay keeps this many times the links that downloaders expect it to have, because a
+# downloader's consensus may be older than the relay's.
 EXTRA_ANCHORS_FACTOR = 1.1
 
 
 class Anchors:
-    """The anchors of every outbound-only relay in one list."""
+    """Computes which guards each outbound-only relay in one consensus keeps links to."""
 
     def __init__(self, listed: RelayList) -> None:
         self._outbound = listed.outbound
@@ -28,17 +32,17 @@ class Anchors:
         self._capacity = sum(relay.capacity for relay in self._candidates)
 
     def of(self, relay_id: bytes) -> list[Relay]:
-        """The guards that this outbound-only relay must keep links to."""
+        """Returns the guards to which the given outbound-only relay must keep links open."""
         return [guard for guard in self._candidates if self._is_anchor(guard, relay_id, EXTRA_ANCHORS_FACTOR)]
 
     def anchored_at(self, guard: Relay) -> list[Relay]:
-        """The outbound-only relays that this guard can extend a circuit to."""
+        """Returns the outbound-only relays to which the given guard can extend a circuit."""
         if not _can_anchor(guard) or not self._capacity:
             return []
         return [relay for relay in self._outbound if self._is_anchor(guard, relay.id, 1)]
 
     def anchor_probability(self, guard: Relay) -> float:
-        """The chance that this guard is an anchor of any one outbound-only relay."""
+        """Returns the probability that any one outbound-only relay keeps a link open to the given guard."""
         return min(1, MEAN_ANCHORS_PER_RELAY * guard.capacity / max(1, self._capacity))
 
     def _is_anchor(self, guard: Relay, relay_id: bytes, margin: float) -> bool:
@@ -47,5 +51,9 @@ class Anchors:
 
 
 def _can_anchor(relay: Relay) -> bool:
-    """Stability does not count, because users ignore it too where few relays last."""
+    """Whether outbound-only relays may keep links to this relay as their anchor.
+
+    The stable flag is not required, because users also accept unstable guards on a network that has few
+    stable relays.
+    """
     return relay.side is Side.DOWNLOAD and relay.protocols.newest >= OUTBOUND_PROTOCOL

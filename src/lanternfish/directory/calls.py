@@ -1,13 +1,13 @@
-"""Calls: how an authority finds out whether strangers can reach a relay.
+"""Calls: the test packets by which an authority finds out whether strangers can reach a relay.
 
-A firewall lets in replies, and a relay that knocks has just opened the way for replies from the authority's
-usual port. So a call leaves from a fresh port, which the relay has never sent anything to.
+A firewall admits replies, so a relay that has contacted an authority can always receive from that authority's
+usual port. A call is therefore sent from a fresh port, to which the relay has never sent anything.
 
     CALL    an unused link index | mac | noise
 
 To a relay a call is a cell for an unknown link, which every release answers with a RESET. RESETs are
-rate-limited, so a flood of junk could leave calls unanswered. The mac lets a relay tell the two apart.
-It covers the address that is called, because anybody can have their own address called in a relay's name.
+rate-limited, so a flood of junk could leave calls unanswered. The mac lets a relay tell a call from junk. The
+mac covers the called address, because anybody can have their own address called in a relay's name.
 """
 
 import hmac
@@ -22,16 +22,21 @@ from lanternfish.link.cell import INDEX_SIZE
 from lanternfish.wire import Address
 
 COPIES_PER_CALL = 2
-MAX_UNANSWERED_CALLS = 16_384  # then the oldest call is forgotten
+MAX_UNANSWERED_CALLS = 16_384  # When more calls than this are unanswered, the oldest is forgotten.
 
-# What a relay grants each authority, in datagrams.
+# The rate and burst, in datagrams, at which a relay answers the calls of each authority.
 CALLS_PER_S = 4
 CALL_BURST = 8
-REMEMBERED_CALLS = 1024  # more than an eavesdropper can collect in a day
+# A relay remembers this many answered calls, to reject replays. An eavesdropper cannot collect this many in a
+# day.
+REMEMBERED_CALLS = 1024
 
 
 def call_secret(ours: PrivateKey, theirs: bytes) -> bytes:
-    """The secret that one relay and one authority share. Raises `Malformed` if their key is unusable."""
+    """Derives the secret shared by one relay and one authority.
+
+    Raises `Malformed` if the other party's public key is invalid.
+    """
     return derive(ours.exchange(theirs), b"lanternfish call")
 
 
@@ -40,15 +45,19 @@ def _call_prefix(secret: bytes, index: bytes, address: Address) -> bytes:
 
 
 class CallRateLimiter:
-    """A relay's ration for the calls of one authority, which neither replays nor other authorities use up."""
+    """Limits the rate at which a relay answers one authority's reachability calls.
+
+    Neither replayed calls nor other authorities can use up the limit.
+    """
 
     def __init__(self, secret: bytes) -> None:
         self._secret = secret
         self._bucket = TokenBucket(CALL_BURST)
-        self._answered: deque[bytes] = deque(maxlen=REMEMBERED_CALLS)  # indexes
+        # The link indexes of recently answered calls.
+        self._answered: deque[bytes] = deque(maxlen=REMEMBERED_CALLS)
 
     def admits(self, datagram: bytes, address: Address, now: float) -> bool:
-        """Whether the datagram is a new call from this authority to our address, and may be answered."""
+        """Whether a datagram is a new call from this authority to our address, and within the rate limit."""
         index = datagram[:INDEX_SIZE]
         if not hmac.compare_digest(
             datagram[: INDEX_SIZE + handshake.MAC_SIZE], _call_prefix(self._secret, index, address)
@@ -61,15 +70,16 @@ class CallRateLimiter:
 
 
 class ReachabilityCalls:
-    """An authority's calls that are waiting for an answer."""
+    """Sends an authority's reachability calls to relays, and matches the answers to them."""
 
     def __init__(self, host: Host, links: Links) -> None:
         self._host = host
         self._links = links
-        self._unanswered: dict[bytes, Callable[[float], object]] = {}  # by index
+        # The callback of each unanswered call, by the link index that the call used.
+        self._unanswered: dict[bytes, Callable[[float], object]] = {}
 
     def call(self, address: Address, secret: bytes, on_answer: Callable[[float], object]) -> None:
-        """Calls an address once. Nothing reports a call that goes unanswered."""
+        """Sends one reachability call to an address. If no answer arrives, no callback is made."""
         index = self._links.new_index()
         self._unanswered[index] = on_answer
         trim(self._unanswered, MAX_UNANSWERED_CALLS)
@@ -78,7 +88,7 @@ class ReachabilityCalls:
             self._host.fresh_port_outbox.append((datagram, address))
 
     def receive(self, datagram: bytes, now: float) -> bool:
-        """Handles the datagram if it answers a call, and says whether it did."""
+        """Handles a datagram if it answers a reachability call. Returns whether it did."""
         if datagram[:INDEX_SIZE] not in self._unanswered or not handshake.read_reset(datagram):
             return False
         self._unanswered.pop(datagram[:INDEX_SIZE])(now)

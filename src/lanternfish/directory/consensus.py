@@ -1,8 +1,8 @@
-"""The signed relay list of one period, the document it travels in, and the rule for accepting it.
+"""The consensus (the signed list of relays for one period), its encoding, and its verification.
 
-A node trusts the authorities of its network file until a majority of them sign a list that names their
-successors. Such a list's header is a handover, and is sent with later lists, so old network files keep
-working.
+A node trusts the authorities in its network file until a majority of them sign a consensus that names their
+successors. The header of such a consensus is called a handover. Handovers are sent with later consensuses, so
+old network files keep working.
 """
 
 import hashlib
@@ -28,16 +28,23 @@ DIGEST_SIZE = 32
 RANDOM_COMMITMENT_SIZE = 16
 NO_COMMITMENT = bytes(RANDOM_COMMITMENT_SIZE)
 MAX_HEADER_EXTENSIONS_SIZE = 1024
-MAX_HANDOVERS = 64  # beyond this the oldest is forgotten, and network files from before it stop working
+# A consensus carries at most this many past changes of the authorities. Network files older than the oldest
+# retained change stop working.
+MAX_HANDOVERS = 64
 
 
 class SignatureSubject(IntEnum):
+    """What an authority's signature applies to: its own vote, or a merged consensus."""
+
     VOTE = 1
     LIST = 2
 
 
 def statement(subject: SignatureSubject, network: Network, serial: int, digest: bytes) -> bytes:
-    """What an authority signs. Two that differ only in `digest` prove that it cheated."""
+    """Returns the bytes that an authority signs for a vote or a consensus.
+
+    Two signed statements that differ only in `digest` prove that the authority equivocated.
+    """
     return b"lanternfish statement" + bytes([subject]) + network.digest + serial.to_bytes(8) + digest
 
 
@@ -51,14 +58,18 @@ def read_successor(reader: Reader) -> Network | None:
 
 @dataclass(frozen=True)
 class Header:
-    serial: int  # the Unix time at which its period began
-    network: Network  # the authorities that sign it
-    successor: Network | None  # the authorities that sign from the next list on, if they differ
-    commitments: tuple[bytes, ...]  # by seat, to the randomness that it will reveal in its next vote
+    """The part of a consensus that the authorities sign. It includes a hash of the relay records."""
+
+    serial: int  # The Unix time at which this consensus's period began.
+    network: Network  # The authorities that sign this consensus.
+    # The authorities that will sign from the next consensus onwards, or None if they do not change.
+    successor: Network | None
+    # For each authority, a hash of the random bytes that it will reveal in its next vote.
+    commitments: tuple[bytes, ...]
     records_digest: bytes
     advice: UpgradeAdvice = NO_ADVICE
     extensions: Extensions = NO_EXTENSIONS
-    founded: int = 0  # the serial of the first list that had relays
+    founded: int = 0  # The serial of the network's first consensus that listed any relay.
     shared_random: SharedRandom = NO_SHARED_RANDOM
 
     @classmethod
@@ -97,8 +108,11 @@ class Header:
 
 @dataclass(frozen=True, slots=True)
 class SignedHeader:
+    """A consensus header together with the authorities' signatures of it."""
+
     header: Header
-    signatures: dict[int, bytes] = field(repr=False)  # by seat
+    # The signatures, keyed by the signing authority's number.
+    signatures: dict[int, bytes] = field(repr=False)
 
     @classmethod
     def read(cls, reader: Reader) -> "SignedHeader":
@@ -120,13 +134,16 @@ class SignedHeader:
 
 @dataclass(frozen=True, slots=True)
 class Consensus:
+    """The list of all relays for one period, signed by a majority of the authorities."""
+
     signed: SignedHeader
     records: Records = field(repr=False)
-    handovers: tuple[SignedHeader, ...] = ()  # oldest first, this consensus's own included
+    # The signed headers that changed the set of authorities, oldest first, including this consensus's own.
+    handovers: tuple[SignedHeader, ...] = ()
 
     @classmethod
     def blank(cls, network: Network) -> "Consensus":
-        """What a node holds before its first list, and what a new network's first votes build on."""
+        """Returns the empty consensus that a node starts with, and that a new network's votes build on."""
         header = Header(0, network, None, (NO_COMMITMENT,) * len(network.authorities), digest_records(()))
         return cls(SignedHeader(header, {}), ())
 
@@ -140,7 +157,10 @@ class Consensus:
 
     @property
     def rank(self) -> tuple[int, bytes]:
-        """The order of lists. The digest breaks the tie if a cheat gets two signed in one period."""
+        """The key that orders consensuses by age.
+
+        The digest breaks the tie if a dishonest authority gets two consensuses signed in one period.
+        """
         return self.header.serial, self.header.digest
 
     @property
@@ -155,18 +175,21 @@ class Consensus:
         return Consensus(signed, records, (self.handovers + handovers + own)[-MAX_HANDOVERS:])
 
     def document(self, since: int = 0, base: Records | None = None) -> bytes:
-        """Encodes this consensus for a node that holds serial `since`, as a difference from any `base`."""
+        """Encodes this consensus for a node that holds the serial `since`, as a diff from `base` if given."""
         handovers = [signed for signed in self.handovers if since < signed.header.serial < self.serial]
         headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
         return headers + bytes([base is not None]) + difference(base or (), self.records)
 
     def read_next(self, document: bytes) -> "Consensus":
-        """The consensus in a stranger's document, if it is genuine. It need not be newer than this one."""
+        """Parses and verifies a consensus from an untrusted source.
+
+        The result may be older than this consensus.
+        """
         reader = Reader(document)
         trusted, serial, handovers = self.trusted, self.serial, []
         for _ in range(reader.uint(1)):
             signed = SignedHeader.read(reader)
-            # Handovers from before our network file was written mean nothing to us.
+            # Changes of authorities that predate this node's network file are skipped.
             if signed.header.successor and signed.header.network == trusted and signed.header.serial > serial:
                 signed.check(trusted)
                 trusted, serial = signed.header.successor, signed.header.serial
@@ -182,5 +205,5 @@ class Consensus:
 
 
 def decode_records(records: Records, known: dict[bytes, Relay]) -> dict[bytes, Relay]:
-    """The relays by record, parsing only those that are not already `known`."""
+    """Returns the parsed relay for each record, reusing the entries that are already in `known`."""
     return {record: known.get(record) or decode_relay(record) for record in records}

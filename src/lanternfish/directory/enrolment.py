@@ -1,4 +1,4 @@
-"""What a relay and an authority say to each other about listing it."""
+"""The messages with which a relay registers with a directory authority."""
 
 import hashlib
 from dataclasses import replace
@@ -20,7 +20,11 @@ from lanternfish.wire.reader import sized
 
 
 class ListingRuling(Enum):
-    """An authority's answer to a knock. It travels as its position here, and the text is for the operator."""
+    """An authority's answer to a relay's request to be listed.
+
+    The wire encoding is the member's position in this enum, and the value is the text shown to the relay's
+    operator.
+    """
 
     CHECKING = "the directories are checking this relay"
     UNREACHABLE = "the directories cannot reach this relay: let its UDP port through the firewall and router"
@@ -29,13 +33,15 @@ class ListingRuling(Enum):
     OTHER_SIDE = "this relay, its subnet or its family is on the other side, and sides never change"
     CROWDED = "this address has as many relays as it may, or has started too many today"
     FULL = "the directories have no room for another relay just now"
-    # Always the last, since it stands for every number that a later version may use.
+    # This member must stay last, because it stands for every code that a later version may add.
     UNKNOWN = "the directories refuse this relay for a reason that only a newer Lanternfish knows: upgrade it"
 
 
 RULINGS = list(ListingRuling)
 
-NONCE_SIZE = 8  # in the probes of an outbound-only relay, and in its answers
+# The size of the nonce that an authority puts in its probes of an outbound-only relay, and that the relay
+# echoes.
+NONCE_SIZE = 8
 
 
 def encode_any_address(address: Address) -> bytes:
@@ -47,7 +53,10 @@ def read_any_address(reader: Reader) -> Address:
 
 
 def credential(relay_key: bytes) -> bytes:
-    """What an authority signs to identify itself to a relay, since links do not name their initiator."""
+    """Returns the bytes that an authority signs to identify itself to a relay.
+
+    A signature is needed because a link does not authenticate its initiator.
+    """
     return b"lanternfish probe" + relay_key
 
 
@@ -60,19 +69,23 @@ def _family_membership_statement(relay: Relay) -> bytes:
 
 
 def as_outbound_only(relay: Relay) -> Relay:
-    """The relay as it is listed while nobody can call it. Its protocols hide it from older users."""
+    """Returns the record that a relay is listed with while it cannot accept incoming links.
+
+    The record's protocol range hides the relay from users of older releases.
+    """
     protocols = Protocols(max(relay.protocols.oldest, OUTBOUND_PROTOCOL), relay.protocols.newest)
     return replace(relay, address=NO_ADDRESS[relay.side], address6=None, protocols=protocols)
 
 
 def describe(relay: Relay, family_phrase: str | None) -> bytes:
-    """Encodes a relay's description of itself.
+    """Encodes a relay's description of itself for the authorities.
 
-    The family's phrase gives a key, so nobody can join uninvited.
+    The family passphrase is turned into a signing key, so that a relay cannot join a family without knowing
+    the passphrase.
     """
     if not family_phrase:
         return sized(encode_relay(relay))
-    # Family names are public, so guessing the phrase from one should be slow.
+    # Family identifiers are public, so a slow hash is used to make guessing the passphrase expensive.
     secret = hashlib.scrypt(family_phrase.encode(), salt=b"lanternfish family", n=2**14, r=8, p=1, dklen=32)
     signer = SigningKey(secret)
     record = encode_relay(replace(relay, family=family_name(signer.public)))
@@ -85,7 +98,8 @@ def read_description(reader: Reader) -> Relay:
         raise Malformed("claims too much room in the list")
     if relay.outbound_only and relay != as_outbound_only(relay):
         raise Malformed("not the record of an outbound-only relay")
-    # No probe tries this key, and no CREATE can be made under an unusable one. Any secret of ours shows that.
+    # Probes do not use the onion key, so it is validated here by a key exchange with an arbitrary secret. No
+    # circuit could be built through a relay with an invalid onion key.
     PrivateKey(bytes(KEY_SIZE)).exchange(relay.onion_key)
     if relay.family:
         public, signature = reader.take(KEY_SIZE), reader.take(SIGNATURE_SIZE)

@@ -1,19 +1,23 @@
-"""Checks authorities' signatures on messages that anybody may send, and stops checking for those who forge.
+"""Verifies authorities' signatures on untrusted messages, with a rate limit on failed verifications.
 
-Only failures count, and by address, so no flood from elsewhere can shut a real authority out.
+Only failures count, and they count per source address, so a flood from elsewhere cannot lock out a real
+authority.
 """
 
 from lanternfish.directory.keys import AuthorityKey
 from lanternfish.host import TokenBucket, trim
 from lanternfish.wire import Address
 
-# After this many failures, whatever an address sends is rejected unchecked. A check takes about 0.1 ms.
+# The allowed rate and burst of bad signatures from one address. Beyond them, that address's messages are
+# rejected without verification, which takes about 0.1 ms each.
 FORGERIES_PER_S = 4
 FORGERY_BURST = 8
-MAX_TRACKED_FORGERS = 4096  # then the oldest is forgotten
+MAX_TRACKED_FORGERS = 4096  # When more addresses than this have sent bad signatures, the oldest is forgotten.
 
 
 class RateLimitedVerifier:
+    """Verifies authority signatures, and stops verifying for an address that sends too many bad ones."""
+
     def __init__(self) -> None:
         self._forgers: dict[Address, TokenBucket] = {}
 

@@ -1,8 +1,9 @@
-"""How an outbound-only relay proves who it is, on the links that it opens.
+"""Lets an outbound-only relay prove its identity on the links that it opens.
 
-A link does not name its initiator, and other relays are recognised by their listed addresses. An
-outbound-only relay has no such address. It sends IDENTITY instead, with a token that only it and that one
-neighbour can compute. The token travels inside the link, so nobody else can record it.
+A link does not authenticate its initiator, and ordinary relays are recognised by their listed addresses. An
+outbound-only relay has no listed address. It sends an IDENTITY message instead, with a token that only the
+relay and that one neighbour can compute. The token travels inside the encrypted link, so an eavesdropper
+cannot record it.
 """
 
 import hmac
@@ -14,21 +15,26 @@ from lanternfish.link import Link, Links
 from lanternfish.wire import Malformed, Reader
 
 TOKEN_SIZE = 16
-FAILED_PROOF_MARKER = b"failed"  # stands for the key of a link's neighbour after a false proof
+# Stored in place of a neighbour's key after the neighbour has failed to prove its identity.
+FAILED_PROOF_MARKER = b"failed"
 
 
 def identity_message(identity: PrivateKey, neighbour_key: bytes, standing: bool) -> bytes:
-    """With `standing`, the sender will keep the link open, and the neighbour may use it as its own."""
+    """Encodes an IDENTITY message.
+
+    With `standing`, the sender promises to keep the link open, and the neighbour may create circuits on it.
+    """
     return identity.public + _token(identity.exchange(neighbour_key), identity.public) + bytes([standing])
 
 
 def accept_identities(host: Host, links: Links, identity: PrivateKey) -> None:
-    """Makes a relay or an authority check IDENTITY messages, and keep track of standing links."""
+    """Installs the handler with which a relay or authority verifies IDENTITY and records standing links."""
 
     def on_identity(link: Link, reader: Reader, now: float) -> None:
         key, token, standing = reader.take(KEY_SIZE), reader.take(TOKEN_SIZE), reader.uint(1)
         if not link.outgoing and not link.neighbour_key:
-            link.neighbour_key = FAILED_PROOF_MARKER  # so one link costs us at most one key exchange
+            # Each link gets only one attempt, so that it cannot cost more than one key exchange.
+            link.neighbour_key = FAILED_PROOF_MARKER
             if hmac.compare_digest(token, _token(identity.exchange(key), key)):
                 link.neighbour_key = key
         if link.neighbour_key != key:

@@ -1,4 +1,4 @@
-"""An authority's keys: one secret, from which come a key to sign with and a key to accept links with."""
+"""An authority's keys: a signing key and a link key, both derived from one secret."""
 
 import base64
 import hashlib
@@ -7,15 +7,15 @@ from dataclasses import dataclass, field
 
 from lanternfish.crypto import KEY_SIZE, PrivateKey, SigningKey, verify
 
-CHECKSUM_SIZE = 1  # catches a mistyped key, and makes it a whole number of base 32 groups
+CHECKSUM_SIZE = 1  # The checksum catches a mistyped key, and makes the key a whole number of base32 groups.
 
 
 @dataclass(frozen=True, slots=True)
 class AuthorityKey:
     """An authority's two public keys."""
 
-    signing: bytes = field(repr=False)  # Ed25519
-    link: bytes = field(repr=False)  # X25519
+    signing: bytes = field(repr=False)  # The Ed25519 key that verifies the authority's signatures.
+    link: bytes = field(repr=False)  # The X25519 key with which other nodes open links to the authority.
 
     @classmethod
     def parse(cls, word: str) -> "AuthorityKey":
@@ -38,6 +38,8 @@ class AuthorityKey:
 
 
 class AuthoritySecret:
+    """An authority's private keys, all derived from the one secret in its key file."""
+
     def __init__(self, secret: bytes) -> None:
         self._secret = secret
         self._signer = SigningKey(self.derive(b"signing"))
@@ -52,5 +54,5 @@ class AuthoritySecret:
 
 
 def public_key_text(secret: bytes) -> str:
-    """What `directory keygen` prints."""
+    """Returns an authority's public key as the text that `directory keygen` prints."""
     return AuthoritySecret(secret).public.as_text

@@ -1,4 +1,4 @@
-"""The link messages of the directory protocol. Any of them may be lost, so whoever asks must retry."""
+"""The messages of the directory protocol. Any message may be lost, so the requester must retry."""
 
 import hashlib
 from collections.abc import Callable
@@ -10,31 +10,39 @@ from lanternfish.link import Link, Links
 from lanternfish.wire import Malformed, Reader
 
 PART_SIZE = 1160
-MAX_PARTS = 2260  # of one document: the largest list that the format allows, with its handovers
+# Enough parts for the largest consensus that the format allows, including its changes of authorities.
+MAX_PARTS = 2260
 MAX_PARTS_ASKED = 32
-INITIAL_REQUEST_PARTS = 4  # enough for a hundred relays, yet cheap to ask of every authority at once
+# A first request asks for this many parts. That covers a hundred relays, and is cheap enough to request from
+# every authority at once.
+INITIAL_REQUEST_PARTS = 4
 DOCUMENT_ID_SIZE = 8
 NO_DOCUMENT_ID = bytes(DOCUMENT_ID_SIZE)
 
 
 class MessageType(IntEnum):
-    ASK = 1  # anybody to a cache: what is newer than my list?
-    PART = 2  # the answer to ASK
-    KNOCK = 3  # a relay to an authority: please check me
-    RULING = 4  # the answer to KNOCK
-    PROBE = 5  # an authority to a relay: are you there?
-    DESCRIPTION = 6  # the answer to PROBE
-    GAUGE = 7  # an authority to a relay: send me a train, to show your speed
-    GOSSIP = 8  # between authorities: votes and signatures
-    BUSY = 9  # an authority's answer to ASK for a whole list: come back in so many seconds
-    IDENTITY = 10  # an outbound-only relay to a neighbour: this link is mine
-    STANDING = 11  # the answer to IDENTITY, on a link that its sender will keep open
+    """The first byte of a directory message, which says what kind of message it is."""
+
+    ASK = 1  # From any node to a cache: requests a consensus newer than the one that the sender holds.
+    PART = 2  # The answer to ASK: one part of a consensus document.
+    KNOCK = 3  # From a relay to an authority: asks to be tested and listed.
+    RULING = 4  # The answer to KNOCK: whether the relay is being tested, or why it is refused.
+    PROBE = 5  # From an authority to a relay: checks that the relay is alive.
+    DESCRIPTION = 6  # The answer to PROBE: the relay's record of itself.
+    GAUGE = 7  # From an authority to a relay: requests a packet train, to measure the relay's bandwidth.
+    GOSSIP = 8  # Between authorities: carries votes and consensus signatures.
+    BUSY = 9  # An authority's refusal to send a full consensus, with the seconds to wait before retrying.
+    IDENTITY = 10  # From an outbound-only relay to a neighbour: proves which relay opened this link.
+    STANDING = 11  # The answer to IDENTITY: confirms a link that the relay will keep open.
 
 
 def listen(
     host: Host, links: Links, message_type: MessageType, handler: Callable[[Link, Reader, float], None]
 ) -> None:
-    """Subscribes a handler that may raise `Malformed`."""
+    """Registers the handler for one message type.
+
+    If the handler raises `Malformed`, the message is dropped and counted.
+    """
 
     def on_message(link: Link, body: bytes, now: float) -> None:
         try:
@@ -55,9 +63,11 @@ def document_id(document: bytes) -> bytes:
 
 @dataclass(frozen=True, slots=True)
 class ConsensusRequest:
-    serial: int  # of the list that the asker holds
+    """The ASK message, which requests parts of any consensus that is newer than the requester's."""
+
+    serial: int  # The serial of the consensus that the requester already holds.
     digest: bytes
-    name: bytes  # of the document under way, or NO_DOCUMENT_ID
+    name: bytes  # The id of the document being downloaded, or NO_DOCUMENT_ID in a first request.
     parts: tuple[int, ...]
 
     def encode(self) -> bytes:
@@ -79,10 +89,12 @@ class ConsensusRequest:
 
 @dataclass(frozen=True, slots=True)
 class ConsensusPart:
-    echo: bytes  # the start of the asker's digest
-    serial: int  # of the list that the document holds
+    """The PART message, which carries one numbered part of a consensus document."""
+
+    echo: bytes  # The first bytes of the digest in the request, which match this answer to that request.
+    serial: int  # The serial of the consensus that the document contains.
     name: bytes = NO_DOCUMENT_ID
-    count: int = 0  # of parts; none means that the cache has nothing newer
+    count: int = 0  # The number of parts in the document. Zero means that the cache has no newer consensus.
     number: int = 0
     data: bytes = b""
 

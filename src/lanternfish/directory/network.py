@@ -1,4 +1,4 @@
-"""The network file: which authorities a node trusts when it first starts."""
+"""The network file, which names the authorities that a node trusts when it first starts."""
 
 import hashlib
 import tomllib
@@ -19,15 +19,20 @@ from lanternfish.directory.addresses import (
 from lanternfish.directory.keys import AuthorityKey
 from lanternfish.wire import Address, Malformed, Reader
 
-FILE_FORMAT = 1  # keys that an older release may safely ignore can be added without raising it
+# The version of the network file's format. Adding a key that older releases can safely ignore does not
+# require a new version.
+FILE_FORMAT = 1
 MAX_AUTHORITIES = 9
 
 
 @dataclass(frozen=True, slots=True)
 class AuthorityInfo:
+    """One authority's public keys and addresses, as given in a network file."""
+
     key: AuthorityKey
     address: Address = field(repr=False)
-    address6: Address | None = field(default=None, repr=False)  # a second one, for users without IPv4
+    # An optional IPv6 address, for users who have no IPv4.
+    address6: Address | None = field(default=None, repr=False)
 
     @classmethod
     def parse(cls, text: str) -> "AuthorityInfo":
@@ -61,7 +66,10 @@ class AuthorityInfo:
 
 @dataclass(frozen=True)
 class Network:
-    authorities: tuple[AuthorityInfo, ...]  # in the order of their signing keys, whatever the file's order
+    """The identity of one Lanternfish network: its authorities, and whether it is only for testing."""
+
+    # The authorities, sorted by signing key regardless of their order in the file.
+    authorities: tuple[AuthorityInfo, ...]
     testing: bool = False
 
     @classmethod
@@ -130,5 +138,5 @@ class Network:
         return len(self.authorities) // 2 + 1
 
     def seat(self, key: AuthorityKey) -> int | None:
-        """An authority's number in messages."""
+        """Returns the number by which messages identify an authority, or None if the key is not a member."""
         return next((seat for seat, member in enumerate(self.authorities) if member.key == key), None)

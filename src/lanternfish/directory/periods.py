@@ -1,4 +1,4 @@
-"""The directory protocol's periods, in seconds, and the limits that `--testing` changes with them."""
+"""The directory protocol's timing, in seconds, and the limits that differ on a `--testing` network."""
 
 import math
 from dataclasses import dataclass
@@ -10,25 +10,38 @@ MINUTE, HOUR, DAY = 60, 3600, 86400
 
 @dataclass(frozen=True, slots=True)
 class Periods:
-    consensus: int  # between lists
-    step: float  # each of the three steps in which the authorities agree on a list
-    follow: float  # between a node's polls for a newer list
-    probe: float  # between an authority's probes of a relay that answers
-    retry: float  # between its probes of a relay that does not
-    misses: int  # unanswered probes in a row that make a relay dead; a bad link loses one in ten
-    probation: float  # before a new relay is vouched for
-    stable_after: float  # of service, to be a guard or on the ring; longer than a ring is known in advance
-    measure: float  # between trains from one relay
-    remeasure: float  # the same, after it fell short of its claim
-    measure_wait: float  # how long a new relay is kept off the list for want of a measurement
-    unproven: float  # the highest capacity that is listed before a relay's first train
-    unscanned: float  # the same, before the scanner's first trial of it
-    scan: float  # between the scanner's trials of one relay
-    measure_budget: float  # bytes a second that an authority spends on trains
-    new_guard: float  # between a user's draws of new guards
-    absence: float  # for which a user waits for a delisted guard or middle, before it draws another
-    demand: float  # the period over which a ring relay counts downloads
-    large_network: int  # with more relays than this, lists and routine messages slow down in proportion
+    """The timers and limits of the directory protocol, for either a real or a testing network."""
+
+    consensus: int  # The interval between consensuses.
+    step: float  # The length of each of the three voting steps in which the authorities agree on a consensus.
+    follow: float  # The interval at which a node polls for a newer consensus.
+    probe: float  # The interval at which an authority probes a relay that is answering.
+    retry: float  # The interval at which an authority probes a relay that has stopped answering.
+    # A relay counts as dead after this many consecutive unanswered probes. A bad link loses about one probe
+    # in ten.
+    misses: int
+    probation: float  # How long a new relay must be up before an authority votes for it.
+    # The uptime that a relay needs to be a guard or to join the hash ring. It is longer than the time for
+    # which a ring's order is known in advance.
+    stable_after: float
+    measure: float  # The interval between bandwidth measurements of one relay by packet train.
+    # The shorter interval between packet trains after a relay fell short of its claimed bandwidth.
+    remeasure: float
+    # The longest that a new relay is kept out of the consensus while it waits to be measured.
+    measure_wait: float
+    # The highest capacity, in bytes per second, that is listed for a relay before its first packet train.
+    unproven: float
+    # The highest capacity, in bytes per second, that is listed for a relay before the scanner's first test
+    # download through it.
+    unscanned: float
+    scan: float  # The interval between the scanner's test downloads through one relay.
+    measure_budget: float  # The bytes per second that an authority may spend on receiving packet trains.
+    new_guard: float  # The average interval at which a user may draw a new guard.
+    # How long a user waits for a delisted guard or middle relay to return before replacing it.
+    absence: float
+    demand: float  # The period over which a relay on the hash ring counts a collection's downloads.
+    # With more relays than this, consensuses and routine messages become proportionally less frequent.
+    large_network: int
 
     def slowdown_factor(self, relays: int) -> float:
         return max(1.0, relays / self.large_network)
@@ -67,7 +80,9 @@ TESTING = Periods(
     measure=HOUR,
     remeasure=MINUTE,
     measure_wait=45,
-    unproven=math.inf,  # thousands cannot be measured in the few minutes that a test lasts
+    # Unmeasured relays are not capped, because thousands of relays cannot be measured in the few minutes that
+    # a test lasts.
+    unproven=math.inf,
     unscanned=math.inf,
     scan=3 * HOUR,
     measure_budget=4_000_000,

@@ -1,8 +1,8 @@
-"""A relay as bytes, and the difference between two lists of such records.
+"""Encodes a relay's consensus record, and the diff between two lists of records.
 
-A record starts with the relay's key, so a list is simply its records in sorted order. Differences work on
-the bytes alone: following the list costs nothing for the relays that did not change. Flags and
-extensions that this version does not know are kept as they are, since the signatures cover them too.
+A record starts with the relay's key, so a list is simply its records in sorted order. Diffs operate on the
+encoded bytes, so following the consensus costs nothing for the relays that did not change. Unknown flags and
+extensions are preserved, because the authorities' signatures cover them too.
 """
 
 import hashlib
@@ -20,14 +20,20 @@ FAMILY_SIZE = 8
 MAX_CAPACITY = 2**32 - 1
 
 FIRST_AUTHORITY_EXTENSION_TYPE = (
-    128  # extensions of lower types are the relay's own claims, and the rest are the authorities'
+    # Extension types below this number are declared by the relay itself. The other types are assigned by the
+    # authorities.
+    128
 )
-MAX_CLAIMS_SIZE = 76  # so that 3,000 relays which all use it up still make a list of under 400 KB
+# The limit on a relay's self-declared extensions. With 3,000 relays all at the limit, the consensus is still
+# under 400 KB.
+MAX_CLAIMS_SIZE = 76
 MAX_EXTENSIONS_SIZE = 112
 
 SEED, STABLE, IPV6, SECOND_ADDRESS, FAMILY = (1 << bit for bit in range(5))
-UNKNOWN_FLAGS = (32, 64, 128)  # free for later versions, which must not let them change a record's layout
-FLAGS_AND_CAPACITY_SLICE = slice(KEY_SIZE, KEY_SIZE + 5)  # the flags and the capacity: all that changes often
+# These flag bits are reserved for later versions, which must not let them change a record's layout.
+UNKNOWN_FLAGS = (32, 64, 128)
+# The position in a record of the flags and the capacity, which are the only fields that change often.
+FLAGS_AND_CAPACITY_SLICE = slice(KEY_SIZE, KEY_SIZE + 5)
 
 Records = tuple[bytes, ...]
 
@@ -72,10 +78,11 @@ def decode_relay(record: bytes) -> Relay:
 
 
 def self_declared_fields(relay: Relay) -> Relay:
-    """The relay without the flags and extensions that only authorities may give.
+    """Returns the relay's record without the flags and extensions that only authorities may assign.
 
-    An authority repeats a relay's claims whether it understands them or not. It must not repeat the rest, or
-    a relay could award itself whatever a later version makes of them.
+    An authority copies a relay's self-declared fields into its vote even if it does not understand them. It
+    must not copy the other fields, or a relay could grant itself whatever privilege a later version attaches
+    to them.
     """
     claimed = {
         kind: value for kind, value in relay.extensions.items() if kind < FIRST_AUTHORITY_EXTENSION_TYPE
@@ -102,7 +109,11 @@ def digest_records(records: Records) -> bytes:
 
 
 def difference(old: Records, new: Records) -> bytes:
-    """Three counted runs: positions in `old` to remove, positions with a new rating, and records to add."""
+    """Encodes the diff from `old` to `new`.
+
+    The diff has three counted sections: the positions to remove, the positions with new flags or capacity,
+    and the records to add.
+    """
     unmatched = by_key(new)
     removed, rerated = [], []
     for position, before in enumerate(old):

@@ -1,4 +1,4 @@
-"""A relay as everybody knows it, and the list of them all. Both are values: nothing here is trusted yet."""
+"""Immutable values for one relay and for the list of all relays. This module verifies no signatures."""
 
 import hashlib
 from bisect import bisect_left
@@ -13,20 +13,26 @@ from lanternfish.directory.versions import PROTOCOLS, Protocols
 from lanternfish.wire import NO_EXTENSIONS, Address, Extensions
 
 ID_SIZE = 16
-ONION_KEY = 1  # the type of a record's extension
-SUBNET = 128  # another: the subnet at which the authorities see an outbound-only relay
+ONION_KEY = 1  # The type number of the record extension that holds a relay's onion key.
+# The type number of the record extension that holds the subnet from which the authorities see an
+# outbound-only relay.
+SUBNET = 128
 MIN_RING_RELAYS = (
-    8  # a topic's replicas and their reserves. With fewer stable relays, others make up the number
+    # The hash ring needs this many relays, for one collection's replicas and their reserves. If there are
+    # fewer stable relays, unstable relays make up the number.
+    8
 )
 
 
 class Side(Enum):
+    """The half of the network that a relay is in: it can be a guard for downloaders or for seeders."""
+
     DOWNLOAD = "download"
     SEED = "seed"
 
 
-# What an outbound-only relay's record has in place of an address. No network routes these. Every release puts
-# all the relays of a subnet on one side, so each side has its own.
+# The unroutable placeholder address in an outbound-only relay's record. Each side has a placeholder in a
+# different subnet, because every release requires all relays in one subnet to be on the same side.
 NO_ADDRESS: dict[Side, Address] = {Side.DOWNLOAD: ("240.0.0.1", 1), Side.SEED: ("240.1.0.1", 1)}
 
 
@@ -36,17 +42,20 @@ def relay_id(key: bytes) -> bytes:
 
 @dataclass(frozen=True, slots=True)
 class Relay:
-    """One record of the list."""
+    """One relay's entry in the consensus: its keys, addresses, capacity and flags."""
 
-    key: bytes = field(repr=False)  # X25519, for links
+    key: bytes = field(repr=False)  # The relay's long-term X25519 public key, used for link handshakes.
     address: Address = field(repr=False)
     side: Side
-    capacity: int  # bytes a second, as the authorities rate it
-    family: bytes = field(default=b"", repr=False)  # shared by the relays of one operator
-    stable: bool = True  # has served for long enough to be a guard, and to be on the ring
-    address6: Address | None = field(default=None, repr=False)  # a second one, for users without IPv4
+    capacity: int  # The relay's bandwidth in bytes per second, as rated by the authorities.
+    family: bytes = field(default=b"", repr=False)  # An identifier shared by all the relays of one operator.
+    # Whether the relay has been up for long enough to be a guard and to join the hash ring.
+    stable: bool = True
+    # An optional IPv6 address, for users who have no IPv4.
+    address6: Address | None = field(default=None, repr=False)
     protocols: Protocols = PROTOCOLS
-    unknown_flags: int = 0  # flags of later versions, at their places in the record's byte
+    # Flag bits defined by later versions, kept at their positions in the record's flag byte.
+    unknown_flags: int = 0
     extensions: Extensions = field(default=NO_EXTENSIONS, repr=False)
     id: bytes = field(init=False, repr=False, compare=False)
 
@@ -55,12 +64,15 @@ class Relay:
 
     @property
     def onion_key(self) -> bytes:
-        """X25519, for hops. It changes about weekly. A relay that lists none uses its lasting key."""
+        """The X25519 public key for circuit handshakes, which is rotated about weekly.
+
+        A relay that lists no onion key uses its long-term key.
+        """
         return self.extensions.get(ONION_KEY, self.key)
 
     @property
     def outbound_only(self) -> bool:
-        """Whether nobody can call this relay, so that it serves only over the links that it opens."""
+        """Whether the relay cannot accept incoming links, and so serves only over links that it opens."""
         return self.address in NO_ADDRESS.values()
 
     @property
@@ -69,10 +81,10 @@ class Relay:
 
 
 class RelayList:
-    """Every relay of one period, in the order of their ids.
+    """The relays of one consensus, sorted by id, with lookups by id, address and hash-ring position.
 
-    Outbound-only relays are kept apart, in `outbound`. Only `find` also looks there, so no guard, ring relay,
-    introduction point or rendezvous point can be one of them.
+    Outbound-only relays are kept separately, in `outbound`, and only `find` returns them. An outbound-only
+    relay therefore cannot become a guard, ring relay, introduction point or rendezvous point.
     """
 
     def __init__(
@@ -85,21 +97,22 @@ class RelayList:
         self.outbound = tuple(relay for relay in in_order if relay.outbound_only)
         self._by_id = {relay.id: relay for relay in self.relays}
         self._outbound_by_id = {relay.id: relay for relay in self.outbound}
-        self._rings: dict[bytes, list[tuple[bytes, Relay]]] = {}  # by shared random value
+        # A cache of the sorted hash rings, by the shared random value that orders each.
+        self._rings: dict[bytes, list[tuple[bytes, Relay]]] = {}
 
     def get(self, id: bytes) -> Relay | None:
-        """The relay with that id, if it is reachable."""
+        """Returns the relay with the given id, unless it is unknown or outbound-only."""
         return self._by_id.get(id)
 
     def find(self, id: bytes) -> Relay | None:
-        """The relay with that id, whether it is reachable or outbound-only."""
+        """Returns the relay with the given id, whether it is reachable or outbound-only."""
         return self._by_id.get(id) or self._outbound_by_id.get(id)
 
     def has_address(self, address: Address) -> bool:
         return address in self._addresses
 
     def ring(self, day: int, position: bytes, count: int) -> list[Relay]:
-        """The first `count` relays at or after `position` on that day's ring, or all that it has."""
+        """Returns up to `count` relays that are at or after `position` on the given day's hash ring."""
         value = self.shared_random.of(day)
         if value not in self._rings:
             self._rings[value] = self._arrange(value)
@@ -112,9 +125,10 @@ class RelayList:
         return frozenset(address for relay in self.relays for address in relay.addresses)
 
     def _arrange(self, value: bytes) -> list[tuple[bytes, Relay]]:
-        """Orders the stable relays by a shared random value.
+        """Builds the hash ring, by sorting the stable relays by a hash of their ids and the day's value.
 
-        A value is out of use before a key that was made to suit it can have become stable.
+        An attacker cannot pick a position by generating keys, because the random value expires before a new
+        key can become stable.
         """
         places = [(hashlib.sha256(b"lanternfish ring" + value + r.id).digest(), r) for r in self.relays]
         places.sort(key=itemgetter(0))

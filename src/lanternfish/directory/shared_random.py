@@ -1,7 +1,8 @@
-"""The authorities' shared random values, one for each day, which put the relays in order on the ring.
+"""The authorities' shared random values, one per day, which decide the order of relays on the hash ring.
 
-Seeders and readers hold lists of different ages, and must still agree. So a value is drawn well before its
-day, and a day that the authorities missed gets none: it keeps the value before, whenever they return.
+Seeders and downloaders hold consensuses of different ages, and must still agree on the ring. Each value is
+therefore generated well before its day. A day for which the authorities were down never gets its own value,
+and uses the previous day's.
 """
 
 from dataclasses import dataclass, field
@@ -10,13 +11,17 @@ from lanternfish.directory.periods import DAY, HOUR
 from lanternfish.wire import Malformed, Reader
 
 VALUE_SIZE = 16
-MIN_LEAD_TIME_S = 6 * HOUR  # the least time between drawing a value and its first use
-MAX_VALUES_IN_HEADER = 5  # values in a header: from yesterday's, for slow clocks, to three days ahead
+MIN_LEAD_TIME_S = 6 * HOUR  # A shared random value is generated at least this long before its first use.
+# A consensus header holds this many daily values: from yesterday's, for slow clocks, to three days ahead.
+MAX_VALUES_IN_HEADER = 5
 
 
 @dataclass(frozen=True, slots=True)
 class SharedRandom:
-    values: tuple[tuple[int, bytes], ...] = field(default=(), repr=False)  # each with its day, oldest first
+    """The daily shared random values that one consensus header contains."""
+
+    # Pairs of a day number and that day's random value, oldest first.
+    values: tuple[tuple[int, bytes], ...] = field(default=(), repr=False)
 
     @classmethod
     def read(cls, reader: Reader) -> "SharedRandom":
@@ -29,11 +34,15 @@ class SharedRandom:
         return bytes([len(self.values)]) + b"".join(day.to_bytes(4) + value for day, value in self.values)
 
     def of(self, day: int) -> bytes:
-        """The value for that day. It is empty in a network's first two days."""
+        """Returns the random value for a day. The value is empty during a network's first two days."""
         return next((value for first_day, value in reversed(self.values) if first_day <= day), b"")
 
     def drawn(self, value: bytes, unix_time: int) -> "SharedRandom":
-        """Adds this value if another is due. A collection's day begins up to a day before the calendar's."""
+        """Returns these values with `value` appended, if a new day's value is due.
+
+        The value is dated two days ahead, because a collection's day starts up to a day before the calendar
+        day.
+        """
         day = (unix_time + MIN_LEAD_TIME_S) // DAY + 2
         if self.values and self.values[-1][0] >= day:
             return self

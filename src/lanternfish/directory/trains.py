@@ -1,6 +1,6 @@
-"""The train of cells by which a relay shows its speed.
+"""The packet train: a burst of cells that a relay sends so that an authority can measure its bandwidth.
 
-`directory/authority/bandwidth.py` asks for it, and times it.
+`directory/authority/bandwidth.py` requests the train and times it.
 """
 
 import math
@@ -18,9 +18,11 @@ def train_length(rate: float) -> int:
 
 
 def send_train(link: Link, circuit_id: int, cells: int, now: float) -> None:
-    """Sends a train, at the relay that is being measured."""
+    """Sends a packet train of `cells` cells from the relay that is being measured."""
     left = iter([bytes(sizes.BODY)] * cells)
     flow_queue = link.flow_queue(circuit_id)
-    flow_queue.weight = cells  # the whole train costs one turn, so only quiet circuits go ahead of it
+    # With this weight the whole train takes one turn in the fair queue, so only low-rate circuits go ahead of
+    # it.
+    flow_queue.weight = cells
     flow_queue.source = lambda now: next(left, None)
     flow_queue.wake(now)

@@ -1,4 +1,4 @@
-"""Which versions of the protocol a relay speaks, and which releases the authorities want people to run."""
+"""The protocol versions that a relay supports, and the software releases that the authorities recommend."""
 
 import re
 from typing import NamedTuple
@@ -8,7 +8,7 @@ from lanternfish.wire import Malformed, Reader
 
 
 class Protocols(NamedTuple):
-    """The oldest and the newest version that a node speaks. It speaks all between them too."""
+    """The inclusive range of protocol versions that a node supports."""
 
     oldest: int
     newest: int
@@ -18,7 +18,8 @@ class Protocols(NamedTuple):
         protocols = cls(reader.uint(1), reader.uint(1))
         if not 0 < protocols.oldest <= protocols.newest:
             raise Malformed("speaks no protocol")
-        return PROTOCOLS if protocols == PROTOCOLS else protocols  # one object serves most of a list
+        # Most relays share this one object, which saves memory.
+        return PROTOCOLS if protocols == PROTOCOLS else protocols
 
     def encode(self) -> bytes:
         return bytes(self)
@@ -28,7 +29,7 @@ class Protocols(NamedTuple):
 
 
 class Release(NamedTuple):
-    """A version of the software. A security fix needs a new release, but seldom a new protocol."""
+    """A version number of the software. A security fix needs a new release, but seldom a new protocol."""
 
     major: int = 0
     minor: int = 0
@@ -52,7 +53,11 @@ class Release(NamedTuple):
 
 
 class UpgradeAdvice(NamedTuple):
-    """Releases older than `recommended` warn their users. Those older than `required` stop taking part."""
+    """The authorities' recommended and required software releases.
+
+    A release older than `recommended` warns its user, and a release older than `required` stops using the
+    network.
+    """
 
     recommended: Release = Release()
     required: Release = Release()
@@ -66,7 +71,7 @@ class UpgradeAdvice(NamedTuple):
 
     @property
     def mandatory_upgrade_message(self) -> str | None:
-        """Why this release must stay off the network, if it must."""
+        """A message that says this release is too old to use the network, or None if it is not."""
         if self.required <= RELEASE:
             return None
         return (
@@ -76,7 +81,7 @@ class UpgradeAdvice(NamedTuple):
 
     @property
     def warning(self) -> str | None:
-        """What to tell the user of this release, if anything."""
+        """A message that tells the user to upgrade, or None if this release is recent enough."""
         if self.mandatory_upgrade_message:
             return f"{self.mandatory_upgrade_message[0].upper()}{self.mandatory_upgrade_message[1:]}."
         if self.recommended <= RELEASE:
@@ -88,6 +93,8 @@ class UpgradeAdvice(NamedTuple):
 
 
 PROTOCOLS = Protocols(1, 2)
-OUTBOUND_PROTOCOL = 2  # the first with outbound-only relays, which users of protocol 1 must leave alone
+# The first protocol version that supports outbound-only relays. Users of version 1 must not choose those
+# relays.
+OUTBOUND_PROTOCOL = 2
 RELEASE = Release.parse(__version__)
 NO_ADVICE = UpgradeAdvice()

@@ -1,4 +1,4 @@
-"""A directory authority: it tests that relays are reachable, measures their bandwidth, and votes."""
+"""A directory authority, which tests that relays are reachable, measures their bandwidth, and votes."""
 
 from lanternfish.directory.authority.authority import Authority
 

@@ -1,7 +1,8 @@
-"""An authority's parts, put together, and how it votes for a change in the set of authorities.
+"""Assembles the components of a directory authority, and handles changes to the set of authorities.
 
-Operators replace an authority by restarting the others with the new network file. Each remembers the network
-file that it began with, so it can still check its old lists, and votes for the new one until a majority does.
+To replace an authority, the operators restart the other authorities with a new network file. Each authority
+remembers the network file that it first ran with, so that it can still verify its old consensuses, and votes
+for the new file until a majority has done so.
 """
 
 from typing import Any
@@ -22,6 +23,8 @@ SAVED_NETWORKS_KEY = "first-network"
 
 
 class Authority:
+    """One directory authority, which probes relays, votes on the consensus, and serves the consensus."""
+
     def __init__(
         self,
         host: Host,
@@ -61,13 +64,14 @@ class Authority:
         except Malformed:
             first = latest = self._configured_network
         if not _can_succeed(self._configured_network, latest):
-            first = self._configured_network  # this is a different network, not a successor
+            # The configured network file describes an unrelated network, not a successor.
+            first = self._configured_network
         host.remember(SAVED_NETWORKS_KEY, first.encode() + self._configured_network.encode())
         return first
 
     def _successor(self) -> Network | None:
         consensus = self.directory_client.consensus
-        # A file that is merely out of date must not vote the old authorities back in.
+        # An out-of-date network file must not make this authority vote for the previous set of authorities.
         past = [signed.header.network for signed in consensus.handovers]
         if self._configured_network == consensus.trusted or self._configured_network in past:
             return None
@@ -78,12 +82,19 @@ class Authority:
         return [(self._locate(member), member.key.link) for member in members if member.key != self._key]
 
     def _locate(self, member: AuthorityInfo) -> Address:
-        """An authority's address. If it has moved, the new one is used even before the vote on that."""
+        """Returns an authority's address.
+
+        If the network file gives a new address, that address is used even before the authorities have voted
+        for it.
+        """
         seat = self._configured_network.seat(member.key) if self._successor() else None
         return member.address if seat is None else self._configured_network.authorities[seat].address
 
 
 def _can_succeed(new: Network, old: Network) -> bool:
-    """Whether enough authorities stay to be a majority of both networks: newcomers lack the old lists."""
+    """Whether enough authorities remain to be a majority of both the old and the new network.
+
+    That is required because new authorities do not have the old consensuses.
+    """
     staying = sum(old.seat(member.key) is not None for member in new.authorities)
     return new.testing == old.testing and staying >= max(new.majority, old.majority)

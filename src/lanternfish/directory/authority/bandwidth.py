@@ -1,10 +1,12 @@
-"""Measures relays' uplinks, so that claiming bandwidth does not attract traffic.
+"""Measures relays' upload bandwidth, so that a relay cannot attract traffic by overstating it.
 
-The authority asks for a packet train: a tenth of a second of cells at the claimed rate. No relay can make
-them arrive faster than its link carries them. The train goes ahead of the relay's bulk circuits, so a busy
-relay shows its whole uplink. Bad luck only ever slows a train, so the best of a few counts, with some slack.
+The authority asks the relay for a packet train: a tenth of a second of cells at the claimed rate. A relay
+cannot make those cells arrive faster than its link carries them. The train has priority over the relay's bulk
+circuits, so even a busy relay shows its whole uplink. Interference can only slow a train, so the best of
+several trains counts, with some tolerance.
 
-A relay knows that a train is a test, so this is only an upper limit. The `scanner` package sets another.
+A relay knows that a train is a test, so the result is only an upper limit on the relay's weight. The
+`scanner` package sets a second limit, from circuits that the relay cannot recognise as tests.
 """
 
 import math
@@ -19,25 +21,32 @@ from lanternfish.host import Host, Timer
 from lanternfish.link import WIRE_BYTES, Kind, Link
 from lanternfish.wire import Address
 
-TRAIN_TIMEOUT_S = 0.4  # beyond the link's round trip, and again while the train is late
-MAX_TRAIN_WAIT_S = 2.0
-CLAIM_TOLERANCE_FACTOR = 1.5  # a claim is believed up to this many times what was seen
+# The authority waits one round trip plus this long for a packet train, and then checks again at this
+# interval.
+TRAIN_TIMEOUT_S = 0.4
+MAX_TRAIN_WAIT_S = 2.0  # The authority stops waiting for a packet train after this long.
+# A relay's claimed bandwidth is accepted up to this multiple of the measured rate.
+CLAIM_TOLERANCE_FACTOR = 1.5
 
-# A train that nearly fills our own downlink shows only that the relay is at least that fast.
+# A packet train that uses more than this fraction of the authority's own downlink shows only that the relay
+# is at least that fast. The relay's claim then gets the larger tolerance below.
 DOWNLINK_SATURATION_FRACTION = 0.6
 SATURATED_CLAIM_TOLERANCE_FACTOR = 4
 
 MAX_UNMEASURED_BACKLOG = (
-    64  # of relays that have had no turn yet. Beyond it they are listed without waiting for one
+    # When more relays than this are waiting for their first measurement, new relays are listed without
+    # waiting for one.
+    64
 )
-MIN_RATED_BYTES_PER_S = 8_000
+MIN_RATED_BYTES_PER_S = 8_000  # No relay is rated lower than this, however slow its measurements.
 RATING_HYSTERESIS_FACTOR = (
-    1.25  # a rating changes only by more than this factor, which keeps differences small
+    # A relay's bandwidth rating changes only by more than this factor, which keeps consensus diffs small.
+    1.25
 )
 
 
 class PacketTrain:
-    """Times the cells of one train as they arrive."""
+    """Measures the arrival rate of the burst of cells that a relay sends for a bandwidth test."""
 
     def __init__(self) -> None:
         self._cells = 0
@@ -50,30 +59,33 @@ class PacketTrain:
         self._last = now
 
     def on_link_lost(self, now: float) -> None:
-        """Does nothing: the cells that arrived before the loss still count."""
+        """Does nothing, because the cells that arrived before the link was lost still count."""
 
     def has_ended(self, now: float) -> bool:
         return self._cells > 0 and now > self._last + TRAIN_DURATION_S
 
     @property
     def rate(self) -> float:
-        # A few cells in a clump prove nothing, as many shapers let a burst through.
+        # The measured duration has a lower bound, because many traffic shapers let a short burst through at
+        # more than the sustained rate.
         return max(0, self._cells - 1) * WIRE_BYTES / max(self._last - self._first, TRAIN_DURATION_S / 2)
 
 
 class BandwidthRating:
-    """What one relay has shown that it can send."""
+    """The state of one relay's bandwidth measurement: its claim, and its best result in this round."""
 
     timer: Timer
 
     def __init__(self, address: Address, key: bytes, history_entry: RelayHistoryEntry) -> None:
         self.address, self.key, self.history_entry = address, key, history_entry
         self.claim = history_entry.burst
-        self.best = 0.0  # the best rate in this round of attempts
+        self.best = 0.0  # The highest rate measured in the current round of attempts.
         self.attempts = 0
 
 
 class BandwidthScanner:
+    """Schedules packet trains for all relays within a bandwidth budget, and rates each relay by them."""
+
     def __init__(
         self,
         host: Host,
@@ -82,12 +94,18 @@ class BandwidthScanner:
         bandwidth: float,
         sign_credential: Callable[[bytes], bytes],
     ) -> None:
-        """`bandwidth` is that of our downlink. `sign_credential` identifies us to a relay."""
+        """`bandwidth` is the authority's own downlink rate.
+
+        `sign_credential` takes a relay's key, and returns the signature by which the authority identifies
+        itself to that relay.
+        """
         self._link_to = link_to
         self._signed_credential = sign_credential
         self._host, self._periods, self._bandwidth = host, periods, bandwidth
         self._budget = min(periods.measure_budget, bandwidth / 3)
-        self._newcomers: deque[BandwidthRating] = deque()  # each rating is in at most one of these, once
+        # Relays that are due for a measurement wait in one of these two queues, at most once. Relays that
+        # have never been measured go first.
+        self._newcomers: deque[BandwidthRating] = deque()
         self._others: deque[BandwidthRating] = deque()
         self._rated: dict[BandwidthRating, None] = {}
         self._free_at = -math.inf
@@ -103,8 +121,8 @@ class BandwidthScanner:
     def add(self, rating: BandwidthRating, now: float) -> None:
         self._rated[rating] = None
         rating.timer = self._host.timer(lambda now: self._enqueue(rating, now))
-        # The other authorities have just met the same relay. Trains sent at once would slow each other, so we
-        # wait a random time.
+        # The other authorities have just admitted the same relay. Simultaneous packet trains would slow each
+        # other, so each authority waits for a random time.
         wait = self._periods.remeasure if rating.history_entry.burst else self._periods.retry
         rating.timer.set(now + self._host.random.uniform(0, wait))
 
@@ -130,7 +148,8 @@ class BandwidthScanner:
             return
         rating, train = queue.popleft(), PacketTrain()
         link = self._link_to(rating.address, rating.key, now)
-        if link is None:  # an outbound-only relay without a link sends nothing, like a silent one
+        # An outbound-only relay that has no link to this authority is treated as a relay that sent nothing.
+        if link is None:
             self._record_measurement(rating, 0, now)
             self._timer.set(now)
             return
@@ -163,11 +182,13 @@ class BandwidthScanner:
         shown = rating.best * (SATURATED_CLAIM_TOLERANCE_FACTOR if at_our_limit else CLAIM_TOLERANCE_FACTOR)
         passed = at_our_limit or shown >= rating.claim
         if not passed and rating.attempts < MAX_TRAIN_ATTEMPTS:
-            # Another authority's train may have been in the way, and it will try again too.
+            # The measurement is retried after a random delay, because another authority's packet train may
+            # have interfered, and that authority will retry too.
             rating.timer.set(now + self._host.random.uniform(0, self._periods.retry * 2**rating.attempts))
             return
         before = rating.history_entry.burst
-        # One bad round costs at most half, but a relay that stops sending trains keeps on falling.
+        # One bad round of measurements lowers a rating by at most half, but the rating of a relay that stops
+        # sending packet trains keeps falling.
         proven = round(min(rating.claim, max(shown, before / 2, MIN_RATED_BYTES_PER_S)))
         if (
             proven == rating.claim

@@ -1,7 +1,7 @@
-"""Carries signed votes and signatures between the authorities, and notices if our clock is not theirs.
+"""Sends signed votes and consensus signatures between the authorities, and detects clock skew.
 
-There are no acknowledgements: everything is simply sent a few times within a step. Links do not name their
-initiator, so each message is signed by its sender, for one receiver.
+There are no acknowledgements: each message is sent several times within one voting step. A link does not
+authenticate its initiator, so the sender signs each message for one specific receiver.
 """
 
 import hashlib
@@ -20,20 +20,26 @@ from lanternfish.host import Host, ignore, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-COPIES_PER_MESSAGE = 4
-RESEND_SPAN_STEP_FRACTION = 0.65  # of a step
+COPIES_PER_MESSAGE = 4  # Each vote or signature is sent this many times, because nothing is acknowledged.
+RESEND_SPAN_STEP_FRACTION = 0.65  # All copies of a message are sent within this fraction of a voting step.
 GOSSIP_QUEUE_WEIGHT = (
-    1000  # the flow queue's weight against each node being served, since a late vote is useless
+    # The fair-queueing weight of messages between authorities, relative to each client being served. The
+    # weight is high because a late vote is useless.
+    1000
 )
 FRAGMENT_SIZE = 1000
-MAX_FRAGMENTS = 97  # room for a vote with the most changes
-MAX_PARTIAL_MESSAGES_PER_SENDER = 32  # partly received messages from one sender; then its oldest is forgotten
+MAX_FRAGMENTS = 97  # Enough fragments for a vote that contains the maximum number of changes.
+# When one authority has more partly received messages than this, the oldest is discarded.
+MAX_PARTIAL_MESSAGES_PER_SENDER = 32
 CLOCK_WARNING_INTERVAL_S = 600.0
 
 
 @dataclass(frozen=True, slots=True)
 class SignedMessage:
-    """An authority's vote, or its signature of a list. The latter has no body: each computes the list."""
+    """An authority's signed vote, or its signature of a consensus.
+
+    A consensus signature has an empty body, because each authority computes the consensus itself.
+    """
 
     subject: SignatureSubject
     serial: int
@@ -47,6 +53,8 @@ class SignedMessage:
 
 
 class Gossip:
+    """Broadcasts an authority's signed messages in fragments, and reassembles those of the others."""
+
     def __init__(
         self,
         host: Host,
@@ -60,15 +68,16 @@ class Gossip:
         self._host, self._links, self._directory_client, self._secret = host, links, directory_client, secret
         self._locate = locate
         self._verifier = RateLimitedVerifier()
-        self._fragments: dict[int, dict[bytes, dict[int, bytes]]] = {}  # by sender, label and number
-        self._clock_offsets: dict[
-            int, tuple[float, float]
-        ] = {}  # how far our clock leads each sender's, and when
+        # Received message fragments, keyed by sender, then by message label, then by fragment number.
+        self._fragments: dict[int, dict[bytes, dict[int, bytes]]] = {}
+        # For each other authority: how many seconds our clock is ahead of its clock, and when that was
+        # measured.
+        self._clock_offsets: dict[int, tuple[float, float]] = {}
         self._clock_reported_at = -CLOCK_WARNING_INTERVAL_S
         listen(host, links, MessageType.GOSSIP, self._on_message)
 
     def broadcast(self, signed_message: SignedMessage, now: float) -> None:
-        """Sends a signed message to every authority but its author."""
+        """Sends a signed message to every authority except the message's author."""
         network = self._directory_client.network
         sender = network.seat(self._secret.public)
         if sender is None:
@@ -104,7 +113,7 @@ class Gossip:
             )
 
     def clock_skew_warning(self, now: float) -> str | None:
-        """Advice for the operator, now and then, if most of the authorities disagree with our clock."""
+        """Returns a rate-limited warning if most other authorities' clocks disagree with ours."""
         periods = self._directory_client.periods
         leads = [lead for lead, then in self._clock_offsets.values() if now - then < 2 * periods.consensus]
         lead = median([0, *leads]) if len(leads) >= self._directory_client.network.majority else 0
@@ -130,7 +139,7 @@ class Gossip:
             raise Malformed("no such seat, subject or fragment")
         unfinished = self._fragments.setdefault(sender, {})
         if our_seat is None or number in unfinished.get(label, ()):
-            return  # a duplicate
+            return  # The fragment is a duplicate, or this node is no longer an authority.
         key, addressed = (
             network.authorities[sender].key,
             _bytes_to_sign(network.authorities[our_seat], content),

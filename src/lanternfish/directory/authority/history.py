@@ -1,8 +1,8 @@
-"""What an authority has seen of each relay. It outlasts the relay's outages, and the authority's restarts.
+"""An authority's record of each relay's uptime and bandwidth, kept across outages and restarts.
 
-A relay's service is like Tor's weighted uptime: it grows while we vouch for the relay, and shrinks faster
-while we do not. So a night's outage does not stop a relay from becoming a guard, but an operator cannot age
-many keys in turn, and bring back the one that suits the ring.
+Uptime is weighted, as in Tor: it grows while the authority votes for the relay, and shrinks faster while the
+authority does not. An overnight outage therefore does not stop a relay from becoming a guard. But an operator
+cannot age many keys in turn, and then bring back the key that has a useful position on the hash ring.
 """
 
 import struct
@@ -16,23 +16,31 @@ from lanternfish.host import Host
 SAVED_HISTORY_KEY = "relay-history"
 SAVE_INTERVAL_S = HOUR
 MAX_WEIGHTED_UPTIME_S = 8 * DAY
-DOWNTIME_PENALTY_FACTOR = 4  # an absence costs this many times its length in service
-FORGET_BELOW_UPTIME_S = -HOUR  # a relay is forgotten when its service falls to this
-MAX_ABSENT_RELAYS = MAX_RELAYS  # beyond it, those with the least service are forgotten
+# Each second of downtime removes this many seconds from a relay's weighted uptime.
+DOWNTIME_PENALTY_FACTOR = 4
+FORGET_BELOW_UPTIME_S = -HOUR  # An absent relay is forgotten when its weighted uptime falls below this value.
+# When more relays than this are absent, those with the lowest weighted uptime are forgotten.
+MAX_ABSENT_RELAYS = MAX_RELAYS
 
 _ENTRY = struct.Struct(">32siII")
 
 
 @dataclass(slots=True)
 class RelayHistoryEntry:
-    weighted_uptime: float = 0  # in seconds
-    burst: int = 0  # the highest capacity that its trains support, or 0 before the first
-    sustained: int = 0  # the same, by the scanner's trials
+    """One relay's weighted uptime and measured capacities, as one authority has seen them."""
+
+    weighted_uptime: float = 0  # Seconds of uptime, minus the penalties for downtime.
+    # The capacity shown by the relay's packet trains, in bytes per second, or 0 if unmeasured.
+    burst: int = 0
+    # The capacity shown by the scanner's test downloads, in bytes per second, or 0 if unmeasured.
+    sustained: int = 0
 
 
 class RelayHistory:
+    """Keeps every relay's weighted uptime up to date, and saves the history periodically."""
+
     def __init__(self, host: Host, periods: Periods, serving: Container[bytes], now: float) -> None:
-        """`serving` has the keys of the relays that we vouch for at any moment."""
+        """`serving` is a live view of the keys of the relays that this authority currently votes for."""
         self._host, self._interval, self._serving = host, periods.probe, serving
         saved = _ENTRY.iter_unpack(host.recall(SAVED_HISTORY_KEY) or b"")
         self._entries = {key: RelayHistoryEntry(*figures) for key, *figures in saved}

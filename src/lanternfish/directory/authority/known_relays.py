@@ -1,4 +1,4 @@
-"""The relays that one authority vouches for, and its rules for admitting another."""
+"""The relays that one authority votes for, and the rules for admitting a new relay."""
 
 from collections import deque
 
@@ -12,29 +12,39 @@ from lanternfish.host import trim
 from lanternfish.wire import Address
 
 MAX_RELAYS_PER_MACHINE = 2
-# Each new key costs the authorities a measurement, and escapes the old key's history.
+# One machine may register only this many relays a day, because each new key costs the authorities a
+# measurement and escapes the old key's history.
 MAX_ADMISSIONS_PER_DAY = 8
 MAX_REMEMBERED_ENTRIES = (
-    100_000  # entries in the tables of sides and admissions; then the oldest is forgotten
+    # The size limit of the tables of past sides and admissions. When a table is full, its oldest entry is
+    # forgotten.
+    100_000
 )
 
 
 class KnownRelays:
-    """The admitted relays. An outbound-only relay counts against the machine that it is seen at."""
+    """The relays that an authority has admitted, with limits per machine, subnet and family.
+
+    An outbound-only relay counts against the machine that its link comes from.
+    """
 
     def __init__(self, testing: bool) -> None:
-        self.relays: dict[bytes, Relay] = {}  # by key
+        self.relays: dict[bytes, Relay] = {}  # The admitted relays, by public key.
         self._testing = testing
         self._by_owner: dict[bytes, dict[bytes, Relay]] = {}
-        self._outbound_machines: dict[bytes, bytes] = {}  # by key
-        self._sides: dict[bytes, Side] = {}  # by key; kept after the relay has been removed
-        self._admissions: dict[bytes, deque[float]] = {}  # by machine
-        self._free_readmissions: dict[tuple[bytes, Address], None] = {}  # arrivals that will not count
+        # The machine that each outbound-only relay connects from, by relay key.
+        self._outbound_machines: dict[bytes, bytes] = {}
+        # Each relay's side (download or seed), by relay key. A side is remembered after the relay is removed,
+        # so that the relay cannot switch.
+        self._sides: dict[bytes, Side] = {}
+        self._admissions: dict[bytes, deque[float]] = {}  # The times of recent admissions, by machine.
+        # The relay keys and addresses whose next admission does not count towards the daily limit.
+        self._free_readmissions: dict[tuple[bytes, Address], None] = {}
 
     def admit(self, relay: Relay, now: float, seen_at: Address | None = None) -> ListingRuling | None:
-        """Admits a relay that has just answered a probe, or updates it. Returns any refusal.
+        """Admits or updates a relay that has just answered a probe. Returns the reason if it is refused.
 
-        `seen_at` is where an outbound-only relay's link comes from.
+        `seen_at` is the source address of an outbound-only relay's link.
         """
         before, address = self.relays.get(relay.key), seen_at or relay.address
         arrives = self.is_new_or_moved(relay, seen_at)
@@ -55,9 +65,10 @@ class KnownRelays:
         return None
 
     def allow_free_readmission(self, key: bytes, address: Address) -> None:
-        """Lets a relay that has fallen silent return uncounted: once there, and once as outbound-only.
+        """Lets a relay that stopped answering return without using its daily admission quota.
 
-        A flood can silence a relay, and a few floods must not use up its admissions for the day.
+        The relay may return once at its address and once as outbound-only. An attacker can silence a relay
+        with a flood, and a few floods must not use up the relay's admissions for the day.
         """
         if (relay := self.relays.get(key)) and relay.address == address:
             self._free_readmissions[key, address] = self._free_readmissions[key, NO_ADDRESS[relay.side]] = (
@@ -66,13 +77,16 @@ class KnownRelays:
             trim(self._free_readmissions, MAX_REMEMBERED_ENTRIES)
 
     def is_new_or_moved(self, relay: Relay, seen_at: Address | None) -> bool:
-        """Whether it is new or has moved. Moves count, or a relay could move to avoid being measured."""
+        """Whether a relay is new or has changed address.
+
+        A move counts as a new admission, because a relay could otherwise keep moving to avoid being measured.
+        """
         if seen_at:
             return self._outbound_machines.get(relay.key) != machine_prefix(seen_at, self._testing)
         return relay.key not in self.relays or self.relays[relay.key].address != relay.address
 
     def add_unchecked(self, relay: Relay) -> None:
-        """Adds a relay without any check, as when a majority has listed it."""
+        """Adds a relay without the admission checks, for example because it is already in the consensus."""
         self.remove(relay.key)
         self.relays[relay.key] = relay
         for owner in ownership_groups(relay, self._testing):
@@ -90,7 +104,7 @@ class KnownRelays:
                 del self._by_owner[owner]
 
     def displaced_by(self, relay: Relay) -> list[Relay]:
-        """The relays that had this one's address and port, under another key."""
+        """Returns the admitted relays that have the same address and port as `relay`, but another key."""
         if relay.outbound_only:
             return []
         neighbours = self._by_owner.get(ownership_groups(relay, self._testing)[0], {}).values()
@@ -116,7 +130,7 @@ class KnownRelays:
         return [other for other in self._by_owner.get(owner, {}).values() if other.key != but.key]
 
     def _others_at(self, address: Address, relay: Relay) -> int:
-        """How many other relays are on the machine that has this address."""
+        """Counts the other admitted relays on the machine that has the given address."""
         where = machine_prefix(address, self._testing)
         in_subnet = self._owned_by(subnet_group(address, self._testing), relay)
         machines = [machine_prefix(each, self._testing) for other in in_subnet for each in other.addresses]
@@ -130,12 +144,13 @@ class KnownRelays:
 
     def _count_admission(self, address: Address, now: float) -> None:
         if self._testing:
-            return  # a limit for each day would stop tests from restarting relays
+            # On a testing network there is no daily limit, which would stop tests from restarting relays.
+            return
         where = machine_prefix(address, self._testing)
         self._admissions.setdefault(where, deque(maxlen=MAX_ADMISSIONS_PER_DAY)).append(now)
         trim(self._admissions, MAX_REMEMBERED_ENTRIES)
 
 
 def _checked_fields(relay: Relay) -> tuple[object, ...]:
-    """The parts of a record that the rules for admission look at."""
+    """Returns the fields of a relay's record that the admission rules depend on."""
     return relay.addresses, relay.family, relay.side

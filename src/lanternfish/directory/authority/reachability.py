@@ -1,15 +1,16 @@
-"""Tests which relays are reachable at their addresses, and so get this authority's vote.
+"""Tests which relays are reachable at their addresses. The authority votes only for those relays.
 
-A KNOCK proves nothing. The authority first calls the address from a fresh port, which shows that strangers
-can reach it. It then opens a link of its own to that address and key, sends probes, and believes only what
-comes back over that link. It calls again every few probes, in case a firewall has appeared.
+A relay asks to be listed by sending KNOCK, which proves nothing. The authority first sends a call to the
+relay's address from a fresh port, which shows that strangers can reach the relay. The authority then opens
+its own link to that address and key, sends probes, and trusts only the answers on that link. The call is
+repeated every few probes, in case a firewall has appeared.
 
-A relay that cannot be called may apply as outbound-only. It is then probed over the standing link that it
-has opened to the authority, and on which it has proved its key. Its answer repeats a nonce from the probe,
-which shows that the relay still receives at the address that it is counted against.
+A relay that cannot be called may apply as outbound-only. It is then probed over the standing link that it has
+opened to the authority, on which it has proved its key. Its answer repeats a nonce from the probe, which
+shows that the relay still receives packets at the address that it is counted against.
 
-Silence is counted in unanswered calls and probes, not in seconds, and only while somebody else is heard. So
-an authority that was paused or cut off does not blame the relays.
+A relay's silence is counted in unanswered calls and probes, not in seconds, and only while the authority
+hears from some other node. An authority that was paused or disconnected therefore does not blame the relays.
 """
 
 import math
@@ -43,47 +44,59 @@ from lanternfish.host import Host, Timer, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-MAX_LISTED_BYTES_PER_S = (
-    250_000_000 // 8
-)  # however fast a relay is, it should not see more of the network than this
+# The cap on a relay's listed capacity, so that no single relay sees too much of the network's traffic.
+MAX_LISTED_BYTES_PER_S = 250_000_000 // 8
 
-# Candidates are relays that have knocked and are not yet admitted. Beyond either limit, knocks are refused.
+# A candidate is a relay that has asked to be listed and is not yet admitted. Further requests are refused at
+# either of these limits.
 MAX_CANDIDATES = 4096
 MAX_CANDIDATES_PER_MACHINE = 4
 MAX_CANDIDATE_MISSED_PROBES = 6
 PROBES_PER_CALL = 5
-MAX_REMEMBERED_RULINGS = 4096  # then the oldest is forgotten
+MAX_REMEMBERED_RULINGS = 4096  # When more refusals than this are remembered, the oldest is forgotten.
+# The fraction of probes that are answered is averaged over about this many probes.
 ANSWER_RATE_WINDOW_PROBES = 32
 OVERLOADED_CPU_FRACTION = 0.9
 BACKLOG_PROBE_SLOWDOWN_FACTOR = (
-    2.5  # any slower, and relays would think that we had forgotten them, and knock
+    # While the authority's uplink is backlogged, probes are this many times less frequent. With a larger
+    # factor, relays would conclude that the authority had forgotten them, and would register again.
+    2.5
 )
-MAX_IPV6_MISSED_PROBES = 5  # the second address gets one try with each routine probe
+# A relay's IPv6 address is probed once with each routine probe, and is delisted after this many misses.
+MAX_IPV6_MISSED_PROBES = 5
 IPV6_BACKOFF_PROBES = (
-    16  # after this many misses, only one probe in this many: it may be a stranger's address
+    # After this many misses, an IPv6 address is tried only once in this many probes, because the address may
+    # belong to an uninvolved third party.
+    16
 )
 
 
 class ProbeTarget:
-    """The probing of one key at one address."""
+    """The state of an authority's probing of one relay key at one address."""
 
     timer: Timer
 
     def __init__(self, key: bytes, address: Address, credential: bytes, now: float) -> None:
         self.key, self.address, self.credential = key, address, credential
-        self.rating: BandwidthRating | None = None  # only while it is admitted
+        # The relay's bandwidth measurement, which exists only while the relay is admitted.
+        self.rating: BandwidthRating | None = None
         self.link: Link | None = None
         self.link6: Link | None = None
-        self.address6: Address | None = None  # as claimed
+        # The IPv6 address that the relay claims, which may not be verified yet.
+        self.address6: Address | None = None
         self.misses = 0
-        self.probes_before_call = 0  # the answered probes that may pass before the next call
+        # The number of answered probes left before the authority must call the relay from a fresh port again.
+        self.probes_before_call = 0
         self.misses6 = MAX_IPV6_MISSED_PROBES
-        self.since = now  # when it was admitted
-        self.candidate: bytes | None = None  # the machine that knocked, until the relay is admitted
+        self.since = now  # The time at which the relay was admitted.
+        # The machine that asked for this relay to be listed, or None once the relay is admitted.
+        self.candidate: bytes | None = None
         self.outbound_only = address in NO_ADDRESS.values()
-        self.subnet: bytes | None = None  # where an outbound-only relay was last seen
-        self.nonce = b""  # what an outbound-only relay must repeat; empty while no probe is unanswered
-        self.nonce_sent_to: tuple[Link, Address] | None = None  # the answer counts only from there
+        self.subnet: bytes | None = None  # The subnet from which an outbound-only relay last connected.
+        # The nonce that an outbound-only relay must echo. It is empty while no probe is outstanding.
+        self.nonce = b""
+        # The link and address to which the nonce was sent. An answer from anywhere else is ignored.
+        self.nonce_sent_to: tuple[Link, Address] | None = None
 
     @property
     def call_is_due(self) -> bool:
@@ -91,6 +104,8 @@ class ProbeTarget:
 
 
 class ReachabilityTester:
+    """Handles relays' requests to be listed, probes the relays, and produces the authority's vote."""
+
     def __init__(
         self,
         host: Host,
@@ -112,7 +127,8 @@ class ReachabilityTester:
             host, self._link_to, self._periods, bandwidth, self._signed_credential
         )
         self._targets: dict[tuple[bytes, Address], ProbeTarget] = {}
-        self._candidates: Counter[bytes] = Counter()  # by machine
+        # The number of relays waiting for admission, by machine.
+        self._candidates: Counter[bytes] = Counter()
         self._rulings: dict[tuple[bytes, Address], ListingRuling] = {}
         self._probe_listed_relays(now)
         directory_client.listeners.append(self._probe_listed_relays)
@@ -121,6 +137,7 @@ class ReachabilityTester:
         listen(host, links, MessageType.DESCRIPTION, self._on_description)
 
     def opinion(self, now: float) -> Records:
+        """Returns the encoded records of the relays that this authority wants in the next consensus."""
         records = []
         for key, relay in self._known_relays.relays.items():
             target, listed = self._targets[key, relay.address], self._listed(key)
@@ -136,9 +153,10 @@ class ReachabilityTester:
         return tuple(sorted(records))
 
     def _with_rated_capacity(self, relay: Relay, rating: BandwidthRating, listed: Relay | None) -> Relay:
-        """The relay with our verdicts on its capacity and stability.
+        """Returns the relay's record with the capacity and stable flag that this authority assigns.
 
-        A new network cannot wait for days, so it trusts the relays that have served for half of its life.
+        A new network cannot wait days for stable relays, so a relay also counts as stable if it has been up
+        for half of the network's lifetime.
         """
         history_entry, header = rating.history_entry, self._directory_client.consensus.header
         service = max(0, history_entry.weighted_uptime)
@@ -151,7 +169,7 @@ class ReachabilityTester:
         return replace(relay, capacity=capacity, stable=stable)
 
     def note_inbound_traffic(self, now: float) -> None:
-        """Notes that somebody reached us, which shows that our own network works."""
+        """Records that a packet reached the authority, which shows that its own connection works."""
         self._heard_at = now
 
     def status(self, now: float) -> dict[str, Any]:
@@ -161,9 +179,9 @@ class ReachabilityTester:
         return self._directory_client.current.find(relay_id(key)) if self._directory_client.current else None
 
     def _probe_listed_relays(self, now: float) -> None:
-        """Starts probing listed relays that we do not know, as after a restart.
+        """Starts probing the relays in the consensus that the authority does not know, as after a restart.
 
-        Meanwhile they count as alive.
+        Those relays count as reachable until their probes fail.
         """
         listed = self._directory_client.current
         for relay in listed.relays + listed.outbound if listed else ():
@@ -198,7 +216,8 @@ class ReachabilityTester:
         where = machine_prefix(source if is_outbound else address, self._testing)
         if not self._testing and not is_public(source if is_outbound else address):
             return ListingRuling.PRIVATE
-        # Otherwise anybody could aim our handshakes at a stranger.
+        # The request must come from the address that it names. Otherwise anybody could direct the authority's
+        # handshakes at a third party.
         if address[0] != source[0] and where != machine_prefix(source, self._testing):
             return ListingRuling.WRONG_ADDRESS
         if not self._is_of_our_family(source):
@@ -213,17 +232,17 @@ class ReachabilityTester:
             target.candidate = where
             self._candidates[where] += 1
             target.timer.set(now)
-        # Whoever shares the relay's address can knock in its name, so while we are overloaded a knock must
-        # not hasten probes that the relay might miss.
+        # Anybody who shares a relay's address can send KNOCK in the relay's name. While the authority is
+        # overloaded, a KNOCK therefore must not bring forward probes that the relay might miss.
         if target.candidate or not self._is_overloaded():
             target.timer.set_by(now + self._periods.retry)
         return self._rulings.get((key, address), ListingRuling.CHECKING)
 
     def _is_of_our_family(self, address: Address) -> bool:
-        """Whether the address is of the family, IPv4 or IPv6, in which this network's relays call each other.
+        """Whether an address is in the IP version that this network's relays use to reach each other.
 
-        Our second address is for users. Relays could not call a relay there, and IPv6 addresses are so cheap
-        that the limit for each machine would not hold anybody back.
+        An authority's second address is only for users. Other relays could not reach a relay in that IP
+        version, and IPv6 addresses are so cheap that the limit on relays per machine would have no effect.
         """
         return is_ipv6(address) == is_ipv6(self._directory_client.network.authorities[0].address)
 
@@ -253,15 +272,17 @@ class ReachabilityTester:
                 target.probes_before_call = PROBES_PER_CALL
                 target.timer.set(now)
 
-        target.link = None  # until the call is answered, nothing that comes over the link counts
-        with suppress(Malformed):  # a key that no relay can have is simply never called
+        # Answers on the existing link are ignored until the relay has answered the call from a fresh port.
+        target.link = None
+        with suppress(Malformed):  # If the relay's key is cryptographically invalid, no call is sent.
             self.calls.call(target.address, call_secret(self._link_key, target.key), answered)
 
     def _send_probe(self, target: ProbeTarget, seat: int, now: float) -> None:
         probe = bytes([seat]) + target.credential + self._directory_client.consensus.serial.to_bytes(8)
         target.link = self._link_to(target.address, target.key, now)
         if target.link:
-            # A nonce that was heard at one address must not vouch for another, so each gets its own.
+            # Each address gets its own nonce, so that a nonce received at one address cannot prove that the
+            # relay is at another.
             destination = target.link, target.link.address
             if target.outbound_only and (not target.nonce or destination != target.nonce_sent_to):
                 target.nonce, target.nonce_sent_to = (
@@ -286,13 +307,14 @@ class ReachabilityTester:
         return self._links.connect(address, key, now)
 
     def _note_outcome(self, target: ProbeTarget, answered: bool) -> None:
-        if target.misses == 1 and not target.candidate:  # only a relay that answered its last probe counts
+        # Only relays that answered their previous probe count towards the overall answer rate.
+        if target.misses == 1 and not target.candidate:
             self._answer_rate += (answered - self._answer_rate) / ANSWER_RATE_WINDOW_PROBES
 
     def _is_overloaded(self) -> bool:
-        """Whether we are overloaded or most probes fail.
+        """Whether the authority is overloaded, or most of its probes are failing.
 
-        The trouble is then ours, and retries would add to it.
+        The fault is then probably the authority's own, and fast retries would make it worse.
         """
         return (
             self._is_uplink_backlogged()
@@ -304,9 +326,10 @@ class ReachabilityTester:
         return self._links.uplink.backlog_s > self._periods.retry / 4
 
     def _interval(self) -> float:
-        """The time between routine probes.
+        """Returns the seconds between routine probes of one relay.
 
-        Each probe brings a request for the list, so it is longer while our uplink is behind.
+        The interval is longer while the authority's uplink is backlogged, because each probe makes the relay
+        request the consensus.
         """
         slower = BACKLOG_PROBE_SLOWDOWN_FACTOR if self._is_uplink_backlogged() else 1
         return self._periods.probe * self._periods.slowdown_factor(len(self._targets)) * slower
@@ -329,14 +352,18 @@ class ReachabilityTester:
             target.nonce = b""
         self._note_outcome(target, answered=True)
         target.misses = 0
-        if not target.call_is_due:  # otherwise unasked descriptions could put the call off for ever
+        # A due call is not rescheduled, or a relay could postpone it for ever by sending unsolicited
+        # descriptions.
+        if not target.call_is_due:
             target.probes_before_call -= not target.outbound_only
             target.timer.set(now + self._interval() * self._host.random.uniform(0.9, 1))
         if relay is None:
-            self._stop_vouching(target, ListingRuling.CHECKING)  # it is leaving
+            # An empty description means that the relay is shutting down.
+            self._stop_vouching(target, ListingRuling.CHECKING)
             return
         if target.outbound_only:
-            # Never the subnet of a testing network, whose port would differ for each authority.
+            # The real subnet is recorded even on a testing network. A testing subnet includes the source
+            # port, which would differ for each authority.
             target.subnet = subnet(link.address, testing=False)
             self._admit_or_update(target, relay, now, seen_at=link.address)
             return
@@ -360,9 +387,8 @@ class ReachabilityTester:
         if relay == before and not self._known_relays.is_new_or_moved(relay, seen_at):
             return
         if relay.outbound_only and before and not before.outbound_only:
-            self._stop_vouching(
-                target, ListingRuling.CHECKING
-            )  # a relay that we can call is of more use that way
+            # A relay that is already admitted as reachable is more useful that way than as outbound-only.
+            self._stop_vouching(target, ListingRuling.CHECKING)
             return
         for other in self._known_relays.displaced_by(relay):
             self._stop_vouching(self._targets[other.key, other.address], ListingRuling.UNREACHABLE)
@@ -384,7 +410,9 @@ class ReachabilityTester:
     def _rate(self, target: ProbeTarget, relay: Relay, now: float) -> None:
         if target.rating is None:
             listed, history_entry = self._listed(relay.key), self.history[relay.key]
-            if listed and not history_entry.burst:  # we have lost our history, or the others were quicker
+            # The relay is listed but unmeasured here, so either the history was lost or the other authorities
+            # measured the relay first. Start from the values in the consensus.
+            if listed and not history_entry.burst:
                 history_entry.burst = listed.capacity
                 history_entry.weighted_uptime = max(
                     history_entry.weighted_uptime, self._periods.stable_after * listed.stable
@@ -399,9 +427,10 @@ class ReachabilityTester:
         return bytes([seat or 0]) + self._secret.sign(credential(key))
 
     def _stop_vouching(self, target: ProbeTarget, ruling: ListingRuling) -> None:
-        """Stops vouching for a relay.
+        """Stops voting for a relay.
 
-        We go on probing it while it is listed, or `_probe_listed_relays` would add it again.
+        The relay is still probed while it is in the consensus, because `_probe_listed_relays` would otherwise
+        admit it again.
         """
         name = target.key, target.address
         enrolled, listed = self._known_relays.relays.get(target.key), self._listed(target.key)

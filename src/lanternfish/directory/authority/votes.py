@@ -1,11 +1,11 @@
-"""Votes, and the pure function that merges them into the next list.
+"""The format of an authority's vote, and the pure function that merges votes into the next consensus.
 
-Every seat has an opinion on every relay: its vote, or else the previous list, which an absent authority is
-taken to repeat. Facts need a majority of all seats and numbers are their median. So whatever a minority
-says, or fails to say, the outcome lies between the opinions of honest authorities.
+Every authority has an opinion on every relay. That opinion is its vote, or the previous consensus if the
+authority did not vote. Facts need a majority of all authorities, and numbers are their median. Whatever a
+minority says or omits, the outcome therefore lies between the opinions of honest authorities.
 
-Flags and extensions are merged without regard to their meaning, so authorities of different versions still
-make the same list.
+Flags and extensions are merged without interpreting them, so authorities that run different versions still
+compute the same consensus.
 """
 
 import hashlib
@@ -45,19 +45,22 @@ from lanternfish.directory.shared_random import VALUE_SIZE, SharedRandom
 from lanternfish.directory.versions import NO_ADVICE, UpgradeAdvice
 from lanternfish.wire import NO_EXTENSIONS, Address, Extensions, Malformed, Reader
 
-MAX_CHANGES_PER_VOTE = 480  # in one vote, to keep it small. The rest wait for the next
+# One vote changes at most this many relay records, to keep it small. Further changes wait for the next vote.
+MAX_CHANGES_PER_VOTE = 480
 
 T = TypeVar("T", bound=Hashable)
 
 
 @dataclass(frozen=True, slots=True)
 class Vote:
-    records: Records = field(repr=False)  # the relays that the voter vouches for
-    reveal: bytes  # the randomness that it committed to in the previous list
+    """One authority's proposal for the next consensus, with its contribution to the shared random value."""
+
+    records: Records = field(repr=False)  # The records of the relays that the voting authority wants listed.
+    reveal: bytes  # The random bytes that the authority committed to in the previous consensus.
     commitment: bytes
     successor: Network | None = None
     advice: UpgradeAdvice = NO_ADVICE
-    extensions: Extensions = NO_EXTENSIONS  # for the header
+    extensions: Extensions = NO_EXTENSIONS  # Proposed extension fields for the consensus header.
 
     def encode(self, base: Consensus) -> bytes:
         start = base.serial.to_bytes(8) + base.header.digest + self.reveal + self.commitment
@@ -82,10 +85,10 @@ class Vote:
 
 
 def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
-    """Cuts a vote down to `MAX_CHANGES_PER_VOTE`, with arrivals and departures first.
+    """Limits a vote to `MAX_CHANGES_PER_VOTE` changes, preferring relays that joined or left.
 
-    The order is new for each `serial`, but the same for every voter. An authority that is outvoted repeats
-    its opinion for ever, and such changes must not keep the others waiting.
+    The changes are chosen in an order that is different for each `serial` but the same for every authority.
+    An outvoted authority repeats its opinion for ever, and its changes must not crowd out the others.
     """
     listed, wanted = by_key(base), by_key(opinion)
     changed = [key for key in listed | wanted if listed.get(key) != wanted.get(key)]
@@ -106,13 +109,17 @@ def subnet_group(address: Address, testing: bool) -> bytes:
 
 
 def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
-    """A relay's subnets and family. Relays that share any may have one operator, so must be on one side."""
+    """Returns identifiers for a relay's subnets and family.
+
+    Relays that share any identifier may have the same operator, so they must be on the same side of the
+    network.
+    """
     subnets = [subnet_group(address, testing) for address in relay.addresses]
     return [*subnets, b"family" + relay.family] if relay.family else subnets
 
 
 def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Header, Records]:
-    """The list that follows `base`, given the votes by seat."""
+    """Computes the consensus that follows `base`, from the votes keyed by authority number."""
     network = base.trusted
     seats = range(len(network.authorities))
     listed = by_key(base.records)
@@ -170,7 +177,7 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
 
 
 def _next_shared_random(base: Consensus, votes: Mapping[int, Vote], serial: int) -> SharedRandom:
-    """Adds a shared random value, if one is due and a majority of the seats have revealed their parts."""
+    """Adds a new shared random value, if one is due and a majority have revealed their random bytes."""
     reveals = [
         vote.reveal
         for seat, vote in sorted(votes.items())
@@ -191,14 +198,16 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
     vouched = [relay for relay in vouched if relay.side is side]
     if side is None or len(vouched) < network.majority:
         return None
-    # While the authorities are still learning that a relay has moved, it keeps its old description.
+    # A relay that has moved keeps its old address and family until a majority of the authorities agree on the
+    # new ones.
     old = (incumbent.address, incumbent.family) if incumbent else None
     description = _majority_value(((relay.address, relay.family) for relay in vouched), network) or old
     protocols = _majority_value((relay.protocols for relay in vouched), network)
     protocols = protocols or (incumbent.protocols if incumbent else None)
     if description is None or protocols is None:
         return None
-    # A newcomer has no old claims to fall back on, so a cheat could have it listed without its onion key.
+    # A new relay is listed only if a majority agree on its extensions. It has no earlier record to fall back
+    # on, so one dishonest authority could otherwise have it listed without its onion key.
     if (
         not incumbent
         and _majority_value((self_declared_fields(relay).extensions for relay in vouched), network) is None
@@ -232,7 +241,10 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
 def _merge_extensions(
     old: Extensions, voted: list[Extensions], network: Network, max_size: int
 ) -> Extensions:
-    """Gives each extension the value, or the absence, that a majority vote for. Others stay as they were."""
+    """Gives each extension the value, or the absence, that a majority voted for.
+
+    An extension without a majority keeps its old value.
+    """
     merged = NO_EXTENSIONS
     for kind in sorted(set(old).union(*voted)):
         value, count = Counter(extensions.get(kind) for extensions in voted).most_common(1)[0]
@@ -244,9 +256,9 @@ def _merge_extensions(
 
 
 def _without_side_conflicts(arrivals: list[Relay], settled: list[bytes], testing: bool) -> list[bytes]:
-    """Leaves out arrivals that would put an operator on both sides.
+    """Filters out new relays that would put one operator on both the download and the seed side.
 
-    No honest authority vouches for such a pair, but two might each vouch for one of them.
+    No honest authority votes for such a pair of relays, but two authorities might each vote for one of them.
     """
     if not arrivals:
         return []

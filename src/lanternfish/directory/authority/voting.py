@@ -1,12 +1,15 @@
-"""How the authorities agree on each period's list, in three timed steps.
+"""The protocol by which the authorities agree on each period's consensus, in three timed steps.
 
-1. Each sends its signed vote to the others.
-2. Each passes on the votes that it was sent in step 1. A vote now counts only if somebody other than its
-   author passes it on, so a cheat cannot slip one to a single authority at the last moment.
-3. Each merges the votes, leaving out any authority that signed two, and sends its signature of the result.
+1. Each authority sends its signed vote to the others.
+2. Each authority forwards the votes that it received in step 1. In this step a vote counts only if an
+   authority other than its author forwards it, so a dishonest author cannot give its vote to a single
+   authority at the last moment.
+3. Each authority merges the votes, excluding any authority that signed two, and sends its signature of the
+   result.
 
-That is Dolev and Strong's broadcast for one faulty member: the honest authorities end with the same votes,
-so they sign the same list. Lost messages, wrong clocks or more cheats can only cost a period.
+This is the Dolev-Strong broadcast for one faulty member: the honest authorities end with the same votes, so
+they sign the same consensus. Lost messages, wrong clocks or further dishonest authorities can only cause a
+period to pass without a consensus.
 """
 
 import hashlib
@@ -33,14 +36,19 @@ from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
 SAVED_SERIALS_KEY = "voted-serials"
-LEGACY_SAVED_SERIAL_KEY = "last-vote"  # where earlier releases kept a single serial
-# The serials of our votes since the latest list are remembered. Beyond this many, the oldest is forgotten.
+# The saved-state key under which earlier releases stored the serial of their last vote.
+LEGACY_SAVED_SERIAL_KEY = "last-vote"
+# The authority remembers the serials of its votes since the latest consensus, up to this many. Beyond that,
+# the oldest is forgotten.
 MAX_REMEMBERED_VOTES = 1024
 FAILED_PERIODS_BEFORE_WARNING = 3
-SIGNATURE_WAIT_STEP_FRACTION = 0.5  # of a step
-FOUNDING_TIMEOUT_PERIODS = 12  # periods to wait for every authority, before founding a network without some
+# The authority waits this fraction of a voting step for the others' signatures, and then fetches the
+# consensus instead.
+SIGNATURE_WAIT_STEP_FRACTION = 0.5
+# A new network waits this many periods for all its authorities, and then starts without the missing ones.
+FOUNDING_TIMEOUT_PERIODS = 12
 EARLY_CONSENSUS_CHURN_FRACTION = (
-    0.01  # if this fraction of the relays has come or gone, the next list is made early
+    0.01  # If this fraction of the relays has joined or left, the next consensus is made ahead of schedule.
 )
 
 
@@ -49,15 +57,15 @@ def _needs_early_consensus(listed: Records, opinion: Records) -> bool:
 
 
 class VotingRound:
-    """What one authority has heard and made in one period."""
+    """The votes and signatures that one authority has received in one period, and its merged result."""
 
     def __init__(self, serial: int) -> None:
         self.serial = serial
         self.step = 0
         self.base: Consensus | None = None
-        self.heard: dict[
-            tuple[SignatureSubject, int], list[SignedMessage]
-        ] = {}  # by author; two prove equivocation
+        # Signed messages by subject and author. Two different messages under one key prove that the author
+        # equivocated.
+        self.heard: dict[tuple[SignatureSubject, int], list[SignedMessage]] = {}
         self.outcome: tuple[Header, Records] | None = None
 
     def undisputed(self, subject: SignatureSubject) -> dict[int, SignedMessage]:
@@ -67,6 +75,8 @@ class VotingRound:
 
 
 class Voting:
+    """Runs one authority's side of the three-step voting protocol, once per consensus period."""
+
     def __init__(
         self,
         host: Host,
@@ -87,13 +97,16 @@ class Voting:
         )
         self._opinion, self._successor, self._advice = opinion, successor, advice
         self._periods = directory_client.periods
-        # We must never vote twice under one serial. Keeping only the highest would ensure that, but then one
-        # vote by a clock that was a year ahead would silence us for a year.
+        # An authority must never vote twice under one serial. Remembering only the highest serial would
+        # ensure that, but one vote cast while the clock was a year ahead would then prevent voting for a
+        # year.
         stored = host.recall(SAVED_SERIALS_KEY) or host.recall(LEGACY_SAVED_SERIAL_KEY) or b""
         self._voted = [int.from_bytes(stored[at : at + 8]) for at in range(0, len(stored), 8)]
-        # We may have voted in this period before a crash that took our disk with it.
+        # The current period is skipped, because the authority may have voted in it before a crash that
+        # destroyed its disk.
         self._voted.append(self._serial(now))
-        # The rounds of this period, and of the next, which authorities with fast clocks may have begun.
+        # The voting rounds by serial: the current period's, and the next period's, which authorities with
+        # fast clocks may already have begun.
         self._voting_rounds: dict[int, VotingRound] = {}
         self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
         self._failed_periods = 0
@@ -129,7 +142,8 @@ class Voting:
                 now + step * SIGNATURE_WAIT_STEP_FRACTION,
             )
         until = self._periods.consensus if voting_round.step == 3 else voting_round.step * step
-        # We wake a millisecond late, or rounding could wake us just before the step, again and again.
+        # The timer is set one millisecond late, because rounding could otherwise make it fire repeatedly just
+        # before the next step begins.
         self._timer.set(now + until - elapsed + 0.001)
 
     def _vote(self, voting_round: VotingRound, now: float) -> None:
@@ -138,7 +152,8 @@ class Voting:
             return
         if voting_round.serial <= base.serial or voting_round.serial in self._voted:
             return
-        # With no list we may be founding the network, or have lost our disk. Only the others can say which.
+        # An authority without a consensus is either founding the network or has lost its disk. It waits for
+        # the other authorities' answers to find out which.
         if not base.serial and not self._directory_client.all_answered and now < self._found_without_all_at:
             return
         opinion = self._opinion(now)
@@ -156,10 +171,10 @@ class Voting:
         )
 
     def _next_due(self) -> int:
-        """The serial of the next list.
+        """Returns the serial at which the next consensus is due.
 
-        A cache can serve differences only from lists that it has seen, so a large network makes fewer of
-        them.
+        A large network makes consensuses less often, because a cache can serve diffs only from the
+        consensuses that it has seen.
         """
         consensus = self._directory_client.consensus
         return consensus.serial + self._periods.consensus * int(
@@ -186,7 +201,10 @@ class Voting:
             )
 
     def _fetch_missed_consensus(self, serial: int, now: float) -> None:
-        """Fetches the list if the others signed without us, or our next vote would build on an old one."""
+        """Fetches the consensus if the other authorities signed one without this authority.
+
+        Its next vote would otherwise be based on an outdated consensus.
+        """
         if self._directory_client.consensus.serial < serial:
             self._directory_client.refresh_soon(now)
 

@@ -1,10 +1,14 @@
-"""Keeps the newest relay list that a majority of the authorities signed, and never goes back.
+"""Keeps the newest consensus that a majority of the authorities signed, and never accepts an older one.
 
-It looks for a newer one in rounds. The first round asks every source at once, so that no one source can keep
-a returning node on an old list. Later rounds ask one, and the next only if that one is slow. A user's sources
-are its own guards; it turns to the authorities only with no list, a very old one, or no relay that answers.
-Whenever it does, after a silence, it tries their IPv6 addresses too, and keeps to the family that answers.
-Nothing here needs the local clock to be right to within hours.
+The client looks for a newer consensus in rounds. The first round asks every source at once, so that no single
+source can keep a returning node on an old consensus. Later rounds ask one source, and ask the next only if
+the first is slow.
+
+A user's sources are its own guards. A user asks the authorities only if it has no consensus, has a very old
+one, or gets no answer from any relay. After a round without answers, the user also tries the authorities'
+IPv6 addresses, and keeps using the IP version that answers.
+
+The local clock may be wrong by hours without affecting any of this.
 """
 
 import math
@@ -25,23 +29,32 @@ from lanternfish.wire import Address, Malformed, Reader
 
 SAVED_CONSENSUS_KEY = "relay-list"
 NEXT_SOURCE_AFTER_S = 1.0
-NEXT_LARGE_REQUEST_AFTER_S = 6.0  # a whole list comes from one source at a time, unless that one is slow
+# A full consensus is downloaded from one source at a time. Another source is added each time this many
+# seconds pass.
+NEXT_LARGE_REQUEST_AFTER_S = 6.0
 MAX_FETCH_ROUND_S = MINUTE
-MIN_ROUND_INTERVAL_S = 0.5  # between rounds, however often `refresh_soon` is called
+# Rounds of consensus requests are at least this far apart, however often `refresh_soon` is called.
+MIN_ROUND_INTERVAL_S = 0.5
 RELAY_POLL_SLOWDOWN_FACTOR = (
-    3  # relays and authorities are told of each new list, so they poll this much less often
+    # Relays and authorities are notified of each new consensus, so they poll this many times less often than
+    # users.
+    3
 )
 IDLE_POLL_SLOWDOWN_FACTOR = (
-    2  # a user who chooses no paths asks this much less often, as each round costs a handshake
+    # A user who is not building circuits polls this many times less often, because each poll costs a link
+    # handshake.
+    2
 )
 MIN_BUSY_BACKOFF_S, MAX_BUSY_BACKOFF_S = 4.0, 2 * MINUTE
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
-FALLBACK_RELAYS_ASKED = 3  # other relays that a relay asks, when an authority is too busy
-STALE_CONSENSUS_AGE_S = (
-    3 * HOUR
-)  # a first list this old is used only once the other authorities have been asked
+# When an authority is too busy to serve the consensus, a relay asks this many other relays instead.
+FALLBACK_RELAYS_ASKED = 3
+# A first consensus older than this is not used until the other authorities have been asked for a newer one.
+STALE_CONSENSUS_AGE_S = 3 * HOUR
+# A user whose consensus is older than this asks the authorities as well as its guards.
 ASK_AUTHORITIES_ABOVE_AGE_S = DAY
-CUT_OFF_AFTER_S = 10.0  # of asking, without a cell from anybody
+# The node reports that it is offline after requesting a consensus for this long without receiving any cell.
+CUT_OFF_AFTER_S = 10.0
 
 UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
@@ -49,10 +62,13 @@ UDP_BLOCKED_ADVICE = (
 )
 NO_RELAY_ANSWERS = f"no circuit can be built, as no relay answers: {UDP_BLOCKED_ADVICE}"
 
-AddressAndKey = tuple[Address, bytes]  # of a source: its address, and its key for links
+# A node's network address, and the public key with which to open a link to it.
+AddressAndKey = tuple[Address, bytes]
 
 
 class DirectoryClient:
+    """Fetches, verifies and stores the consensus, and notifies listeners when it changes."""
+
     def __init__(
         self,
         host: Host,
@@ -63,39 +79,52 @@ class DirectoryClient:
         caches: Callable[[float], list[Relay]] | None,
         authorities: Callable[[], list[AddressAndKey]] | None = None,
     ) -> None:
-        """`authorities` says where to find them, if not at the addresses that the list gives."""
+        """`caches` returns a user's guards, and is None for relays and authorities.
+
+        `authorities` overrides the authorities' addresses in the consensus.
+        """
         self.current: RelayList | None = None
-        self.listeners: list[Callable[[float], None]] = []  # told when the relays or their rings change
+        # Callbacks for when the set of relays or the order of the hash ring changes.
+        self.listeners: list[Callable[[float], None]] = []
         self.consensus = Consensus.blank(network)
-        self.on_consensus: list[Callable[[Consensus, float], None]] = []  # told of every consensus
-        self.caught_up = False  # since the start, the sources have answered or timed out
-        self.all_answered = False  # every source answered in the last round
-        self.on_answer: list[Callable[[Address, float], None]] = []  # proof that our own network works
+        # Callbacks for every new consensus, even if no relay changed.
+        self.on_consensus: list[Callable[[Consensus, float], None]] = []
+        self.caught_up = False  # Whether the sources have answered or timed out at least once since startup.
+        self.all_answered = False  # Whether every source answered in the last round of requests.
+        # Callbacks for any answer from a source, which proves that this node's own connection works.
+        self.on_answer: list[Callable[[Address, float], None]] = []
         self.periods = periods(network)
         self._host, self._links, self._caches = host, links, caches
         self._authorities = authorities or self.listed_authorities
-        self._backs_off_when_busy = authorities is None  # whether we back off from a busy authority
-        self._relays: dict[bytes, Relay] = {}  # parsed relays, by their encoded record
+        # Users and relays back off when an authority is busy. Authorities do not.
+        self._backs_off_when_busy = authorities is None
+        self._relays: dict[bytes, Relay] = {}  # A cache of parsed relays, keyed by their encoded records.
         self._saved_at = -math.inf
         self._ever_answered = False
-        self._silent_since = math.inf  # we have been asking since then, and no source has answered
+        # The time since which the client has been requesting a consensus without any answer.
+        self._silent_since = math.inf
         self._silent_for = 0.0
 
         self._requests: list[DirectoryRequest] = []
-        self._large_requests: list[DirectoryRequest] = []  # for large documents, in order of answering
+        # The requests that are fetching a large document, in the order of their first answers.
+        self._large_requests: list[DirectoryRequest] = []
         self._sources_to_try: list[AddressAndKey] = []
-        self._at_authorities: list[DirectoryRequest] = []  # a user's requests to them, in this round
-        self._answered_by: list[Address] = []  # in this round
-        self._tries_both_families = False  # likewise
+        # The requests that a user has sent to authorities in the current round.
+        self._at_authorities: list[DirectoryRequest] = []
+        # The addresses of the sources that have answered in the current round.
+        self._answered_by: list[Address] = []
+        self._tries_both_families = False  # Whether the current round tries both IPv4 and IPv6.
         self._preferred: Address | None = None
         self._in_round = self._asks_all_sources = self._other_relays_asked = False
         self._began = self._ended = self._next_source_at = -math.inf
         self._due_if_used = math.inf
-        self._authorities_at = -math.inf  # a user with guards asks no authority before this time
+        self._authorities_at = -math.inf  # A user who has guards does not ask an authority before this time.
         self._answers = self._source_count = self._silent_rounds = 0
-        self._was_refused_as_busy = False  # an authority has been too busy since the last answer
+        # Whether an authority has refused a request as too busy since the last successful answer.
+        self._was_refused_as_busy = False
         self._busy_rounds = 0
-        self._queue_length = math.inf  # in seconds, as given in the last BUSY
+        # The waiting time, in seconds, that an authority gave in its last BUSY message.
+        self._queue_length = math.inf
         self._timer = host.timer(self._advance, now)
         listen(host, links, MessageType.PART, self._on_part)
         listen(host, links, MessageType.BUSY, self._on_busy)
@@ -103,7 +132,7 @@ class DirectoryClient:
 
     @property
     def network(self) -> Network:
-        """The authorities that we trust now, who may have succeeded those of the network file."""
+        """The currently trusted authorities, which may have replaced those in the network file."""
         return self.consensus.trusted
 
     @property
@@ -112,17 +141,17 @@ class DirectoryClient:
 
     @property
     def silent_for(self) -> float:
-        """The seconds for which we have been asking for a list, without a cell from anybody."""
+        """The seconds for which the client has been requesting a consensus without receiving any cell."""
         return 0 if self._busy_rounds or self._hears_anybody() else self._silent_for
 
     @property
     def cut_off(self) -> bool:
-        """Whether nobody at all has answered for a while, as on a network that blocks UDP."""
+        """Whether no node has answered for some time, as happens on a network that blocks UDP."""
         return self.silent_for >= CUT_OFF_AFTER_S
 
     @property
     def waiting(self) -> str | None:
-        """Why there is no list to use, or no way to use it, for people."""
+        """A message for the user that says why no consensus is available or usable, or None."""
         if self.current:
             return NO_RELAY_ANSWERS if self.cut_off else self.advice.mandatory_upgrade_message
         if self.cut_off or not (self._ever_answered or self._busy_rounds):
@@ -132,15 +161,15 @@ class DirectoryClient:
         return "the directories have not signed a list yet: a majority of them must be running"
 
     def lists(self, address: Address) -> bool:
-        """Whether a relay of the current list is at that address."""
+        """Whether the current consensus lists a relay at the given address."""
         return self.current is not None and self.current.has_address(address)
 
     def lists_key(self, key: bytes) -> bool:
-        """Whether a relay of the current list has that key."""
+        """Whether the current consensus lists a relay with the given key."""
         return self.current is not None and self.current.find(relay_id(key)) is not None
 
     def retry_in(self, now: float) -> int:
-        """The seconds until it next asks for a list."""
+        """Returns the seconds until the next request for a consensus."""
         return max(1, round(self._timer.due - now))
 
     def status(self, now: float) -> dict[str, Any]:
@@ -155,18 +184,18 @@ class DirectoryClient:
         }
 
     def refresh_soon(self, now: float, source: Address | None = None) -> None:
-        """Looks for a newer list now, at `source` first if that is one of ours."""
+        """Checks for a newer consensus now, asking `source` first if it is one of the usual sources."""
         if not self._in_round and not self._busy_rounds:
             self._preferred = source
             self._timer.set_by(max(now, self._ended + MIN_ROUND_INTERVAL_S))
 
     def note_path_selection(self, now: float) -> None:
-        """Notes that a path is being chosen, which brings polling back to its full rate."""
+        """Records that the user is choosing a path, which restores the full rate of consensus polling."""
         if not self._in_round:
             self._timer.set_by(max(now, self._due_if_used))
 
     def accept(self, consensus: Consensus, now: float) -> None:
-        """Moves to a consensus whose signatures have been checked, if it is newer."""
+        """Adopts a consensus whose signatures have been verified, if it is newer than the current one."""
         if consensus.rank <= self.consensus.rank:
             return
         self._relays = decode_records(consensus.records, self._relays)
@@ -193,7 +222,9 @@ class DirectoryClient:
             consensus = self.consensus.read_next(self._host.recall(SAVED_CONSENSUS_KEY) or b"")
             self._relays = decode_records(consensus.records, {})
         except Malformed:
-            return  # a first start, another network's list, or one in an earlier format
+            # Nothing usable was saved: this is a first start, or the saved consensus belongs to another
+            # network or has an older format.
+            return
         self.consensus = consensus
         self.current = self._usable_relay_list()
         self._report_upgrade_advice()
@@ -204,7 +235,10 @@ class DirectoryClient:
             self._host.report("upgrade", message=message, required=needed, release=release)
 
     def _usable_relay_list(self) -> RelayList:
-        """The list to use. A user's leaves out the relays that have no protocol in common with it."""
+        """Builds the relay list from the consensus.
+
+        For a user, the list omits relays that share no protocol version with this release.
+        """
         relays = list(self._relays.values())
         if self._caches is not None:
             relays = (
@@ -257,7 +291,8 @@ class DirectoryClient:
         for request in self._requests:
             if request not in held_back:
                 if request.due <= now:
-                    # Somebody is waiting for a first list, so we send two copies to save a retry.
+                    # A user is waiting for the first consensus, so the request is sent twice in case one copy
+                    # is lost.
                     request.ask(
                         now, copies=1 if self.current or request.large or self._was_refused_as_busy else 2
                     )
@@ -269,9 +304,9 @@ class DirectoryClient:
         self._host.random.shuffle(self._sources_to_try)
         self._sources_to_try.sort(key=lambda source: source[0] == self._preferred)
         if self._was_refused_as_busy and not self.current:
-            del self._sources_to_try[
-                1:
-            ]  # the handshakes of a waiting crowd can swamp an authority by themselves
+            # Only one authority is asked, because the handshakes of many waiting users are enough to overload
+            # an authority.
+            del self._sources_to_try[1:]
         self._in_round, self._began, self._preferred = True, now, None
         self._asks_all_sources = self._tries_both_families or not (self.caught_up and self.current)
         self._other_relays_asked, self._queue_length = False, math.inf
@@ -283,7 +318,7 @@ class DirectoryClient:
         if self.current is None:
             return self._authorities_for_user()
         caches = [(relay.address, relay.key) for relay in self._caches(now)]
-        # The guards get the first chance even with a very old list: they may well be alive.
+        # The guards are asked first even if the consensus is very old, because they may still be running.
         stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES
         out_of_date = self.caught_up and self._age(now) > ASK_AUTHORITIES_ABOVE_AGE_S
         if not caches or ((stranded or out_of_date) and now >= self._authorities_at):
@@ -291,7 +326,7 @@ class DirectoryClient:
         return caches
 
     def _authorities_for_user(self) -> list[AddressAndKey]:
-        """The authorities, in both address families if ours has just been silent."""
+        """Returns the authorities' addresses, in both IP versions if the last round got no answer."""
         usual = self._authorities()
         if not self._silent_rounds or self._was_refused_as_busy:
             return usual
@@ -308,7 +343,7 @@ class DirectoryClient:
         part = ConsensusPart.read(reader)
         request = next((request for request in self._requests if request.link is link), None)
         if request is None or not self.consensus.header.digest.startswith(part.echo):
-            return  # an answer to a request that has ended
+            return  # The part answers a request that has already ended.
         self._ever_answered = True
         if request.address not in self._answered_by:
             self._answered_by.append(request.address)
@@ -337,9 +372,9 @@ class DirectoryClient:
             self._ask_other_relays()
 
     def _ask_other_relays(self) -> None:
-        """Asks other relays instead.
+        """Asks a few other relays for the consensus, because an authority is too busy.
 
-        A relay's address is no secret, and together they have more bandwidth.
+        A relay need not hide its address, and the relays together have more bandwidth than the authorities.
         """
         if self._caches is None and self.current and self.current.relays and not self._other_relays_asked:
             self._other_relays_asked = True
@@ -377,7 +412,9 @@ class DirectoryClient:
             self._authorities_at = now + min(2.0 ** min(self._silent_rounds, 16), self.periods.follow)
         for request in self._at_authorities:
             if request.link and self.current:
-                request.link.close(now)  # or it might go on pinging the authority, with nothing more to ask
+                # The link is closed so that it does not keep pinging an authority that the user no longer
+                # needs.
+                request.link.close(now)
         self._requests, self._large_requests, self._sources_to_try, self._at_authorities = [], [], [], []
         self._in_round, self._ended = False, now
         self.all_answered = self._answers == self._source_count
@@ -391,7 +428,8 @@ class DirectoryClient:
         self._catch_up(now)
 
     def _pause(self) -> float:
-        if self._busy_rounds:  # the wait is random, so that those refused together do not return together
+        # The backoff is randomised, so that clients that were refused together do not all retry together.
+        if self._busy_rounds:
             longest = min(2.0 ** min(self._busy_rounds + 2, 16), MAX_BUSY_BACKOFF_S)
             longest = min(longest, max(2 * self._queue_length, MIN_BUSY_BACKOFF_S))
             return longest * self._host.random.uniform(0.25, 1)

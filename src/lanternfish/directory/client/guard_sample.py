@@ -1,7 +1,8 @@
-"""A few guards that a user draws once and then keeps, like Tor's guard sample.
+"""The guard sample: a few entry relays that a user chooses once and then keeps, as in Tor.
 
-Nothing that happens to a circuit or a link changes the sample. A member is replaced when its term ends, when
-it has long been off the list, or when its pool has outgrown it, and then only at a bounded rate.
+Circuit and link failures never change the sample. A guard is replaced when its lifetime ends, when it has
+been missing from the consensus for a long time, or when the total capacity of the candidates has doubled
+since it was chosen. Replacements are rate-limited.
 """
 
 import struct
@@ -14,37 +15,47 @@ from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
 GUARD_SAMPLE_SIZE = 6
-MIN_LISTED_GUARDS = 4  # the guards in use and one stand-in. With fewer, we do not wait for absent members
+# Enough listed guards for the primary guards and one spare. With fewer, the user draws new guards without
+# waiting for delisted ones to return.
+MIN_LISTED_GUARDS = 4
 MAX_GUARD_LIFETIME_S = 120 * DAY
-MIN_GUARD_LIFETIME_FRACTION = (
-    1 / 3
-)  # of the longest term. Terms differ, so that members do not all leave together
-MAX_REMEMBERED_GUARDS = 24  # delisted members count, as they may return; the oldest of those is forgotten
+# A guard's lifetime is random, between this fraction of the maximum and the maximum, so that the guards do
+# not all expire together.
+MIN_GUARD_LIFETIME_FRACTION = 1 / 3
+# Delisted guards are remembered because they may return. Beyond this many guards in all, the oldest delisted
+# guard is forgotten.
+MAX_REMEMBERED_GUARDS = 24
 
 _TENURE = struct.Struct(f">{ID_SIZE}sQQ")
 
-DrawRelay = Callable[[list[Relay]], Relay | None]  # given the relays to avoid, returns another
+# A function that draws a random relay, given the relays to avoid.
+DrawRelay = Callable[[list[Relay]], Relay | None]
 
 
 class GuardSample:
-    """The guards of one side, in order of preference, which last across restarts."""
+    """A user's guards for downloading or for seeding, in order of preference, saved across restarts."""
 
     def __init__(self, host: Host, name: str, periods: Periods) -> None:
-        self.members: list[Relay] = []  # the listed ones, in order of preference
+        # The sampled guards that are in the current consensus, in order of preference.
+        self.members: list[Relay] = []
         self._host = host
         self._name = name
         self._absence = periods.absence
         self._budget = DrawRateLimiter(periods.new_guard, burst=2 * GUARD_SAMPLE_SIZE)
-        self._expiry_times: dict[bytes, int] = {}  # when each term ends, in Unix time, by relay id
+        # The Unix time at which each guard's lifetime ends, by relay id.
+        self._expiry_times: dict[bytes, int] = {}
         self._tenures: dict[bytes, Tenure] = {}
         self._restore()
 
     def __contains__(self, relay_id: object) -> bool:
-        """Whether that relay is a member, even one that is off the list."""
+        """Whether the relay is in the guard sample, even if it is currently missing from the consensus."""
         return relay_id in self._expiry_times
 
     def review(self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, now: float) -> None:
-        """Follows the list. `pool` is the capacity of all the listed relays of this side."""
+        """Updates the sample from the consensus.
+
+        `pool` is the total capacity of the listed relays on this side of the network.
+        """
         unix = self._host.unix_time(now)
         self._expiry_times = {id: end for id, end in self._expiry_times.items() if end > unix}
         self._tenures = {id: self._tenures.get(id) or Tenure(pool) for id in self._expiry_times}
@@ -93,8 +104,8 @@ class GuardSample:
                 id = reader.take(ID_SIZE)
                 self._expiry_times[id] = reader.uint(8)
         except Malformed:
-            pass  # a first start
-        # Tenures have a key of their own, so that earlier releases can still read the members.
+            pass  # No guards have been saved yet, so this is a first start.
+        # Tenures are saved under a separate key, so that earlier releases can still read the list of guards.
         for id, *figures in _TENURE.iter_unpack(self._host.recall(f"tenures-{self._name}") or b""):
             self._tenures[id] = Tenure(*figures)
 

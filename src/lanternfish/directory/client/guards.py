@@ -1,31 +1,34 @@
-"""Which of a user's six guards are in use: the first three that seem to work.
+"""Chooses the primary guards: the first three of a user's six sampled guards that seem to work.
 
-A failed link proves nothing by itself, for it may be our own network that is down. So the guard is only a
-suspect until some other relay or authority answers. Then it is taken out of use for a while, and the next in
-the sample takes its place.
+A failed link does not prove that the guard is down, because the user's own connection may be down. The guard
+is therefore only a suspect until some other relay or authority answers. The guard is then taken out of use
+for a backoff period, and the next guard in the sample replaces it.
 """
 
 from lanternfish.directory.relays import Relay
 from lanternfish.wire import Address
 
 PRIMARY_GUARD_COUNT = 3
-INITIAL_GUARD_BACKOFF_S = 30.0  # doubles with each failure in a row
+# A failed guard is unused for this long. The time doubles with each consecutive failure.
+INITIAL_GUARD_BACKOFF_S = 30.0
 MAX_GUARD_BACKOFF_S = 900.0
-TRY_NEXT_GUARDS_AFTER_S = 8.0  # if nobody at all answers for this long, the next guards are tried anyway
+# If no node at all answers for this long after a guard fails, the next guards are tried anyway.
+TRY_NEXT_GUARDS_AFTER_S = 8.0
 
 
 class Guards:
-    """Tracks which members of the sample have failed lately."""
+    """Tracks which guards in the sample have failed recently, and chooses the guards to use."""
 
     def __init__(self) -> None:
         self._members: list[Relay] = []
-        self._suspects: dict[bytes, float] = {}  # since when, by relay id
-        self._backoffs: dict[bytes, tuple[float, float]] = {}  # until when, and for how long
+        self._suspects: dict[bytes, float] = {}  # The time of each guard's unconfirmed failure, by relay id.
+        # The end time and the length of each failed guard's backoff, by relay id.
+        self._backoffs: dict[bytes, tuple[float, float]] = {}
 
     def update(self, members: list[Relay]) -> None:
-        """Takes the sample's members.
+        """Replaces the list of sampled guards.
 
-        A relay that was delisted and is listed again starts without failures.
+        A guard that was delisted and is listed again starts with no recorded failures.
         """
         self._members = members
         ids = {relay.id for relay in members}
@@ -33,9 +36,9 @@ class Guards:
         self._backoffs = {id: rest for id, rest in self._backoffs.items() if id in ids}
 
     def in_use(self, now: float) -> list[Relay]:
-        """The guards to use now.
+        """Returns the guards to use now.
 
-        There is at least one unless the sample is empty, even if all have failed.
+        At least one guard is returned, even if all have failed, unless the sample is empty.
         """
         usable = [
             relay for relay in self._members if not self._is_backing_off(relay.id, now)
@@ -51,12 +54,15 @@ class Guards:
             return
         self._suspects.setdefault(relay.id, now)
         if len(self._suspects) == len(self._members):
-            self._suspects.clear()  # all have failed, so the fault is ours: start again from the first three
+            # Every guard has failed, so the user's own connection is probably down. Start again from the
+            # first three guards.
+            self._suspects.clear()
 
     def heard(self, address: Address, now: float) -> None:
-        """Notes an answer, which shows that our network works, and so takes the suspects out of use.
+        """Records an answer from any node, which confirms the failures of the suspected guards.
 
-        If a suspect itself answered, the fault was ours, and they are all cleared.
+        The answer shows that the user's own connection works. If a suspected guard itself answered, the
+        earlier fault was local, and all suspected guards are cleared.
         """
         id = next((relay.id for relay in self._members if address in relay.addresses), b"")
         if id not in self._suspects:
@@ -66,7 +72,7 @@ class Guards:
         self._backoffs.pop(id, None)
 
     def back_off(self, id: bytes, now: float) -> None:
-        """Takes a guard out of use for a while, so that the next in the sample stands in for it."""
+        """Takes a guard out of use for a backoff period, during which the next sampled guard replaces it."""
         if not self._is_backing_off(id, now):
             _, last = self._backoffs.get(id, (now, INITIAL_GUARD_BACKOFF_S / 2))
             length = min(2 * last, MAX_GUARD_BACKOFF_S)

@@ -1,9 +1,10 @@
-"""A seeder's lanes: each of its guards, with the one lasting middle that it is used with.
+"""A seeder's lanes. A lane is one of the seeder's guards, paired with one long-lived middle relay.
 
-A peer chooses the last hop of a seeder's circuit, so it sees the middle, and can measure the round trip and
-the loss behind it. Measurements through several middles would pick their common guard out of all the relays.
-Through one middle they say almost nothing. Each lane also has a secret delay, so that the next middle's
-round trip cannot be compared with this one's. journal/lanes.md has the attacks and the figures.
+A downloader chooses the last hop of a seeder's circuit, so an attacker can see the middle relay and measure
+the round-trip time and loss beyond it. Measurements through several middle relays would identify their common
+guard among all relays. Measurements through a single middle relay reveal almost nothing. Each lane also adds
+a secret delay, so that round-trip times through successive middle relays cannot be compared. journal/lanes.md
+has the attacks and the figures.
 """
 
 import math
@@ -18,39 +19,46 @@ from lanternfish.directory.relays import ID_SIZE, Relay
 from lanternfish.host import Host
 
 MAX_SECRET_DELAY_S = (
-    0.22  # added to a lane's round trip: as wide as the spread of the links that we design for
+    # Each lane adds a random delay of up to this much to its round trip. The range equals the spread of
+    # round-trip times on the links that the network is designed for.
+    0.22
 )
 MIDDLE_REDRAW_BURST = 6
 
-# A guard makes a new handshake with the middle for a user that has not come for four minutes, and the last
-# hop could time that link alone. So a peer's circuit takes only a lane on which one opened within this time.
+# A guard repeats its link handshake with the middle relay for a user who has been away for four minutes, and
+# the last hop could use that handshake to time the link. A circuit that a downloader requests therefore uses
+# only a warm lane: one on which a circuit opened within this time.
 LANE_STAYS_WARM_S = 180.0
 
-# The list does not say how busy a lane's relays are, but the rates of our own circuits do. A lane's appeal
-# goes with this power of its rate. A slow lane loses its circuits, so its rate is remembered for a while, and
-# fades by a factor of e in `LANE_RATE_DECAY_S`.
+# The consensus does not say how busy a lane's relays are, but the rates of the seeder's own circuits do. A
+# lane's share of new circuits is proportional to this power of its measured rate. A slow lane gets no new
+# circuits to measure, so its rate is remembered, and the penalty decays by a factor of e in
+# `LANE_RATE_DECAY_S`.
 LANE_RATE_EXPONENT = 2
 LANE_RATE_DECAY_S = 20.0
-LANE_RATE_WINDOW_S = 2.0  # over which its circuits' reports are averaged
+LANE_RATE_WINDOW_S = 2.0  # The rates that a lane's circuits report are averaged over this long.
 
 _ROW = struct.Struct(f">{ID_SIZE}s{ID_SIZE}sdQQQ")
 
 
 @dataclass(slots=True, repr=False)
 class Lane:
-    """What a seeder keeps for one guard. The fields with defaults do not outlast a restart."""
+    """The middle relay, secret delay and measurements that a seeder keeps for one of its guards.
+
+    The fields that have defaults are not saved across restarts.
+    """
 
     middle_id: bytes
     delay: float
-    # A peer can count the circuits on each lane, and an exact capacity would name the guard in the list. So
-    # this is rounded to a power of two, and does not follow later lists.
+    # The guard's capacity, rounded to a power of two and never updated. A downloader can count the circuits
+    # on each lane, and an exact capacity would identify the guard in the consensus.
     guard_capacity: int
-    tenure: Tenure  # the middle's
-    opened_at: float = -math.inf  # of its latest circuit
-    suspect: bool = False  # a circuit has failed on it since
+    tenure: Tenure  # The middle relay's history in the consensus, which decides when it may be replaced.
+    opened_at: float = -math.inf  # The time at which the latest circuit on this lane opened.
+    suspect: bool = False  # Whether a circuit has failed on this lane since the last one opened.
     tested_at: float = -math.inf
-    rate: float = 0  # what one of its circuits gets, in chunks a second
-    reports: float = 0  # how many that is the mean of, with older ones counting less
+    rate: float = 0  # The mean rate of one circuit on this lane, in chunks per second.
+    reports: float = 0  # The number of reports in the mean rate, with older reports weighted less.
     measured_at: float = -math.inf
 
     def note_rate(self, rate: float, now: float) -> None:
@@ -63,7 +71,10 @@ class Lane:
 
 
 class Lanes:
-    """The lane of each guard in the sample. A middle is replaced only because of what the list says."""
+    """Pairs each of a seeder's guards with a long-lived middle relay.
+
+    Only changes in the consensus, never circuit failures, cause a middle relay to be replaced.
+    """
 
     def __init__(self, host: Host, name: str, periods: Periods) -> None:
         self.by_guard: dict[bytes, Lane] = {}
@@ -85,10 +96,10 @@ class Lanes:
         pool: int,
         now: float,
     ) -> dict[bytes, Relay]:
-        """Follows the list, and returns the middle of each lane that has both its relays, by guard id.
+        """Updates the lanes from the consensus, and returns each usable lane's middle relay by guard id.
 
-        `guards` are the sample's listed members. `draw` is given a guard and the relays that its middle had
-        better not be. `pool` is the capacity of all listed relays.
+        `guards` are the sampled guards that are currently listed. `draw` chooses a middle relay, given a
+        guard and the relays to avoid if possible. `pool` is the total capacity of all listed relays.
         """
         unix = self._host.unix_time(now)
         self.by_guard = {id: lane for id, lane in self.by_guard.items() if id in sample}
@@ -99,7 +110,8 @@ class Lanes:
             for guard in guards
             if guard.id in self.by_guard and (middle := listed(self.by_guard[guard.id].middle_id))
         }
-        # New guards come first. Their lanes may spare us from replacing a middle that could still return.
+        # New guards get their lanes first, because those lanes may make it unnecessary to replace a delisted
+        # middle relay that could still return.
         for guard in sorted(guards, key=lambda guard: guard.id in self.by_guard):
             lane = self.by_guard.get(guard.id)
             if lane and not (self._is_due(lane, len(middles), pool, unix) and self._budget.allows(unix)):
@@ -116,7 +128,7 @@ class Lanes:
         return middles
 
     def weight_factor(self, lane: Lane, now: float) -> float:
-        """A factor up to 1 on the lane's share of new circuits, by how its rate compares with the best."""
+        """Returns a factor of at most 1 on a lane's share of new circuits, lower for slower lanes."""
         if lane.measured_at == -math.inf:
             return 1
         since = lane.measured_at - LANE_RATE_DECAY_S
@@ -127,10 +139,10 @@ class Lanes:
         return math.pow(1 - shortfall, LANE_RATE_EXPONENT)
 
     def _is_due(self, lane: Lane, whole_lanes: int, pool: int, unix: float) -> bool:
-        """Whether a lane's middle should be replaced.
+        """Whether a lane's middle relay should be replaced.
 
-        A peer knows the middles, and can flood one off the list in minutes. So an absent middle is waited
-        for, as long as there are enough other lanes to use.
+        A downloader can see the middle relays, and can flood one out of the consensus in minutes. The seeder
+        therefore waits for a delisted middle relay to return, as long as enough other lanes are usable.
         """
         if lane.tenure.absent_since:
             return whole_lanes < PRIMARY_GUARD_COUNT or not lane.tenure.may_return(self._absence, unix)

@@ -1,7 +1,8 @@
-"""How a downloader chooses outbound-only relays as middles.
+"""Chooses outbound-only relays, which are behind NAT, as the middle hops of a downloader's circuits.
 
-These relays can take only one place in a path, where every other relay has several to fill its uplink. So
-they get as many of the circuits in that place as their capacity can carry, and reachable relays get the rest.
+An outbound-only relay can serve in only that one position, whereas other relays can fill their uplinks from
+several positions. Outbound-only relays therefore get as many middle hops as their capacity can carry, and
+reachable relays get the rest.
 """
 
 from collections.abc import Callable, Iterable
@@ -12,28 +13,33 @@ from lanternfish.directory.anchors import Anchors
 from lanternfish.directory.client.weights import MIDDLE_TRAFFIC_FRACTION, WeightedRelayPool
 from lanternfish.directory.relays import SUBNET, Relay, RelayList
 
-# Reachable relays always keep some circuits, so a flood of outbound-only relays cannot take them all.
+# Outbound-only relays get at most this fraction of middle hops, so that an attacker who adds many of them
+# cannot capture every circuit.
 MAX_OUTBOUND_MIDDLE_FRACTION = 0.9
-MAX_OUTBOUND_MIDDLE_DRAWS = 8  # then a reachable relay is taken
+# After this many failed draws of an outbound-only relay, a reachable relay is used.
+MAX_OUTBOUND_MIDDLE_DRAWS = 8
 
 
 class OutboundMiddles:
-    """The outbound-only relays of one list, as candidates for the middle of a rendezvous circuit."""
+    """Draws middle hops for a downloader's rendezvous circuits from one consensus's outbound-only relays."""
 
     def __init__(self, listed: RelayList) -> None:
         self._capacity = sum(relay.capacity for relay in listed.relays + listed.outbound)
         self._anchors = Anchors(listed)
-        self._pools: dict[bytes, WeightedRelayPool] = {}  # by the guard's id
+        # The outbound-only relays that each guard can extend to, by guard id.
+        self._pools: dict[bytes, WeightedRelayPool] = {}
 
     def draw(
         self, guard: Relay, last: Relay, random: Random, weight_factor: Callable[[Relay], float]
     ) -> Relay | None:
-        """Draws the middle between these hops, or returns None if a reachable relay is to be drawn instead.
+        """Draws an outbound-only middle relay, or returns None if a reachable relay should be used.
 
-        `weight_factor` is between 0 and 1. Whatever a relay loses by it is shared among all other relays.
+        `weight_factor` scales each relay's weight by a number between 0 and 1. The weight that a relay loses
+        is shared among all other relays.
         """
         if guard.id not in self._pools:
-            # A relay without a verdict has shown each authority another subnet, so it may be anywhere.
+            # A relay without an agreed subnet is excluded. It has shown a different subnet to each authority,
+            # so its location is unknown.
             placed = [relay for relay in self._anchors.anchored_at(guard) if SUBNET in relay.extensions]
             self._pools[guard.id] = WeightedRelayPool(placed, lambda relay: relay.capacity)
         pool = self._pools[guard.id]
@@ -46,9 +52,10 @@ class OutboundMiddles:
         return None
 
     def _share(self, guard: Relay, pool: WeightedRelayPool) -> float:
-        """The part of this guard's circuits that its anchored relays can carry, beside their other anchors'.
+        """Returns the fraction of a guard's circuits that its outbound-only relays can carry.
 
-        One share for all guards would overload a slow relay that happens to be alone at its anchor.
+        The fraction allows for the traffic that those relays get from their other anchors. Using one fraction
+        for all guards would overload a slow relay that happens to be the only one linked to its guard.
         """
         return min(
             MAX_OUTBOUND_MIDDLE_FRACTION,

@@ -1,47 +1,62 @@
-"""How many of our circuits each guard lets through, as in Tor's path-bias check.
+"""Tracks the fraction of circuits that succeed through each guard, like Tor's path-bias check.
 
-A guard can fail every circuit whose middle is not an accomplice, and blame the middle. So every failure at
-the first or second hop counts against the guard, whoever is blamed. That only moves circuits among the guards
-in use and never brings in a new one, so it is no way to herd a user.
+A malicious guard can fail every circuit whose middle relay is not an accomplice, and blame the middle relay.
+Every failure at the first or second hop therefore counts against the guard, whichever relay is blamed. The
+count only shifts circuits among the guards already in use and never selects a new guard, so an attacker
+cannot use it to steer a user to the attacker's guard.
 
-It can also let the circuit open, and then cut it. That counts too, until a peer has been told of the circuit.
-From then on the peer could have cut it, so the guard is not blamed. But neither does it gain a free place.
+A guard can also let a circuit open and then cut it. That counts against the guard too, until a peer has been
+told about the circuit. After that the peer could have cut the circuit, so the guard is not blamed, but the
+circuit still counts towards the guard's load.
 """
 
 import math
 
 from lanternfish.host import trim
 
-SUCCESS_EWMA_WEIGHT = 0.1  # the weight of each new circuit in the moving average
+SUCCESS_EWMA_WEIGHT = 0.1  # The weight of each new circuit in the moving average of a guard's success rate.
 FAILURE_DECAY_S = (
-    600.0  # failures fade by a factor of e in this time, or a guard that got no circuits would stay out
+    # A guard's failure rate decays by a factor of e in this time. Otherwise a guard that gets no circuits
+    # could never recover.
+    600.0
 )
-MAX_TRACKED_GUARDS = 64  # then the least recently used is forgotten
+MAX_TRACKED_GUARDS = 64  # When more guards than this are tracked, the least recently used is forgotten.
 
-# The user is warned of a guard that lets through less than this fraction of what another does.
+# The user is warned about a guard whose circuit success rate is below this fraction of the best guard's.
 WARN_BELOW_SUCCESS_RATIO = 0.4
 
 
 class PathBias:
+    """Records each guard's circuit success rate, so that a guard that fails circuits gets fewer of them."""
+
     def __init__(self) -> None:
-        self._failures: dict[bytes, tuple[float, float]] = {}  # the fraction that failed, and when
-        self.cut_circuit_load: dict[bytes, float] = {}  # by guard, for circuits that somebody else cut
+        # Each guard's circuit failure rate, and the time at which it was updated.
+        self._failures: dict[bytes, tuple[float, float]] = {}
+        # For each guard, the circuits that another party cut but that still count towards the guard's load.
+        self.cut_circuit_load: dict[bytes, float] = {}
 
     def count(self, guard_id: bytes, opened: bool, now: float) -> None:
         success = self.success(guard_id, now)
         self._record(guard_id, success + SUCCESS_EWMA_WEIGHT * (opened - success), now)
 
     def retract(self, guard_id: bytes, now: float) -> None:
-        """Turns a circuit that was counted as opened into a failure."""
+        """Reclassifies a circuit that was counted as a success as a failure."""
         self._record(guard_id, max(0.0, self.success(guard_id, now) - SUCCESS_EWMA_WEIGHT), now)
 
     def count_cut_circuit(self, guard_id: bytes, life_left: float) -> None:
-        """Goes on counting a cut circuit as open, or the guard that cuts the most would get the next."""
+        """Keeps counting a circuit that was cut towards its guard's load.
+
+        Otherwise the guard that cuts the most circuits would seem the least loaded, and would get the most
+        new ones.
+        """
         self.cut_circuit_load[guard_id] = self.cut_circuit_load.pop(guard_id, 0.0) + life_left
         trim(self.cut_circuit_load, MAX_TRACKED_GUARDS)
 
     def reduce_cut_circuit_load(self, part: float) -> None:
-        """We closed this part of our open circuits, and would have closed as many of those that were cut."""
+        """Discounts the cut circuits after the user has closed the fraction `part` of its open circuits.
+
+        The user would have closed the same fraction of the circuits that were cut.
+        """
         self.cut_circuit_load = {id: places * (1 - part) for id, places in self.cut_circuit_load.items()}
 
     def success(self, guard_id: bytes, now: float) -> float:
@@ -49,10 +64,10 @@ class PathBias:
         return 1 - failures * math.exp((then - now) / FAILURE_DECAY_S)
 
     def weight_factor(self, guard_id: bytes, now: float) -> float:
-        """The factor on a guard's weight.
+        """Returns the factor by which a guard's success rate scales its weight.
 
-        Guards are balanced by their open circuits, so it takes the square to halve the attempts through a
-        guard that opens half of them.
+        Guards are balanced by their open circuits, so the success rate must be squared to halve the attempts
+        through a guard that opens only half of its circuits.
         """
         return self.success(guard_id, now) ** 2
 

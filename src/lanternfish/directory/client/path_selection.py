@@ -1,8 +1,8 @@
-"""Chooses a user's guards, and the other relays of its circuits, in one role: downloading or seeding.
+"""Path selection: chooses the guard and the other relays for a downloader's or a seeder's circuits.
 
-The first hop is always one of the role's guards. A downloader draws the middle afresh for each circuit. A
-seeder uses each guard with one lasting middle: see `lanes.py`. No two hops that we choose share a relay, a
-family or a subnet.
+The first hop is always one of the role's guards. A downloader draws a new middle relay for each circuit. A
+seeder pairs each guard with one long-lived middle relay: see `lanes.py`. No two hops that the user chooses
+share a relay, a family or a subnet.
 """
 
 import math
@@ -27,24 +27,27 @@ GUARD_REVIEW_INTERVAL_S = 10.0
 PATH_BIAS_WARNING_INTERVAL_S = 3600.0
 
 AVOID_FAILED_RELAY_S = 20.0
-MAX_AVOIDED_RELAYS = 1024  # then the oldest is forgiven
+# When more failed relays than this are being avoided, the oldest entry is forgotten.
+MAX_AVOIDED_RELAYS = 1024
 FAILED_RELAY_WEIGHT = (
-    1e-6  # the weight of a relay that failed lately: in a tiny network it may be the only way
+    # The weight factor of a relay that failed recently. It is not zero, because a tiny network may have no
+    # alternative.
+    1e-6
 )
 
 GUARD_RANKING_JITTER_FACTOR = (
-    1.25  # guards are ranked with a random factor up to this, which breaks near ties
+    1.25  # Each guard's score is multiplied by a random factor of up to this, to break near ties.
 )
 
 Path = tuple[Relay, Relay, Relay]
 NO_OPEN_CIRCUITS: Mapping[bytes, int] = MappingProxyType({})
 
-# Both roles of a user hold the same list.
+# The path weights are cached, because a user's downloading and seeding roles use the same consensus.
 _weigh = lru_cache(maxsize=1)(Weights)
 
 
 class PathSelector:
-    """One role's guards and lanes, and what its circuits have shown about relays."""
+    """Chooses circuit paths for one role (downloading or seeding), and learns from circuits that fail."""
 
     def __init__(self, host: Host, directory_client: DirectoryClient, side: Side) -> None:
         self.side = side
@@ -54,12 +57,14 @@ class PathSelector:
         self._penalties = RelayPenalties()
         self._path_bias = PathBias()
         self._warned_at = -math.inf
-        self._avoided_until: dict[bytes, float] = {}  # until when, by relay id
+        # The time until which each recently failed relay is avoided, by relay id.
+        self._avoided_until: dict[bytes, float] = {}
         self._listed = RelayList(0, ())
         self._weights = Weights(self._listed)
         self._outbound_middles = OutboundMiddles(self._listed)
         self._review_at = -math.inf
-        self.on_guards: Callable[[list[Relay], float], None] = ignore  # called before the guards are used
+        # A callback that receives the current guards before any path uses them.
+        self.on_guards: Callable[[list[Relay], float], None] = ignore
         directory_client.on_answer.append(self._guards.heard)
 
     def listed(self, relay_id: bytes) -> Relay | None:
@@ -79,7 +84,11 @@ class PathSelector:
         last_side: Side | None = None,
         busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS,
     ) -> Path | None:
-        """A path that ends at `last`, or else at any relay of `last_side`. None if the list allows none."""
+        """Chooses a path that ends at `last`, or otherwise at any relay on `last_side`.
+
+        Returns None if the consensus allows no such path. `busy` counts the user's open circuits through each
+        relay.
+        """
         self._directory_client.note_path_selection(now)
         for guard in self._ranked(self.guards(now), busy, now):
             if path := self.path_from_guard(guard, now, last=last, last_side=last_side, busy=busy):
@@ -95,7 +104,7 @@ class PathSelector:
         last_side: Side | None = None,
         busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS,
     ) -> Path | None:
-        """As `choose`, but the path starts at this guard."""
+        """Like `choose`, but the path starts at the given guard."""
         middle = self._lane_middles.get(guard.id)
         if self._lanes is not None and middle is None:
             return None
@@ -107,7 +116,7 @@ class PathSelector:
         return (guard, middle, end) if middle else None
 
     def redirect(self, path: Sequence[Relay], last: Relay, now: float) -> Path | None:
-        """A path with the same guard and middle, but another last hop. None if that is not allowed."""
+        """Returns the path with its last hop replaced, or None if the path rules forbid that."""
         guard, middle = path[:2]
         allowed = guard in self.guards(now) and not self._related(last, [guard, middle])
         return (guard, middle, last) if allowed else None
@@ -115,10 +124,10 @@ class PathSelector:
     def path_to_rendezvous(
         self, rendezvous_point: Relay, now: float, busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS
     ) -> Path | None:
-        """A seeder's path to a relay that a stranger chose, along a warm lane.
+        """Returns a seeder's path to a rendezvous point that a downloader chose, along a warm lane.
 
-        That relay may be one of our own guards or middles. Avoiding those would tell the stranger which they
-        are.
+        The rendezvous point may be one of the seeder's own guards or middle relays. Refusing those would tell
+        the downloader which relays they are.
         """
         self._directory_client.note_path_selection(now)
         warm = [guard for guard, lane in self.lanes_in_use(now) if lane.is_warm(now)]
@@ -127,19 +136,20 @@ class PathSelector:
         return None
 
     def lanes_in_use(self, now: float) -> list[tuple[Relay, Lane]]:
-        """Each guard in use with its lane. A downloader has none."""
+        """Returns each guard in use together with its lane. For a downloader the list is empty."""
         return [(guard, lane) for guard in self.guards(now) if (lane := self._lane(guard))]
 
     def delay(self, path: Sequence[Relay]) -> float | None:
-        """The secret delay that we add to this path's round trip, or None if it is not along a lane."""
+        """Returns the secret delay added to a path's round trip, or None if the path is not on a lane."""
         lane = self._lane(path[0]) if len(path) > 1 else None
         return lane.delay if lane else None
 
     def with_outbound_middle(self, path: Path, now: float) -> Path:
-        """The path, or one with an outbound-only relay as its middle. Only for a downloader's rendezvous.
+        """Returns the path, possibly with an outbound-only relay substituted as its middle hop.
 
-        The last hop learns from such a middle that the guard is among its anchors. So the last hop must be
-        one that we drew ourselves, and never one that a stranger or a share URI chose.
+        This is only for a downloader's rendezvous circuits. From such a middle hop, the last hop learns that
+        the guard is one of that relay's anchors. The last hop must therefore be one that the downloader drew
+        itself, never one that another party or a share URI determined.
         """
         guard, last = path[0], path[-1]
         middle = self._outbound_middles.draw(
@@ -163,52 +173,61 @@ class PathSelector:
         trim(self._avoided_until, MAX_AVOIDED_RELAYS)
 
     def penalise(self, relay: Relay, now: float) -> None:
-        """Lowers the weight of a relay that may have spoilt a circuit. This never brings in a new guard."""
+        """Lowers the weight of a relay that may have degraded a circuit. This never selects a new guard."""
         self._penalties.add(relay, now)
 
     def guard_failed(self, relay: Relay, now: float) -> None:
-        """Notes that our link to a guard failed."""
+        """Records that the user's link to a guard failed."""
         self.failed(relay, now)
         self._guards.failed(relay, now)
         if lane := self._lane(relay):
             lane.suspect = True
-        self._directory_client.refresh_soon(now)  # any answer will show that the fault is not ours
+        # Any answer to the consensus request will show that the user's own connection works, and that the
+        # guard is at fault.
+        self._directory_client.refresh_soon(now)
 
     def lane_failed(self, guard: Relay, now: float) -> None:
-        """Notes that our own test found this guard's middle dead or flooded. A stand-in lane takes over."""
+        """Takes a lane out of use after the seeder's own test found its middle relay dead or flooded.
+
+        A spare lane replaces it.
+        """
         self._guards.back_off(guard.id, now)
 
     def opened(self, path: Sequence[Relay], now: float) -> None:
         if len(path) > 1 and (lane := self._lane(path[0])):
             lane.opened_at = now
             lane.suspect = False
-            path = path[:2]  # a stranger may have chosen the last hop, to see whether it is one of our guards
+            # The last hop is ignored, because a downloader may have chosen it to test whether it is one of
+            # the seeder's guards.
+            path = path[:2]
         for relay in path:
             self._avoided_until.pop(relay.id, None)
             self._guards.heard(relay.address, now)
         self._path_bias.count(path[0].id, True, now)
 
     def measured(self, path: Sequence[Relay], rate: float, now: float) -> None:
-        """Notes the rate that one of a seeder's circuits gets."""
+        """Records the rate that one of a seeder's circuits achieves, in chunks per second."""
         if len(path) > 1 and (lane := self._lane(path[0])) and path[1].id == lane.middle_id:
             lane.note_rate(rate, now)
 
     def cut(self, guard: Relay, life_left: float) -> None:
-        """Notes that somebody else ended an open circuit, with this part of its expected life left.
+        """Records that another party closed an open circuit, with `life_left` of its expected life unused.
 
-        For a seeder, that is how they all end.
+        This is ignored for a seeder, whose circuits are always closed by the other party.
         """
         if self.side is not Side.SEED:
             self._path_bias.count_cut_circuit(guard.id, life_left)
 
     def closed(self, part: float) -> None:
-        """Notes that we closed this part of our open circuits ourselves."""
+        """Records that the user itself closed the fraction `part` of its open circuits."""
         self._path_bias.reduce_cut_circuit_load(part)
 
     def failed_through(self, guard: Relay, now: float, *, opened: bool = False) -> None:
-        """Notes that a guard answered, but that the circuit failed where no peer could have made it."""
+        """Records that a circuit failed beyond its guard, at a stage when no peer could have caused that."""
         if lane := self._lane(guard):
-            lane.suspect = True  # a guard with one middle has none to choose among, so there is no path bias
+            # Path bias does not apply to a lane, because the guard has only one middle relay and so cannot
+            # favour an accomplice.
+            lane.suspect = True
             return
         guards = self.guards(now)
         if guard not in guards:
@@ -234,16 +253,21 @@ class PathSelector:
         return {"side": self.side.value, "entries": len(self._guards.in_use(now))}
 
     def _load_guards(self) -> None:
-        """Loads the guards for our address family. Only some relays have IPv6, so it has its own guards."""
+        """Loads the saved guards for the IP version in use.
+
+        An IPv6-only user has a separate guard sample, because only some relays have IPv6.
+        """
         self._ipv6_only = not self._host.has_ipv4
         name = self.side.value + "-ipv6" * self._ipv6_only
         periods = self._directory_client.periods
         self._guard_sample = GuardSample(self._host, f"entries-{name}", periods)
         self._lanes = Lanes(self._host, f"lanes-{name}", periods) if self.side is Side.SEED else None
-        self._lane_middles: dict[bytes, Relay] = {}  # by guard id, for the lanes that have both their relays
+        # The middle relay of each lane whose two relays are both listed, by guard id.
+        self._lane_middles: dict[bytes, Relay] = {}
 
     def _review(self, now: float) -> None:
-        if self._ipv6_only == self._host.has_ipv4:  # the other family has turned out to be the one that works
+        # The node has switched between IPv4 and IPv6 since the guards were loaded.
+        if self._ipv6_only == self._host.has_ipv4:
             self._load_guards()
             self._guards.update([])
             self._avoided_until.clear()
@@ -261,8 +285,9 @@ class PathSelector:
                 [relay for relay in listed.relays if self._as_guard(relay.id)], lambda relay: relay.capacity
             )
         sample = self._guard_sample
-        # Tenure goes by the capacity of all the relays that could serve, whatever their flags. The
-        # candidates' own capacity jumps when stability begins or ceases to count, which a few relays decide.
+        # Guard replacement depends on the total capacity of all relays on this side, whatever their flags.
+        # The capacity of the guard candidates alone would be easy to manipulate, because a few relays can
+        # decide whether the stable flag is required.
         pool = (candidates if self._ipv6_only else self._weights.others[self.side]).capacity
         sample.review(self._as_guard, partial(self._draw_guard, candidates), pool, now)
         members = sample.members
@@ -283,18 +308,19 @@ class PathSelector:
         return relay if not self._ipv6_only or is_ipv6(relay.addresses[-1]) else None
 
     def _draw_guard(self, pool: WeightedRelayPool, members: list[Relay]) -> Relay | None:
-        """Draws a new guard, by the list's weights alone.
+        """Draws a new guard, using only the weights from the consensus.
 
-        Our own failures must not count here, or whoever can break our circuits could steer the choice.
+        The user's own circuit failures must not affect the draw, or an attacker who can break circuits could
+        steer the choice.
         """
         return pool.draw(self._random, partial(self._unrelated, members)) or pool.draw(
             self._random, lambda relay: relay not in members
         )
 
     def _draw_lane_middle(self, guard: Relay, other_middles: list[Relay]) -> Relay | None:
-        """Draws a lane's middle.
+        """Draws the middle relay for a seeder's lane.
 
-        Lanes that share a relay fill and fail together, so they do that only in a tiny network.
+        Lanes that share a relay become congested and fail together, so they share one only in a tiny network.
         """
         first_guards = self._guard_sample.members[:PRIMARY_GUARD_COUNT]
         for pool, avoided in (
@@ -310,9 +336,10 @@ class PathSelector:
     def _draw(
         self, side: Side | None, others: list[Relay], now: float, busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS
     ) -> Relay | None:
-        """Draws a hop by weight.
+        """Draws a relay for one hop, in proportion to its weight.
 
-        A relay with many of our circuits is drawn less, as its loss would cost more.
+        A relay that already carries many of the user's circuits is drawn less often, because its failure
+        would break them all.
         """
         hops = sum(busy.values())
 
@@ -325,9 +352,10 @@ class PathSelector:
         return self._weights.others[side].draw(self._random, weight_factor)
 
     def _ranked(self, relays: Sequence[Relay], busy: Mapping[bytes, int], now: float) -> list[Relay]:
-        """Sorts guards, best first.
+        """Sorts guards by score, best first.
 
-        A user has too few circuits for chance to spread them evenly.
+        Guards are ranked instead of drawn at random, because a user has too few circuits for chance to spread
+        them evenly.
         """
         score = self._guard_score if self._lanes is None else self._lane_score
         return sorted(
@@ -336,16 +364,17 @@ class PathSelector:
         )
 
     def _guard_score(self, relay: Relay, busy: Mapping[bytes, int], now: float) -> float:
-        """A score that spreads a downloader's circuits by the square root of each guard's capacity.
+        """Scores a guard, so that a downloader's circuits are spread by the square root of guard capacity.
 
-        Fast relays are already more often drawn as guards. Counting capacity twice would overfill them.
+        Fast relays are already more likely to be chosen as guards. Weighting by capacity a second time would
+        overload them.
         """
         weight_factor = self._failure_weight_factor(relay, now) * self._path_bias.weight_factor(relay.id, now)
         places = busy.get(relay.id, 0) + self._path_bias.cut_circuit_load.get(relay.id, 0)
         return weight_factor * math.sqrt(relay.capacity) / (1 + 2 * places)
 
     def _lane_score(self, guard: Relay, busy: Mapping[bytes, int], now: float) -> float:
-        """A score that spreads a seeder's circuits by each lane's slower relay, and by its measured rate."""
+        """Scores a seeder's lane by the capacity of its slower relay, its load, and its measured rate."""
         lane = self._lane(guard)
         if self._lanes is None or lane is None:
             return 0
@@ -378,5 +407,8 @@ class PathSelector:
 
 
 def _by_ipv6(relay: Relay) -> Relay:
-    """The relay with its IPv6 address first. The IPv4 one stays, since it counts for the rule on subnets."""
+    """Returns the relay's record with its IPv6 address first.
+
+    The IPv4 address is kept, because relays in one path must not share an IPv4 subnet either.
+    """
     return replace(relay, address=relay.address6, address6=relay.address) if relay.address6 else relay

@@ -1,7 +1,7 @@
-"""Fetches one document from one cache, in parts, and asks again for those that were lost.
+"""Downloads one consensus document from one cache, in parts, and requests lost parts again.
 
-The parts in flight are limited by a window that doubles every round trip, like TCP's slow start. Arriving
-parts clock the ASKs, so a cache never has more than one or two to answer at once.
+The parts in flight are limited by a window that doubles every round trip, like TCP's slow start. Each ASK
+message is triggered by arriving parts, so a cache never has more than one or two ASKs to answer at once.
 """
 
 from itertools import islice
@@ -18,19 +18,25 @@ from lanternfish.directory.messages import (
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address
 
-ANSWER_TIMEOUT_S = 0.5  # beyond the link's round trip
+# A requested part counts as lost if nothing arrives for one round trip plus this long.
+ANSWER_TIMEOUT_S = 0.5
 MAX_SILENT_ASKS = 5
 
-# The window grows by one for each part that arrives, and shrinks by `WINDOW_DECREASE_PER_LOSS` for each that
-# is lost. So a link's usual loss hardly slows it, while a modem that overflows keeps it at the minimum.
+# The window of parts in flight grows by one for each part that arrives, and shrinks by
+# `WINDOW_DECREASE_PER_LOSS` for each lost part. Ordinary random loss therefore hardly slows the transfer,
+# whereas an overflowing modem queue keeps the window at its minimum.
 MIN_WINDOW_PARTS, MAX_WINDOW_PARTS = MAX_PARTS_ASKED, 5 * MAX_PARTS_ASKED
 WINDOW_DECREASE_PER_LOSS = 4
-# A window holds at least two ASKs, so that the parts of one reveal the loss of the other without a timeout.
+# The window holds at least two requests, so that the answers to one request reveal the loss of the other
+# without a timeout.
 PARTS_IN_ASK = MIN_WINDOW_PARTS // 2
 
 
 class DirectoryRequest:
-    """One transfer. Its owner calls `ask` whenever `due` has passed."""
+    """One download of a consensus document from one source.
+
+    The owner must call `ask` whenever the time `due` has passed.
+    """
 
     def __init__(self, links: Links, address: Address, key: bytes, held: Consensus, low_retry: bool) -> None:
         self._links, self.address, self._key, self._low_retry = links, address, key, low_retry
@@ -42,12 +48,14 @@ class DirectoryRequest:
         self._name = NO_DOCUMENT_ID
         self._count = INITIAL_REQUEST_PARTS
         self._parts: dict[int, bytes] = {}
-        self._in_flight: list[int] = []  # the parts that were asked for, in that order
+        # The numbers of the outstanding parts, in the order in which they were requested.
+        self._in_flight: list[int] = []
         self._window = MIN_WINDOW_PARTS
-        self._lost_at = 0.0  # if nothing arrives until then, every part in flight is lost
+        self._lost_at = 0.0  # If nothing arrives before this time, every outstanding part counts as lost.
         self._silent_asks = 0
-        self.serial = 0  # of the list on offer, by the cache's own account
-        self.due = 0.0  # when to ask again
+        # The serial of the consensus that the cache claims to be sending. It is not yet verified.
+        self.serial = 0
+        self.due = 0.0  # The time at which the next request should be sent.
 
     @property
     def started(self) -> bool:
@@ -63,7 +71,7 @@ class DirectoryRequest:
 
     @property
     def is_neighbour_busy(self) -> bool:
-        """Whether the source is an authority that is too busy even to send BUSY."""
+        """Whether the source is an authority that is alive but too overloaded even to reply BUSY."""
         return self._low_retry and self.link is not None and self.link.is_neighbour_busy
 
     def ask(self, now: float, copies: int = 1) -> None:
@@ -73,7 +81,9 @@ class DirectoryRequest:
             self._silent_asks += 1
         missing = self._next_parts()
         if self.large and len(missing) <= INITIAL_REQUEST_PARTS:
-            copies = 2  # These are the last repairs. No later part would show their loss, only a timeout.
+            # The request for the last missing parts is sent twice, because only a timeout could reveal its
+            # loss.
+            copies = 2
         ask = ConsensusRequest(
             self._held.serial, self._held.header.digest, self._name, tuple(missing)
         ).encode()
@@ -81,16 +91,16 @@ class DirectoryRequest:
             self.link,
             self._links.connect(self.address, self._key, now, low_retry=self._low_retry),
         )
-        if (
-            self.link.is_open or self.link is not previous
-        ):  # otherwise the last copies are still waiting for the link to open
+        # While the same link is still opening, the previous request is still queued on it, so no new request
+        # is sent.
+        if self.link.is_open or self.link is not previous:
             for _ in range(copies):
                 self.link.send_message(MessageType.ASK, ask, now)
         self._in_flight += missing
         self._schedule_next_ask(now)
 
     def receive(self, part: ConsensusPart, now: float) -> bytes | None:
-        """Returns the document once it is whole."""
+        """Stores one part of the document. Returns the whole document once every part has arrived."""
         if (part.name, part.count) != (self._name, self._count):
             self._name, self._count, self.serial = part.name, part.count, part.serial
             self._parts.clear()
@@ -110,13 +120,16 @@ class DirectoryRequest:
         self.due = now if has_room else self._lost_at
 
     def _next_parts(self) -> list[int]:
-        """What the next ASK would name: the first parts that have neither arrived nor are on their way."""
+        """Returns the numbers of the first few parts that are neither received nor in flight."""
         coming = set(self._in_flight)
         missing = (number for number in range(self._count) if number not in self._parts)
         return list(islice((number for number in missing if number not in coming), PARTS_IN_ASK))
 
     def _note_arrival(self, number: int) -> None:
-        """Notes an arrival. Parts leave in order, so those that were asked for before it are lost."""
+        """Updates the window when a part arrives.
+
+        Parts are sent in order, so any outstanding part that was requested earlier has been lost.
+        """
         if number in self._in_flight:
             lost = self._in_flight.index(number)
             del self._in_flight[: lost + 1]

@@ -1,22 +1,24 @@
-"""When a relay that a user keeps, as a guard or as a lane's middle, may be replaced by a new draw.
+"""The rules for when a user may replace a long-lived relay: a guard, or the middle relay of a lane.
 
-Each draw is another chance for an attacker's relay. So these rules read only the signed list, and nothing
-that happens to a circuit or a link. journal/lanes.md has the reasoning and the figures.
+Each new draw is another chance to pick an attacker's relay. These rules therefore depend only on the signed
+consensus, and never on circuit or link failures. journal/lanes.md has the reasoning and the figures.
 """
 
 from dataclasses import dataclass
 
-# A relay is drawn again once its pool has this many times the capacity that it had at its lowest. To cause
-# that, an attacker must remove and restore half of the pool, or supply half of it.
+# A guard or middle relay is redrawn once the total capacity of the candidates reaches this multiple of its
+# lowest value. To force a redraw, an attacker must remove and restore half of that capacity, or supply half
+# of it.
 REDRAW_AT_POOL_GROWTH_FACTOR = 2
 
 
 @dataclass(slots=True)
 class Tenure:
-    """What the list has said about one kept relay since it was drawn."""
+    """What the consensus has said about one guard or lane middle relay since the user chose it."""
 
-    min_pool_capacity: int  # the lowest capacity of the pool, in any list that had the relay
-    absent_since: int = 0  # in Unix time, or 0 while the relay is listed
+    # The lowest total capacity of the candidate relays, in any consensus that listed this relay.
+    min_pool_capacity: int
+    absent_since: int = 0  # The Unix time at which the relay was delisted, or 0 while it is listed.
 
     def observe(self, is_listed: bool, pool: int, unix: float) -> None:
         if is_listed:
@@ -26,24 +28,29 @@ class Tenure:
             self.absent_since = min(self.absent_since or int(unix), int(unix))
 
     def may_return(self, absence: float, unix: float) -> bool:
-        """Whether the relay is off the list, but for no longer than `absence` so far."""
+        """Whether the relay is missing from the consensus, but for less than `absence` seconds so far."""
         return bool(self.absent_since) and unix < self.absent_since + absence
 
     def is_outgrown(self, pool: int) -> bool:
-        """Whether the relay was drawn, or was left over, while most of the pool's capacity was away."""
+        """Whether the candidates' capacity has doubled since its lowest point during this relay's tenure.
+
+        The relay was then chosen or retained while most of today's capacity was absent.
+        """
         return not self.absent_since and pool >= REDRAW_AT_POOL_GROWTH_FACTOR * max(1, self.min_pool_capacity)
 
 
 class DrawRateLimiter:
-    """Allows one draw in each `interval`, and saves up at most `burst` of them."""
+    """Limits how often new guards or middle relays are drawn: once per `interval`, in bursts of `burst`."""
 
     def __init__(self, interval: float, burst: int) -> None:
-        self.paid_until = 0  # in Unix time. The owner keeps this across restarts
+        # The Unix time up to which the allowance of draws has been spent. The owner saves it across restarts.
+        self.paid_until = 0
         self._interval = int(interval)
         self._burst = burst
 
     def allows(self, unix: float) -> bool:
-        # A clock that was once far ahead must not stop all draws until that day comes.
+        # The saved time is capped at the present, so that a clock that was once far ahead does not block all
+        # draws until that date.
         self.paid_until = int(min(max(self.paid_until, unix - self._burst * self._interval), unix))
         return self.paid_until + self._interval <= unix
 

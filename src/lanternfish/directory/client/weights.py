@@ -1,8 +1,8 @@
-"""How likely each relay is to be chosen: what the list says about it, and what our circuits have shown.
+"""The probability of choosing each relay for each path position, and the penalties for bad circuits.
 
-Relays' uplinks are what a busy network runs out of, so all of them should fill at the same pace. The duties
-of guards and of seeders' middles fall on the faster relays, and the other positions get whatever capacity
-that leaves.
+A busy network runs out of relay upload bandwidth, so the weights aim to fill all relays' uplinks at the same
+pace. The faster relays serve as guards and as seeders' middle relays, and the other positions are weighted by
+the capacity that remains.
 """
 
 import math
@@ -15,46 +15,50 @@ from random import Random
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.host import trim
 
-GUARD_TRAFFIC_FRACTION = (
-    1 / 5
-)  # of all relayed bytes, for each side's guards: a hidden seeder's path has five relays
-# Guards are the fastest relays that together hold this much of their side's capacity. A seeder's guard
-# carries many downloads, so it must be faster.
+# Each side's guards carry this fraction of all relayed bytes, because a path to a hidden seeder has five
+# relays.
+GUARD_TRAFFIC_FRACTION = 1 / 5
+# The guard candidates are the fastest relays that together hold this fraction of their side's capacity. A
+# seeder's guard carries many downloads, so it must be faster.
 DOWNLOAD_GUARD_CAPACITY_FRACTION = 0.9
 SEED_GUARD_CAPACITY_FRACTION = 0.8
-MAX_OUTBOUND_CAPACITY_FRACTION = (
-    1 / 4
-)  # of the reachable capacity. Outbound-only relays serve in one place of the five
+# Outbound-only relays count for at most this fraction of the reachable relays' capacity, because they can
+# fill only one of a path's five positions.
+MAX_OUTBOUND_CAPACITY_FRACTION = 1 / 4
 MIN_GUARD_CANDIDATES = 6
-# A guard sees a hidden seeder's address, so one fast machine must not be drawn by too many. The relays at one
-# IP address count for this much capacity at most in that draw, and do other duty with the rest.
+# A guard sees a hidden seeder's address, so one fast machine must not become the guard of too many seeders.
+# When seeders draw guards, the relays at one IP address count for at most this many bytes per second. Their
+# remaining capacity serves other positions.
 MAX_SEED_GUARD_WEIGHT = 80e6 / 8
-# Where hardly any relay lasts, the few that do would be everybody's guards, an attacker's among them. So
-# stability is ignored while the stable relays hold less than this part of the capacity.
+# The stable flag is ignored while stable relays hold less than this fraction of the capacity. Otherwise the
+# few stable relays, which may include an attacker's, would be every user's guards.
 MIN_STABLE_CAPACITY_FRACTION = 0.1
-# A lane is as slow as its slower relay. So its middle is one of the fastest relays of either side, which
-# together hold this much of all capacity.
+# A seeder's lane is as slow as the slower of its two relays. Its middle relay is therefore drawn from the
+# fastest relays of either side, which together hold this fraction of all capacity.
 LANE_MIDDLE_CAPACITY_FRACTION = 0.7
 MIN_MIDDLE_CANDIDATES = 12
-MIDDLE_TRAFFIC_FRACTION = 1 / 5  # of all relayed bytes, for downloaders' middles
-# Lanes' middles could carry as much. But public seeders have no lanes, and a lane fills only its slower
-# relay. Capacity that is kept free for them in vain stays idle, while circuits soon leave a relay that is too
-# full, so we keep half.
+MIDDLE_TRAFFIC_FRACTION = 1 / 5  # Downloaders' middle relays carry this fraction of all relayed bytes.
+# The fraction of all relayed bytes that is reserved for the middle relays of seeders' lanes. They could carry
+# a fifth, but public seeders have no lanes, and a lane fills only its slower relay. Only half of that fifth
+# is reserved, because unused reserved capacity stays idle, whereas circuits soon move away from an overloaded
+# relay.
 LANE_MIDDLE_TRAFFIC_FRACTION = 1 / 10
 MIN_SPARE_CAPACITY_FRACTION = (
-    0.1  # a relay keeps at least this fraction of its capacity as its weight for other positions
+    # Even a heavily used guard keeps this fraction of its capacity as its weight for other path positions.
+    0.1
 )
 
+# After this many rejected random draws, the exact probability of every relay is computed instead.
 DRAWS_BEFORE_SCAN = 24
 
-PENALTY_WEIGHT_FACTOR = 0.35  # each doubt multiplies a relay's weight by this
-PENALTY_DECAY_S = 20.0  # doubts fade by a factor of e in this time
+PENALTY_WEIGHT_FACTOR = 0.35  # Each penalty multiplies a relay's selection weight by this factor.
+PENALTY_DECAY_S = 20.0  # A relay's penalties decay by a factor of e in this time.
 MAX_PENALTIES_PER_RELAY = 6
-MAX_PENALISED_RELAYS = 4096  # relays; then the oldest is forgotten
+MAX_PENALISED_RELAYS = 4096  # When more relays than this have penalties, the oldest entry is forgotten.
 
 
 class WeightedRelayPool:
-    """Relays with weights, to draw from in logarithmic time."""
+    """A set of weighted relays, from which one can be drawn at random in logarithmic time."""
 
     def __init__(self, relays: Sequence[Relay], weight: Callable[[Relay], float]) -> None:
         self.relays = relays
@@ -79,11 +83,15 @@ class WeightedRelayPool:
 
 
 class Weights:
-    """The weights for each position in a path. They are the same for everybody who holds one list."""
+    """The relay weights for each position in a path.
+
+    All users with the same consensus compute the same weights.
+    """
 
     def __init__(self, listed: RelayList) -> None:
         self.capacity = sum(relay.capacity for relay in listed.relays)
-        # Outbound-only relays take over downloaders' middles, so the other positions have more to carry.
+        # Outbound-only relays take over downloaders' middle hops, which lets the network carry more traffic
+        # in the other positions.
         outbound = sum(relay.capacity for relay in listed.outbound)
         traffic = self.capacity + min(outbound, self.capacity * MAX_OUTBOUND_CAPACITY_FRACTION)
         self.guards: dict[Side, WeightedRelayPool] = {}
@@ -111,7 +119,7 @@ def _capacity(relay: Relay) -> float:
 
 
 def _limited_by_address(relays: Sequence[Relay]) -> Callable[[Relay], float]:
-    """Weights by capacity, scaled down wherever one address has more than `MAX_SEED_GUARD_WEIGHT`."""
+    """Returns a function that weights relays by capacity, with a cap on the total at each IP address."""
     at_address: Counter[str] = Counter()
     for relay in relays:
         at_address[relay.address[0]] += relay.capacity
@@ -119,14 +127,14 @@ def _limited_by_address(relays: Sequence[Relay]) -> Callable[[Relay], float]:
 
 
 def _stable(relays: Sequence[Relay], fewest: int) -> Sequence[Relay]:
-    """The stable relays, or all of them if the network has too few."""
+    """Returns the stable relays, or all the relays if too few are stable."""
     stable = [relay for relay in relays if relay.stable]
     enough = sum(map(_capacity, stable)) >= MIN_STABLE_CAPACITY_FRACTION * sum(map(_capacity, relays))
     return stable if enough and len(stable) >= fewest else relays
 
 
 def _fastest(relays: Sequence[Relay], part: float, fewest: int) -> list[Relay]:
-    """The fastest stable relays that together hold that part of the stable relays' capacity."""
+    """Returns the fastest stable relays that together hold the fraction `part` of the stable capacity."""
     fastest = sorted(_stable(relays, fewest), key=lambda relay: -relay.capacity)
     totals = list(accumulate(relay.capacity for relay in fastest))
     if not totals:
@@ -137,16 +145,17 @@ def _fastest(relays: Sequence[Relay], part: float, fewest: int) -> list[Relay]:
 
 
 def _duty(candidates: list[Relay], duty: float, weight: Callable[[Relay], float]) -> dict[bytes, float]:
-    """The traffic that each relay can expect as a guard or as a lane's middle, if it is drawn by `weight`."""
+    """Divides the traffic `duty` among candidates for one path position, in proportion to `weight`."""
     total = sum(map(weight, candidates))
     return {relay.id: duty * weight(relay) / total for relay in candidates}
 
 
 class RelayPenalties:
-    """The relays that may have spoilt one of our circuits lately."""
+    """Temporarily lowers the selection weights of relays that may have degraded a recent circuit."""
 
     def __init__(self) -> None:
-        self._penalties: dict[bytes, tuple[float, float]] = {}  # how many, and as of when, by relay id
+        # Each relay's number of penalties, and the time at which that number was updated, by relay id.
+        self._penalties: dict[bytes, tuple[float, float]] = {}
 
     def add(self, relay: Relay, now: float) -> None:
         penalties = min(MAX_PENALTIES_PER_RELAY, self._count(relay, now) + 1)

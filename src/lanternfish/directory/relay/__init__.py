@@ -1,4 +1,4 @@
-"""A relay's part in the directory protocol: getting listed, and caching the consensus for its neighbours."""
+"""A relay's part in the directory protocol: getting listed, and caching the consensus for other nodes."""
 
 from lanternfish.directory.relay.cache import DirectoryCache
 from lanternfish.directory.relay.onion_keys import OnionKeys

@@ -1,6 +1,7 @@
-"""Serves the relay list to neighbours: as a difference from theirs if we still know it, otherwise whole.
+"""Serves the consensus to other nodes: as a diff if the requester's version is known, otherwise in full.
 
-Askers keep track of what they lack, so a cache keeps no state for them, only recent documents.
+Requesters keep track of the parts that they lack, so a cache keeps only recent documents, and no state per
+requester.
 """
 
 from lanternfish.directory.client.client import MAX_BUSY_BACKOFF_S, DirectoryClient
@@ -23,33 +24,40 @@ from lanternfish.host import Host, budget, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Reader
 
-# Both tables forget their oldest. Consensuses share their records, so each costs 8 bytes a relay.
+# The cache keeps this many past consensuses to compute diffs from, and forgets the oldest. Consensuses share
+# their unchanged records, so each costs only 8 bytes per relay.
 KEPT_CONSENSUSES = 48
-KEPT_DOCUMENTS = KEPT_CONSENSUSES + 16  # more than strangers can make us build for one consensus
-KEPT_PARTS = budget.LIST_BYTES.entries // PART_SIZE  # of all documents. The largest has fewer
+# More encoded documents than requesters can make the cache build for any one consensus.
+KEPT_DOCUMENTS = KEPT_CONSENSUSES + 16
+# The limit on the parts of all cached documents together. The largest possible document fits within it.
+KEPT_PARTS = budget.LIST_BYTES.entries // PART_SIZE
 
-# Limits on the queue in an authority's uplink, in seconds: above the first it refuses new links, and above
-# the second it answers BUSY. Refusing a link costs one cell and BUSY about six, so the first is lower. Both
-# are well below an asker's timeout, or it would ask for everything twice.
+# Limits on the queueing delay in an authority's uplink. Above the first, the authority refuses new links, and
+# above the second it answers BUSY. The first limit is lower because refusing a link costs one cell, whereas
+# BUSY costs about six. Both are well below a requester's timeout, so that requests are not repeated.
 REFUSE_LINKS_ABOVE_BACKLOG_S = 0.1
 BUSY_ABOVE_BACKLOG_S = 0.2
-MAX_CPU_LOAD = 0.9  # above this load on the processor, new links are refused too
+MAX_CPU_LOAD = 0.9  # An authority also refuses new links while its processor load is above this fraction.
 
 
 class DirectoryCache:
+    """Answers other nodes' requests for the consensus, at a relay or an authority."""
+
     def __init__(
         self, host: Host, links: Links, directory_client: DirectoryClient, *, sheds_load: bool = False
     ) -> None:
-        """A `sheds_load` cache finishes the transfers that it has begun before it takes on more."""
+        """With `sheds_load`, an overloaded cache refuses new transfers until those in progress finish."""
         self._host, self._links, self._directory_client, self._sheds_load = (
             host,
             links,
             directory_client,
             sheds_load,
         )
-        self._history: dict[bytes, Records] = {}  # by the header's digest
-        self._documents: dict[bytes, tuple[int, list[bytes]]] = {}  # serial and parts, by name
-        self._names: dict[tuple[bytes | None, int], bytes] = {}  # of the newest consensus's documents
+        self._history: dict[bytes, Records] = {}  # The relay records of recent consensuses, by header digest.
+        # The serial and the parts of each encoded document, by document id.
+        self._documents: dict[bytes, tuple[int, list[bytes]]] = {}
+        # The ids of the documents built for the newest consensus, by the version that the requester holds.
+        self._names: dict[tuple[bytes | None, int], bytes] = {}
         self._queue_ends_at = self._began_at = 0.0
         self._keep(directory_client.consensus, 0)
         directory_client.on_consensus.append(self._keep)
@@ -66,7 +74,8 @@ class DirectoryCache:
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
         if self._sheds_load and self._links.messages_waiting(link.address) >= MAX_PARTS_ASKED:
-            # Otherwise one stranger could keep the queue so long that all newcomers were refused.
+            # A requester that already has many parts queued is ignored. Otherwise one client could keep the
+            # queue so long that all new clients were refused.
             self._host.drops["asked again before being served"] += 1
             return
         ask, consensus = ConsensusRequest.read(reader), self._directory_client.consensus
@@ -75,8 +84,9 @@ class DirectoryCache:
             link.send_message(MessageType.PART, ConsensusPart(echo, consensus.serial).encode(), now)
             return
         if not self._directory_client.caught_up:
-            return  # what we read from disk may be old
-        # A transfer under way keeps its document, or a slow one would start again with every consensus.
+            return  # The consensus that was loaded from disk may be outdated, so it is not served yet.
+        # A transfer in progress continues with the same document. Otherwise a slow transfer would restart at
+        # every new consensus.
         name = ask.name if ask.name in self._documents else self._prepare(consensus, ask)
         serial, parts = self._documents[name]
         begins = len(parts) > INITIAL_REQUEST_PARTS and (
@@ -90,7 +100,9 @@ class DirectoryCache:
             self._began_at = now
         numbers = ask.parts if ask.name in (name, NO_DOCUMENT_ID) else (0,)
         if begins and ask.name != name:
-            numbers = numbers[-1:]  # one part shows what we offer; the asker takes the rest from one cache
+            # A single part is enough to show what this cache offers. The requester then picks one cache for
+            # the remaining parts.
+            numbers = numbers[-1:]
         for number in numbers:
             if number < len(parts):
                 part = ConsensusPart(echo, serial, name, len(parts), number, parts[number])
@@ -103,7 +115,7 @@ class DirectoryCache:
         return self._sheds_load and self._links.uplink.backlog_s > BUSY_ABOVE_BACKLOG_S and not is_authority
 
     def _estimate_wait(self, now: float) -> int:
-        """Estimates the seconds until all who were refused can be served, from how often transfers begin."""
+        """Estimates the seconds until all refused clients can be served, from how often transfers begin."""
         gap = now - self._began_at
         self._queue_ends_at = min(max(self._queue_ends_at, now) + gap, now + MAX_BUSY_BACKOFF_S)
         return round(self._queue_ends_at - now)

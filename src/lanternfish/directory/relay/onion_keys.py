@@ -1,7 +1,9 @@
-"""The keys under which a relay accepts CREATEs. Once one is erased, no recorded CREATE under it can be read.
+"""Rotates the onion keys with which a relay decrypts CREATE cells.
 
-Time is read from the consensus, not from the relay's clock. So while the authorities are down, and nobody
-could learn of a new key, the listed one stays good.
+Once a key is erased, recorded CREATE cells that used it can no longer be decrypted.
+
+Time is taken from the consensus, not from the relay's clock. While the authorities are down and users cannot
+learn of a new key, the listed key therefore stays valid.
 """
 
 from collections.abc import Callable, Iterator
@@ -14,35 +16,43 @@ from lanternfish.directory.relays import relay_id
 from lanternfish.host import Host, ignore
 
 SAVED_ONION_KEYS_KEY = "onion-keys"
+# Each onion key's lifetime is drawn from this range, so that relays that started together do not rotate
+# together.
 ONION_KEY_LIFETIME_RANGE_S = (
     5 * DAY,
     9 * DAY,
-)  # drawn for each key, so that relays that began together do not change together
+)
 OLD_KEY_GRACE_S = (
-    DAY  # the old key is good for this long after the new one is listed, for users with an older list
+    # The previous onion key stays valid for this long after the new key is listed, for users who have an
+    # older consensus.
+    DAY
 )
 
 
 class OnionKeys:
+    """A relay's current and previous onion keys, which are saved across restarts and rotated about weekly."""
+
     def __init__(self, host: Host, directory_client: DirectoryClient, identity: PrivateKey) -> None:
         self.on_change: Callable[[], None] = ignore
         self._host, self._directory_client, self._identity = host, directory_client, identity
         self._id = relay_id(identity.public)
         saved = host.recall(SAVED_ONION_KEYS_KEY) or b""
-        self._listed_at = int.from_bytes(saved[:8])  # the first serial that named the newest key, or 0
+        # The serial of the first consensus that listed the newest key, or 0 if none has yet.
+        self._listed_at = int.from_bytes(saved[:8])
         self._expires_at = int.from_bytes(saved[8:16])
-        self._keys = [PrivateKey(secret) for secret in split(saved[16:], KEY_SIZE)]  # newest last
+        # The relay's valid onion keys, newest last.
+        self._keys = [PrivateKey(secret) for secret in split(saved[16:], KEY_SIZE)]
         if not self._keys:
             self._rotate()
         directory_client.on_consensus.append(lambda consensus, now: self._follow_the_list())
 
     @property
     def newest(self) -> bytes:
-        """The public key that the relay asks to be listed with."""
+        """The public onion key that the relay asks the authorities to list."""
         return self._keys[-1].public
 
     def __iter__(self) -> Iterator[PrivateKey]:
-        """The keys that a user may have taken from a list, the likeliest first."""
+        """Yields the onion keys that a user's consensus may contain, the most likely first."""
         listed = self._listed_key()
         yield from sorted(self._keys, key=lambda key: key.public != listed)
         if listed == self._identity.public:

@@ -1,8 +1,9 @@
-"""A relay's dealings with the authorities: it knocks, answers their probes, and says when it is listed.
+"""Registers a relay with the authorities, answers their probes, and reports when the relay is listed.
 
-The authorities' rulings also tell the relay where it stands on the internet. If a majority see it at another
-address, it moves there. If a majority cannot call it, it applies as outbound-only too. It goes on knocking
-for its own address meanwhile, so it becomes an ordinary relay as soon as its port is opened.
+The relay sends KNOCK to ask to be listed, and each authority's RULING says how it sees the relay. If a
+majority see the relay at another address, the relay adopts that address. If a majority cannot reach the
+relay, it also applies as outbound-only. It keeps applying for its own address meanwhile, so that it becomes
+an ordinary relay as soon as its port is opened.
 """
 
 import hashlib
@@ -44,26 +45,37 @@ SAVED_SIDE_KEY = "side"
 SAVED_SERVED_SIDE_KEY = "served-on-side"
 
 FORGOTTEN_AFTER_PROBE_INTERVALS = (
-    3  # probe intervals without a probe: the authority has probably forgotten us
+    # After this many probe intervals without a probe, the relay assumes that the authority has forgotten it.
+    3
 )
 INITIAL_KNOCK_BACKOFF_S = (
-    1.0  # doubles with each knock, up to MAX_KNOCK_BACKOFF_PROBE_INTERVALS probe intervals
+    # The first delay between a relay's requests to be listed. It doubles with each request, up to the limit
+    # below.
+    1.0
 )
 MAX_KNOCK_BACKOFF_PROBE_INTERVALS = 5
 ADDRESS_RECHECK_PROBE_INTERVALS = (
-    5  # probe intervals between the knocks of a listed relay that was told its address
+    # A listed relay that learned its address from the authorities asks them again after this many probe
+    # intervals.
+    5
 )
-# An authority repeats its last ruling while it checks again, so its first few may be from before our start.
+# A relay trusts a refusal only after this many requests. An authority repeats its last ruling while it tests
+# again, so the first few rulings may date from before the relay started.
 KNOCKS_BEFORE_TRUSTING_REFUSAL = 4
 CONSENSUS_PROPAGATION_DELAY_S = (
-    3.0  # once listed, time for the other authorities and relays to get the same list
+    # After being listed, a relay waits this long before reporting that it is ready, so that other nodes can
+    # get the same consensus.
+    3.0
 )
-LISTING_REPORT_DELAY_S = 15.0  # before telling the operator what we are waiting for
-MAX_TRAINS_PER_AUTHORITY = (
-    3 * MAX_TRAIN_ATTEMPTS
-)  # for one authority in a `remeasure` period, so that a hostile one costs us little
+# An unlisted relay waits this long before telling its operator why it is not listed.
+LISTING_REPORT_DELAY_S = 15.0
+# A relay sends at most this many packet trains to one authority in each `remeasure` period, so that a hostile
+# authority cannot waste its bandwidth.
+MAX_TRAINS_PER_AUTHORITY = 3 * MAX_TRAIN_ATTEMPTS
 
-UNKNOWN_HOST = "127.0.0.1"  # what a relay that listens on every address gives, until it is told its own
+# The placeholder address that a relay listening on all interfaces announces until the authorities tell it its
+# public address.
+UNKNOWN_HOST = "127.0.0.1"
 WRONG_ADDRESS_RULINGS = (ListingRuling.WRONG_ADDRESS, ListingRuling.PRIVATE)
 
 NO_ANSWER = (
@@ -85,21 +97,25 @@ CAN_BE_CALLED = "The directories can call this relay now, so it serves in every 
 
 @dataclass(slots=True)
 class AuthorityContact:
-    """The relay's state with one authority."""
+    """The state of a relay's registration with one authority."""
 
     calls: CallRateLimiter
     knock_link: Link | None = None
     probe_link: Link | None = None
-    credential: bytes = b""  # its signature, once checked
-    ruling: ListingRuling | None = None  # on our own address
-    outbound_ruling: ListingRuling | None = None  # on our application as outbound-only
-    sees_us_at: str | None = None  # older authorities do not say
+    credential: bytes = b""  # The authority's identifying signature, cached once it has been verified.
+    # The authority's latest answer to the relay's application at its own address.
+    ruling: ListingRuling | None = None
+    # The authority's latest answer to the relay's application as outbound-only.
+    outbound_ruling: ListingRuling | None = None
+    # The IP address from which the authority sees the relay. Older authorities do not report it.
+    sees_us_at: str | None = None
     probed_at: float = -math.inf
     hinted_at: float = -math.inf
     knocks: int = 0
     knock_at: float = -math.inf
     knock_backoff: float = INITIAL_KNOCK_BACKOFF_S
-    trains: list[tuple[int, float]] = field(default_factory=list)  # circuit id and time
+    # The circuit id and the time of each packet train recently sent to this authority.
+    trains: list[tuple[int, float]] = field(default_factory=list)
 
     def reset_knock_backoff(self, now: float) -> None:
         self.knocks = 0
@@ -108,7 +124,7 @@ class AuthorityContact:
 
 
 class RelayPublisher:
-    """Gets a relay listed, in the most useful way that its line allows, and keeps it so."""
+    """Gets a relay listed in the consensus, as reachable if possible and otherwise as outbound-only."""
 
     def __init__(
         self,
@@ -123,7 +139,7 @@ class RelayPublisher:
         now: float,
         address6: Address | None = None,
     ) -> None:
-        """Without a `side`, the relay keeps the one that it had, or takes that of its public subnet."""
+        """If `side` is None, the relay keeps its saved side, or derives a side from its public subnet."""
         self._host, self._links, self._directory_client = host, links, directory_client
         self._periods = directory_client.periods
         self._identity = identity
@@ -155,7 +171,7 @@ class RelayPublisher:
         listen(host, links, MessageType.RULING, self._on_ruling)
 
     def withdraw(self, now: float) -> None:
-        """Asks to be left out of the next list."""
+        """Asks the authorities to leave this relay out of the next consensus."""
         self._withdrawn, self._ready = True, False
         self._standing_links.stop(now)
         for contact in self._contacts.values():
@@ -168,7 +184,7 @@ class RelayPublisher:
         self._timer.set(now)
 
     def move(self, address: Address, now: float) -> None:
-        """Takes a new address, as when the provider has changed it."""
+        """Registers the relay at a new address, for example after its provider changed the address."""
         if address != self._relay.address:
             self._set_own_record(replace(self._relay, address=address, side=self._side_at(address)))
             if not self._withdrawn:
@@ -187,7 +203,10 @@ class RelayPublisher:
         }
 
     def _side_at(self, address: Address) -> Side:
-        """The relay's side. A subnet has only one, so neighbours who leave the choice to us get the same."""
+        """Returns the relay's saved side, or otherwise derives one from its subnet.
+
+        All relays in a subnet must be on one side, so the derivation gives them the same answer.
+        """
         kept = next((side for side in Side if side.value.encode() == self._host.recall(SAVED_SIDE_KEY)), None)
         neighbourhood = subnet(address, self._directory_client.network.testing)
         return kept or list(Side)[hashlib.sha256(neighbourhood).digest()[0] % 2]
@@ -227,11 +246,13 @@ class RelayPublisher:
         listed = self._directory_client.current and self._directory_client.current.find(self._relay.id)
         if not listed or listed.address not in (self._relay.address, self._outbound_address):
             return None
-        # Probes are what tells us of newer lists, so once they cannot reach us our copy may be an hour old.
+        # If a majority report the relay unreachable, it is treated as unlisted. Probes are what announce a
+        # newer consensus, so an unreachable relay's own copy may be an hour old.
         unreachable = self._refusals({ListingRuling.UNREACHABLE})
         if not listed.outbound_only and len(unreachable) >= self._directory_client.network.majority:
             return None
-        # After losing its saved state, a relay is of no use until the list has its new onion key.
+        # A relay that has lost its saved state cannot accept circuits until the consensus lists its new onion
+        # key.
         return listed if any(key.public == listed.onion_key for key in self.onion_keys) else None
 
     def _interval(self) -> float:
@@ -262,27 +283,37 @@ class RelayPublisher:
                 contact.reset_knock_backoff(now)
 
     def _address_is_refused(self) -> bool:
-        """Whether a majority will not list us at our own address, through no mistake of the owner's."""
+        """Whether a majority refuse the relay's own address, for a reason other than misconfiguration."""
         reasons = {ListingRuling.UNREACHABLE, *WRONG_ADDRESS_RULINGS}
         if self._host.recall(SAVED_SERVED_SIDE_KEY) == self._relay.side.value.encode():
-            reasons.add(ListingRuling.OTHER_SIDE)  # our side was once accepted, so we have moved
+            # The relay has served on its side before, so a conflict of sides means that it has moved to
+            # another subnet.
+            reasons.add(ListingRuling.OTHER_SIDE)
         believed = sum(
             contact.knocks >= KNOCKS_BEFORE_TRUSTING_REFUSAL for contact in self._refusals(reasons)
         )
         return believed >= self._directory_client.network.majority
 
     def _refusals(self, reasons: set[ListingRuling]) -> list[AuthorityContact]:
-        """The authorities that refuse our own address for those reasons, except those of older releases."""
+        """Returns the authorities that refuse the relay's own address for one of `reasons`.
+
+        Authorities that run older releases are left out.
+        """
         return [each for each in self._all_contacts() if each.ruling in reasons and each.sees_us_at]
 
     def _knock(self, member: AuthorityInfo, listed: Relay | None, now: float) -> None:
-        """Knocks if it is time to. While we are not listed, a knock is also how we hear why."""
+        """Sends an authority a request to be listed, if one is due.
+
+        The answer also tells an unlisted relay why it is refused.
+        """
         contact = self._contact(member)
         vouched_for = listed is not None and self._is_probed_by(contact, now)
         if vouched_for and not self._standing_links.active:
-            # If the probes stop because we have moved, the ruling on our first knock goes to our old address.
+            # The backoff is kept short. If probes stop because the relay's address changed, the answer to its
+            # first request goes to the old address, and a second request is needed.
             contact.knock_backoff = self._interval() / 2
-            # Somebody who was on our path for a while may have had us moved behind a forwarder of theirs.
+            # A relay that learned its address from the authorities rechecks it periodically. An attacker who
+            # was briefly on the path may have made the relay register the address of the attacker's proxy.
             if (
                 not self._was_told_address
                 or now < contact.knock_at + ADDRESS_RECHECK_PROBE_INTERVALS * self._interval()
@@ -301,7 +332,8 @@ class RelayPublisher:
         )
 
     def _report(self, listed: Relay | None, now: float) -> None:
-        # A list from disk says nothing about what a new client would get.
+        # The relay is ready only once it has fetched a current consensus. A consensus loaded from disk does
+        # not show what a new client would see.
         watchers = sum(self._is_probed_by(contact, now) for contact in self._all_contacts())
         if (
             listed
@@ -327,7 +359,7 @@ class RelayPublisher:
             self._host.report("waiting", stage="listing", cause=cause, retry_s=self._periods.consensus)
 
     def _report_role(self, listed: Relay) -> None:
-        """Tells the owner when the relay becomes outbound-only, and when it ceases to be."""
+        """Tells the operator when the relay becomes outbound-only, and when it becomes reachable again."""
         if listed.outbound_only == self._told_outbound_only:
             return
         self._told_outbound_only = listed.outbound_only
@@ -340,7 +372,7 @@ class RelayPublisher:
         self._host.report("reach", outbound_only=listed.outbound_only, message=message)
 
     def _ruling_of(self, contact: AuthorityContact) -> ListingRuling | None:
-        """The authority's ruling on the application that we now rest our hopes on."""
+        """Returns an authority's ruling on the application being pursued: outbound-only, or else ordinary."""
         return (self._standing_links.active and contact.outbound_ruling) or contact.ruling
 
     def _explain(self, now: float) -> str:
@@ -368,7 +400,8 @@ class RelayPublisher:
         if contact is None:
             return
         ruling = RULINGS[min(reader.uint(1), len(RULINGS) - 1)]
-        if not reader.remaining:  # an older authority says no more
+        # An authority of an older release sends only the ruling, without the addresses.
+        if not reader.remaining:
             contact.ruling = ruling
             return
         subject = read_any_address(reader)
@@ -380,7 +413,10 @@ class RelayPublisher:
             self._adopt_observed_address(now)
 
     def _adopt_observed_address(self, now: float) -> None:
-        """Moves to the address at which a majority see us. The port stays: NAT may have changed theirs."""
+        """Adopts the IP address from which a majority of the authorities see this relay.
+
+        The configured port is kept, because NAT may have rewritten the source port that they see.
+        """
         seen = Counter(
             contact.sees_us_at for contact in self._all_contacts() if contact.ruling in WRONG_ADDRESS_RULINGS
         )
@@ -399,8 +435,10 @@ class RelayPublisher:
             contact.probe_link, contact.probed_at = link, now
             if contact.ruling is ListingRuling.UNREACHABLE and not link.outgoing:
                 contact.ruling = ListingRuling.CHECKING
-            self._remember_side(SAVED_SIDE_KEY)  # the authority will hold us to it from now on
-            # This is rate-limited, or one authority could keep us asking it and never the others.
+            # The side is saved, because the authority will not let the relay change sides from now on.
+            self._remember_side(SAVED_SIDE_KEY)
+            # A probe that announces a newer consensus triggers a fetch. This is rate-limited, so that one
+            # authority cannot make the relay fetch only from itself.
             if (
                 serial > self._directory_client.consensus.serial
                 and now > contact.hinted_at + self._periods.probe / 2
@@ -409,7 +447,10 @@ class RelayPublisher:
                 self._directory_client.refresh_soon(now, member.address)
 
     def _describe(self, link: Link, now: float, nonce: bytes = b"") -> None:
-        """Answers a probe. One that comes over a link of our own is about the outbound-only application."""
+        """Answers a probe with the relay's description.
+
+        A probe on a link that the relay opened concerns its application as outbound-only.
+        """
         leaving = self._withdrawn or self._directory_client.advice.mandatory_upgrade_message
         if link.outgoing:
             answer = self._outbound_name + (
@@ -432,9 +473,10 @@ class RelayPublisher:
     def _authenticate(
         self, link: Link, reader: Reader, now: float
     ) -> tuple[AuthorityInfo, AuthorityContact] | tuple[None, None]:
-        """Returns the authority whose badge this is, if any.
+        """Verifies the credential in a message, and returns the authority that signed it, if any.
 
-        A probe is answered in any case, since it may come from an authority that we have yet to hear of.
+        The caller answers a probe either way, because it may come from a new authority that the relay does
+        not know yet.
         """
         seat, signature, members = reader.uint(1), reader.take(SIGNATURE_SIZE), self._authorities()
         if seat >= len(members):

@@ -1,8 +1,8 @@
-"""The links that an outbound-only relay opens and keeps open: to its anchors, and to the authorities.
+"""Keeps an outbound-only relay's standing links open: those to its anchor guards and to the authorities.
 
-A router lets in whatever answers its own side's traffic. So these neighbours send their circuits and probes
-down the relay's own links, and any kind of NAT will do. When the relay's address changes, each link follows
-with its next keepalive, as a user's link does.
+A NAT router admits replies to outgoing traffic. These neighbours therefore send their circuits and probes
+over the links that the relay opened, which works with any kind of NAT. When the relay's address changes, each
+link migrates with its next keepalive, as a user's link does.
 """
 
 import math
@@ -18,20 +18,24 @@ from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Reader
 
-INITIAL_RETRY_BACKOFF_S = 2.0  # between attempts to get a link confirmed. It doubles with each attempt
+# The first delay between attempts to open and confirm a standing link. It doubles with each attempt.
+INITIAL_RETRY_BACKOFF_S = 2.0
 MAX_RETRY_BACKOFF_S = 40.0
-# Links that open together send their keepalives together ever after, which would stall a thin uplink.
+# Only this many links are opened at once. Links that open together keep sending their keepalives together,
+# which would stall a slow uplink.
 MAX_SIMULTANEOUS_LINK_ATTEMPTS = 6
-IDENTITY_MESSAGE_COPIES = 2  # of the first IDENTITY on a link, which a last hop does not confirm
+# The first IDENTITY message on a link is sent this many times, because a last hop does not acknowledge it.
+IDENTITY_MESSAGE_COPIES = 2
 
 
 @dataclass(slots=True)
 class Neighbour:
-    """An anchor or an authority, and the state of our link to it."""
+    """The state of an outbound-only relay's link to one anchor guard or authority."""
 
     is_authority: bool
     link: Link | None = None
-    confirmed: bool = False  # the neighbour has answered our IDENTITY on this link
+    # Whether the neighbour has acknowledged the relay's IDENTITY message on this link.
+    confirmed: bool = False
     retry_at: float = -math.inf
     pause: float = INITIAL_RETRY_BACKOFF_S
 
@@ -41,7 +45,7 @@ class Neighbour:
 
 
 class StandingLinks:
-    """Keeps the standing links from `start` until `stop`."""
+    """Opens and maintains the links that an outbound-only relay needs, from `start` until `stop`."""
 
     def __init__(
         self, host: Host, links: Links, directory_client: DirectoryClient, identity: PrivateKey
@@ -70,7 +74,7 @@ class StandingLinks:
             self._choose_neighbours(now)
 
     def stop(self, now: float) -> None:
-        """Lets the links end once they are idle. The circuits on them carry on meanwhile."""
+        """Stops maintaining the links, which close once they are idle. Their circuits keep working."""
         if self.active:
             self.active = self._links.behind_nat = False
             self._choose_neighbours(now)
@@ -106,7 +110,7 @@ class StandingLinks:
             self._timer.set(now + INITIAL_RETRY_BACKOFF_S)
 
     def _on_opened(self, link: Link, key: bytes, now: float) -> None:
-        """Identifies us on every new link, so that last hops treat our circuits as a relay's too."""
+        """Sends IDENTITY on every new link, so that last hops also apply a relay's limits to its circuits."""
         if neighbour := self._neighbours.get((link.address, key)):
             neighbour.confirmed = False
         for _ in range(IDENTITY_MESSAGE_COPIES if self.active else 0):
