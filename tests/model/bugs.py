@@ -287,10 +287,10 @@ def removed_share_kills_catalogue_link():
 )
 def abandoned_update_undoes_later():
     """An update's marker lets it replace any edition, for ever."""
-    under_way = EditionUpdate.under_way
+    resume = EditionUpdate.resume
     return [
         patch.object(EditionUpdate, "_may_replace", lambda *_: True),
-        patch.object(EditionUpdate, "resume", lambda *arguments, wanted: under_way(*arguments, wanted=True)),
+        patch.object(EditionUpdate, "resume", lambda *arguments, wanted: resume(*arguments, wanted=True)),
     ]
 
 
