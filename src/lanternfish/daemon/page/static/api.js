@@ -1,4 +1,5 @@
-// The daemon's API (docs/api.md), and the hooks through which the page asks it questions and gives it orders.
+// Calls the daemon's API (docs/api.md), and provides the hooks through which components run queries and
+// actions.
 
 import { html, useEffect, useState } from "./vendor/preact.js";
 import { t } from "./words.js";
@@ -21,28 +22,31 @@ export async function call(method, params = {}) {
   return reply.result;
 }
 
-const askers = new Set(); // each repeats one question that is on the screen
-// The last few answers of these methods. With them Back draws a page at once, and so can restore its scrolling.
+// One function for each query that a visible component uses. Calling the function repeats the query.
+const activeQueries = new Set();
+// The last few results of these API methods. The cache lets the Back button render a page immediately, so
+// that the browser can restore the scroll position.
 const recent = { catalogues: [], search: [], look: [], list: [] };
-const MAX_RECENT = 3;
+const MAX_CACHED_RESULTS = 3;
 
 function remember(method, question, result) {
-  if (method in recent) recent[method] = [{ question, result }, ...recent[method].filter((one) => one.question !== question)].slice(0, MAX_RECENT);
+  if (method in recent) recent[method] = [{ question, result }, ...recent[method].filter((one) => one.question !== question)].slice(0, MAX_CACHED_RESULTS);
 }
 
-export const refresh = () => askers.forEach((ask) => ask());
+export const refresh = () => activeQueries.forEach((ask) => ask());
 document.addEventListener("visibilitychange", () => document.hidden || refresh());
-addEventListener("focus", refresh); // the person may have been changing files in another window
+// Refresh on focus, because the user may have changed files in another window.
+addEventListener("focus", refresh);
 
-// Returns the latest `{ result, error }` of a query, with `isStale` while they still belong to earlier `params`.
-// The query is repeated after `every` milliseconds (or never, for null), after each action, and when `params` or
-// `version` change. No question is asked while `method` is false.
-export function useAnswer(method, params = {}, { every = POLL_MS, version = null } = {}) {
+// Runs an API query, and returns its latest `{ result, error }`. `isStale` is true while those still belong
+// to earlier `params`. The query is repeated after `every` milliseconds (never, if null), after each action,
+// and when `params` or `version` change. No query is sent while `method` is false.
+export function useQuery(method, params = {}, { every = POLL_MS, version = null } = {}) {
   const question = JSON.stringify(params);
   const [answer, setAnswer] = useState(recent[method]?.find((one) => one.question === question) ?? {});
   useEffect(() => {
     if (!method) return setAnswer({});
-    let newest = 0; // the answer to an earlier request than this one is out of date
+    let newest = 0; // The number of the latest request. Replies to earlier requests are ignored.
     let timer;
     async function ask() {
       clearTimeout(timer);
@@ -54,18 +58,19 @@ export function useAnswer(method, params = {}, { every = POLL_MS, version = null
       const pause = fresh.error ? POLL_MS : typeof every === "function" ? every(fresh.result) : every;
       if (pause !== null) timer = setTimeout(() => document.hidden || ask(), pause);
     }
-    askers.add(ask);
+    activeQueries.add(ask);
     ask();
     return () => {
       newest++;
       clearTimeout(timer);
-      askers.delete(ask);
+      activeQueries.delete(ask);
     };
   }, [method, question, version]);
   return { ...answer, isStale: Boolean(method) && answer.question !== question };
 }
 
-// `act` makes an event handler of an async function. If that function fails, `complaint` shows why.
+// Returns `act`, which wraps an async function as an event handler, and `errorMessage`, which shows that
+// function's error if it fails.
 export function useAction() {
   const [{ busy, error }, setState] = useState({});
   const act = (action) => async (event) => {
@@ -79,5 +84,5 @@ export function useAction() {
     }
     refresh();
   };
-  return { act, busy, forget: () => error && setState({}), complaint: html`<p class="error" role="alert">${error}</p>` };
+  return { act, busy, forget: () => error && setState({}), errorMessage: html`<p class="error" role="alert">${error}</p>` };
 }

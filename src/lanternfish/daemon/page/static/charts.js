@@ -1,12 +1,14 @@
-// The speed graph, the map of pieces and the picture of circuits, for those who want to see a transfer at work.
+// A transfer's detailed charts: its speed graph, its map of pieces and its diagram of circuits.
 
 import { html } from "./vendor/preact.js";
 import { speed, t } from "./words.js";
 
 const HISTORY_S = 120;
-const LOSSY = 0.3; // four to six ordinary links lose up to a quarter of the cells between them
-const MOST_DRAWN = 12;
-const TONES = { flowing: "good", lossy: "warm", silent: "bad" };
+// A circuit is shown as lossy above this fraction of lost cells. An ordinary path of four to six links can
+// lose up to a quarter.
+const LOSSY_FRACTION = 0.3;
+const MAX_CIRCUITS_DRAWN = 12;
+const STATUS_COLOURS = { flowing: "good", lossy: "warm", silent: "bad" };
 
 export function Speed({ history }) {
   const [right, top, bottom] = [400, 16, 108];
@@ -44,20 +46,20 @@ export function Pieces({ pieces: { map, held, wanted } }) {
     </section>`;
 }
 
-const health = (circuit) => (circuit.health === "flowing" && circuit.loss > LOSSY ? "lossy" : circuit.health);
+const health = (circuit) => (circuit.health === "flowing" && circuit.loss > LOSSY_FRACTION ? "lossy" : circuit.health);
 
 export const Circuits = ({ circuits, farEnd }) => html`
   <section class="panel stack tight wide">
     <h2>${t("charts.circuits", { count: circuits.length })}</h2>
     <div class="charts">
-      <${Paths} circuits=${circuits.slice(0, MOST_DRAWN)} farEnd=${farEnd} />
+      <${Paths} circuits=${circuits.slice(0, MAX_CIRCUITS_DRAWN)} farEnd=${farEnd} />
       <div class="listing" tabindex="0" role="region" aria-label=${t("charts.health")}>
         <table>
           <thead><tr>${["health", "rate", "roundTrip", "loss"].map((name) => html`<th>${t(`charts.${name}`)}</th>`)}</tr></thead>
           <tbody>
             ${circuits.map((circuit) => html`
               <tr>
-                <td data-tone=${TONES[health(circuit)]}>${t(`health.${health(circuit)}`)}</td>
+                <td data-tone=${STATUS_COLOURS[health(circuit)]}>${t(`health.${health(circuit)}`)}</td>
                 <td>${circuit.rate ? speed(circuit.rate) : "–"}</td>
                 <td>${circuit.rtt_ms ? t("units.ms", { number: Math.round(circuit.rtt_ms) }) : "–"}</td>
                 <td>${circuit.loss == null ? "–" : t("units.percent", { number: Math.round(circuit.loss * 100) })}</td>
@@ -68,12 +70,14 @@ export const Circuits = ({ circuits, farEnd }) => html`
     </div>
   </section>`;
 
-// One column for each hop, in which a relay appears once. A public seeder's circuits have only the last hop.
+// Draws the circuits with one column per hop, and each relay once per column. A public seeder's circuits have
+// only the last hop.
 function Paths({ circuits, farEnd }) {
   const [width, height] = [400, 190];
   const x = (column) => 26 + (column * (width - 56)) / 4;
   const paths = circuits.map(({ relays }) => [...Array(3 - relays.length).fill(null), ...relays]);
-  const sorted = paths.toSorted((a, b) => a.join().localeCompare(b.join())); // so that few lines cross
+  // Sort the paths so that few lines cross in the diagram.
+  const sorted = paths.toSorted((a, b) => a.join().localeCompare(b.join()));
   const columns = [0, 1, 2].map((hop) => [...new Set(sorted.map((path) => path[hop]).filter(Boolean))]);
   const spread = (place, places) => 22 + ((place + 0.5) * (height - 26)) / places;
   const at = (hop, relay) => [x(hop + 1), spread(columns[hop].indexOf(relay), columns[hop].length)];
@@ -87,7 +91,7 @@ function Paths({ circuits, farEnd }) {
   function lines(circuit, index) {
     const hops = paths[index].flatMap((relay, hop) => (relay ? [at(hop, relay)] : []));
     return html`
-      <g data-tone=${TONES[health(circuit)]} stroke-width=${1.5 + (2.5 * circuit.rate) / fastest}>
+      <g data-tone=${STATUS_COLOURS[health(circuit)]} stroke-width=${1.5 + (2.5 * circuit.rate) / fastest}>
         <path class="circuit" d=${curve([you, ...hops])} />
         <path class="circuit beyond" d=${curve([hops.at(-1), them])} />
       </g>`;

@@ -1,39 +1,42 @@
-// One collection: its description, its files, and its download or share if this computer has one.
-// A publication or a mirror is shown here too, without files. The place gives a `link`, or a transfer's `id`.
+// The page for one collection: its description, its files, and its download or share if this computer has
+// one. Published catalogues and mirrors use this page too, without the files. The route has either a `link`
+// or a transfer's `id`.
 
-import { call, useAction, useAnswer } from "./api.js";
-import { amend, go, open, useKept } from "./navigation.js";
-import { Care, Connections, isAway, isCatalogue, Status } from "./transfers.js";
-import { growTree, matching, Tick, Tree } from "./tree.js";
+import { call, useAction, useQuery } from "./api.js";
+import { go, open, updateRoute, useRetainedState } from "./navigation.js";
+import { Connections, FixityPanel, isCatalogue, isFolderMissing, Status } from "./transfers.js";
+import { buildTree, matching, SelectionCheckbox, Tree } from "./tree.js";
 import { html, useMemo, useState } from "./vendor/preact.js";
 import { Viewer } from "./viewer.js";
-import { Busy, CopyButton, Cover, Dialog, Facts, FolderPicker, Fold, Notice } from "./widgets.js";
-import { dotted, extent, languageName, sentence, t, waitingFor } from "./words.js";
+import { Busy, Collapsible, CopyButton, Cover, DefinitionList, Dialog, FolderPicker, Notice } from "./widgets.js";
+import { filesAndSize, joinWithDots, languageName, sentence, t, waitingFor } from "./words.js";
 
 const MAIN_FIELDS = ["creator", "date", "language", "rights"];
 export const OTHER_FIELDS = ["publisher", "contributor", "coverage", "type", "format", "identifier", "source", "relation"];
 
 export function CollectionPage({ here, node }) {
-  const { result: named, error: lost } = useAnswer(here.id && "summary", { id: here.id });
+  const { result: named, error: lost } = useQuery(here.id && "summary", { id: here.id });
   const link = here.link ?? (named && !isCatalogue(named) ? named.link : null);
-  // The daemon holds this request until the list of files arrives, so it is repeated at once until then.
-  const { result: answer, error } = useAnswer(link && "look", { link }, { every: ({ name }) => (name === null ? 0 : 1000) });
+  // This is a long poll: the daemon delays its reply until the file list arrives, so repeat it immediately
+  // until then.
+  const { result: answer, error } = useQuery(link && "look", { link }, { every: ({ name }) => (name === null ? 0 : 1000) });
   const looked = answer?.link === link ? answer : null;
   const id = here.id ?? looked?.transfer;
-  const { result: transfer } = useAnswer(id && "show", { id });
-  const { result: found } = useAnswer(link && "search", { link, catalogue: here.catalogue, limit: 1 }, { every: null });
+  const { result: transfer } = useQuery(id && "show", { id });
+  const { result: found } = useQuery(link && "search", { link, catalogue: here.catalogue, limit: 1 }, { every: null });
   const listed = found?.collections[0];
   const title = listed?.title ?? looked?.name ?? transfer?.title ?? t("collection.untitled");
   const waiting = looked?.waiting ?? transfer?.waiting;
   const download = useDownload(link, looked?.name ?? listed?.name, transfer, node);
-  const isWhole = looked?.yours || (transfer && !(transfer.part || transfer.state === "choosing" || isAway(transfer)));
+  const isWhole = looked?.yours || (transfer && !(transfer.part || transfer.state === "choosing" || isFolderMissing(transfer)));
   const [count, bytes] = [looked?.file_count ?? listed?.files, looked?.total_bytes ?? listed?.bytes];
   function contents() {
     if (looked?.name) {
       return html`<${Contents} key=${link} looked=${looked} here=${here} transfer=${transfer} waiting=${waiting} download=${download} />`;
     }
     if (error) return html`<${Notice} bad>${sentence(error)}<//>`;
-    if (!link || transfer) return null; // a transfer's status says what it is waiting for
+    // If there is a transfer, its status panel already says what it is waiting for.
+    if (!link || transfer) return null;
     if (looked?.yours) return html`<${Notice}>${t("collection.notShared")}<//>`;
     return html`<${Busy}>${t("collection.fetching")} ${waiting && waiting.stage !== "transfer" && waitingFor(waiting)}<//>`;
   }
@@ -43,12 +46,12 @@ export function CollectionPage({ here, node }) {
       ${link && !isWhole && html`<button class="primary" onClick=${download.begin(null)}>${t("collection.download")}</button>`}
       ${(link ?? transfer?.link) && html`<${CopyButton} text=${link ?? transfer.link} />`}
       ${listed?.news && html`<span class="pill" data-tone="warm">${t(`news.${listed.news}`)}</span>`}
-      ${count !== undefined && html`<small>${extent(count, bytes)}</small>`}
+      ${count !== undefined && html`<small>${filesAndSize(count, bytes)}</small>`}
     <//>
-    ${download.outlet}
+    ${download.prompts}
     ${transfer && html`<${Status} transfer=${transfer} />`}
     ${contents()}
-    ${transfer?.fixity && html`<${Care} transfer=${transfer} />`}
+    ${transfer?.fixity && html`<${FixityPanel} transfer=${transfer} />`}
     ${transfer && html`<${Connections} transfer=${transfer} />`}`;
 }
 
@@ -66,35 +69,36 @@ function Description({ title, listed, children }) {
         </div>
         ${listed?.description && html`<p class="prose" dir="auto">${listed.description}</p>`}
         ${listed && html`
-          <${Facts} facts=${MAIN_FIELDS.map(fact)} />
+          <${DefinitionList} facts=${MAIN_FIELDS.map(fact)} />
           ${about.subject?.length > 0 && html`
             <div class="chips" role="group" aria-label=${t("about.subject")}>
               ${about.subject.map((subject) => html`<button dir="auto" onClick=${shelf({ filters: { subject } })}>${subject}</button>`)}
             </div>`}
-          <${Fold} summary=${dotted(listed.publisher && t("library.publishedBy", { publisher: listed.publisher }), t("collection.more"))}>
-            <${Facts} facts=${[...OTHER_FIELDS.map(fact), [t("library.fingerprint"), html`<code>${listed.signer}</code>`]]} />
+          <${Collapsible} summary=${joinWithDots(listed.publisher && t("library.publishedBy", { publisher: listed.publisher }), t("collection.more"))}>
+            <${DefinitionList} facts=${[...OTHER_FIELDS.map(fact), [t("library.fingerprint"), html`<code>${listed.signer}</code>`]]} />
           <//>`}
         <div class="actions">${children}</div>
       </div>
     </div>`;
 }
 
-// `begin(files)` makes a handler that downloads those indices, or every file for null. If an earlier download has
-// the collection's name, the person first says whether this is its new edition. `outlet` holds that question.
+// Returns `begin(files)`, which makes a click handler that downloads those file indexes, or every file for
+// null. If an earlier download has the same name, the user is first asked whether this is its new edition.
+// The returned `prompts` element renders that question.
 function useDownload(link, name, transfer, node) {
-  const { act, complaint } = useAction();
+  const { act, errorMessage } = useAction();
   const [clash, setClash] = useState(null);
-  const { result: downloads } = useAnswer(name && !transfer && "list", { search: name, kind: "get" }, { every: null });
-  const namesake = ({ transfers }) => transfers.find((one) => one.name === name && one.path === node.folder && one.link !== link);
+  const { result: downloads } = useQuery(name && !transfer && "list", { search: name, kind: "get" }, { every: null });
+  const sameNameDownload = ({ transfers }) => transfers.find((one) => one.name === name && one.path === node.folder && one.link !== link);
   const get = (terms) => call("get", { link, to: node.folder, seed: node.seed, ...terms });
   const begin = (files, then) =>
     act(async () => {
-      if (transfer && isAway(transfer)) {
+      if (transfer && isFolderMissing(transfer)) {
         await get({ files, to: transfer.path });
       } else if (transfer) {
         await call("choose", { id: transfer.id, files });
       } else {
-        const earlier = name && namesake(await call("list", { search: name, kind: "get" }));
+        const earlier = name && sameNameDownload(await call("list", { search: name, kind: "get" }));
         earlier ? setClash({ files, canUpdate: earlier.saved !== null }) : await get({ files });
       }
       then?.();
@@ -110,17 +114,17 @@ function useDownload(link, name, transfer, node) {
     : clash && html`
       <${FolderPicker} title=${t("clash.pick", { name })} start=${node.folder} onClose=${close}
         onChoose=${(to) => get({ files: clash.files, to })} />`;
-  const note = downloads && namesake(downloads)?.saved && html`<${Notice}>${t("clash.note", { name })}<//>`;
-  return { begin, outlet: html`${note}${complaint}${question}` };
+  const note = downloads && sameNameDownload(downloads)?.saved && html`<${Notice}>${t("clash.note", { name })}<//>`;
+  return { begin, prompts: html`${note}${errorMessage}${question}` };
 }
 
 function Contents({ looked: { link, ticket, file_count, yours }, here, transfer, waiting, download }) {
-  const [whole, setWhole] = useKept("tree", link, null);
-  const [filter, setFilter] = useKept("filter", link, "");
-  const [selection, setSelection] = useKept("selection", link, null);
-  const { result: listing, error } = useAnswer(!whole && "files", { id: link, limit: file_count }, { every: null });
-  if (listing && !whole) setWhole(growTree(listing.files));
-  const root = useMemo(() => (whole && filter.trim() ? growTree(matching(whole.files, filter)) : whole), [whole, filter]);
+  const [whole, setWhole] = useRetainedState("tree", link, null);
+  const [filter, setFilter] = useRetainedState("filter", link, "");
+  const [selection, setSelection] = useRetainedState("selection", link, null);
+  const { result: listing, error } = useQuery(!whole && "files", { id: link, limit: file_count }, { every: null });
+  if (listing && !whole) setWhole(buildTree(listing.files));
+  const root = useMemo(() => (whole && filter.trim() ? buildTree(matching(whole.files, filter)) : whole), [whole, filter]);
   const file = useMemo(() => whole?.files.find((one) => one.path === here.file), [whole, here.file]);
   if (!root) return error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("collection.fetching")}<//>`;
 
@@ -135,7 +139,7 @@ function Contents({ looked: { link, ticket, file_count, yours }, here, transfer,
     <div class="desk ${file ? "open" : ""}">
       ${file && html`
         <${Viewer} file=${file} files=${root.files} address=${({ index }) => `content/${link}/${ticket}/${index}`} waiting=${waiting}
-          onTurn=${(other) => amend({ file: other.path })} onClose=${close}>
+          onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}>
           ${canDownload && html`<${DownloadOne} key=${file.index} link=${link} file=${file} download=${download} />`}
         <//>`}
       <section key="files" class="panel stack" aria-label=${t("files.title")}>
@@ -148,11 +152,11 @@ function Contents({ looked: { link, ticket, file_count, yours }, here, transfer,
         ${selection && html`
           <div class="actions">
             <label class="check grow">
-              <${Tick} node=${root} selection=${selection} onSelect=${setSelection} />
+              <${SelectionCheckbox} node=${root} selection=${selection} onSelect=${setSelection} />
               <span>${t(root === whole ? "files.all" : "files.allMatching")}</span>
             </label>
             <button class="primary" disabled=${chosen.length === 0} onClick=${download.begin([...selection], () => setSelection(null))}>
-              ${t("files.download", { extent: extent(chosen.length, chosenBytes) })}
+              ${t("files.download", { extent: filesAndSize(chosen.length, chosenBytes) })}
             </button>
           </div>`}
         ${root.files.length === 0 && html`<p role="status">${t("files.nothing")}</p>`}
@@ -163,7 +167,7 @@ function Contents({ looked: { link, ticket, file_count, yours }, here, transfer,
 }
 
 function DownloadOne({ link, file, download }) {
-  const [state] = useAnswer("files", { id: link, indices: [file.index] }).result?.files ?? [];
+  const [state] = useQuery("files", { id: link, indices: [file.index] }).result?.files ?? [];
   if (state?.wanted) return html`<small>${t(state.verified_bytes === state.size ? "files.saved" : "files.chosen")}</small>`;
   return html`<button onClick=${download.begin([file.index])}>${t("viewer.download")}</button>`;
 }

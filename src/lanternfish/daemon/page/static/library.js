@@ -1,20 +1,20 @@
-// The catalogues that the person follows, and searching them. The daemon searches its own copies.
+// The library page, which lists and searches the subscribed catalogues. Searches run locally, in the daemon.
 
-import { call, useAction, useAnswer } from "./api.js";
+import { call, useAction, useQuery } from "./api.js";
 import { follow, isLink, LinkForm } from "./links.js";
-import { amend, go, open } from "./navigation.js";
+import { go, open, updateRoute } from "./navigation.js";
 import { html, useEffect, useState } from "./vendor/preact.js";
-import { Busy, Check, CopyButton, Cover, Dialog, Facts, Field, Fold, Icon, Notice } from "./widgets.js";
-import { date, dotted, extent, folded, languageName, seeders, sentence, t } from "./words.js";
+import { Busy, Check, Collapsible, CopyButton, Cover, DefinitionList, Dialog, Field, Icon, Notice } from "./widgets.js";
+import { date, filesAndSize, foldCase, joinWithDots, languageName, seeders, sentence, t } from "./words.js";
 
-const PAGE = 24;
-const MAX_SHOWN = 1000; // the most that the daemon gives at once
+const ROWS_PER_PAGE = 24;
+const MAX_SEARCH_RESULTS = 1000; // The most search results that the daemon returns for one request.
 const FACETS = ["subject", "creator", "decade", "language", "rights"];
 
-let hasLookedForEditions = false; // since the page was loaded
+let hasLookedForEditions = false; // Catalogues are checked for new editions once per page load.
 
 export function LibraryPage({ here, node }) {
-  const { result: catalogues } = useAnswer("catalogues");
+  const { result: catalogues } = useQuery("catalogues");
   useEffect(() => {
     if (!catalogues || hasLookedForEditions) return;
     hasLookedForEditions = true;
@@ -40,23 +40,23 @@ export function LibraryPage({ here, node }) {
       </div>`}
     ${chosen ? html`<${Catalogue} key=${chosen.link} catalogue=${chosen} node=${node} />` : html`<h1>${t("tabs.library")}</h1>`}
     ${shown.some(({ edition, updating }) => !edition && updating) && html`<${Busy}>${t("library.fetching")}<//>`}
-    ${shown.some(({ edition }) => edition) && html`<${Finder} here=${here} catalogues=${shown} within=${chosen?.link} />`}`;
+    ${shown.some(({ edition }) => edition) && html`<${CollectionSearch} here=${here} catalogues=${shown} within=${chosen?.link} />`}`;
 }
 
 function Catalogue({ catalogue, node }) {
   const { link, title, publisher, signer, edition, newest_edition, error, updating, counting, yours } = catalogue;
-  const { act, complaint } = useAction();
+  const { act, errorMessage } = useAction();
   const [dialog, setDialog] = useState(null);
   const close = () => setDialog(null);
-  const count = () => call("count_seeders", { catalogue: link }).then(() => amend({ scarce: true }));
+  const count = () => call("count_seeders", { catalogue: link }).then(() => updateRoute({ scarce: true }));
   const update = html`
     <button onClick=${act(() => call("subscribe", { link }))}>${t(updating ? "library.updating" : "library.update")}</button>`;
   return html`
     <div class="stack tight">
       <h1 dir="auto">${title ?? t("tabs.library")}</h1>
       ${publisher && html`<p dir="auto">${t("library.publishedBy", { publisher })}</p>`}
-      <${Fold} summary=${t("library.about")}>
-        <${Facts} facts=${[
+      <${Collapsible} summary=${t("library.about")}>
+        <${DefinitionList} facts=${[
           [t("library.fingerprint"), html`<code id="signer">${signer}</code>`],
           [t("library.edition"), edition && date(edition * 1000)],
         ]} />
@@ -73,7 +73,7 @@ function Catalogue({ catalogue, node }) {
     </div>
     ${!edition && error && html`<${Notice} bad><p>${sentence(error)}</p>${update}<//>`}
     ${edition && newest_edition > edition && html`<${Notice}>${t("library.behind")}<//>`}
-    ${complaint} ${dialog && html`<${dialog} link=${link} node=${node} onClose=${close} />`}`;
+    ${errorMessage} ${dialog && html`<${dialog} link=${link} node=${node} onClose=${close} />`}`;
 }
 
 const Unsubscribe = ({ link, onClose }) => html`
@@ -96,16 +96,16 @@ function Mirror({ link, node, onClose }) {
     <//>`;
 }
 
-function Finder({ here: { words = "", filters = {}, news = false, scarce = false, shown = PAGE }, catalogues, within }) {
-  const { act, complaint } = useAction();
-  const { result: found, error } = useAnswer(
+function CollectionSearch({ here: { words = "", filters = {}, news = false, scarce = false, shown = ROWS_PER_PAGE }, catalogues, within }) {
+  const { act, errorMessage } = useAction();
+  const { result: found, error } = useQuery(
     "search",
     { words, catalogue: within, filters, only_news: news, scarce_first: scarce, limit: shown },
     { every: null, version: JSON.stringify(catalogues) },
   );
-  const narrow = (changes) => amend({ ...changes, shown: PAGE });
+  const narrow = (changes) => updateRoute({ ...changes, shown: ROWS_PER_PAGE });
   const total = (kind) => catalogues.reduce((sum, one) => sum + (one.news?.[kind] ?? 0), 0);
-  const tidings = ["new", "changed", "removed"].map((kind) => total(kind) && t(`news.${kind}Count`, { count: total(kind) }));
+  const changeCounts = ["new", "changed", "removed"].map((kind) => total(kind) && t(`news.${kind}Count`, { count: total(kind) }));
 
   function facet(name) {
     const values = found?.facets[name] ?? [];
@@ -123,9 +123,9 @@ function Finder({ here: { words = "", filters = {}, news = false, scarce = false
 
   const isNarrowed = words || news || Object.values(filters).some(Boolean);
   return html`
-    ${tidings.some(Boolean) && html`
+    ${changeCounts.some(Boolean) && html`
       <${Notice}>
-        <p><strong>${t("news.title")}</strong> ${dotted(...tidings)}</p>
+        <p><strong>${t("news.title")}</strong> ${joinWithDots(...changeCounts)}</p>
         <${Check} label=${t("news.only")} checked=${news} onChange=${() => narrow({ news: !news })} />
       <//>`}
     <form role="search" class="stack tight" onSubmit=${act(() => isLink(words) && follow(words))}>
@@ -133,7 +133,7 @@ function Finder({ here: { words = "", filters = {}, news = false, scarce = false
         autocomplete="off" spellcheck=${false} dir="auto" onInput=${({ target }) => narrow({ words: target.value })} />
       <div class="filters">${FACETS.map(facet)}</div>
     </form>
-    ${complaint} ${error && !found && html`<${Notice} bad>${error}<//>`}
+    ${errorMessage} ${error && !found && html`<${Notice} bad>${error}<//>`}
     ${found && html`
       <div class="actions">
         <small role="status">${isNarrowed && !found.matches ? t("library.nothing") : t("units.collections", { count: found.matches })}</small>
@@ -144,21 +144,21 @@ function Finder({ here: { words = "", filters = {}, news = false, scarce = false
       <ul id="results" class="shelf">
         ${found.collections.map((one) => html`<${Card} collection=${one} words=${words} withSource=${!within} withSeeders=${scarce} />`)}
       </ul>
-      ${shown < Math.min(found.matches, MAX_SHOWN) && html`
-        <button class="centred" onClick=${() => amend({ shown: Math.min(shown + PAGE, MAX_SHOWN) })}>${t("common.more")}</button>`}`}`;
+      ${shown < Math.min(found.matches, MAX_SEARCH_RESULTS) && html`
+        <button class="centred" onClick=${() => updateRoute({ shown: Math.min(shown + ROWS_PER_PAGE, MAX_SEARCH_RESULTS) })}>${t("common.more")}</button>`}`}`;
 }
 
 function Card({ collection, words, withSource, withSeeders }) {
   const { link, title, cover, about, description, files, bytes, news, names } = collection;
   const there = { page: "collection", link, catalogue: collection.catalogue_link };
-  const sought = folded(words).match(/[\p{L}\p{N}]+/gu) ?? [];
-  const named = names.filter(({ path }) => sought.some((word) => folded(path).includes(word)));
+  const sought = foldCase(words).match(/[\p{L}\p{N}]+/gu) ?? [];
+  const named = names.filter(({ path }) => sought.some((word) => foldCase(path).includes(word)));
   return html`
     <li class="card">
       <${Cover} title=${title} cover=${cover} />
       <div class="stack tight">
         <h2><button class="title" dir="auto" onClick=${() => open(there)}>${title}</button></h2>
-        <small dir="auto">${dotted(about.creator, about.date)}</small>
+        <small dir="auto">${joinWithDots(about.creator, about.date)}</small>
         <p class="blurb" dir="auto">${description}</p>
         ${named.length > 0 && html`
           <ul class="names">
@@ -171,7 +171,7 @@ function Card({ collection, words, withSource, withSeeders }) {
           </ul>`}
       </div>
       <div class="actions">
-        <small>${dotted(extent(files, bytes), withSource && collection.catalogue)}</small>
+        <small>${joinWithDots(filesAndSize(files, bytes), withSource && collection.catalogue)}</small>
         ${news && html`<span class="pill" data-tone="warm">${t(`news.${news}`)}</span>`}
         ${withSeeders && collection.seeders !== null && html`
           <span class="pill" data-tone=${collection.seeders < 2 ? "bad" : "good"}>${seeders(collection.seeders)}</span>`}

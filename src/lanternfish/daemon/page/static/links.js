@@ -1,12 +1,12 @@
-// The first start, and whatever arrives from outside: an invitation, a catalogue's link or a collection's link.
+// The welcome page, and the pages that open an invitation, a catalogue's link or a collection's link.
 
-import { call, useAction, useAnswer } from "./api.js";
-import { amend, open } from "./navigation.js";
+import { call, useAction, useQuery } from "./api.js";
+import { open, updateRoute } from "./navigation.js";
 import { html, useRef } from "./vendor/preact.js";
-import { Facts, Field, Notice } from "./widgets.js";
+import { DefinitionList, Field, Notice } from "./widgets.js";
 import { t } from "./words.js";
 
-const MAX_INVITATION = 16_384; // bytes; the rest of a file is not read
+const MAX_INVITATION_BYTES = 16_384; // Only this many bytes of an invitation file are read.
 
 const isInvitation = (text) => /lanternfish:invitation-/i.test(text);
 const isCatalogue = (text) => /^\s*lanternfish-catalogue:/i.test(text);
@@ -29,17 +29,17 @@ export async function follow(text) {
 }
 
 export function LinkForm({ label = t("link.label"), onText = follow }) {
-  const { act, complaint } = useAction();
+  const { act, errorMessage } = useAction();
   const chooser = useRef();
   async function read({ target }) {
-    const text = await target.files[0].slice(0, MAX_INVITATION).text();
+    const text = await target.files[0].slice(0, MAX_INVITATION_BYTES).text();
     target.value = "";
     await askToJoin(text);
   }
   return html`
     <form class="stack" onSubmit=${act(({ target }) => onText(target.elements.link.value))}>
       <${Field} label=${label} name="link" required />
-      ${complaint}
+      ${errorMessage}
       <div class="actions">
         <button class="primary">${t("link.open")}</button>
         <button type="button" onClick=${() => chooser.current.click()}>${t("link.file")}</button>
@@ -69,17 +69,18 @@ export function LinkPage({ here: { link }, node }) {
     </section>`;
 }
 
-const leave = () => amend({ page: "library", link: null });
+const leave = () => updateRoute({ page: "library", link: null });
 
-// Any web site can have a link opened, and even looking inside tells its seeder that somebody clicked.
+// Asks for confirmation before opening a clicked link. Any website can make the browser open a link, and even
+// fetching the file list tells the seeder that somebody clicked.
 function ClickedLink({ link }) {
-  const { act, complaint } = useAction();
+  const { act, errorMessage } = useAction();
   return html`
     <section class="sheet stack">
       <h1>${t("link.ask")}</h1>
       <p><code>${link}</code></p>
       <p>${t("link.warning")}</p>
-      ${complaint}
+      ${errorMessage}
       <div class="actions">
         <button class="primary" onClick=${act(() => follow(link))}>${t("link.open")}</button>
         <button onClick=${leave}>${t("common.cancel")}</button>
@@ -88,8 +89,8 @@ function ClickedLink({ link }) {
 }
 
 function Invitation({ text }) {
-  const { result, error } = useAnswer("invitation", { text }, { every: null });
-  const { act, busy, complaint } = useAction();
+  const { result, error } = useQuery("invitation", { text }, { every: null });
+  const { act, busy, errorMessage } = useAction();
   if (!result) return error && html`<${Notice} bad>${error}<//><${LinkForm} />`;
   const { name, fingerprint, testing, catalogues, network } = result;
   return html`
@@ -102,10 +103,10 @@ function Invitation({ text }) {
         <ul class="lines">
           ${catalogues.map(({ title, signer }) => html`<li><strong dir="auto">${title ?? t("library.signed", { signer })}</strong></li>`)}
         </ul>`}
-      <${Facts} facts=${[[t("invitation.fingerprint"), html`<code>${fingerprint}</code>`]]} />
+      <${DefinitionList} facts=${[[t("invitation.fingerprint"), html`<code>${fingerprint}</code>`]]} />
       <p>${t("invitation.trust")}</p>
       ${network === "other" && html`<${Notice} bad>${t("invitation.other")}<//>`}
-      ${complaint}
+      ${errorMessage}
       <div class="actions">
         ${network !== "other" && html`
           <button class="primary" disabled=${busy} onClick=${act(() => call("join", { text }).then(leave))}>${t("invitation.join")}</button>`}

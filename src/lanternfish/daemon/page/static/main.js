@@ -1,10 +1,10 @@
-// The frame around every page: the header, the notices, and the choice of which page to draw.
+// The application's shell: the header, the warnings, and the routing to the current page.
 
-import { refresh, useAnswer } from "./api.js";
+import { refresh, useQuery } from "./api.js";
 import { CollectionPage } from "./collection.js";
 import { LibraryPage } from "./library.js";
 import { LinkPage, WelcomePage } from "./links.js";
-import { open, place, watchPlace } from "./navigation.js";
+import { currentRoute, open, watchRoute } from "./navigation.js";
 import { PublishPage, SharePage } from "./publish.js";
 import { SettingsPage } from "./settings.js";
 import { TransfersPage } from "./transfers.js";
@@ -24,7 +24,7 @@ const PAGES = {
 };
 
 function App({ here }) {
-  const { result: node, error } = useAnswer("list", { limit: 0 });
+  const { result: node, error } = useQuery("list", { limit: 0 });
   useEffect(refresh, [sessionStorage.getItem("token")]);
   const joined = node && node.network !== null;
   const Page = joined || here.page === "link" ? PAGES[here.page] : WelcomePage;
@@ -53,8 +53,8 @@ function App({ here }) {
     </footer>`;
 }
 
-const draw = () => render(html`<${App} here=${place()} />`, document.body);
+const draw = () => render(html`<${App} here=${currentRoute()} />`, document.body);
 
 document.documentElement.lang = LANGUAGE;
-watchPlace(draw);
+watchRoute(draw);
 draw();

@@ -1,7 +1,7 @@
-// Where the person is, which Back and Forward change.
+// Client-side routing, with support for the browser's Back and Forward buttons.
 //
-// The place is kept in the history entry's state, and the address is always "/". A browser records addresses and
-// may copy them to an online account, so an address must not say what was read or searched for.
+// The route is stored in the history entry's state, and the URL is always "/". Browsers record URLs and may
+// sync them to an online account, so a URL must not reveal what the user read or searched for.
 
 import { useState } from "./vendor/preact.js";
 
@@ -9,16 +9,17 @@ const HOME = { page: "library" };
 
 let onMove = () => {};
 
-export const place = () => history.state ?? HOME;
+export const currentRoute = () => history.state ?? HOME;
 
 export function go(there) {
   history.pushState(there, "", "/");
   onMove();
 }
 
-// Changes the place without adding a step for Back, as when typing a search or turning to the next photo.
-export function amend(changes) {
-  history.replaceState({ ...place(), ...changes }, "", "/");
+// Changes the current route without adding a history entry, as when typing a search or moving to the next
+// photo.
+export function updateRoute(changes) {
+  history.replaceState({ ...currentRoute(), ...changes }, "", "/");
   onMove();
 }
 
@@ -28,8 +29,9 @@ export function open(there) {
   document.querySelector("main").focus({ preventScroll: true });
 }
 
-// The token comes after the # of the address, which browsers never send anywhere. It is moved from there at
-// once, so that it is not seen on the screen or kept in a bookmark. A clicked link may follow it, after an &.
+// Moves the API token from the URL's fragment into session storage. Browsers never send the fragment to a
+// server, and removing it keeps the token off the screen and out of bookmarks. A clicked link may follow the
+// token, after an &.
 function takeToken() {
   if (!location.hash) return;
   const [token, link] = location.hash.slice(1).split("&");
@@ -37,7 +39,7 @@ function takeToken() {
   history.replaceState(link ? { page: "link", link } : HOME, "", "/");
 }
 
-export function watchPlace(listener) {
+export function watchRoute(listener) {
   onMove = listener;
   onpopstate = () => (takeToken(), onMove());
   takeToken();
@@ -45,8 +47,9 @@ export function watchPlace(listener) {
 
 const kept = new Map();
 
-// Like `useState`, but the value outlasts a visit to another page. Each name keeps the value of its last subject.
-export function useKept(name, subject, initial) {
+// Like `useState`, but the value survives navigation to another page. Each `name` keeps one value, which is
+// reset when its `subject` changes.
+export function useRetainedState(name, subject, initial) {
   const [, redraw] = useState();
   if (!kept.has(name) || kept.get(name).subject !== subject) kept.set(name, { subject, value: initial });
   const slot = kept.get(name);

@@ -1,20 +1,21 @@
-// Giving files out: as a catalogue with descriptions, or as one folder behind a link.
-// The daemon previews every change, so the person sees what would go out before anything does.
+// The pages for publishing a catalogue with descriptions, and for sharing one folder by link. The daemon
+// previews every change, so the user sees which files would be published before any are.
 
-import { call, useAction, useAnswer } from "./api.js";
+import { call, useAction, useQuery } from "./api.js";
 import { OTHER_FIELDS } from "./collection.js";
-import { amend, go, open, useKept } from "./navigation.js";
+import { go, open, updateRoute, useRetainedState } from "./navigation.js";
 import { Status } from "./transfers.js";
 import { html, useRef, useState } from "./vendor/preact.js";
-import { Busy, Check, CopyButton, Dialog, Facts, Field, FolderPicker, Fold, Notice } from "./widgets.js";
-import { decodeText, dotted, extent, size, t } from "./words.js";
+import { Busy, Check, Collapsible, CopyButton, DefinitionList, Dialog, Field, FolderPicker, Notice } from "./widgets.js";
+import { decodeText, filesAndSize, joinWithDots, size, t } from "./words.js";
 
-const MAX_CSV = 8_000_000; // bytes; a larger file is refused, since it would not fit in a request
-const PAGE = 20;
-const TONES = { new: "good", changed: "warm", removed: "bad" };
+// A CSV file larger than this many bytes is refused, since it would not fit in an API request.
+const MAX_CSV_BYTES = 8_000_000;
+const ROWS_PER_PAGE = 20;
+const STATUS_COLOURS = { new: "good", changed: "warm", removed: "bad" };
 const PICTURE = /\.(jpe?g|png|gif|webp)$/i;
 
-const Ways = ({ page }) => html`
+const PublishModeTabs = ({ page }) => html`
   <div class="chips">
     ${["publish", "share"].map((one) => html`
       <button aria-pressed=${one === page} onClick=${() => go({ page: one })}>${t(`ways.${one}`)}</button>`)}
@@ -23,12 +24,12 @@ const Ways = ({ page }) => html`
 const split = (text, separator) => text.split(separator).map((part) => part.trim()).filter(Boolean);
 
 export function PublishPage() {
-  const { result: key } = useAnswer("key");
-  const { result: own } = useAnswer("list", { kind: "publish" });
+  const { result: key } = useQuery("key");
+  const { result: own } = useQuery("list", { kind: "publish" });
   if (key === undefined || !own) return null;
   const [publication] = own.transfers;
   return html`
-    <${Ways} page="publish" />
+    <${PublishModeTabs} page="publish" />
     <h1 dir="auto">${publication?.name ?? t("publish.title")}</h1>
     ${!publication && html`<p class="prose">${t("publish.lead")}</p>`}
     ${publication && html`
@@ -47,7 +48,7 @@ function Key({ link, fingerprint, backup, needs_backup }) {
     <section class="panel stack" aria-labelledby="giving">
       <h2 id="giving">${t("key.title")}</h2>
       <p>${t("key.lead")}</p>
-      <${Facts} facts=${[
+      <${DefinitionList} facts=${[
         [t("key.link"), html`<code id="catalogue-link">${link}</code>`],
         [t("library.fingerprint"), html`<code id="fingerprint">${fingerprint}</code>`],
         [t("key.backup"), !needs_backup && backup],
@@ -62,7 +63,7 @@ function Key({ link, fingerprint, backup, needs_backup }) {
       <//>`}`;
 }
 
-// The daemon's question about files that an exclusion may have missed. An answer holds only for that very list.
+// Asks the user to confirm files that an exclusion may have missed. A confirmation is valid only for that list.
 function useQuestion(asked) {
   const [answered, setAnswered] = useState(null);
   const confirm = asked && asked.code === answered ? answered : null;
@@ -74,13 +75,14 @@ function useQuestion(asked) {
   return { question, confirm, isUnanswered: Boolean(asked) && !confirm };
 }
 
-// The draft holds only what the person has changed, as the parameters of `publish`.
+// The editor for the catalogue's next edition. Its draft holds only the user's changes, as parameters for
+// `publish`.
 function Edition({ publication, hasEdition }) {
-  const [draft, setDraft] = useKept("draft", null, {});
-  const [heading, setHeading] = useKept("heading", null, {});
+  const [draft, setDraft] = useRetainedState("draft", null, {});
+  const [heading, setHeading] = useRetainedState("heading", null, {});
   const [dialog, setDialog] = useState(null);
-  const [unchecked, setUnchecked] = useState(0); // changes that the daemon has yet to answer
-  const { act, busy: isActing, complaint } = useAction();
+  const [unchecked, setUnchecked] = useState(0); // The number of changes that the daemon is still validating.
+  const { act, busy: isActing, errorMessage } = useAction();
   const busy = isActing || unchecked > 0;
   const chooser = useRef();
   function request(changes) {
@@ -89,11 +91,11 @@ function Edition({ publication, hasEdition }) {
     return { ...rest, descriptions: listed(descriptions), choices: listed(choices) };
   }
   const isBegun = hasEdition || Object.keys(draft).length > 0;
-  const { result: preview, error, isStale } = useAnswer(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
+  const { result: preview, error, isStale } = useQuery(isBegun && "preview_edition", request(), { every: null, version: publication?.state });
   const { question, confirm, isUnanswered } = useQuestion(isBegun && preview?.question);
 
-  // A change that the daemon refuses never becomes part of the draft. Other changes may be made while the daemon
-  // checks this one, so each is a function of the draft, and is applied to the draft as it is by then.
+  // Validates a change with the daemon, and adds it to the draft only if it is accepted. The user may make
+  // other changes in the meantime, so each change is a function that is applied to the latest draft.
   async function change(edit) {
     setUnchecked((count) => count + 1);
     try {
@@ -108,9 +110,9 @@ function Edition({ publication, hasEdition }) {
   const restoring = (path) => (old) => ({ ...adding("paths", path)(old), without: old.without?.filter((one) => one !== path) });
   async function importCsv({ target }) {
     const [file] = target.files;
-    const bytes = await file.slice(0, MAX_CSV).arrayBuffer();
+    const bytes = await file.slice(0, MAX_CSV_BYTES).arrayBuffer();
     target.value = "";
-    if (file.size > MAX_CSV) throw new Error(t("publish.csvTooLarge", { size: size(MAX_CSV) }));
+    if (file.size > MAX_CSV_BYTES) throw new Error(t("publish.csvTooLarge", { size: size(MAX_CSV_BYTES) }));
     const imported = await call("preview_edition", request({ descriptions: {}, csv: decodeText(new Uint8Array(bytes)) }));
     const plain = await call("preview_edition", request({ descriptions: {} }));
     setDraft((latest) => ({ ...latest, descriptions: withDifferences(latest.descriptions, plain, imported) }));
@@ -120,7 +122,8 @@ function Edition({ publication, hasEdition }) {
     await change(restoring(path));
   }
   const terms = { title: preview?.title ?? "", publisher: preview?.publisher ?? "", public: publication?.public ?? false, ...heading };
-  // The request names the very paths that are on the screen. A subfolder made since must not go out unseen.
+  // The request lists exactly the paths that are on the screen, so that a subfolder created since the preview
+  // is not published unseen.
   async function publish() {
     const { descriptions, choices } = request();
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
@@ -145,11 +148,11 @@ function Edition({ publication, hasEdition }) {
     return html`
       <li key=${path} class="stack tight">
         <div class="actions">
-          <h3 class="grow"><bdi>${about.title ?? name}</bdi> <span class="pill" data-tone=${TONES[status]}>${t(`edition.${status}`)}</span></h3>
+          <h3 class="grow"><bdi>${about.title ?? name}</bdi> <span class="pill" data-tone=${STATUS_COLOURS[status]}>${t(`edition.${status}`)}</span></h3>
           ${status !== "removed" && [button("describe", describe), button("review", review), button("leave", act(() => change(adding("without", path))))]}
           ${status === "removed" && button("restore", act(() => change(restoring(path))))}
         </div>
-        <small>${dotted(path, status !== "removed" && extent(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
+        <small>${joinWithDots(path, status !== "removed" && filesAndSize(one.files, one.bytes), status === "new" && !one.cover && t("publish.noCover"),
           ...changes, status === "changed" && one.described && t("publish.described"))}</small>
         ${trouble && html`<p class="error">${trouble.includes("--skip-bad-names") ? t("publish.badNames") : trouble}</p>`}
       </li>`;
@@ -169,15 +172,15 @@ function Edition({ publication, hasEdition }) {
         <input ref=${chooser} type="file" accept=".csv,text/csv" hidden onChange=${act(importCsv)} />
       </div>
       <small>${t("publish.hint")}</small>
-      ${complaint} ${error && html`<${Notice} bad>${error}<//>`}
+      ${errorMessage} ${error && html`<${Notice} bad>${error}<//>`}
       ${(isStale || busy) && html`<${Busy}>${t("publish.comparing")}<//>`}
       ${isBegun && preview && !isStale && !busy && html`
         <p role="status">
-          ${altered.length ? dotted(...Object.keys(TONES).map((kind) => preview.counts[kind] && t(`news.${kind}Count`, { count: preview.counts[kind] }))) : t("publish.same")}
+          ${altered.length ? joinWithDots(...Object.keys(STATUS_COLOURS).map((kind) => preview.counts[kind] && t(`news.${kind}Count`, { count: preview.counts[kind] }))) : t("publish.same")}
         </p>`}
       <${Rows} id="altered" collections=${altered} row=${row} />
       ${unchanged.length > 0 && html`
-        <${Fold} summary=${t("publish.unchanged", { count: unchanged.length })}><${Rows} collections=${unchanged} row=${row} /><//>`}
+        <${Collapsible} summary=${t("publish.unchanged", { count: unchanged.length })}><${Rows} collections=${unchanged} row=${row} /><//>`}
       <form class="stack" onSubmit=${act(publish)}>
         <div class="pair">
           <${Field} label=${t("publish.name")} required ...${field("title")} />
@@ -196,7 +199,8 @@ function Edition({ publication, hasEdition }) {
     ${dialog}`;
 }
 
-// Adds to `descriptions` each field in which two previews differ. An imported file thus counts as if it had been typed.
+// Adds to `descriptions` every field in which two previews differ, so that an imported CSV file is treated
+// like typed input.
 function withDifferences(descriptions, before, after) {
   const fields = ({ about, cover }) => ({ ...about, cover });
   const earlier = new Map(before.collections.map((one) => [one.path, fields(one)]));
@@ -209,21 +213,21 @@ function withDifferences(descriptions, before, after) {
   return result;
 }
 
-// Those in trouble come first, since they keep the edition from being published.
+// Lists an edition's collections. Those with errors come first, since they prevent publishing.
 function Rows({ id, collections, row }) {
-  const [shown, setShown] = useState(PAGE);
+  const [shown, setShown] = useState(ROWS_PER_PAGE);
   const sorted = collections.toSorted((a, b) => Boolean(b.trouble) - Boolean(a.trouble));
   return html`
     <ul id=${id} class="lines">${sorted.slice(0, shown).map(row)}</ul>
-    ${shown < sorted.length && html`<button class="centred" onClick=${() => setShown(shown + 10 * PAGE)}>${t("common.more")}</button>`}`;
+    ${shown < sorted.length && html`<button class="centred" onClick=${() => setShown(shown + 10 * ROWS_PER_PAGE)}>${t("common.more")}</button>`}`;
 }
 
 function Describe({ collection: { path, name, about, cover }, rules, onSave, onClose }) {
-  const pictures = useAnswer("preview", { path, ...rules }, { every: null }).result?.files.names.filter((one) => PICTURE.test(one)) ?? [];
+  const pictures = useQuery("preview", { path, ...rules }, { every: null }).result?.files.names.filter((one) => PICTURE.test(one)) ?? [];
   const before = { ...about, subject: about.subject?.join("; "), cover };
   const field = (key, attributes) => html`
     <${Field} label=${t(`about.${key}`)} name=${key} defaultValue=${before[key] ?? ""} ...${attributes} />`;
-  // A field that was left alone is not sent, so that it goes on following the bag's own description.
+  // Unchanged fields are not sent, so that they keep following the metadata in the collection's BagIt bag.
   function save(fields) {
     const changed = Object.entries(fields).filter(([key, value]) => value !== (before[key] ?? ""));
     return onSave(Object.fromEntries(changed.map(([key, value]) => [key, key === "subject" ? split(value, ";") : value.trim()])));
@@ -241,11 +245,13 @@ function Describe({ collection: { path, name, about, cover }, rules, onSave, onC
     <//>`;
 }
 
-// Returns the daemon's preview of a path under the rules that are asked for, and the form that changes them.
+// Returns a form that previews which files of a path would be shared and edits its exclusion rules, and the
+// resulting rules.
 function useReview(path, initial) {
   const [asked, setAsked] = useState(initial ?? {});
-  const [typed, setTyped] = useState(null); // the exclusions as they stand in their field, once that has been used
-  const { result: preview, error, isStale } = useAnswer("preview", { path, ...asked }, { every: null });
+  // The text of the exclusions field, or null until the user edits it.
+  const [typed, setTyped] = useState(null);
+  const { result: preview, error, isStale } = useQuery("preview", { path, ...asked }, { every: null });
   if (!preview) return { form: error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("publish.comparing")}<//>` };
   const rules = { ...preview.rules, ...asked };
   const toggle = (name) => ({ checked: rules[name], onChange: () => setAsked({ ...asked, [name]: !rules[name] }) });
@@ -254,14 +260,15 @@ function useReview(path, initial) {
     setTyped(text);
     setAsked({ ...asked, exclude: text.split("\n").filter((line) => line.trim()) });
   }
-  // Two slashes start the pattern at the collection's top, and wildcards in the file's own name are escaped.
+  // The button that excludes one file. The leading // anchors the pattern at the collection's top folder, and
+  // wildcard characters in the file's name are escaped.
   const leaveOut = (file) => html`
     <button type="button" class="quiet" aria-label=${t("review.leaveNamed", { name: file })}
       onClick=${() => exclude([...rules.exclude, `//${file.replace(/[[*?]/g, "[$&]")}`].join("\n"))}>${t("review.leave")}</button>`;
   function list(name, summary) {
     const { count, names } = preview[name];
     return count > 0 && html`
-      <${Fold} key=${name} summary=${summary ?? t(`review.${name}`, { count })} open>
+      <${Collapsible} key=${name} summary=${summary ?? t(`review.${name}`, { count })} open>
         <ul class="listing" data-part=${name} tabindex="0">
           ${names.map((one) => html`<li key=${one} class="actions"><bdi>${one}</bdi>${name === "files" && count > 1 && leaveOut(one)}</li>`)}
           ${count > names.length && html`<li>${t("review.rest", { count: count - names.length })}</li>`}
@@ -269,7 +276,7 @@ function useReview(path, initial) {
       <//>`;
   }
   const form = html`
-    ${list("files", t("review.files", { extent: extent(preview.files.count, preview.bytes) }))}
+    ${list("files", t("review.files", { extent: filesAndSize(preview.files.count, preview.bytes) }))}
     ${list("hidden")} ${list("excluded")} ${list("unacceptable")}
     <p class="error" role="alert">${error ?? preview.trouble}</p>
     ${preview.unacceptable.count > 0 && html`<${Check} label=${t("review.skip")} ...${toggle("skip_bad_names")} />`}
@@ -289,9 +296,9 @@ function ReviewDialog({ collection: { path, name }, rules: initial, onSave, onCl
 
 export function SharePage({ here: { path, openly = false } }) {
   const [picking, setPicking] = useState(false);
-  const choose = async (typed) => amend({ path: (await call("preview", { path: typed })).path });
+  const choose = async (typed) => updateRoute({ path: (await call("preview", { path: typed })).path });
   return html`
-    <${Ways} page="share" />
+    <${PublishModeTabs} page="share" />
     <h1>${t("share.title")}</h1>
     <p class="prose">${t("share.lead")}</p>
     <div class="actions"><button class=${path ? "" : "primary"} onClick=${() => setPicking(true)}>${t("share.choose")}</button></div>
@@ -302,14 +309,14 @@ export function SharePage({ here: { path, openly = false } }) {
 function Share({ path, openly }) {
   const { form, rules, asked, isBlocked } = useReview(path);
   const { question, confirm, isUnanswered } = useQuestion(asked);
-  const { act, busy, complaint } = useAction();
+  const { act, busy, errorMessage } = useAction();
   const share = async () => open({ page: "collection", id: (await call("share", { path, ...rules, public: openly, confirm })).id });
   return html`
     <section class="panel stack">
       <h2 dir="auto">${path}</h2>
       ${form}
-      <${Check} label=${t("common.public")} checked=${openly} onChange=${() => amend({ openly: !openly })} />
-      ${question} ${complaint}
+      <${Check} label=${t("common.public")} checked=${openly} onChange=${() => updateRoute({ openly: !openly })} />
+      ${question} ${errorMessage}
       <div class="actions"><button class="primary" disabled=${busy || !rules || isBlocked || isUnanswered} onClick=${act(share)}>${t("share.go")}</button></div>
     </section>`;
 }

@@ -1,20 +1,20 @@
-// The settings. Each change is saved as it is made, and holds at once.
+// The settings page. Each change is saved and takes effect immediately.
 
-import { call, useAction, useAnswer } from "./api.js";
+import { call, useAction, useQuery } from "./api.js";
 import { html, useState } from "./vendor/preact.js";
-import { Check, Dialog, Facts, Field, FolderPicker } from "./widgets.js";
+import { Check, DefinitionList, Dialog, Field, FolderPicker } from "./widgets.js";
 import { t } from "./words.js";
 
-const MEGABIT = 125_000; // bytes
+const BYTES_PER_MEGABIT = 125_000;
 const LIMITS = [
-  { name: "download_limit", unit: MEGABIT, min: 0.1 },
-  { name: "upload_limit", unit: MEGABIT, min: 0.1 },
+  { name: "download_limit", unit: BYTES_PER_MEGABIT, min: 0.1 },
+  { name: "upload_limit", unit: BYTES_PER_MEGABIT, min: 0.1 },
   { name: "monthly_limit", unit: 1e9, min: 0.001 },
 ];
 
 export function SettingsPage({ node }) {
-  const { result: settings } = useAnswer("settings", {}, { every: null });
-  const { act, complaint } = useAction();
+  const { result: settings } = useQuery("settings", {}, { every: null });
+  const { act, errorMessage } = useAction();
   const [saved, setSaved] = useState(false);
   const [picking, setPicking] = useState(false);
   const [bookmark, setBookmark] = useState(null);
@@ -35,11 +35,11 @@ export function SettingsPage({ node }) {
   return html`
     <div class="sheet stack">
       <div class="actions"><h1 class="grow">${t("tabs.settings")}</h1><small role="status">${t(saved ? "settings.saved" : "settings.lead")}</small></div>
-      ${complaint}
+      ${errorMessage}
       <section class="panel stack">
         <h2>${t("settings.downloads")}</h2>
         <div class="actions">
-          <div class="grow"><${Facts} facts=${[[t("settings.folder"), settings.folder]]} /></div>
+          <div class="grow"><${DefinitionList} facts=${[[t("settings.folder"), settings.folder]]} /></div>
           <button disabled=${isFixed("folder")} onClick=${() => setPicking(true)}>${t("settings.change")}</button>
         </div>
         ${isFixed("folder") && html`<small>${t("settings.fixed")}</small>`}
@@ -55,7 +55,7 @@ export function SettingsPage({ node }) {
         ${option("at_login")}
         <div class="actions"><button onClick=${act(async () => setBookmark((await call("bookmark")).url))}>${t("bookmark.button")}</button></div>
       </section>
-      ${node.network.name && html`<${Facts} facts=${[[t("settings.network"), node.network.name]]} />`}
+      ${node.network.name && html`<${DefinitionList} facts=${[[t("settings.network"), node.network.name]]} />`}
     </div>
     ${picking && html`
       <${FolderPicker} title=${t("settings.folder")} start=${settings.folder} onChoose=${(folder) => save({ folder })} onClose=${() => setPicking(false)} />`}
@@ -67,7 +67,7 @@ export function SettingsPage({ node }) {
       <//>`}`;
 }
 
-// Shows a click at once, and the daemon's own value again when that has answered.
+// A checkbox that shows a click immediately, and returns to the daemon's value once the daemon has replied.
 function Switch({ value, onChange, ...attributes }) {
   const [asked, setAsked] = useState(null);
   async function change({ target: { checked } }) {

@@ -1,21 +1,24 @@
-// What this computer downloads, shares, publishes and mirrors: the list, and the parts that describe one of them.
+// The list of this computer's downloads, shares, published catalogues and mirrors, and the panels that
+// describe one of them.
 
-import { call, useAction, useAnswer } from "./api.js";
+import { call, useAction, useQuery } from "./api.js";
 import { Circuits, Pieces, Speed } from "./charts.js";
-import { amend, open, place } from "./navigation.js";
+import { currentRoute, open, updateRoute } from "./navigation.js";
 import { html, useState } from "./vendor/preact.js";
-import { Check, Dialog, Facts, Fold, Notice } from "./widgets.js";
-import { date, dotted, duration, has, seeders, sentence, size, speed, t, waitingFor } from "./words.js";
+import { Check, Collapsible, DefinitionList, Dialog, Notice } from "./widgets.js";
+import { date, duration, has, joinWithDots, seeders, sentence, size, speed, t, waitingFor } from "./words.js";
 
-const PAGE = 50;
-const DAY = 86400;
-const RECOUNT = { every: 5000 }; // the daemon knows which counts of seeders are old, and repeats only those
-const PERIODS = [7 * DAY, 30 * DAY, 365 * DAY];
-const TONES = { downloading: "warm", stalled: "warm", saved: "good", seeding: "good", failed: "bad" };
+const ROWS_PER_PAGE = 50;
+const DAY_S = 86400;
+// Polling this often is cheap, because the daemon repeats only those seeder counts that are out of date.
+const SEEDER_COUNT_POLLING = { every: 5000 };
+const CHECK_INTERVALS_S = [7 * DAY_S, 30 * DAY_S, 365 * DAY_S];
+const STATUS_COLOURS = { downloading: "warm", stalled: "warm", saved: "good", seeding: "good", failed: "bad" };
 
 export const isCatalogue = ({ kind }) => kind === "publish" || kind === "mirror";
-export const isAway = ({ waiting }) => waiting?.stage === "disk"; // its folder has gone, so it can be downloaded anew
-const isUnsound = ({ fixity }) => fixity?.state === "damaged" || fixity?.state === "failed";
+// Whether a download's folder is missing, in which case the page offers to download it again.
+export const isFolderMissing = ({ waiting }) => waiting?.stage === "disk";
+const hasFailedCheck = ({ fixity }) => fixity?.state === "damaged" || fixity?.state === "failed";
 const isStalled = ({ state, waiting }) =>
   state === "downloading" && waiting !== null && (has(`wait.${waiting.stage}`) || waiting.stage === "blocked");
 
@@ -23,7 +26,7 @@ function State({ transfer, ...attributes }) {
   const state = isStalled(transfer) ? "stalled" : transfer.state;
   const variant = transfer.part ? "Part" : transfer.public ? "Public" : "";
   const key = has(`state.${state}${variant}`) ? state + variant : state;
-  return html`<span class="pill" data-tone=${TONES[state]} ...${attributes}>${t(`state.${key}`)}</span>`;
+  return html`<span class="pill" data-tone=${STATUS_COLOURS[state]} ...${attributes}>${t(`state.${key}`)}</span>`;
 }
 
 function Progress({ transfer: { saved, verified_bytes, total_bytes } }) {
@@ -36,9 +39,9 @@ function figures(transfer) {
   const amount = part
     ? t("status.part", { files: part.files, count: part.total_files, done: size(part.bytes), size: size(part.total_bytes) })
     : total_bytes !== null && (verified_bytes === total_bytes ? size(total_bytes) : t("status.amount", { done: size(verified_bytes), size: size(total_bytes) }));
-  if (isStalled(transfer)) return dotted(amount);
-  // Nobody can foresee what seeders will do for days on end.
-  return dotted(amount, rate && speed(rate), left_s > DAY ? t("status.long") : left_s && t("status.left", { time: duration(left_s) }));
+  if (isStalled(transfer)) return joinWithDots(amount);
+  // Estimates of more than a day are not shown as figures, because seeders come and go over such periods.
+  return joinWithDots(amount, rate && speed(rate), left_s > DAY_S ? t("status.long") : left_s && t("status.left", { time: duration(left_s) }));
 }
 
 function explanation({ error, waiting, notice, verified_bytes }) {
@@ -50,12 +53,12 @@ function explanation({ error, waiting, notice, verified_bytes }) {
 
 function lastCheck({ state, time, checking, part }) {
   if (checking || state === "unchecked") return t(checking ? "care.checking" : "care.unchecked");
-  return dotted(t(`fixity.${state}`), part && t("care.part", { files: part.files, count: part.total_files }), date(time));
+  return joinWithDots(t(`fixity.${state}`), part && t("care.part", { files: part.files, count: part.total_files }), date(time));
 }
 
-export function TransfersPage({ here: { search = "", atRisk = false, shown = PAGE }, node }) {
-  const { result } = useAnswer("list", { search, at_risk: atRisk, limit: shown });
-  useAnswer("count_seeders", {}, RECOUNT);
+export function TransfersPage({ here: { search = "", atRisk = false, shown = ROWS_PER_PAGE }, node }) {
+  const { result } = useQuery("list", { search, at_risk: atRisk, limit: shown });
+  useQuery("count_seeders", {}, SEEDER_COUNT_POLLING);
   if (!result) return null;
   const { transfers, matches, total } = result;
   const { used_bytes, limit_bytes } = node.month;
@@ -66,11 +69,11 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = PAG
           <button class="title" dir="auto" onClick=${() => open({ page: "collection", id: transfer.id })}>${transfer.title ?? t("collection.untitled")}</button>
         </h2>
         ${transfer.at_risk && html`
-          <span class="pill" data-tone="bad">${isUnsound(transfer) ? lastCheck(transfer.fixity) : seeders(transfer.seeders)}</span>`}
+          <span class="pill" data-tone="bad">${hasFailedCheck(transfer) ? lastCheck(transfer.fixity) : seeders(transfer.seeders)}</span>`}
         <${State} transfer=${transfer} />
       </div>
       <${Progress} transfer=${transfer} />
-      <small>${dotted(transfer.kind !== "get" && t(`kind.${transfer.kind}`), figures(transfer))}</small>
+      <small>${joinWithDots(transfer.kind !== "get" && t(`kind.${transfer.kind}`), figures(transfer))}</small>
     </li>`;
   return html`
     <h1>${t("tabs.transfers")}</h1>
@@ -78,13 +81,13 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = PAG
     ${(total > 1 || matches < total) && html`
       <div class="actions">
         <input class="grow" type="search" value=${search} aria-label=${t("transfers.filter")} placeholder=${t("transfers.filter")}
-          autocomplete="off" onInput=${({ target }) => amend({ search: target.value, shown: PAGE })} />
-        <${Check} label=${t("transfers.atRisk")} checked=${atRisk} onChange=${() => amend({ atRisk: !atRisk, shown: PAGE })} />
+          autocomplete="off" onInput=${({ target }) => updateRoute({ search: target.value, shown: ROWS_PER_PAGE })} />
+        <${Check} label=${t("transfers.atRisk")} checked=${atRisk} onChange=${() => updateRoute({ atRisk: !atRisk, shown: ROWS_PER_PAGE })} />
       </div>`}
     ${transfers.length < total && html`<small role="status">${t("transfers.listed", { shown: transfers.length, count: total })}</small>`}
     <ul id="transfers" class="lines">${transfers.map(row)}</ul>
-    ${transfers.length < matches && html`<button class="centred" onClick=${() => amend({ shown: shown + PAGE })}>${t("common.more")}</button>`}
-    <${Facts} facts=${[
+    ${transfers.length < matches && html`<button class="centred" onClick=${() => updateRoute({ shown: shown + ROWS_PER_PAGE })}>${t("common.more")}</button>`}
+    <${DefinitionList} facts=${[
       [t("transfers.down"), speed(node.download_rate)],
       [t("transfers.up"), speed(node.upload_rate)],
       [t("transfers.month"), limit_bytes ? t("status.amount", { done: size(used_bytes), size: size(limit_bytes) }) : size(used_bytes)],
@@ -93,13 +96,13 @@ export function TransfersPage({ here: { search = "", atRisk = false, shown = PAG
 
 export function Status({ transfer, children }) {
   const { id, kind, state, saved, path, link, error, waiting } = transfer;
-  const { act, complaint } = useAction();
+  const { act, errorMessage } = useAction();
   const [removing, setRemoving] = useState(false);
   const isStopped = state === "paused" || state === "failed";
   const why = state !== "paused" && explanation(transfer);
   async function remove({ discard }) {
     await call("remove", { id, discard: Boolean(discard) });
-    if (place().id) amend({ page: "transfers", id: null });
+    if (currentRoute().id) updateRoute({ page: "transfers", id: null });
   }
   const usual = html`
     ${isCatalogue(transfer) && link && html`<button onClick=${() => open({ page: "library", catalogue: link })}>${t("status.browse")}</button>`}
@@ -116,9 +119,9 @@ export function Status({ transfer, children }) {
         <button key="remove" onClick=${() => setRemoving(true)}>${t("status.remove")}</button>
       </div>
       <${Progress} transfer=${transfer} />
-      ${kind !== "publish" && !isAway(transfer) && html`<small>${t(saved || kind === "share" ? "status.kept" : "status.saving", { path: saved ?? path })}</small>`}
+      ${kind !== "publish" && !isFolderMissing(transfer) && html`<small>${t(saved || kind === "share" ? "status.kept" : "status.saving", { path: saved ?? path })}</small>`}
       ${why && html`<${Notice} bad=${error}><p id="why" title=${waiting?.cause}>${why}</p><//>`}
-      ${complaint}
+      ${errorMessage}
       ${removing && html`
         <${Dialog} title=${t(`remove.${kind}`)} action=${t("remove.confirm")} onSubmit=${remove} onClose=${() => setRemoving(false)}>
           <p>${t("remove.lead")}</p>
@@ -127,10 +130,10 @@ export function Status({ transfer, children }) {
     </section>`;
 }
 
-export function Care({ transfer }) {
+export function FixityPanel({ transfer }) {
   const { id, kind, state, fixity } = transfer;
-  const { act, complaint } = useAction();
-  useAnswer("count_seeders", {}, RECOUNT);
+  const { act, errorMessage } = useAction();
+  useQuery("count_seeders", {}, SEEDER_COUNT_POLLING);
   const verify = (terms) => act(() => call("verify", terms));
   const every = fixity.every_s ?? 0;
   const count = transfer.seeders === null ? t("care.counting") : seeders(transfer.seeders);
@@ -139,16 +142,16 @@ export function Care({ transfer }) {
       <div class="actions">
         <h2 id="care" class="grow">${t("care.title")}</h2>
         <select aria-label=${t("care.period")} value=${every} onChange=${act(({ target }) => call("verify", { id, every: Number(target.value) }))}>
-          ${[...new Set([0, ...PERIODS, every])].map((period) => html`
+          ${[...new Set([0, ...CHECK_INTERVALS_S, every])].map((period) => html`
             <option value=${period}>${period ? t("care.every", { time: duration(period) }) : t("care.never")}</option>`)}
         </select>
         <button onClick=${verify({ id })}>${t("care.check")}</button>
       </div>
-      <${Facts} facts=${[
+      <${DefinitionList} facts=${[
         [t("care.last"), html`<span id="fixity">${lastCheck(fixity)}</span>`],
         [t(isCatalogue(transfer) ? "care.scarcest" : "care.copies"), state === "seeding" && html`<span id="seeders">${count}</span>`],
       ]} />
-      ${fixity.message && html`<${Notice} bad=${isUnsound(transfer)}><p id="fixity-note">${fixity.path}: ${fixity.message}</p><//>`}
+      ${fixity.message && html`<${Notice} bad=${hasFailedCheck(transfer)}><p id="fixity-note">${fixity.path}: ${fixity.message}</p><//>`}
       ${fixity.state === "damaged" && !fixity.checking && html`
         <div class="actions">
           <small class="grow">${t("care.undoing")}</small>
@@ -156,14 +159,14 @@ export function Care({ transfer }) {
             <button onClick=${verify({ paths: [fixity.path], accept: true })}>${t("care.accept")}</button>`}
           <button onClick=${verify({ paths: [fixity.path], insist: true })}>${t("care.restore")}</button>
         </div>`}
-      ${complaint}
+      ${errorMessage}
     </section>`;
 }
 
 export function Connections({ transfer: { state, file_count, history, pieces, circuits } }) {
   if (file_count === null || state === "choosing" || state === "saved") return null;
   return html`
-    <${Fold} summary=${t("charts.title")}>
+    <${Collapsible} summary=${t("charts.title")}>
       <div class="charts">
         <${Speed} history=${history} />
         <${Pieces} pieces=${pieces} />

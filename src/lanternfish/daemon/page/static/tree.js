@@ -1,21 +1,22 @@
-// A collection's files as a tree of folders, in natural order.
+// Shows a collection's files as a tree of folders, in natural order.
 //
-// Only open folders are drawn, and a long folder is cut into ranges that open like folders. So the page holds a
-// few hundred rows, whatever the size of the collection.
+// Only open folders are rendered, and a long folder is split into ranges that open like subfolders. The page
+// therefore holds only a few hundred rows, however large the collection is.
 
-import { useAnswer } from "./api.js";
-import { useKept } from "./navigation.js";
+import { useQuery } from "./api.js";
+import { useRetainedState } from "./navigation.js";
 import { html, useLayoutEffect } from "./vendor/preact.js";
 import { Icon } from "./widgets.js";
-import { compare, folded, size, t } from "./words.js";
+import { compare, foldCase, size, t } from "./words.js";
 
-const MAX_ROWS = 250; // in one folder or range
-const FEW_FILES = 60; // a tree with no more than these begins with every folder open
+const MAX_ROWS = 250; // A folder with more rows than this is split into ranges.
+const MAX_FILES_SHOWN_EXPANDED = 60; // A tree with at most this many files starts with every folder open.
 
 const stem = (name) => name.replace(/\.[^.]*$/, "");
 
-// Returns the root. A node has a `name`, a `key`, all the `files` below it in order, and `children` unless it is a file.
-export function growTree(files) {
+// Builds the folder tree and returns its root. A node has a `name`, a `key`, a sorted list of all `files`
+// below it, and `children` unless it is a file.
+export function buildTree(files) {
   const root = { folders: new Map(), leaves: [] };
   for (const file of files) {
     const names = file.path.split("/");
@@ -50,13 +51,15 @@ function cutIntoRanges(nodes) {
 }
 
 export function matching(files, filter) {
-  const words = folded(filter).split(/\s+/);
-  return files.filter((file) => words.every((word) => (file.folded ??= folded(file.path)).includes(word)));
+  const words = foldCase(filter).split(/\s+/);
+  return files.filter((file) => words.every((word) => (file.foldedPath ??= foldCase(file.path)).includes(word)));
 }
 
-// `selection` is a set of indices while files are being chosen, and otherwise null.
+// Renders the tree. `selection` is a set of file indexes while the user is selecting files, and null
+// otherwise.
 export function Tree({ link, root, current, onOpen, selection, onSelect, isDownloading }) {
-  const [toggled, setToggled] = useKept("folders", link, new Map()); // whether each is open, by key
+  // Whether each folder that the user has toggled is open, by the folder's key.
+  const [toggled, setToggled] = useRetainedState("folders", link, new Map());
   const toggle = (keys, isOpen) => setToggled(new Map([...toggled, ...keys.map((key) => [key, isOpen])]));
   useLayoutEffect(() => {
     const keys = [];
@@ -64,15 +67,15 @@ export function Tree({ link, root, current, onOpen, selection, onSelect, isDownl
     if (keys.length) toggle(keys, true);
   }, [current]);
 
-  const isOpen = (node, parent) => toggled.get(node.key) ?? (root.files.length <= FEW_FILES || parent.children.length === 1);
+  const isOpen = (node, parent) => toggled.get(node.key) ?? (root.files.length <= MAX_FILES_SHOWN_EXPANDED || parent.children.length === 1);
   const visible = (parent) => parent.children.flatMap((node) => (!node.children ? node.files : isOpen(node, parent) ? visible(node) : []));
   const indices = isDownloading ? visible(root).map(({ index }) => index) : [];
-  const { result } = useAnswer(isDownloading && "files", { id: link, indices, limit: indices.length });
+  const { result } = useQuery(isDownloading && "files", { id: link, indices, limit: indices.length });
   const saved = new Set(result?.files.filter((file) => file.wanted && file.verified_bytes === file.size).map(({ index }) => index));
 
   function row(node, parent) {
     const [file] = node.files;
-    const box = selection && html`<${Tick} node=${node} label=${node.name} selection=${selection} onSelect=${onSelect} />`;
+    const box = selection && html`<${SelectionCheckbox} node=${node} label=${node.name} selection=${selection} onSelect=${onSelect} />`;
     if (node.children) {
       const open = isOpen(node, parent);
       return html`
@@ -102,7 +105,7 @@ export function Tree({ link, root, current, onOpen, selection, onSelect, isDownl
   return html`<ul id="files" class="tree">${root.children.map((node) => row(node, root))}</ul>`;
 }
 
-export function Tick({ node: { files }, label, selection, onSelect }) {
+export function SelectionCheckbox({ node: { files }, label, selection, onSelect }) {
   const ticked = files.reduce((sum, { index }) => sum + selection.has(index), 0);
   function change() {
     const next = new Set(selection);

@@ -1,19 +1,21 @@
-// Shows one of a stranger's files. None of them is ever given to the browser as a document:
+// Shows one untrusted file from a collection. The browser never loads such a file as a document:
 //
-// - Recordings and photos go to the browser's own decoders, which run nothing and may load only the daemon's addresses.
-// - Text, including HTML and SVG, is set as plain text.
-// - A PDF is drawn by PDF.js inside pdf.html, a sandboxed frame that has no token and can load no address.
+// Audio, video and images go to the browser's decoders, which run no scripts and may load only the daemon's
+// URLs. Text, including HTML and SVG, is displayed as plain text. A PDF is rendered by PDF.js inside
+// pdf.html, a sandboxed frame that has no API token and cannot load any URL.
 
 import { html, useEffect, useLayoutEffect, useMemo, useRef, useState } from "./vendor/preact.js";
 import { Busy, Notice } from "./widgets.js";
 import { decodeText, LANGUAGE, size, t, waitingFor } from "./words.js";
 
-const MAX_TEXT = 1_000_000; // bytes; only the beginning of a longer file is shown
-const MAX_PDF = 300_000_000; // bytes, all held in memory; a larger one must be downloaded
+const MAX_TEXT_BYTES = 1_000_000; // Only this many bytes of a text file are shown.
+// The largest PDF that can be previewed, since it is held in memory. A larger one must be downloaded.
+const MAX_PDF_BYTES = 300_000_000;
 const PDF_TOOLS = ["pdf.js", "pdf.worker.js", "jbig2.wasm", "openjpeg.wasm"];
-const EXPLAIN_AFTER_MS = 15_000; // a shorter wait is ordinary, and needs no reason
+// The reason for a delay is shown only after this long, because shorter waits are normal.
+const EXPLAIN_AFTER_MS = 15_000;
 
-// `files` are those among which Previous and Next move. `address` gives a file's content.
+// The file viewer. Previous and Next move among `files`, and `address` returns the URL of a file's content.
 export function Viewer({ file, files, address, waiting, onTurn, onClose, children }) {
   const [attempt, setAttempt] = useState(0);
   const [step, setStep] = useState(1);
@@ -32,9 +34,9 @@ export function Viewer({ file, files, address, waiting, onTurn, onClose, childre
   }
   function onKeyDown({ key, altKey }) {
     if (key === "Escape") onClose();
-    if (file.media === "image" && !zoomed && !altKey && key in STEPS) turn(STEPS[key]);
+    if (file.media === "image" && !zoomed && !altKey && key in ARROW_KEY_STEPS) turn(ARROW_KEY_STEPS[key]);
   }
-  const Stage = STAGES[file.media] ?? Unknown;
+  const Stage = VIEWERS_BY_MEDIA[file.media] ?? Unknown;
   const failure = html`<${Notice} bad><p>${t("viewer.failed")}</p><button onClick=${() => setAttempt(attempt + 1)}>${t("common.retry")}</button><//>`;
   return html`
     <section ref=${ref} id="viewer" class="panel stack" tabindex="-1" aria-label=${file.path} onKeyDown=${onKeyDown}>
@@ -70,7 +72,8 @@ function Fetching({ waiting, children = t("viewer.fetching") }) {
   return html`<${Busy}>${children} ${isLong && waiting && waitingFor(waiting)}<//>`;
 }
 
-// An element that is only removed goes on loading, and the daemon would go on hurrying for its pieces.
+// A media element that stops loading when it is removed. Otherwise the browser would keep loading it, and the
+// daemon would keep prioritising its pieces.
 function Media({ as, onGone, ...attributes }) {
   const ref = useRef();
   useLayoutEffect(() => {
@@ -92,10 +95,11 @@ function Recording({ file, address, failure, waiting }) {
     ${state === "fetching" && html`<${Fetching} waiting=${waiting} />`} ${state === "failed" && failure}`;
 }
 
-// The browser may not cache content, so the next photo loads in a hidden element that is later shown. It begins
-// only once the photo on the screen has arrived, or the two would compete.
+// Shows a photo, and preloads the next one in a hidden element, because the browser is forbidden to cache
+// content. Preloading starts only after the visible photo has arrived, so that the two do not compete for
+// bandwidth.
 function Photo({ file, ahead, zoomed, address, failure, waiting }) {
-  const states = useRef(new Map()).current; // "ready" or "failed", by file
+  const states = useRef(new Map()).current; // The loading state of each photo: "ready" or "failed".
   const [, redraw] = useState();
   const mark = (one, state) => ({ target }) => target.isConnected && (states.set(one, state), redraw({}));
   const photos = [file, states.has(file) && ahead].filter(Boolean);
@@ -109,7 +113,8 @@ function Photo({ file, ahead, zoomed, address, failure, waiting }) {
     ${states.get(file) === "failed" && failure}`;
 }
 
-// Reads the first `length` bytes at an address. Returns how many have been `received`, and then `bytes` or `failed`.
+// Fetches the first `length` bytes at a URL. Returns the count `received` so far, and finally either `bytes`
+// or `failed`.
 function useBytes(address, length) {
   const [state, setState] = useState({ received: 0 });
   useEffect(() => {
@@ -134,17 +139,17 @@ function useBytes(address, length) {
 }
 
 function Text({ file, address, failure, waiting }) {
-  const { bytes, failed } = useBytes(address(file), Math.min(file.size, MAX_TEXT));
-  const text = useMemo(() => bytes && decodeText(bytes, file.size > MAX_TEXT), [bytes]);
+  const { bytes, failed } = useBytes(address(file), Math.min(file.size, MAX_TEXT_BYTES));
+  const text = useMemo(() => bytes && decodeText(bytes, file.size > MAX_TEXT_BYTES), [bytes]);
   if (!bytes) return failed ? failure : html`<${Fetching} waiting=${waiting} />`;
   return html`
     <pre tabindex="0" role="document" dir="auto">${text}</pre>
-    ${file.size > MAX_TEXT && html`<small>${t("viewer.cut", { size: size(MAX_TEXT) })}</small>`}`;
+    ${file.size > MAX_TEXT_BYTES && html`<small>${t("viewer.cut", { size: size(MAX_TEXT_BYTES) })}</small>`}`;
 }
 
 function Pdf({ file, address, failure, waiting }) {
-  const { bytes, received, failed } = useBytes(address(file), file.size > MAX_PDF ? 0 : file.size);
-  if (file.size > MAX_PDF) return html`<p>${t("viewer.tooLarge")}</p>`;
+  const { bytes, received, failed } = useBytes(address(file), file.size > MAX_PDF_BYTES ? 0 : file.size);
+  if (file.size > MAX_PDF_BYTES) return html`<p>${t("viewer.tooLarge")}</p>`;
   if (bytes) return html`<${PdfFrame} bytes=${bytes} title=${file.path} failure=${failure} />`;
   const progress = t("viewer.fetched", { received: size(received ?? 0), size: size(file.size) });
   return failed ? failure : html`<${Fetching} waiting=${waiting}>${progress}<//>`;
@@ -157,14 +162,14 @@ function PdfFrame({ bytes, title, failure }) {
     const fetchTool = async (name) => [name, await (await fetch(`vendor/${name}`)).blob()];
     const tools = Promise.all(PDF_TOOLS.map(fetchTool)).then(Object.fromEntries);
     let sent = false;
-    async function hear({ source, data }) {
+    async function onMessage({ source, data }) {
       if (source !== ref.current.contentWindow) return;
       if (sent) return setNews((old) => ({ pages: Number(data.pages) || old.pages, failed: Boolean(data.failed) }));
       sent = true;
       source.postMessage({ data: bytes, files: await tools, language: LANGUAGE }, "*", [bytes.buffer]);
     }
-    addEventListener("message", hear);
-    return () => removeEventListener("message", hear);
+    addEventListener("message", onMessage);
+    return () => removeEventListener("message", onMessage);
   }, []);
   return html`
     <iframe ref=${ref} sandbox="allow-scripts" src="pdf.html" title=${title} hidden=${failed && !pages}></iframe>
@@ -173,5 +178,5 @@ function PdfFrame({ bytes, title, failure }) {
 
 const Unknown = () => html`<p>${t("viewer.unknown")}</p>`;
 
-const STEPS = { ArrowLeft: -1, ArrowRight: 1 };
-const STAGES = { audio: Recording, video: Recording, image: Photo, text: Text, pdf: Pdf };
+const ARROW_KEY_STEPS = { ArrowLeft: -1, ArrowRight: 1 };
+const VIEWERS_BY_MEDIA = { audio: Recording, video: Recording, image: Photo, text: Text, pdf: Pdf };

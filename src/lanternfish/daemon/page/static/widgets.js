@@ -1,4 +1,5 @@
-// Small parts that several pages use. Preact sets every value as text, so a stranger's words cannot become markup.
+// Small components that several pages use. Preact inserts every value as text, so untrusted text cannot
+// become markup.
 
 import { call, useAction } from "./api.js";
 import { html, useEffect, useLayoutEffect, useRef, useState } from "./vendor/preact.js";
@@ -19,7 +20,8 @@ const ICONS = {
 
 export const Icon = ({ name }) => html`<svg class="icon ${name}" viewBox="0 0 24 24" aria-hidden="true"><path d=${ICONS[name]} /></svg>`;
 
-// Without a picture, a collection gets its initial on a colour that follows from its title.
+// A collection's cover image. Without one, it shows the title's first letter on a colour derived from the
+// title.
 export function Cover({ title, cover }) {
   if (cover) return html`<img class="cover" src=${cover} alt="" />`;
   const letters = [...title.slice(0, 100)];
@@ -37,8 +39,8 @@ export const Field = ({ label, hint, as = "input", ...attributes }) => html`
 export const Check = ({ label, ...attributes }) => html`
   <label class="check"><input type="checkbox" ...${attributes} /><span>${label}</span></label>`;
 
-// `facts` are pairs of a name and a value. Those without a value are left out.
-export const Facts = ({ facts }) => html`
+// Renders [name, value] pairs as a definition list, omitting those that have no value.
+export const DefinitionList = ({ facts }) => html`
   <dl class="facts">
     ${facts.map(([name, value]) => value && html`<div key=${name}><dt>${name}</dt><dd><bdi>${value}</bdi></dd></div>`)}
   </dl>`;
@@ -46,8 +48,9 @@ export const Facts = ({ facts }) => html`
 export const Notice = ({ bad, children }) => html`<div class="notice ${bad ? "bad" : ""}">${children}</div>`;
 export const Busy = ({ children }) => html`<p class="busy" role="status">${children}</p>`;
 
-// Its contents exist only while it is open, so that a long list costs nothing until then.
-export function Fold({ summary, open = false, children }) {
+// A collapsible section whose contents are rendered only while it is open, so that a long list costs nothing
+// until then.
+export function Collapsible({ summary, open = false, children }) {
   const [isOpen, setOpen] = useState(open);
   return html`
     <details open=${isOpen} ontoggle=${({ target }) => setOpen(target.open)}>
@@ -66,9 +69,9 @@ export function CopyButton({ text, label = t("common.copyLink") }) {
   return html`<button type="button" onClick=${copy}>${copied ? t("common.copied") : label}</button>`;
 }
 
-// A modal form. `onSubmit` is given its fields by name, and the dialog closes unless that function fails.
+// A modal form. `onSubmit` receives the fields by name, and the dialog closes unless `onSubmit` throws.
 export function Dialog({ title, action, onSubmit, onClose, children }) {
-  const { act, busy, forget, complaint } = useAction();
+  const { act, busy, forget, errorMessage } = useAction();
   const ref = useRef();
   useLayoutEffect(() => {
     const dialog = ref.current;
@@ -84,7 +87,7 @@ export function Dialog({ title, action, onSubmit, onClose, children }) {
     <dialog ref=${ref} aria-label=${title} onclose=${({ target }) => target.isConnected && onClose()}>
       <form class="stack" onSubmit=${submit} onInput=${forget} onClick=${forget}>
         <h2 dir="auto">${title}</h2>
-        ${children} ${complaint} ${busy && html`<${Busy}>${t("common.working")}<//>`}
+        ${children} ${errorMessage} ${busy && html`<${Busy}>${t("common.working")}<//>`}
         <div class="actions end">
           <button type="button" onClick=${onClose}>${t(action ? "common.cancel" : "common.close")}</button>
           ${action && html`<button class="primary" disabled=${busy}>${action}</button>`}
@@ -93,11 +96,12 @@ export function Dialog({ title, action, onSubmit, onClose, children }) {
     </dialog>`;
 }
 
-let lastFolder = "~"; // where the picker was last used
+let lastFolder = "~"; // The folder in which the folder picker was last used.
 
-// A browser's own file dialog does not reveal real paths, so the daemon lists the folders.
+// A dialog for choosing a folder. The browser's own file dialog does not reveal real paths, so the daemon
+// lists the folders.
 export function FolderPicker({ title, start, withFiles, onChoose, onClose, children }) {
-  const { act, complaint } = useAction();
+  const { act, errorMessage } = useAction();
   const [here, setHere] = useState({ path: "", parent: null, entries: [], count: 0 });
   const [typed, setTyped] = useState("");
   const list = useRef();
@@ -122,6 +126,6 @@ export function FolderPicker({ title, start, withFiles, onChoose, onClose, child
         ${entries.map(({ name, path, folder }) => (folder ? entry("folder", name, enter(path)) : entry("file", name, () => setTyped(path))))}
       </ul>
       ${here.count > here.entries.length && html`<small>${t("picker.more")}</small>`}
-      ${children} ${complaint}
+      ${children} ${errorMessage}
     <//>`;
 }

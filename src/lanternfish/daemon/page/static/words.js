@@ -1,7 +1,7 @@
-// Looks up the page's text, all of which is in en.json, and has the browser format numbers and dates.
+// Looks up the page's translatable text in en.json, and formats numbers and dates for the user's locale.
 //
-// That file is in i18next's format, which translation tools read: {{name}} stands for a value, and a text that
-// depends on a {{count}} has a key for each plural form, such as files_one and files_other.
+// en.json is in i18next's format, which translation tools can read: {{name}} is a placeholder, and a text
+// that depends on a {{count}} has a key for each plural form, such as files_one and files_other.
 
 export const LANGUAGE = "en";
 
@@ -43,21 +43,22 @@ export function languageName(code) {
 
 export const speed = (rate) => t("units.perSecond", { size: size(rate) });
 export const date = (time) => new Date(time).toLocaleDateString(LOCALE, { dateStyle: "long" });
-export const extent = (count, bytes) => t("units.extent", { count, size: size(bytes) });
-export const dotted = (...parts) => parts.filter(Boolean).join(" · ");
+export const filesAndSize = (count, bytes) => t("units.extent", { count, size: size(bytes) });
+export const joinWithDots = (...parts) => parts.filter(Boolean).join(" · ");
 export const sentence = (text) => text[0].toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
 export const seeders = (count) => (count ? t("care.seeders", { count }) : t("care.noSeeder"));
 
-// Natural order, in which "tape 2" comes before "tape 10".
+// Compares names in natural order, in which "tape 2" comes before "tape 10".
 export const { compare } = new Intl.Collator(LANGUAGE, { numeric: true });
 
-// Lower case without accents, for matching what was typed.
-export const folded = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+// Converts text to lower case without accents, for matching against a search.
+export const foldCase = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
 
-// Why nothing is arriving. The daemon's own causes are used for the stages that the page has no words for.
+// Explains why a transfer is waiting. If the page has no text for that stage, the daemon's own explanation is
+// used.
 export const waitingFor = ({ stage, cause }) => (has(`wait.${stage}`) ? t(`wait.${stage}`) : sentence(cause));
 
-// Older archives, and spreadsheets, hold text in UTF-16 and in the Windows code page as well as in UTF-8.
+// Decodes a text file as UTF-8, UTF-16 or Windows-1252, since older archives and spreadsheets use all three.
 export function decodeText(bytes, isCut = false) {
   const marked = { "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.subarray(0, 2).join()];
   try {
