@@ -12,7 +12,7 @@ def rekey(home, path, unix_time=6000):
     return replace_key(home, path, Subscriptions(Database(home)), unix_time)
 
 
-def test_the_lasting_key_leaves_the_home_and_the_link_stays(tmp_path):
+def test_the_master_key_leaves_the_home_and_the_link_stays(tmp_path):
     home, elsewhere, safe = Home(tmp_path / "home"), Home(tmp_path / "elsewhere"), tmp_path / "safe"
     first = signer_of(home)
     rekey(home, safe)

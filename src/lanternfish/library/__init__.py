@@ -1,6 +1,6 @@
-"""Every choice that a home's owner has made, and the only code that changes one. Every call blocks.
+"""The only code that stores and changes the user's choices, such as transfers, exclusions and settings.
 
-A person asks for something with one of the `requests`. `library` validates the request and commits it to the
-`database` in one transaction. What has been committed is a value, `choices.Choices`, and `client` makes the
-node match that value. Nothing here touches the network.
+The user asks for something with one of the `requests`. `library` validates the request and commits it to the
+`database` in one transaction. The committed state is an immutable value, `choices.Choices`, and `client`
+starts and stops tasks to match it. Nothing here uses the network, and every function blocks.
 """

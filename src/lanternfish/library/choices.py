@@ -1,6 +1,6 @@
-"""What has been committed, as a value, and what follows from it. Nothing here does I/O.
+"""The user's committed choices as an immutable value, and what can be derived from them without I/O.
 
-`Choices.offers` is the only answer to the question of what a home gives out of its owner's files.
+`Choices.offers` is the single place that decides which of the user's own files this node serves.
 """
 
 import hashlib
@@ -21,32 +21,41 @@ from lanternfish.manifest.names import collision_key
 from lanternfish.store import UNCHANGED_RULES, PartialCopySize, SelectionRules, manifest_names
 from lanternfish.store.selection import ANCHORED_PREFIX, Parts
 
-LATEST = "latest"  # the only key of the tables that have one row
+LATEST = "latest"  # The key under which single-row tables, such as the settings, store their row.
 
-Bar = tuple[str, str]  # an outer folder, and one of its patterns that excludes the whole of an inner path
-Waiver = tuple[str, Bar]  # a transfer that gives out the inner path all the same, as its owner has asked
+# An outer folder, and one of its exclusion patterns that covers the whole of a path inside it.
+Bar = tuple[str, str]
+# A transfer's id, and an outer folder's exclusion that the user has overridden by sharing the inner path
+# explicitly.
+Waiver = tuple[str, Bar]
 
 
 class Record(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The base of all that the database stores in rows."""
+    """The base class of all records that the database stores."""
 
     def __repr__(self) -> str:
-        """Leaves out links and names, which must stay out of logs."""
+        """Omits the fields, because links and file names must stay out of logs."""
         return f"<{type(self).__name__}>"
 
 
 class Transfer(Record, frozen=True):
-    """A download, share, publication or mirror that its owner wants."""
+    """The stored state of a download, share, published catalogue or mirror that the user has requested."""
 
     request: TransferRequest
     paused: bool = False
-    round: int = 1  # rises whenever its owner asks for something that makes its task begin again
-    refusal: str | None = None  # why the latest request was not carried out, while earlier ones are
-    # The rest is for shares and publications.
-    roots: dict[str, str] = {}  # where each of the request's paths led, with symbolic links followed
-    approvals: dict[str, bytes] = {}  # by root, the files that an unanswered round may give out (review.py)
-    answered: int = 0  # the last round that ended, with new links or with a refusal. 0 until there are links
-    follows: int = 0  # the `number` of the home's last edition when a publication was asked for
+    round: int = 1  # Incremented by each request that makes the transfer's task start again.
+    # Why the latest request was refused. The results of earlier requests remain in effect.
+    refusal: str | None = None
+    # The remaining fields apply only to shares and published catalogues.
+    roots: dict[str, str] = {}
+    # For each real path, fingerprints of the files that existed when the pending request was made. Only those
+    # may be shared (see review.py).
+    approvals: dict[str, bytes] = {}
+    # The number of the last request that finished, with new links or a refusal. It is 0 until links have been
+    # issued.
+    answered: int = 0
+    # The `number` of the catalogue's latest edition at the time when this publication was requested.
+    follows: int = 0
 
     @property
     def unanswered(self) -> bool:
@@ -54,32 +63,33 @@ class Transfer(Record, frozen=True):
 
 
 class ResumeData(Record, frozen=True):
-    """What a download or a mirror has found out. It is no choice: its task can find it out again."""
+    """The stored progress of a download or mirror. It is only a cache, which the task can rebuild."""
 
-    round: int = 0  # of the transfer, when its destination was last claimed
+    round: int = 0  # The transfer's request number at the time when its destination folder was last locked.
     name: str | None = None
     verified_bytes: int = 0
     total_bytes: int | None = None
     saved: str | None = None
-    part: PartialCopySize | None = None  # how much was saved, unless all of it was
-    mount: str | None = None  # where the disk that it saves to is mounted
+    part: PartialCopySize | None = None  # How much of the collection was saved, or None if all of it was.
+    # The mount point of the disk that the download saves to, used to notice when that disk is missing.
+    mount: str | None = None
     notice: str | None = None
 
 
 class IssuedLink(Record, frozen=True):
-    """A link that was given out for a path."""
+    """The record of a link that was issued for a shared path, with what is needed to keep serving it."""
 
     link: str
     name: str
     size: int
-    document: str  # its files' hashes, which are all that it takes to serve the link
+    document: str  # The digest of the stored document that has the hashes of the link's files.
     public: bool
-    listed: bool = False  # whether an edition of the catalogue has ever listed it
-    whole: bool = True  # whether all its files were still there when the path was last read
+    listed: bool = False  # Whether any edition of the user's catalogue has listed this link.
+    whole: bool = True  # Whether all of the link's files were still present when the path was last scanned.
 
 
 class Proposal(Record, frozen=True):
-    """The rules that a transfer has asked for. They replace a path's rules once its new link is issued."""
+    """Exclusion rules that a transfer has requested. They take effect when its new link is issued."""
 
     transfer: str
     rules: SelectionRules
@@ -87,21 +97,28 @@ class Proposal(Record, frozen=True):
 
 
 class OwnPath(Record, frozen=True):
-    """A file or folder that has been shared or published. Its rules outlast its shares."""
+    """The record of a file or folder that has been shared. Its exclusions persist after sharing ends."""
 
-    root: str | None = None  # earlier releases recorded only its hash, which is the key
-    rules: SelectionRules | None = UNCHANGED_RULES  # None if they were lost to damage
+    # The real path. It is None in records from earlier releases, which stored only its hash.
+    root: str | None = None
+    # The path's exclusion rules, or None if they were lost when the database was damaged.
+    rules: SelectionRules | None = UNCHANGED_RULES
     waived: tuple[Waiver, ...] = ()
-    doubted: bool = False  # since damage that may have cost the exclusions of a folder above or inside it
+    # True after database damage that may have lost the exclusions of a folder above or inside this path.
+    doubted: bool = False
     proposal: Proposal | None = None
-    links: tuple[IssuedLink, ...] = ()  # the latest first
-    past_links: tuple[str, ...] = ()  # `key_of` each link that it has had, even one that has been ended
-    has_early_link: bool = False  # see `links.early_link`
-    moved_to: str | None = None  # where a symbolic link now leads, once its exclusions have been copied there
-    typed: Description | None = None  # as it was last listed, in case it has missed an edition since
+    links: tuple[IssuedLink, ...] = ()  # The links that have been issued for this path, most recent first.
+    # The hashes of all links ever issued for this path, including links that are no longer served.
+    past_links: tuple[str, ...] = ()
+    # Whether the first release left a link for this path in the hash cache. See `links.early_link`.
+    has_early_link: bool = False
+    # The new target of a redirected symbolic link, once the exclusions have been copied to that target.
+    moved_to: str | None = None
+    # The metadata last entered for this path, kept in case the path skips an edition and is listed again.
+    typed: Description | None = None
 
     def located_at(self, root: str) -> "OwnPath":
-        """Completes an earlier release's record, once its path is known."""
+        """Fills in the path of a record from an earlier release, which stored only the path's hash."""
         if self.root:
             return self
         return replace(self, root=root, rules=self.rules and anchored(self.rules, root))
@@ -113,65 +130,75 @@ class OwnPath(Record, frozen=True):
 
 
 class Listing(Record, frozen=True):
-    """One collection in the home's own catalogue."""
+    """The local record of one collection in the user's own catalogue."""
 
     path: str
     root: str
     link: str
-    typed: Description | None = None  # what its owner has stated. Earlier releases did not record that
-    cover: str | None = None  # the file from which its cover was made
-    quoted: tuple[str, ...] = ()  # the files from which the edition has taken its cover or description
+    # The metadata that the user entered. Earlier releases did not record it.
+    typed: Description | None = None
+    cover: str | None = None  # The file in the collection from which the cover image was made.
+    # The files in the collection from which the catalogue's cover image or metadata were taken.
+    quoted: tuple[str, ...] = ()
 
 
 class Edition(Record, frozen=True):
-    """The edition that this home signed last."""
+    """The most recently signed edition of the user's own catalogue."""
 
-    link: str  # the catalogue's
+    link: str  # The catalogue's permanent link.
     pointer: bytes
     document: str
     title: str
     size: int
     listings: tuple[Listing, ...]
     public: bool = False
-    number: int = 1  # rises with each publication, even one that changes nothing
+    number: int = 1  # Incremented by every publication, even one that changes nothing.
 
 
 class Withheld(Record, frozen=True):
-    """The files that exclusions have kept out: see `withheld.py`."""
+    """Refers to the stored list of files that exclusions have kept private. See `withheld.py`."""
 
     document: str
 
 
 class Followed(Record, frozen=True):
-    """A catalogue that the home follows. Until an edition is held, a daemon looks for one at each start."""
+    """The stored state of a subscribed catalogue.
 
-    newest: bytes | None = None  # the newest pointer that has ever been seen
-    version: int | None = None  # of the edition that is held, which may be older
+    Until an edition has been downloaded, the daemon looks for one at each start.
+    """
+
+    newest: bytes | None = None  # The newest signed pointer that has ever been seen for the catalogue.
+    # The version of the downloaded edition, which may be older than the newest pointer's.
+    version: int | None = None
     document: str | None = None
     awaited: bool = False
-    news: EditionChanges | None = None  # in the edition that is held, against the one that was held before it
+    # The differences between the downloaded edition and the one downloaded before it.
+    news: EditionChanges | None = None
 
 
 class Schedule(Record, frozen=True):
-    """The fixity checks that the daemon is to make of one path."""
+    """The fixity checks that the daemon has been asked to run on one path."""
 
     options: VerifyOptions = VerifyOptions()
     every: float | None = None
-    at_once: VerifyOptions | None = None  # one more check, beside the regular ones
-    asked: int = 0  # counts the requests for that, since one may come while a check is running
+    # The options of a one-off check that is due now, in addition to the regular checks.
+    at_once: VerifyOptions | None = None
+    # Counts the requests for a one-off check, so that a request made while a check is running is not lost.
+    asked: int = 0
 
 
 class Settings(Record, frozen=True):
-    """The choices that concern the whole home."""
+    """The user's stored settings, such as the download folder and traffic limits."""
 
-    folder: str | None = None  # which the page proposes for downloads
+    folder: str | None = None  # The folder that the web page suggests for downloads.
     download_limit: float | None = None
     upload_limit: float | None = None
     monthly_limit: int | None = None
-    seed: bool = False  # whether the page asks for its downloads to be seeded
+    seed: bool = False  # Whether downloads started from the web page are seeded.
     at_login: bool = False
-    invited_by: tuple[bytes, str] | None = None  # a network's digest, and the name in its first invitation
-    key_backup: str | None = None  # the file to which the catalogue's key was last copied
+    # The digest of the joined network, and the federation's name from the first invitation to it.
+    invited_by: tuple[bytes, str] | None = None
+    key_backup: str | None = None  # The file to which the catalogue's secret key was last backed up.
 
     def name_of(self, network_digest: bytes) -> str | None:
         return self.invited_by[1] if self.invited_by and self.invited_by[0] == network_digest else None
@@ -179,14 +206,15 @@ class Settings(Record, frozen=True):
 
 @dataclass(frozen=True, slots=True)
 class RulesInForce(SelectionRules):
-    """A path's own rules, with the exclusions of the shared folders above it and inside it.
+    """A path's own exclusion rules, combined with those of the shared folders above it and inside it.
 
-    An exclusion belongs to the files that it matches, so sharing their parent folder does not give them out.
+    An exclusion protects the files that it matches, so sharing their parent folder does not publish them.
     """
 
     top: Parts = ()
     others: tuple[tuple[Parts, SelectionRules], ...] = ()
-    barred_by: tuple[Bar, ...] = ()  # without those that are waived
+    # The outer folders' exclusions that cover this entire path, except those that the user has overridden.
+    barred_by: tuple[Bar, ...] = ()
 
     def excludes(self, parts: Parts) -> bool:
         whole = self.top + parts
@@ -197,7 +225,7 @@ class RulesInForce(SelectionRules):
 
 
 class Offer(NamedTuple):
-    """A link that is to be served from a path, unless it has a file that the rules exclude."""
+    """A link that should be served from a local path, provided that none of its files is excluded."""
 
     root: str
     link: str
@@ -208,15 +236,16 @@ class Offer(NamedTuple):
 
 @dataclass(frozen=True)
 class Choices:
-    """Each field is a table of the database. Only a transaction's own copy may be changed."""
+    """A snapshot of the database, with one field per table. Only a transaction may modify its own copy."""
 
-    transfers: dict[str, Transfer] = field(default_factory=dict)  # by id, oldest first
-    resume_data: dict[str, ResumeData] = field(default_factory=dict)  # by id
-    schedules: dict[str, Schedule] = field(default_factory=dict)  # by path
-    paths: dict[str, OwnPath] = field(default_factory=dict)  # by `key_of` its root
+    transfers: dict[str, Transfer] = field(default_factory=dict)  # By transfer id, oldest first.
+    resume_data: dict[str, ResumeData] = field(default_factory=dict)  # By transfer id.
+    schedules: dict[str, Schedule] = field(default_factory=dict)  # By the path to check.
+    # By the hash of the real path, as computed by `key_of`.
+    paths: dict[str, OwnPath] = field(default_factory=dict)
     editions: dict[str, Edition] = field(default_factory=dict)
     withheld: dict[str, Withheld] = field(default_factory=dict)
-    catalogues: dict[str, Followed] = field(default_factory=dict)  # by link
+    catalogues: dict[str, Followed] = field(default_factory=dict)  # By the catalogue's link.
     settings: dict[str, Settings] = field(default_factory=dict)
 
     def copy(self) -> Self:
@@ -231,7 +260,7 @@ class Choices:
         return self.settings.get(LATEST) or Settings()
 
     def documents(self) -> set[str]:
-        """The documents that are still needed."""
+        """Returns the digests of the stored documents that some record still refers to."""
         holders: list[IssuedLink | Edition | Followed | Withheld] = [
             *self.editions.values(),
             *self.catalogues.values(),
@@ -241,13 +270,16 @@ class Choices:
         return {holder.document for holder in holders if holder.document}
 
     def drop_proposals(self, transfer: str) -> None:
-        """In a transaction: forgets what a request would have lifted, since it will not be carried out."""
+        """Discards the rule changes that a transfer requested. Call this inside a transaction."""
         for key, path in self.paths.items():
             if path.proposal and path.proposal.transfer == transfer:
                 self.paths[key] = replace(path, proposal=None)
 
     def drop_waivers(self, ended: Collection[Bar]) -> None:
-        """In a transaction: makes patterns hold for the inner paths that had been shared in spite of them."""
+        """Makes these exclusions apply again to inner paths that were shared in spite of them.
+
+        Call this inside a transaction.
+        """
         for key, path in self.paths.items():
             if any(bar in ended for _, bar in (path.proposal or path).waived):
                 waived = tuple(one for one in (path.proposal or path).waived if one[1] not in ended)
@@ -267,7 +299,11 @@ class Choices:
     def in_force(
         self, root: str, own: SelectionRules, transfer: str | None = None, *, as_proposed: bool = False
     ) -> RulesInForce:
-        """The rules for one transfer, or else for any. `as_proposed` takes all paths as it has proposed."""
+        """Returns the exclusion rules that apply to a path, including those of related shared folders.
+
+        Only the overrides of `transfer` count, or those of all transfers if it is None. With `as_proposed`,
+        the rule changes that this transfer has requested are treated as accepted.
+        """
         proposer, holders = (
             transfer if as_proposed else None,
             self.transfers if transfer is None else [transfer],
@@ -277,9 +313,8 @@ class Choices:
         waived = [bar for holder, bar in waivers if holder in holders]
         for other_root, path in self._related_to(root).items():
             rules, other, patterns = path.as_proposed_by(proposer).rules, _folded(other_root), []
-            for pattern in (
-                filter(None, rules.exclude or ()) if rules else ["*"]
-            ):  # lost rules may say anything
+            # If a path's rules were lost, assume that they excluded everything.
+            for pattern in filter(None, rules.exclude or ()) if rules else ["*"]:
                 if not SelectionRules(exclude=(pattern,)).excludes(top[len(other) :]):
                     patterns.append(pattern)
                 elif (other_root, pattern) not in waived:
@@ -290,14 +325,15 @@ class Choices:
 
     @cached_property
     def exclusions(self) -> frozenset[tuple[str, SelectionRules | None]]:
-        """The rules that exclude anything, by key. While these stay the same, so does what is excluded."""
+        """All rules that exclude anything, by path key. Compare this to detect a change in exclusions."""
         paths = self.paths.items()
         return frozenset((key, path.rules) for key, path in paths if not path.rules or path.rules.exclude)
 
     def excluded_from_copy(self, root: str, manifest: Manifest) -> str | None:
-        """Returns an excluded file in a download, which may also be a copy of one of the owner's own links.
+        """Returns a file of a download that the user has excluded, or None if there is none.
 
-        Excluding the whole download only keeps it out of a share.
+        If the download is a copy of one of the user's own links, the original folder's exclusions apply too.
+        An exclusion of the whole download is ignored, since it only keeps that folder out of a share.
         """
         link = key_of(str(manifest.uri))
         originals = [path.root for path in self.paths.values() if path.root and link in path.past_links]
@@ -309,7 +345,7 @@ class Choices:
         return None
 
     def _related_to(self, root: str) -> dict[str, OwnPath]:
-        """The other known paths that lie above a root or inside it, by their own roots."""
+        """Returns the records of the other shared paths that contain this path or lie inside it."""
         top, above = _folded(root), map(str, PurePath(root).parents)
         related = {
             parent: self.paths[key].located_at(parent)
@@ -324,7 +360,7 @@ class Choices:
         return related
 
     def main_links(self, transfer: Transfer) -> list[tuple[str, str]]:
-        """The roots and links that a share or a publication stands for."""
+        """Returns the (path, link) pairs that a share or a published catalogue currently consists of."""
         if transfer.answered and isinstance(transfer.request, Share):
             [(path, root)] = transfer.roots.items()
             [name] = manifest_names([PurePath(path).name])
@@ -334,7 +370,7 @@ class Choices:
         return []
 
     def link_of(self, transfer: Transfer) -> str | None:
-        """The link by which people know a transfer. A share or a publication has none at first."""
+        """Returns a transfer's link, or None for a share or catalogue whose link has not been issued yet."""
         match transfer.request:
             case Share():
                 return next((link for _, link in self.main_links(transfer)), None)
@@ -344,7 +380,7 @@ class Choices:
                 return request.link
 
     def why_not_offered(self, root: str, link: str) -> str:
-        """Explains why one of a transfer's own links is not among the `offers`."""
+        """Returns the reason, in words for the user, why one of a transfer's links is not being served."""
         if (path := self.paths.get(key_of(root))) is None or path.rules is None or path.doubted:
             return "a record of exclusions has been lost to damage"
         if any(one.link == link and not one.public for one in path.links):
@@ -353,7 +389,10 @@ class Choices:
 
     @cached_property
     def excluded_quotation(self) -> str | None:
-        """A file that the last edition quotes, and that is now excluded. Such an edition is not served."""
+        """A file that is now excluded, but from which the last edition took a cover or metadata.
+
+        While there is such a file, that edition is not served.
+        """
         for listing in self.edition.listings if self.edition else ():
             path = self.paths.get(key_of(listing.root))
             for name in listing.quoted:
@@ -366,7 +405,7 @@ class Choices:
 
     @cached_property
     def offers(self) -> dict[tuple[str, str], Offer]:
-        """What is to be served, by root and link: each transfer's own links, and their earlier ones."""
+        """The links to serve, by path and link: each transfer's current links, and valid earlier ones."""
         main: list[Offer] = []
         earlier: dict[str, Offer] = {}
         shares = [one for one in self.transfers.values() if isinstance(one.request, Share)]
@@ -379,7 +418,8 @@ class Choices:
                 if path is None or path.rules is None or path.doubted:
                     continue
                 exclusions = self.in_force(root, SelectionRules(exclude=path.rules.exclude), id)
-                # Those who hold a hidden link must not learn the address from a public seeder of it.
+                # A link that was issued for anonymous seeding is never seeded publicly, because its holders
+                # would learn this machine's address.
                 for issued in (one for one in path.links if one.public or not request.public):
                     offer = Offer(root, issued.link, issued.document, request.public, exclusions)
                     if issued.link == link:
@@ -393,7 +433,7 @@ class Choices:
 
 @lru_cache(maxsize=1 << 16)
 def _folded(root: str) -> Parts:
-    """A root's names, in the form in which a disk that ignores case would compare them."""
+    """Splits a path into components, normalised as a case-insensitive file system would compare them."""
     return tuple(map(collision_key, manifest_names(PurePath(root).parts)))
 
 
@@ -403,13 +443,19 @@ def key_of(root: str | Path) -> str:
 
 
 def stricter(one: SelectionRules, other: SelectionRules) -> SelectionRules:
-    """Rules that give out only the files that both would. A name that cannot be shared is no secret."""
+    """Combines two sets of rules so that a file is shared only if both would share it.
+
+    `skip_bad_names` is taken from the first set, since it has nothing to do with privacy.
+    """
     exclude = tuple(dict.fromkeys(filter(None, (*(one.exclude or ()), *(other.exclude or ())))))
     return SelectionRules(one.hidden and other.hidden, exclude or None, one.skip_bad_names)
 
 
 def anchored(rules: SelectionRules, root: str) -> SelectionRules:
-    """Earlier releases ignored a pattern that a shell had completed. This adds what its author meant."""
+    """Adds the relative form of each exclusion that was typed as a path from outside the shared folder.
+
+    Earlier releases silently ignored such patterns, which shells produce by Tab completion.
+    """
     top, patterns = PurePath(root).parts, list(rules.exclude or ())
     for pattern in rules.exclude or ():
         parts = tuple(part for part in PurePath(pattern).parts if part != "..")

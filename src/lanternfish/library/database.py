@@ -1,12 +1,13 @@
-"""`library.db`, the one place where choices are kept. All the commands in a home may use it at once.
+"""The SQLite database, `library.db`, that stores the user's choices. Several commands may use it at once.
 
-Each table of `Choices` is a table of keys and JSON records. SQLite does not notice damage inside a row, nor
-every row that goes missing, and a lost exclusion would publish a private file. So each record begins with its
-checksum, and `seals` holds the sum of each table's checksums. `documents` holds what is too large to keep in
-memory, under its SHA-256.
+Each field of `Choices` is a table of keys and JSON records. SQLite does not detect corruption inside a row,
+nor every missing row, and a lost exclusion would publish a private file. So each record begins with its
+checksum, and the `seals` table holds the sum of each table's checksums. The `documents` table holds values
+that are too large to keep in memory, keyed by their SHA-256.
 
-A damaged file is set aside, and what is sound in it is kept. If rules may have been lost with it, the file
-`exclusions-lost` says so, and no path is shared until its owner states its exclusions again.
+A damaged database is moved aside, and its intact records are copied into a new one. If exclusion rules may
+have been lost, the marker file `exclusions-lost` is created, and no path is shared until the user states its
+exclusions again.
 """
 
 import contextlib
@@ -32,11 +33,16 @@ from lanternfish.runtime.home import FORMAT, Home
 
 NAME = "library.db"
 EXCLUSIONS_LOST = "exclusions-lost"
-SYNCHRONOUS = "EXTRA"  # a commit is the removal of the journal, which a power cut must not undo
-BUSY_TIMEOUT = 20  # less than a command waits for the daemon's answer
+# SQLite commits by deleting its journal file. The EXTRA setting syncs that deletion, so a power cut cannot
+# undo a commit.
+SYNCHRONOUS = "EXTRA"
+# Seconds to wait for another process's lock on the database. This is shorter than a command's wait for the
+# daemon's reply.
+BUSY_TIMEOUT = 20
 
 TABLES: dict[str, type] = {table.name: get_args(table.type)[1] for table in fields(Choices)}
-DAEMON_TABLES = "transfers", "resume_data", "schedules"  # other commands keep their own, in memory
+# Only the daemon stores these tables. Other commands keep their own versions in memory.
+DAEMON_TABLES = "transfers", "resume_data", "schedules"
 SCHEMA = [
     *(f"CREATE TABLE {table} (key TEXT PRIMARY KEY, record TEXT NOT NULL)" for table in TABLES),
     "CREATE TABLE seals (name TEXT PRIMARY KEY, seal INTEGER NOT NULL)",
@@ -45,29 +51,31 @@ SCHEMA = [
 
 
 class _Damaged(sqlite3.DatabaseError):
-    """Damage that SQLite itself has not noticed."""
+    """Database corruption that was found by our own checks, rather than by SQLite."""
 
 
 class Database:
-    """Reads and changes a home's choices. Trouble with the disk raises OSError, and changes nothing."""
+    """Reads and changes the user's stored choices. A disk failure raises OSError and changes nothing."""
 
     def __init__(self, home: Home, *, for_daemon: bool = False) -> None:
         self.home = home
         self.for_daemon = for_daemon
         self.path = home.path / NAME
-        self.choices = Choices()  # as last read or committed. Any thread may look at it
-        self.warning: str | None = None  # of damage that this process has found
+        self.choices = Choices()  # The choices as last read or committed. Any thread may read this attribute.
+        self.warning: str | None = None  # A message for the user, if this process found the database damaged.
         self._lock = threading.RLock()
-        self._checksums: dict[str, dict[str, int]] | None = None  # of the rows behind `choices`
+        # The checksum of each loaded row, by table and key. None forces a full integrity check at the next
+        # read.
+        self._checksums: dict[str, dict[str, int]] | None = None
         self._was_read = False
-        self._documents: dict[str, bytes] = {}  # that the current transaction has added
+        self._documents: dict[str, bytes] = {}  # The documents added by the current transaction, by digest.
 
     @property
     def exclusions_lost(self) -> bool:
         return os.path.lexists(self.home.path / EXCLUSIONS_LOST)
 
     def read(self) -> Choices:
-        """The latest choices, with any that another command has made."""
+        """Returns the latest choices, including changes that other commands have committed."""
         with self._lock:
             if self._prepare(create=self.for_daemon):
                 with self._begin("DEFERRED"):
@@ -76,9 +84,10 @@ class Database:
 
     @contextlib.contextmanager
     def transaction(self, *, transfers_only: bool = False) -> Iterator[Choices]:
-        """Yields a copy of the latest choices to be changed, and commits it unless the block raises.
+        """Yields a copy of the latest choices to modify, and commits it unless the block raises.
 
-        A command other than the daemon needs no disk for a change that is to `transfers_only`.
+        With `transfers_only`, a command other than the daemon changes only its in-memory state, and needs no
+        disk.
         """
         with self._lock:
             if transfers_only and not self.for_daemon:
@@ -98,12 +107,12 @@ class Database:
                 self.choices = draft
 
     def add_document(self, content: bytes) -> str:
-        """Inside a transaction: returns the digest by which a record can refer to the content."""
+        """Stores a large value in the current transaction, and returns the digest that refers to it."""
         self._documents[digest := digest_of(content)] = content
         return digest
 
     def document(self, digest: str) -> bytes | None:
-        """A document's content, or None if it is damaged or no longer needed."""
+        """Returns a stored document by its digest, or None if it is damaged or has been deleted."""
         try:
             with self._lock, self._connect(self.path) as connection:
                 return self._documents.get(digest) or _document(connection, digest)
@@ -114,13 +123,16 @@ class Database:
         return [table for table in TABLES if self.for_daemon or table not in DAEMON_TABLES]
 
     def _prepare(self, *, create: bool) -> bool:
-        """Returns whether there is a database, having made one if it is wanted or there is any to migrate."""
+        """Returns whether the database exists, after creating it if requested or needed for a migration."""
         was_made = self.home.check_format() == FORMAT
         if was_made and self._checksums is not None:
             return True
-        if self._was_read and not (was_made or self.path.exists()):  # a new one would lack the exclusions
+        # The database has vanished since it was last read. Do not create a new one, which would lack the
+        # user's exclusions.
+        if self._was_read and not (was_made or self.path.exists()):
             raise OSError(errno.ENODEV, "the home has gone. Reconnect its disk", str(self.home.path))
-        from lanternfish.library import migration  # not above, where every download would wait for it
+        # Imported here, so that downloads that need no migration start faster.
+        from lanternfish.library import migration
 
         if not (was_made or self.path.exists()):
             if not (create or migration.is_needed(self.home)):
@@ -129,18 +141,22 @@ class Database:
                 with self._new_file(*migration.read(self.home)) as draft:
                     system.rename(draft, self.path)
             except OSError:
-                if not self.path.exists():  # or else another command got there first, and has cleared up
+                # If the database exists now, another command migrated first and deleted the old files, which
+                # explains the error.
+                if not self.path.exists():
                     raise
             system.sync(self.home.path.resolve())
         if not was_made:
-            self.home.require_format()  # an earlier release would not see the exclusions
+            # Mark the home with the new format, so that earlier releases, which would not see the exclusions,
+            # refuse to use it.
+            self.home.require_format()
         if self.path.exists():
             migration.clear_up(self.home)
         return True
 
     @contextlib.contextmanager
     def _begin(self, mode: str) -> Iterator[sqlite3.Connection]:
-        """Begins a transaction, in which `choices` is up to date."""
+        """Begins a transaction and refreshes `choices`, first salvaging the database if it is damaged."""
         for salvaged in False, True:
             with contextlib.ExitStack() as stack:
                 try:
@@ -154,7 +170,8 @@ class Database:
                     try:
                         yield connection
                     except DATABASE_ERRORS as error:
-                        self._checksums = None  # so that the next call examines the whole file
+                        # Make the next transaction check the integrity of the whole file.
+                        self._checksums = None
                         raise self._trouble(error) from None
                     return
             self._salvage()
@@ -183,11 +200,14 @@ class Database:
         with contextlib.closing(connection):
             connection.text_factory = bytes
             connection.execute(f"PRAGMA synchronous = {SYNCHRONOUS}")
-            connection.execute("PRAGMA secure_delete = ON")  # what is forgotten must not linger in free pages
+            # Overwrite deleted records, so that removed links and paths cannot be recovered from the file's
+            # free pages.
+            connection.execute("PRAGMA secure_delete = ON")
             yield connection
 
     def _is_damage(self, error: Exception) -> bool:
-        # One flipped bit in the header makes SQLite take the file for a later format, which it only reads.
+        # One flipped bit in the header can make SQLite treat the file as a newer format, which it opens
+        # read-only. So a read-only error on a writable file means damage.
         read_only = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_READONLY
         return is_damage(error) or (read_only and os.access(self.path, os.W_OK))
 
@@ -198,7 +218,7 @@ class Database:
 
     @contextlib.contextmanager
     def _new_file(self, choices: Choices, documents: dict[str, bytes]) -> Iterator[Path]:
-        """A whole database under another name, so that a crash cannot leave half of one in its place."""
+        """Builds a complete database under a temporary name, so that a crash cannot leave a partial one."""
         draft = self.home.folder() / f".draft-{os.urandom(8).hex()}"
         try:
             system.create_private(draft)
@@ -216,7 +236,7 @@ class Database:
             draft.unlink(missing_ok=True)
 
     def _read_what_is_sound(self) -> tuple[Choices, dict[str, bytes], set[str]]:
-        """Returns the sound records and documents, and the names of the tables that are provably whole."""
+        """Returns the intact records and documents, and the names of the provably complete tables."""
         choices, documents, whole = Choices(), {}, set()
         try:
             with self._connect(self.path) as connection:
@@ -226,28 +246,39 @@ class Database:
                     whole |= {table} if sound else set()
                 documents = {one: text for one in choices.documents() if (text := _document(connection, one))}
         except DATABASE_ERRORS as error:
-            if not is_damage(error):  # what cannot be read just now must not be given up
+            # A temporary read error is not damage, and must not cause records to be discarded.
+            if not is_damage(error):
                 raise self._trouble(error) from None
         return choices, documents, whole
 
     def _salvage(self) -> None:
-        """Puts a new database in the damaged one's place. If this is interrupted, it is done again."""
+        """Replaces a damaged database with one that holds its intact records.
+
+        Safe to repeat after a crash.
+        """
         with self.home.exclusive("salvage"):
             choices, documents, whole = self._read_what_is_sound()
-            # A record that no table leads to may be out of date, which is no harm in these tables only.
+            # Search the raw file for records that SQLite can no longer reach. Such a record may be out of
+            # date, which is harmless only in the daemon's tables.
             for table in (table for table in DAEMON_TABLES if table not in whole and self.path.exists()):
                 for key, record in _scavenge(self.path.read_bytes(), table):
                     getattr(choices, table).setdefault(key, record)
-            if self.for_daemon and self._was_read:  # nobody else writes these, so ours are the latest
+            # Only the daemon writes these tables, so its in-memory copies are the latest.
+            if self.for_daemon and self._was_read:
                 choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
-            if "withheld" not in whole and choices.exclusions:  # A missing document is reported as damage.
+            # Refer to a document that does not exist, so that the loss of the excluded files' record is
+            # reported later.
+            if "withheld" not in whole and choices.exclusions:
                 choices.withheld[LATEST] = Withheld("lost")
             if "paths" not in whole:
                 for key, path in choices.paths.items():
                     choices.paths[key] = msgspec.structs.replace(path, doubted=True)
                 self.home.write(EXCLUSIONS_LOST, "Delete this once you have stated your exclusions again.\n")
             with self._new_file(choices, documents) as draft:
-                advice = "Ask again for whatever `list` and `catalogue list` now lack. No file was touched."
+                advice = (
+                    "Add again any transfer or catalogue that `list` and `catalogue list` no longer"
+                    " show. No collection was touched."
+                )
                 set_aside(self.path, advice, in_place=True)
                 self.path.with_name(f"{NAME}-journal").unlink(missing_ok=True)
                 system.replace(draft, self.path)
@@ -268,7 +299,7 @@ def _write(
     checksums: dict[str, dict[str, int]],
     documents: dict[str, bytes],
 ) -> None:
-    """Writes the difference between two values, and brings `checksums` up to date."""
+    """Writes the rows that differ between `old` and `new`, and updates `checksums` to match."""
     for table in tables:
         before, after = getattr(old, table), getattr(new, table)
         if before == after:
@@ -279,7 +310,9 @@ def _write(
         for key, record in after.items():
             if record is not before.get(key):
                 plain = msgspec.to_builtins(record)
-                msgspec.convert(plain, TABLES[table])  # a field of the wrong type would later pass for damage
+                # Validate the record before storing it, because a field of the wrong type would later be
+                # mistaken for corruption.
+                msgspec.convert(plain, TABLES[table])
                 text = json.dumps([table, key, plain])
                 checksums[table][key] = zlib.crc32(text.encode())
                 connection.execute(
@@ -307,7 +340,7 @@ def _seals(connection: sqlite3.Connection) -> dict[str, object]:
 
 
 def _read_table(connection: sqlite3.Connection, table: str) -> tuple[dict[str, Any], dict[str, int], bool]:
-    """A table's sound records, their checksums, and whether those are provably all of them."""
+    """Returns a table's intact records, their checksums, and whether the table is provably complete."""
     records, checksums, rows = {}, {}, 0
     try:
         for (row,) in connection.execute(f"SELECT record FROM {table} ORDER BY rowid"):
@@ -327,7 +360,7 @@ def _read_table(connection: sqlite3.Connection, table: str) -> tuple[dict[str, A
 
 
 def _decode(row: bytes, table: str) -> tuple[str, Any] | None:
-    """The key and record at the start of `row`, if they match their checksum."""
+    """Returns the key and record at the start of `row`, or None if they do not match their checksum."""
     with contextlib.suppress(ValueError, TypeError, RecursionError, msgspec.ValidationError):
         (_, key, record), length = json.JSONDecoder().raw_decode(row[9:].decode("latin-1"))
         if row.startswith(b'%08x ["%s"' % (zlib.crc32(row[9 : 9 + length]), table.encode())):
@@ -336,7 +369,10 @@ def _decode(row: bytes, table: str) -> tuple[str, Any] | None:
 
 
 def _scavenge(content: bytes, table: str) -> Iterator[tuple[str, Any]]:
-    """Finds a table's records in the bytes of a file that SQLite cannot follow. Each lies within a page."""
+    """Finds a table's records by scanning the raw bytes of a damaged database file.
+
+    Each record is assumed to lie within one 4096-byte page.
+    """
     starts = (found.start() for found in re.finditer(rb'[0-9a-f]{8} \["%s"' % table.encode(), content))
     return filter(None, (_decode(content[start : start + 4096], table) for start in starts))
 

@@ -1,8 +1,8 @@
-"""Works out what an edition lists, and what it says about each collection.
+"""Determines which paths a catalogue edition lists, and the metadata that it gives for each.
 
-What its owner has typed or imported outranks a collection's `bag-info.txt`, and lasts until it is replaced.
-Whatever comes from a collection's own files is read afresh for each edition, and only from files that the
-collection gives out. So no edition is signed that quotes an excluded file.
+Metadata that the user has typed or imported overrides a collection's `bag-info.txt`, and persists until it is
+replaced. Metadata and covers from a collection's own files are read again for each edition, and only from
+files that are shared. An edition therefore never contains data from an excluded file.
 """
 
 import dataclasses
@@ -27,23 +27,23 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL, STAGING_FOLDER, EntryKind
 from lanternfish.store.selection import is_hidden
 
-# Unless its owner names another file, the first of these that a collection has is its cover.
+# Unless the user names another file, a collection's cover is the first of these files that it contains.
 USUAL_COVERS = [f"{top}cover.{kind}" for top in ("", "data/") for kind in ("jpg", "jpeg", "png", "webp")]
 
 
 class Entry(NamedTuple):
-    """What an edition is to say about one collection."""
+    """The metadata and cover that a new catalogue edition will give for one collection."""
 
     typed: Description
     about: DublinCore
-    cover: str | None  # the file to make it from
-    quoted: tuple[str, ...]  # the files that the entry is made from
+    cover: str | None  # The file in the collection from which to make the cover image.
+    quoted: tuple[str, ...]  # The files in the collection from which the metadata or the cover are taken.
 
 
 def expanded(request: Publish, choices: Choices) -> Publish:
-    """Returns the same request, with every path in `paths` and every description in `descriptions`.
+    """Expands a request's `keep`, `subfolders`, `without` and `csv` into `paths` and `descriptions`.
 
-    A folder that has several names, through symbolic links, is listed once, by the first of them.
+    A folder that is reachable by several paths, through symbolic links, is listed once, under the first path.
     """
     listed = [listing.path for listing in choices.edition.listings] if choices.edition else []
     unsigned = _unsigned_request(request, choices)
@@ -99,7 +99,7 @@ def _root_of(path: str) -> Path:
 
 
 def _unsigned_request(request: Publish, choices: Choices) -> Publish | None:
-    """Returns the previous request if it is waiting or has failed, since only it records what was typed."""
+    """Returns the last publish request if it is pending or failed, so that its metadata can be kept."""
     number = choices.edition.number if choices.edition else 0
     for transfer in choices.transfers.values():
         if isinstance(transfer.request, Publish):
@@ -112,7 +112,10 @@ def _unsigned_request(request: Publish, choices: Choices) -> Publish | None:
 
 
 def _without(unwanted: Sequence[str], by_root: Mapping[Path, str], known: Collection[Path]) -> list[Path]:
-    """Returns the roots that remain. A mistyped name is refused, or the folder that was meant would stay."""
+    """Returns the paths to publish without the `unwanted` ones.
+
+    A mistyped name is refused, because the folder that the user meant to leave out would still be published.
+    """
     dropped = {_root_of(path): path for path in unwanted}
     for root, path in dropped.items():
         if root not in known:
@@ -123,7 +126,10 @@ def _without(unwanted: Sequence[str], by_root: Mapping[Path, str], known: Collec
 
 
 def _subfolders(folder: str, listed: Collection[str]) -> list[str]:
-    """Leaves out hidden folders. A symbolic link could lead to something private, so it must be `listed`."""
+    """Lists a folder's subfolders, except hidden ones.
+
+    A symbolic link could lead to something private, so it is included only if it is `listed` already.
+    """
     names = (name for name in LOCAL.names(Path(folder)) if name != STAGING_FOLDER and not is_hidden((name,)))
     entries = ((os.path.join(folder, name), LOCAL.stat(Path(folder, name))) for name in sorted(names))
     if found := [
@@ -140,14 +146,15 @@ def _as_description(stated: str | Description) -> Description:
 
 
 class Describer:
-    """Describes the paths of one request, which has been `expanded`."""
+    """Assembles the metadata for each path of a publish request, from the request and earlier editions."""
 
     def __init__(self, request: Publish, choices: Choices, last: Catalogue | None) -> None:
         self._request = request
         self._paths, edition = choices.paths, choices.edition
         self._listings = {listing.path: listing for listing in edition.listings} if edition else {}
         self._items = {item.link: item for item in last.collections} if last else {}
-        # A folder that has been moved is recognised by its name, if no other folder can be meant.
+        # A folder that has moved since the last edition is recognised by its name, if that name is
+        # unambiguous.
         wanted = {*request.paths}
         in_place = {
             one.link for path, one in self._listings.items() if path in wanted or os.path.exists(path)
@@ -164,9 +171,9 @@ class Describer:
     def describe(
         self, path: str, files: Collection[str], size: int, read: Callable[[str, int], bytes]
     ) -> Entry:
-        """`files` are those that the collection gives out, with `size` bytes in all.
+        """Returns the metadata and cover for one path.
 
-        `read` returns one of them, unless it is too large.
+        `files` lists the shared files, which total `size` bytes. `read` returns one, up to a size limit.
         """
         stated = _as_description(self._request.descriptions.get(path, Description()))
         bagged = bags.read_metadata(read) if bags.INFO in files else DublinCore()
@@ -188,7 +195,8 @@ class Describer:
         typed = listing.typed if listing else own or (self._typed.get(item.link) if item else None)
         if typed or not item:
             return typed or Description()
-        # An earlier release, or another home, made the last edition. What the bag does not say was typed.
+        # The last edition was made by an earlier release or on another machine, so the typed metadata was not
+        # recorded. Assume that any element missing from `bag-info.txt` was typed.
         inferred = {
             name: value for name, value in item.dublin_core().stated().items() if name not in bagged.stated()
         }

@@ -1,4 +1,4 @@
-"""Signs a new edition of the home's own catalogue. Its links and the edition are committed together."""
+"""Builds and signs a new edition of the user's catalogue, and commits it together with its links."""
 
 from pathlib import PurePath
 from typing import NamedTuple
@@ -27,10 +27,10 @@ from lanternfish.store import SharedPath
 
 
 class Draft(NamedTuple):
-    """An edition that has not been signed yet."""
+    """A catalogue edition that has been assembled but not yet signed."""
 
     catalogue: Catalogue
-    entries: dict[str, Entry]  # by path
+    entries: dict[str, Entry]  # The metadata of each listed collection, by path.
 
 
 def last_catalogue(library: Library) -> Catalogue | None:
@@ -39,14 +39,17 @@ def last_catalogue(library: Library) -> Catalogue | None:
 
 
 def require_title(library: Library) -> Catalogue:
-    """The home's last catalogue, from which a request that gives no title takes it."""
+    """Returns the previous edition, whose title a new one inherits. Raises Refused if there is none."""
     if not (last := last_catalogue(library)):
         raise Refused("A new catalogue needs a title. Give one with --title.")
     return last
 
 
 def draft_edition(library: Library, request: Publish, readings: dict[str, links.Reading]) -> Draft:
-    """`readings` has one for each of the request's paths. Making the covers is slow, and changes nothing."""
+    """Assembles an unsigned edition from the hashed paths in `readings`, without changing anything.
+
+    This is slow, because it makes the cover images.
+    """
     last = last_catalogue(library)
     describer = Describer(request, library.database.read(), last)
     entries = {
@@ -118,7 +121,11 @@ def _names(shared_path: SharedPath) -> list[str]:
 
 
 def _cover(path: str, shared_path: SharedPath, entry: Entry, describer: Describer, room: int) -> bytes | None:
-    """A file that merely has the usual name of a cover need not be a picture. One that was chosen must."""
+    """Makes a collection's cover image, or reuses the previous edition's.
+
+    An unreadable picture is an error if the user chose it, but is ignored if it merely has a default cover
+    name.
+    """
     if entry.cover is None:
         return None
     listing, item = describer.last_of(path)
@@ -137,13 +144,15 @@ def _cover(path: str, shared_path: SharedPath, entry: Entry, describer: Describe
 
 
 def _item(shared_path: SharedPath, entry: Entry, cover: bytes | None, room: int) -> CatalogueEntry:
-    """`room` is in bytes, for the names of its files."""
+    """Builds a collection's catalogue entry, listing as many file names as fit in `room` bytes."""
     manifest, names = shared_path.manifest, []
     for name in _names(shared_path):
-        if (room := room - len(name.encode()) - 8) < 0:  # with its quotes and indentation
+        # The extra 8 bytes allow for the name's quotation marks and indentation in JSON.
+        if (room := room - len(name.encode()) - 8) < 0:
             break
         names.append(name)
-    about = replace(entry.about, description=None)  # which stays where earlier releases look for it
+    # The description is stored in its own field, where earlier releases look for it.
+    about = replace(entry.about, description=None)
     return CatalogueEntry(
         manifest.name,
         str(manifest.uri),

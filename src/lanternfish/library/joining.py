@@ -1,8 +1,9 @@
-"""Accepts an invitation: gives the home its network, and has it follow the invitation's catalogues.
+"""Accepts an invitation: saves its network in the home, and subscribes to its catalogues.
 
-The network is in a file of its own, since relays and earlier releases read it too. That file is written
-inside the transaction, so two invitations cannot both find a home without a network. After a crash between
-the two writes the home has the network alone, and accepting the invitation again adds the rest.
+The network is stored in a file rather than in the database, since relays and earlier releases read it too.
+That file is written inside the database transaction, so two invitations cannot both find that the home has no
+network. A crash between the two writes leaves the network without the catalogues, and accepting the
+invitation again adds them.
 """
 
 import os
@@ -41,7 +42,11 @@ def open_invitation(link_or_path: str | os.PathLike[str]) -> Invitation:
 def join(
     library: Library, invitation: Invitation, running_on: Network | None = None, *, leave: bool = False
 ) -> None:
-    """`running_on` is the network of the node that asks. Only with `leave` is the home's network replaced."""
+    """Joins the invitation's network and subscribes to its catalogues.
+
+    Raises Refused if the home, or the running node (`running_on`), is on another network, unless `leave` is
+    set.
+    """
     home, network = library.home, invitation.network
     path = home.path / NETWORK_FILE
     written, before = False, None

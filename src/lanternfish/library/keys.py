@@ -1,4 +1,7 @@
-"""Where a publisher's keys lie. The lasting key leaves the home only once it is safely somewhere else."""
+"""Stores, backs up and rotates the keys that sign the user's catalogue.
+
+The master key is deleted from the home only after it has been durably written somewhere else.
+"""
 
 import contextlib
 import os
@@ -26,7 +29,7 @@ from lanternfish.wire.stamps import STAMP_FILE
 
 ROLE = "catalogue"
 WORKING = "catalogue-working.key"
-# In hexadecimal, with any ending of the line.
+# The possible sizes in bytes of a key file: a hexadecimal key, followed by a line ending of up to two bytes.
 _KEY_FILE_SIZES = {2 * size + ending for size in (SECRET_BYTES, ENCODED_SIZE) for ending in range(3)}
 
 
@@ -38,7 +41,7 @@ def has_key(home: Home) -> bool:
 
 
 def signer_of(home: Home) -> CatalogueSigner:
-    """A home that has no key yet becomes a new catalogue."""
+    """Returns the signer of the user's catalogue. If the home has no key, a new one is generated."""
     if not (home.path / WORKING).exists():
         return CatalogueSigner.from_master_key(home.secret(ROLE))
     if signer := _working(home):
@@ -57,7 +60,7 @@ def require_key_of_edition(home: Home, edition: Edition | None) -> None:
 
 
 def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
-    """Raises Refused if a selection has another home, or a catalogue's key under any name."""
+    """Raises Refused if the files to share include a Lanternfish home or a catalogue's secret key."""
     for parts in selection.files:
         if parts[-1:] in _HOME_FILES and (*parts[:-1], STAMP_FILE) in selection.files:
             raise Refused(
@@ -67,7 +70,8 @@ def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
     likely = [
         below(root, *parts) for parts, entry in selection.files.items() if entry.size in _KEY_FILE_SIZES
     ]
-    for path in likely:  # a new computer has no key yet to compare its backup with
+    # Recognise a key by its file name too, because a new computer has no key yet to compare it with.
+    for path in likely:
         if any(map(path.match, ("lanternfish-*.key", f"{ROLE}.key", WORKING))):
             raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
     if not (likely and has_key(home)):
@@ -80,7 +84,7 @@ def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
 
 
 def describe_key(library: Library) -> dict[str, Any] | None:
-    """What its owner must know of the catalogue's key, if the home has one."""
+    """Returns the catalogue key's link, fingerprint and backup status, or None if the home has no key."""
     if not has_key(home := library.home):
         return None
     uri, backup = signer_of(home).uri, library.database.read().current_settings.key_backup
@@ -90,7 +94,7 @@ def describe_key(library: Library) -> dict[str, Any] | None:
 
 
 def back_up_key(library: Library, request: BackUpKey) -> dict[str, Any] | None:
-    """Copies the lasting key to a folder from which nothing is shared, and remembers where."""
+    """Copies the master key into a folder that is not shared, and records the backup's location."""
     home, folder = library.home, Path(absolute(request.folder)).resolve()
     if not (home.path / f"{ROLE}.key").exists():
         why = (
@@ -98,7 +102,7 @@ def back_up_key(library: Library, request: BackUpKey) -> dict[str, Any] | None:
         )
         raise Refused(f"This home has no key to back up. The catalogue's key {why}.")
     if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
-        raise Refused("Choose a folder outside Lanternfish's own, best on a disk that you can lock away.")
+        raise Refused("Choose a folder outside Lanternfish's own, ideally on a disk that you can lock away.")
     secret = home.secret(ROLE)
     backup = folder / _backup_name(CatalogueUri.of(secret))
     with refusing(), library.database.transaction() as draft:
@@ -109,7 +113,8 @@ def back_up_key(library: Library, request: BackUpKey) -> dict[str, Any] | None:
                 )
         if not os.path.lexists(backup):
             system.create_private(backup)
-        if backup.stat().st_size == 0:  # also after an attempt that was cut short
+        # The file is empty if it was just created, or if an earlier backup was interrupted.
+        if backup.stat().st_size == 0:
             backup.write_text(secret.hex() + "\n")
         LOCAL.sync(backup)
         LOCAL.sync(folder)
@@ -124,9 +129,12 @@ def _backup_name(uri: CatalogueUri) -> str:
 
 
 def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time: float) -> CatalogueUri:
-    """`path` holds the lasting key, or is to. If this is interrupted, it can be run again."""
+    """Replaces the working key, using the master key in the file at `path`.
+
+    The first time, the master key is moved from the home to that file. An interrupted call can be repeated.
+    """
     if path.resolve().is_relative_to(home.path.resolve()):
-        raise Refused("The lasting key must be kept outside the home. Name a file on another disk.")
+        raise Refused("The master key must be kept outside the home. Name a file on another disk.")
     for root in (one.root for one in Database(home).read().paths.values() if one.links):
         if root and path.resolve().is_relative_to(root):
             raise Refused(f"You have shared {shown(root)}, so a key in it may be fetched. Keep it elsewhere.")
@@ -136,12 +144,12 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
     )
     if not path.exists():
         if not at_home.exists():
-            raise Refused(f"{path} does not exist, and this home has no lasting key to move there.")
+            raise Refused(f"{path} does not exist, and this home has no master key to move there.")
         system.create_private(path)
         path.write_text(home.secret(ROLE).hex() + "\n")
     lasting = _read_hex(path)
     if len(lasting) != SECRET_BYTES or (current and current.uri != CatalogueUri.of(lasting)):
-        raise Refused(f"{path} is not the lasting key of this home's catalogue. Name the file that is.")
+        raise Refused(f"{path} is not the master key of this home's catalogue. Name the file that is.")
     known = subscriptions.get(CatalogueUri.of(lasting))
     last = max(current.generation if current else 0, generation_of(known.newest.version) if known else 0)
     signer = CatalogueSigner.certify_working_key(lasting, os.urandom(SECRET_BYTES), last, unix_time)

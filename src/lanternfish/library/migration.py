@@ -1,4 +1,4 @@
-"""Reads the files in which earlier releases kept their choices.
+"""Imports the files in which earlier releases stored the user's choices into the database.
 
     library.json, progress.json   the daemon's transfers, and how far each download was
     checks.json                   the scheduled fixity checks
@@ -7,8 +7,8 @@
     hashes/KEY.links/             the links that were given out for it
     hashes/KEY                    the first release's only record of a link
 
-The database takes its name in one step, once it holds all of this. The old files are removed only after that,
-so a crash at any moment loses nothing.
+The database is renamed into place atomically, once it holds all of this. The old files are deleted only
+afterwards, so a crash at any moment loses nothing.
 """
 
 import contextlib
@@ -57,7 +57,8 @@ from lanternfish.store.hashes import load
 from lanternfish.store.selection import select
 from lanternfish.wire import Malformed
 
-# A home may be a folder that holds other things too, so each file is known by how it begins.
+# The home folder may also contain the user's own files, so an old file is deleted only if its first bytes
+# match these patterns.
 OLD_FILES = {
     "library.json": rb'\[\s*\{\s*"kind"',
     "progress.json": rb'\{"[0-9a-f]{6}": \[',
@@ -66,12 +67,13 @@ OLD_FILES = {
     "catalogues.db": rb"SQLite format 3\0.*CREATE TABLE (catalogues|awaited) ",
     "edition/catalogue.json": rb'\{.*"title".*"publisher".*"collections"',
 }
+# The number of bytes read from the start of an old file to recognise it.
 SAMPLE = 8192
 OLD_RECORD = re.compile(r"([0-9a-f]{32})(\.rules|\.links)?")
 
 
 class _OldTransfer(msgspec.Struct):
-    """A record of library.json."""
+    """One transfer as earlier releases stored it in library.json."""
 
     kind: str
     path: str
@@ -105,7 +107,7 @@ def is_needed(home: Home) -> bool:
 
 
 def read(home: Home) -> tuple[Choices, dict[str, bytes]]:
-    """The choices in the old files, and the documents that they refer to."""
+    """Returns the choices stored in the old files, and the documents to which they refer."""
     with contextlib.suppress(OSError):
         ask(daemon_socket(home), "network")
         if not (home.path / NAME).exists():
@@ -122,7 +124,7 @@ def read(home: Home) -> tuple[Choices, dict[str, bytes]]:
 
 
 def clear_up(home: Home) -> None:
-    """Removes the old files. Those that cannot be removed are never read again."""
+    """Deletes the old files after a migration. Any that cannot be deleted are ignored from then on."""
     records = [home.path / "hashes" / found[0] for found in _old_records(home) if found[2]]
     for name, beginning in OLD_FILES.items():
         with contextlib.suppress(OSError):
@@ -139,6 +141,8 @@ def _old_records(home: Home) -> list[re.Match[str]]:
 
 
 class _Reader:
+    """Reads an earlier release's files into a `Choices` value."""
+
     def __init__(self, home: Home) -> None:
         self.choices = Choices()
         self.documents: dict[str, bytes] = {}
@@ -165,9 +169,8 @@ class _Reader:
             return
         try:
             with contextlib.closing(system.open_database(path)) as database:
-                database.execute(
-                    "PRAGMA locking_mode = EXCLUSIVE"
-                )  # as it was written, with no shared memory
+                # Earlier releases wrote this database with exclusive locking, which needs no shared memory.
+                database.execute("PRAGMA locking_mode = EXCLUSIVE")
                 tables = {name for (name,) in database.execute("SELECT name FROM sqlite_master")}
                 for (link,) in database.execute("SELECT link FROM awaited") if "awaited" in tables else ():
                     self.choices.catalogues[str(CatalogueUri.parse(str(link)))] = Followed(awaited=True)
@@ -229,7 +232,10 @@ class _Reader:
             self.choices.withheld[LATEST] = Withheld(self._add_document(record))
 
     def _with_links(self, old: _OldTransfer, transfer: Transfer) -> Transfer:
-        """Joins a share or a publication to its paths' records. One whose link is not there is read again."""
+        """Connects a migrated share or catalogue to the links that were issued for its paths.
+
+        A transfer whose link is missing is left unanswered, so that its files are hashed again.
+        """
         is_share = isinstance(transfer.request, Share)
         paths = [old.path] if is_share else old.paths
         given = dict(zip(paths, [old.link] if is_share else old.links, strict=False))
@@ -241,14 +247,18 @@ class _Reader:
         return replace(transfer, roots=roots, answered=int(answered))
 
     def _join(self, old: _OldTransfer, path: str, root: str, link: str | None) -> bool:
-        """Returns whether the link that the transfer had can still be served."""
+        """Merges an old transfer's rules into its path's record.
+
+        Returns whether its link can still be served.
+        """
         known = self.choices.paths.get(key_of(root), OwnPath()).located_at(root)
         if known.has_early_link and (early := links.early_link(self._cache, path)):
             issued = links.record_of_link(early, old.public, self._add_document)
             known = replace(known, links=(issued,), has_early_link=False)
         if old.kind == "publish":
             known = replace(known, links=tuple(replace(one, listed=True) for one in known.links))
-        # The transfer had a copy of its rules, and either copy may be the newer. So both exclusions hold.
+        # Earlier releases stored the rules both with the transfer and with the path. Either copy may be
+        # newer, so the exclusions of both are kept.
         stated = anchored(old.choices.get(path, UNCHANGED_RULES).over(old.rules), path)
         if known.rules is not None or stated.exclude is not None:
             recorded = known.rules or UNCHANGED_RULES
@@ -272,7 +282,8 @@ class _Reader:
         signed = {item.link for item in catalogue.collections}
         listings = []
         for (path, root), link in zip(roots.items(), old.links, strict=False):
-            # The edition may have been signed without the daemon, and then lists a later link.
+            # The edition may have been signed by a command without the daemon, in which case it lists a newer
+            # link than the daemon's record.
             known = (one.link for one in self.choices.links_of(root))
             listings.append(Listing(path, root, next((one for one in known if one in signed), link)))
         size = sum(item.bytes for item in catalogue.collections)
@@ -299,8 +310,11 @@ def _count_records(text: str) -> int | None:
 
 
 def _sound_transfers(text: str) -> Iterator[tuple[_OldTransfer, TransferRequest]]:
-    """Parses each record by itself. Quotes in a string are escaped, so no name can pass for a record."""
-    decoder, unchecked = json.JSONDecoder(), '"crc":' not in text  # as the first release wrote it
+    """Yields the intact records of library.json, parsing each separately to survive damage to others.
+
+    Quotation marks inside a JSON string are escaped, so a file name cannot be mistaken for a record.
+    """
+    decoder, unchecked = json.JSONDecoder(), '"crc":' not in text  # The first release wrote no checksums.
     for start in re.finditer(r'\{\s*"kind"', text):
         with contextlib.suppress(ValueError, RecursionError, msgspec.ValidationError):
             record, _ = decoder.raw_decode(text, start.start())
@@ -317,7 +331,8 @@ def _request(old: _OldTransfer) -> TransferRequest:
             link = str(ShareUri.parse(old.link or ""))
             return Get(link, old.path, old.files, old.only, old.seed, old.circuits, old.replace)
         case "mirror":
-            link = str(CatalogueUri.parse(old.link or ""))  # and any number was accepted for the disk
+            # Earlier releases accepted any disk limit, so it is clamped below.
+            link = str(CatalogueUri.parse(old.link or ""))
             return Mirror(link, old.path, old.public, old.disk and min(old.disk, MAX_SIZE))
         case "share":
             return Share(old.path, old.public)

@@ -1,7 +1,7 @@
-"""What a person can ask for.
+"""The requests that a user can make, as typed objects.
 
-The command line, the page and the Python interface all make these objects, and the database stores them.
-A request's tag is its method in the daemon's API (docs/api.md), and its fields are the parameters.
+The command line, the web page and the Python interface all create these objects, and the database stores
+them. A request's tag is its method name in the daemon's API (docs/api.md), and its fields are the parameters.
 """
 
 from typing import Annotated, Literal
@@ -16,7 +16,8 @@ from lanternfish.store import UNCHANGED_RULES, SelectionRules
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 Files = Annotated[list[Count], msgspec.Meta(min_length=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
-Rate = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_SIZE)]  # less would be a mistake in the unit
+# A rate limit in bytes per second. A value below the minimum is probably a mistake in the unit.
+Rate = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_SIZE)]
 Traffic = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_SIZE)]
 Visibility = Literal["public", "hidden"]
 
@@ -24,15 +25,15 @@ Visibility = Literal["public", "hidden"]
 class Request(
     msgspec.Struct, frozen=True, tag_field="method", forbid_unknown_fields=True, omit_defaults=True
 ):
-    """The base of all requests."""
+    """The base class of all API requests."""
 
     def __repr__(self) -> str:
-        """Leaves out links and names, which must stay out of logs."""
+        """Omits the fields, because links and file names must stay out of logs."""
         return f"<{type(self).__name__}>"
 
 
 class WithRules(Request, tag="rules", frozen=True, kw_only=True):
-    """Says what to leave out of a collection. A field that is None keeps the path's last choice."""
+    """A request's settings for which files to leave out. A field that is None keeps its stored value."""
 
     hidden: bool | None = None
     exclude: tuple[str, ...] | None = None
@@ -44,26 +45,27 @@ class WithRules(Request, tag="rules", frozen=True, kw_only=True):
 
 
 class Description(DublinCore, frozen=True, forbid_unknown_fields=True):
-    """What a publisher states about a collection. A field that is None keeps the last choice."""
+    """The metadata that a publisher enters for a collection. A field that is None keeps its stored value."""
 
-    cover: str | None = None  # the path of a picture inside the collection
+    cover: str | None = None  # The path, inside the collection, of the picture from which to make the cover.
 
 
 class VerifyOptions(Request, tag="options", frozen=True, kw_only=True):
-    """Says how a fixity check is made."""
+    """The options of a fixity check, such as whether to repair the damage that it finds."""
 
     repair: bool = True
-    insist: bool = False  # on repairing even what looks like a deliberate change
+    # Whether to repair even files that appear to have been edited or deleted on purpose.
+    insist: bool = False
     accept: bool = False
     patience: Seconds = 600
-    log: str | None = None  # instead of the home's
+    log: str | None = None  # The path of the fixity log, if it is not the default one in the home.
 
     @property
     def options(self) -> "VerifyOptions":
         return VerifyOptions(**{name: getattr(self, name) for name in VerifyOptions.__struct_fields__})
 
 
-# These four begin a transfer, or ask again for one that exists.
+# The next four requests each start a transfer, or renew an existing one.
 
 
 class Get(Request, tag="get", frozen=True):
@@ -71,42 +73,47 @@ class Get(Request, tag="get", frozen=True):
 
     link: str
     to: str
-    files: list[Count] | None = None  # None is all of them. While it is empty, only their list is fetched
-    only: list[str] = []  # patterns, which join `files` once the list of files has arrived
+    # The indexes of the files to download. None means all files, and an empty list fetches only the manifest.
+    files: list[Count] | None = None
+    # File name patterns, whose matches are added to `files` once the manifest has arrived.
+    only: list[str] = []
     seed: bool = False
     circuits: Annotated[int, msgspec.Meta(ge=1, le=MAX_FIXED_CIRCUITS)] | None = None
-    replace: str | None = None  # the name of the download in `to` of which this is a new edition
+    # The name of an earlier download in the `to` folder, which this one replaces as a new edition.
+    replace: str | None = None
 
 
 class Share(WithRules, tag="share", frozen=True):
-    """Gives out a link to a file or folder as it is now."""
+    """Issues a link for the current contents of a file or folder, and seeds it."""
 
     path: str
     public: bool = False
-    exclude_as_is: bool = False  # the patterns have been resolved and checked already
-    confirm: str | None = None  # the code of a question that the same request was refused with
+    exclude_as_is: bool = False  # True if the caller has already resolved and checked the exclusion patterns.
+    # The confirmation code from an earlier refusal that listed possibly private files.
+    confirm: str | None = None
 
 
 class Publish(WithRules, tag="publish", frozen=True):
-    """Signs a new edition of the home's catalogue, which lists these paths as they are now."""
+    """Signs a new edition of the user's catalogue, which lists the current contents of these paths."""
 
     paths: list[str] = []
     title: str | None = None
     publisher: str | None = None
-    descriptions: dict[str, str | Description] = {}  # by path. Text alone is the element `description`
-    choices: dict[str, WithRules] = {}  # for paths that have rules of their own
+    # Metadata by path. A plain string sets only the Dublin Core element `description`.
+    descriptions: dict[str, str | Description] = {}
+    choices: dict[str, WithRules] = {}  # Exclusion rules that apply to individual paths, by path.
     public: bool = False
     exclude_as_is: bool = False
     confirm: str | None = None
-    # The rest are turned into `paths` and `descriptions` before the request is stored.
-    keep: bool = False  # whether to list all that the last edition listed, too
-    subfolders: list[str] = []  # each subfolder of these is listed
+    # The remaining fields are expanded into `paths` and `descriptions` before the request is stored.
+    keep: bool = False  # Whether to also list every collection of the last edition.
+    subfolders: list[str] = []  # Folders whose subfolders are each listed as a collection.
     without: list[str] = []
-    csv: str | None = None  # the text of a file of descriptions
+    csv: str | None = None  # The text of a CSV file with one row of metadata for each collection.
 
 
 class Mirror(Request, tag="mirror", frozen=True):
-    """Keeps and seeds copies of what a catalogue lists, within `disk` bytes if that is given."""
+    """Downloads and seeds the collections that a catalogue lists, using at most `disk` bytes if given."""
 
     link: str
     to: str
@@ -124,25 +131,26 @@ TransferRequest = Get | Share | Publish | Mirror
 
 
 def visibility_of(request: TransferRequest) -> Visibility | None:
-    """How a transfer seeds, if it does."""
+    """Returns whether a transfer seeds as "public" or "hidden", or None if it does not seed."""
     if isinstance(request, Get):
         return "hidden" if request.seed else None
     return "public" if request.public else "hidden"
 
 
 def rules_by_path(request: Share | Publish) -> dict[str, SelectionRules]:
-    """The paths that a request gives out, each with the rules that the request states for it."""
+    """Returns the paths that a request shares, each with the exclusion rules that it states for that path."""
     if isinstance(request, Share):
         return {request.path: request.rules}
     own = {path: choice.rules for path, choice in request.choices.items()}
     return {path: own.get(path, UNCHANGED_RULES).beside(request.rules) for path in request.paths}
 
 
-# These change a transfer. The daemon also accepts a collection's name or link as the `id`.
+# The next requests change an existing transfer. The daemon also accepts a collection's name or link as the
+# `id`.
 
 
 class Choose(Request, tag="choose", frozen=True):
-    """Adds files to a download. None adds all of them."""
+    """Adds files to an existing download's selection. If `files` is None, all files are added."""
 
     id: str
     files: Files | None
@@ -155,13 +163,13 @@ class Pause(Request, tag="pause", frozen=True):
 
 
 class Resume(Request, tag="resume", frozen=True):
-    """Goes on with a transfer that was paused or has failed."""
+    """Resumes a transfer that was paused or has failed."""
 
     id: str
 
 
 class Remove(Request, tag="remove", frozen=True):
-    """Forgets a transfer. With `discard`, an unfinished download's data is deleted."""
+    """Removes a transfer from the list. With `discard`, an unfinished download's data is deleted."""
 
     id: str
     discard: bool = False
@@ -170,11 +178,11 @@ class Remove(Request, tag="remove", frozen=True):
 TransferChange = Choose | Pause | Resume | Remove
 
 
-# These change other choices.
+# The next requests change schedules, subscriptions and settings.
 
 
 class Verify(VerifyOptions, tag="verify", frozen=True):
-    """Has the daemon check collections: soon, or at intervals of `every`. An interval of 0 ends that."""
+    """Schedules fixity checks in the daemon: once, or every `every` seconds. Zero cancels the schedule."""
 
     id: str | None = None
     paths: list[str] = []
@@ -182,13 +190,13 @@ class Verify(VerifyOptions, tag="verify", frozen=True):
 
 
 class Subscribe(Request, tag="subscribe", frozen=True):
-    """Follows a catalogue, and looks for its newest edition."""
+    """Subscribes to a catalogue, and fetches its newest edition."""
 
     link: str
 
 
 class Unsubscribe(Request, tag="unsubscribe", frozen=True):
-    """Forgets a catalogue, and which of its editions have been seen."""
+    """Unsubscribes from a catalogue, and forgets which of its editions have been seen."""
 
     link: str
 
@@ -200,23 +208,24 @@ class Join(Request, tag="join", frozen=True):
 
 
 class Configure(Request, tag="configure", frozen=True):
-    """Changes the settings that it names. A limit of None is no limit."""
+    """Changes the settings whose fields are set. A limit of None means unlimited."""
 
     folder: str | msgspec.UnsetType = msgspec.UNSET
     download_limit: Rate | msgspec.UnsetType | None = msgspec.UNSET
     upload_limit: Rate | msgspec.UnsetType | None = msgspec.UNSET
     monthly_limit: Traffic | msgspec.UnsetType | None = msgspec.UNSET
-    seed: bool | msgspec.UnsetType = msgspec.UNSET  # turning it off also ends the seeding of every download
+    # Whether to seed downloads. Turning this off also stops the seeding of all existing downloads.
+    seed: bool | msgspec.UnsetType = msgspec.UNSET
     at_login: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class BackUpKey(Request, tag="back_up_key", frozen=True):
-    """Copies the catalogue's key into a folder."""
+    """Copies the secret key of the user's catalogue into a folder, as a backup."""
 
     folder: str
 
 
-# These last only while somebody waits for them, and so are never stored.
+# The next requests run only while a command waits for them, and are never stored.
 
 
 class ListFiles(Request, tag="list_files", frozen=True):
@@ -226,7 +235,7 @@ class ListFiles(Request, tag="list_files", frozen=True):
 
 
 class FetchCopies(Request, tag="fetch_copies", frozen=True):
-    """Fetches some files into a folder, and gives up after `patience` seconds without progress."""
+    """Downloads replacements for damaged files. It gives up after `patience` seconds without progress."""
 
     link: str
     folder: str
@@ -242,7 +251,7 @@ class UpdateCatalogues(Request, tag="update_catalogues", frozen=True):
 
 
 class Inspect(VerifyOptions, tag="inspect", frozen=True):
-    """Checks one collection, and repairs it if need be."""
+    """Checks one collection for damage immediately, and repairs it if necessary."""
 
     path: str
 

@@ -1,4 +1,7 @@
-"""Locks that keep the commands in one home from playing roles that rule each other out."""
+"""File locks that stop the commands in one home from taking conflicting roles.
+
+A home must not seed both publicly and anonymously, and only one command may publish its catalogue.
+"""
 
 import contextlib
 import os
@@ -27,7 +30,7 @@ def roles_of(request: TransferRequest) -> list[Role]:
 
 
 class Roles:
-    """One node's roles. Each is locked for as long as anything in the node has claimed it."""
+    """Holds the role locks of one node. Each lock is held while any of the node's transfers claims it."""
 
     def __init__(self, home: Home) -> None:
         self._home = home
@@ -37,7 +40,10 @@ class Roles:
         self._changing = threading.Lock()
 
     def claim(self, *roles: Role) -> Callable[[], None]:
-        """Claims the roles until the result is called. Raises Refused if another command rules one out."""
+        """Claims the roles, and returns a function that releases them.
+
+        Raises Refused if another command holds a conflicting role.
+        """
         with contextlib.ExitStack() as claims:
             for role in roles:
                 with self._changing:
@@ -49,7 +55,7 @@ class Roles:
             return claims.pop_all().close
 
     def release_all(self) -> None:
-        """For a node that ends while its process goes on."""
+        """Releases every role lock, for a node that stops while its process keeps running."""
         with self._changing:
             while self._locks:
                 self._locks.popitem()[1].close()
@@ -62,7 +68,11 @@ class Roles:
 
     @contextlib.contextmanager
     def _locked(self, role: Role) -> Iterator[None]:
-        """Each node locks its way of seeding before it looks for the other, so two cannot miss each other."""
+        """Holds the lock file of one role.
+
+        A node takes its own seeding lock before it looks for locks of the opposite kind. Two nodes that start
+        at the same time therefore cannot both miss each other.
+        """
         if role == "catalogue":
             with self._home.exclusive(role):
                 yield
@@ -73,7 +83,8 @@ class Roles:
                 for path in self._home.folder("run").glob(f"{other}-*.lock"):
                     try:
                         with self._home.exclusive(path.stem):
-                            self._forget(path.stem)  # left by a process that was killed
+                            # Nobody holds this lock, so its file was left by a process that was killed.
+                            self._forget(path.stem)
                     except Refused:
                         raise Refused(MIXED_SHARES.format(other)) from None
                 yield

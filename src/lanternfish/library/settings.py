@@ -17,7 +17,10 @@ from lanternfish.system import desktop
 
 
 def command_for(name: str, home: Home) -> list[str]:
-    """How the desktop runs one of our commands. With -P, nothing is imported from the working folder."""
+    """Returns the command line with which the desktop runs a Lanternfish command.
+
+    Python's -P flag prevents it from importing modules from the working directory.
+    """
     return [sys.executable, "-P", "-m", "lanternfish", name, "--home", str(home.path)]
 
 

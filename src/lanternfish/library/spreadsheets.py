@@ -20,9 +20,12 @@ MAX_FAULTS_NAMED = 10
 
 
 def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]:
-    """The descriptions, by path. An empty cell states nothing. Raises Refused, naming each bad line."""
+    """Parses a CSV file into descriptions by path, ignoring empty cells.
+
+    Raises Refused with the number and fault of each invalid line.
+    """
     text = text.removeprefix("\N{BYTE ORDER MARK}")
-    # Where numbers have a decimal comma, spreadsheets separate their columns with semicolons.
+    # In locales that use a decimal comma, spreadsheet programs separate columns with semicolons.
     delimiter = max(",;\t", key=text.partition("\n")[0].count)
     rows = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, strict=True)
     by_name = _names_of(paths)
@@ -40,7 +43,8 @@ def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]
                         raise ValueError(f"{shown(PurePath(path).name)} has an earlier row")
                 except ValueError as fault:
                     faults.append(f"Line {line}: {fault}")
-            line = rows.line_num + 1  # a cell may span several lines
+            # Take the line number from the reader, because a quoted cell may span several lines.
+            line = rows.line_num + 1
     except csv.Error as error:
         faults.append(f"Line {line}: it cannot be read ({error}), so check its quotation marks")
     except ValueError as fault:
@@ -86,7 +90,10 @@ def _row(columns: list[str], row: list[str], by_name: dict[str, list[str]]) -> t
 
 
 def _names_of(paths: Sequence[str]) -> dict[str, list[str]]:
-    """A row may name a collection by any ending of its path, such as `voices` or `holdings/voices`."""
+    """Maps every suffix of each path, such as `voices` or `holdings/voices`, to the paths that have it.
+
+    A row of the CSV file may name a collection by any of these suffixes.
+    """
     by_name: dict[str, list[str]] = {}
     for path in paths:
         parts = _spelling(path).split("/")

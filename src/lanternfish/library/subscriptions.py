@@ -1,7 +1,8 @@
-"""The catalogues that a home follows, each with the newest pointer that it has ever seen.
+"""Stores the subscribed catalogues, each with the newest signed pointer that has ever been seen for it.
 
-That memory is all that stands between a reader and an old edition passed off as new. So it is durable before
-it is acted on, and only moves forwards, even when several commands use it at once.
+That pointer is the only defence against a rollback attack, in which an old edition is presented as the
+newest. So it is made durable before it is used, and its version never decreases, even when several commands
+update it at once.
 """
 
 from dataclasses import dataclass
@@ -16,11 +17,12 @@ from lanternfish.library.database import Database
 
 @dataclass(frozen=True, slots=True)
 class Subscription:
-    """What is known of one catalogue."""
+    """A subscribed catalogue: its newest known pointer, and the edition that has been downloaded."""
 
     uri: CatalogueUri
     newest: Pointer
-    version: int | None  # of the edition that is held, which may be older than the newest
+    # The version of the downloaded edition, which may be older than the newest known one.
+    version: int | None
     catalogue: Catalogue | None
     news: EditionChanges | None = None
 
@@ -29,7 +31,7 @@ class Subscription:
         return self.version == self.newest.version
 
     def news_by_place(self) -> dict[int, str]:
-        """For each collection that is "new" or "changed", by its place in the catalogue, which of the two."""
+        """Maps the index of each new or changed collection in the catalogue to "new" or "changed"."""
         return (
             dict.fromkeys(self.news.new, "new") | dict.fromkeys(self.news.changed, "changed")
             if self.news
@@ -38,7 +40,7 @@ class Subscription:
 
 
 class Subscriptions:
-    """The `catalogues` table, with its pointers and documents decoded."""
+    """Reads and updates the database's table of subscribed catalogues."""
 
     def __init__(self, database: Database) -> None:
         self._database = database
@@ -48,7 +50,10 @@ class Subscriptions:
         return list(filter(None, (self.get(CatalogueUri.parse(link)) for link in links)))
 
     def get(self, uri: CatalogueUri) -> Subscription | None:
-        """A catalogue of which a pointer has been seen. An edition that is damaged counts as not held."""
+        """Returns a subscription, or None if no pointer has been seen for the catalogue yet.
+
+        A stored edition that is damaged is treated as not downloaded.
+        """
         followed = self._database.read().catalogues.get(str(uri))
         if not (followed and followed.newest):
             return None
@@ -58,7 +63,7 @@ class Subscriptions:
         return Subscription(uri, newest, None, None)
 
     def see(self, pointer: Pointer, catalogue: Catalogue | None = None) -> None:
-        """Remembers a pointer, and its edition if that is given, unless newer ones are known."""
+        """Stores a pointer, and its edition if given, unless newer ones are stored already."""
         with self._database.transaction() as draft:
             self.see_in(draft, pointer, catalogue)
 

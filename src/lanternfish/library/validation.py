@@ -1,4 +1,4 @@
-"""Checks of what a request says, which are made before anything is changed. Each raises Refused."""
+"""Validates the paths and links in a request before anything is changed. Each check raises Refused."""
 
 import contextlib
 import os
@@ -17,7 +17,8 @@ Options = TypeVar("Options", bound=VerifyOptions)
 
 
 def absolute(text: str) -> str:
-    with contextlib.suppress(ValueError):  # characters that no path can hold
+    # ValueError means that the text has characters that no path can contain.
+    with contextlib.suppress(ValueError):
         path = os.path.expanduser(text)
         if os.path.isabs(path) and b"\0" not in os.fsencode(path):
             return os.path.normpath(path)
@@ -35,7 +36,8 @@ def share_link(text: str) -> str:
 
 
 def catalogue_link(text: str) -> str:
-    from lanternfish.archive.pointer import CatalogueUri  # not above, where every download would wait for it
+    # Imported here, so that downloads that use no catalogue start faster.
+    from lanternfish.archive.pointer import CatalogueUri
 
     return _spelled(CatalogueUri.parse, text)
 
@@ -50,7 +52,7 @@ def sentence(text: str) -> str:
 
 @contextlib.contextmanager
 def refusing() -> Iterator[None]:
-    """Turns the complaints of the store and of the disk into refusals."""
+    """Converts storage and disk errors into Refused, with a message for the user."""
     try:
         yield
     except StoreError as error:
