@@ -1,4 +1,4 @@
-"""Says how a new edition would differ from the last. It goes by sizes and dates, and hashes nothing."""
+"""Previews how a new catalogue edition would differ from the last, comparing only file sizes and dates."""
 
 import dataclasses
 import os
@@ -19,11 +19,16 @@ from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
 from lanternfish.store import LOCAL, below
 
-STATUSES = ("new", "changed", "removed", "unchanged")  # in the order in which collections are given
+# The preview lists collections in this order of status.
+STATUSES = ("new", "changed", "removed", "unchanged")
 
 
 def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
-    """A fault that concerns one collection is given as its `trouble`, so that its owner can leave it out."""
+    """Returns the differences between the last edition and the one that a request would sign.
+
+    An error that concerns one collection is returned in its `trouble` field, so that the user can leave it
+    out.
+    """
     with refusing():
         choices, last = library.database.read(), last_catalogue(library)
         request = expanded(request, choices)
@@ -90,7 +95,7 @@ def _row(library: Library, describer: Describer, path: str, survey: Survey | Non
 
 
 def _listed_files(library: Library, listing: Listing | None) -> dict[str, tuple[int, int]]:
-    """The size and date of each file of the link that the last edition listed."""
+    """Returns the size and modification time of each file that the last edition listed for a collection."""
     issued = library.database.choices.links_of(listing.root) if listing else ()
     document = next((one.document for one in issued if listing and one.link == listing.link), None)
     hashes = library.hashes_in(document) if document else {}

@@ -1,4 +1,4 @@
-"""Lists folders for the page, which cannot learn a real path from the browser's own file dialogue."""
+"""Lists local folders for the web page, which cannot learn real paths from the browser's own file dialog."""
 
 import dataclasses
 import heapq
@@ -16,7 +16,7 @@ from lanternfish.store import SelectionRules
 from lanternfish.store.selection import Parts, is_hidden
 
 MAX_SUGGESTIONS = 50
-MAX_LISTED = 1000  # in each list; the rest are counted
+MAX_LISTED = 1000  # The most names returned in each list of files or folders. The rest are only counted.
 
 
 def complete(prefix: str) -> list[str]:
@@ -53,7 +53,7 @@ def browse(folder: Path) -> dict[str, Any]:
 
 
 def preview(library: Library, path: Path, asked: SelectionRules) -> dict[str, Any]:
-    """What sharing it would take and leave. Nothing is hashed, and no choice is changed."""
+    """Returns the files that sharing a path would include and leave out, without changing anything."""
     trouble = None
     try:
         asked = library.resolve([str(path)], asked)[str(path)]
@@ -64,7 +64,7 @@ def preview(library: Library, path: Path, asked: SelectionRules) -> dict[str, An
         review = library.review(Share(str(path), **dataclasses.asdict(asked)))
     [(rules, selection, fault)] = review.surveys.values()
     if selection.unacceptable and not rules.skip_bad_names and selection.files:
-        fault = None  # `unacceptable` has the details
+        fault = None  # Omit the summary error, because the reply's `unacceptable` list gives the details.
 
     def listed(paths: list[Parts]) -> dict[str, Any]:
         first = heapq.nsmallest(MAX_LISTED, paths)

@@ -1,7 +1,8 @@
-"""Validates requests, and commits them.
+"""Validates the user's requests, and commits them to the database.
 
-A request is first checked against the world, and put into the form in which it is stored. It is then applied
-to a draft of the choices, inside one transaction. So a refusal at either step has changed nothing.
+A request is first checked against the file system, and converted to the form in which it is stored. It is
+then applied to a copy of the stored choices, inside one transaction. A refusal at either step changes
+nothing.
 """
 
 import contextlib
@@ -69,32 +70,36 @@ if TYPE_CHECKING:
 
 NO_SUCH_TRANSFER = "There is no such collection. Give an id or name that `list` shows."
 
-MAX_WAIVERS = 64  # for one path. Each command that works alone leaves its own behind, and the oldest go
+# The most overrides of outer folders' exclusions that are stored for one path. Each command that runs without
+# the daemon leaves its own, and the oldest are dropped.
+MAX_WAIVERS = 64
 
-# A download may fill the home's disk. This file then makes room for the request that pauses or discards it.
+# A file that reserves disk space for the database. If a download fills the home's disk, this file is deleted
+# to make room for the request that pauses or discards the download.
 RESERVE = "library.reserve"
 RESERVE_SIZE = 128 << 10
 
 
 def new_id(taken: Collection[str]) -> str:
-    """An id that is short enough to type."""
+    """Returns an unused transfer id, which is short enough to type."""
     while (id := os.urandom(3).hex()) in taken:
         pass
     return id
 
 
 def is_staged(request: Get) -> bool:
-    """Whether a download's staging folder is where it should be."""
+    """Whether a download's staging folder exists in its destination."""
     return system.native(
         Path(request.to, STAGING_FOLDER, staging_name(ShareUri.parse(request.link)))
     ).exists()
 
 
 def refuse_if_barred(root: str, rules: RulesInForce) -> None:
+    """Raises Refused if the whole path is covered by an exclusion of a shared folder that contains it."""
     for outer, pattern in rules.barred_by:
         raise Refused(
             f"{shown(root)} is excluded from {shown(outer)}, by '{shown(pattern)}'. Leave it off the list of"
-            " paths. To give it out all the same, state its own exclusions anew, beginning with --exclude ''"
+            " paths. To share it anyway, state its own exclusions again, beginning with --exclude ''"
         )
 
 
@@ -104,23 +109,30 @@ def follow_in(draft: Choices, link: str) -> None:
 
 
 class Library:
-    """A home's choices, as one node sees them. Only the daemon's transfers outlast their process."""
+    """Applies the user's requests to the stored choices.
+
+    Only the daemon stores transfers on disk. Those of other commands end with their process.
+    """
 
     def __init__(self, home: Home, *, for_daemon: bool = False) -> None:
         self.home = home
         self.database = Database(home, for_daemon=for_daemon)
         self.roles = Roles(home)
-        # By transfer. Tasks write here as they go, and `save_resume_data` catches up with them.
+        # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`
+        # writes it to the database.
         self.resume_data = dict(self.database.read().resume_data) if for_daemon else {}
         self._make_reserve()
 
     def refresh(self) -> None:
-        """Reads what other commands have committed, unless this home has never had a database."""
+        """Reloads changes that other commands have committed, unless this home has never had a database."""
         if self.database.choices.paths or self.database.path.exists():
             self.database.read()
 
     def add(self, *requests: TransferRequest) -> list[str]:
-        """Adds transfers, all or none, and returns their ids. Asking again for one resumes and widens it."""
+        """Adds transfers atomically, and returns their ids.
+
+        A request for a transfer that exists already resumes that transfer, and adds any newly selected files.
+        """
         with refusing(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
             review = self._require_shareable(validated) if any(one.roots for one in validated) else None
@@ -133,8 +145,9 @@ class Library:
                 return [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
 
     def review(self, *requests: Share | Publish) -> "Review":
-        """What these requests would give out, if they were committed together."""
-        from lanternfish.library.review import review  # not above, where every download would wait for it
+        """Works out which files these requests would share if committed together, without committing them."""
+        # Imported here, so that downloads, which need no review, start faster.
+        from lanternfish.library.review import review
 
         transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
         self._follow_moves({Path(path).name for transfer in transfers for path in transfer.roots})
@@ -151,12 +164,15 @@ class Library:
         return review(self, before, draft, ids)
 
     def hashes_in(self, document: str) -> HashesByPath:
-        """The files of an issued link, each with the size and date that it had. Empty after damage."""
+        """Returns the hashes, size and date of each file of an issued link, unless they are damaged."""
         content = self.database.document(document)
         return msgspec.msgpack.decode(content, type=tuple[str, HashesByPath])[1] if content else {}
 
     def change(self, request: TransferChange, places: Collection[str] = ()) -> None:
-        """Changes a transfer. Removing one also ends the scheduled checks of its `places`."""
+        """Pauses, resumes, widens or removes a transfer.
+
+        Removing a transfer also cancels the scheduled fixity checks of the paths in `places`.
+        """
         known = self.database.choices.transfers.get(request.id)
         get = known.request if known and isinstance(request, Resume) else None
         staged = not isinstance(get, Get) or is_staged(get)
@@ -181,7 +197,7 @@ class Library:
             draft.transfers[request.id] = replace(transfer, refusal=None) if is_asked_again else transfer
 
     def schedule(self, request: Verify) -> None:
-        """Without `every` the checks are made soon, and keep their schedules."""
+        """Stores a schedule of fixity checks. Without `every`, it adds one check and keeps the schedule."""
         with refusing(), self.database.transaction(transfers_only=True) as draft:
             for path in request.paths:
                 old = draft.schedules.pop(path, Schedule())
@@ -196,16 +212,22 @@ class Library:
             if isinstance(request, Subscribe):
                 follow_in(draft, link)
             elif any(draft.link_of(transfer) == link for transfer in draft.transfers.values()):
-                raise Refused("This home publishes or mirrors that catalogue. Remove that first.")
+                raise Refused(
+                    "This home publishes or mirrors that catalogue. Remove that transfer first, and"
+                    " then unsubscribe."
+                )
             else:
                 draft.catalogues.pop(link, None)
 
-    # Tasks report these, when a request has been carried as far as to change it.
+    # Tasks call the next three methods to update a stored request as they carry it out.
 
     def settle_patterns(
         self, id: str, patterns: Collection[str], files: Sequence[int], refusal: str | None = None
     ) -> None:
-        """Replaces a download's patterns by the files that they match. `refusal` names one that has none."""
+        """Replaces a download's `--only` patterns with the indexes of the files that they match.
+
+        `refusal` is the message for a pattern that matched nothing.
+        """
         with self.database.transaction(transfers_only=True) as draft:
             if (transfer := draft.transfers.get(id)) and isinstance(get := transfer.request, Get):
                 only = [pattern for pattern in get.only if pattern not in patterns]
@@ -216,7 +238,7 @@ class Library:
                 )
 
     def settle_update(self, id: str, round: int, superseded: Collection[str]) -> None:
-        """Notes that a download has been saved, and removes the transfers that would undo that."""
+        """Records that a new edition has been saved, and removes the replaced editions' transfers."""
         with self.database.transaction(transfers_only=True) as draft:
             if (transfer := draft.transfers.get(id)) and transfer.round == round:
                 assert isinstance(transfer.request, Get)
@@ -241,12 +263,15 @@ class Library:
                 latest = self.resume_data.copy()
                 draft.resume_data.update({id: latest[id] for id in draft.transfers if id in latest})
 
-    # Rules.
+    # Methods that work out a path's exclusion rules.
 
     def rules_for(
         self, choices: Choices, root: str, asked: SelectionRules = UNCHANGED_RULES
     ) -> SelectionRules:
-        """The rules that a request would give a path. Raises Refused if they depend on lost ones."""
+        """Returns a path's stored rules with a request's rules applied on top.
+
+        Raises Refused if the stored rules may have been lost and the request states no exclusions.
+        """
         path = choices.paths.get(key_of(root))
         known = path.located_at(root).rules if path else UNCHANGED_RULES
         is_doubted = (path is None or path.doubted) and self.database.exclusions_lost
@@ -260,14 +285,14 @@ class Library:
         return asked.over(known or UNCHANGED_RULES)
 
     def proposed_rules(self, choices: Choices, id: str, root: str) -> RulesInForce:
-        """The rules by which one of a transfer's paths is read, with any that its request lifts left out."""
+        """Returns the rules with which a transfer's path is scanned, including its pending rule changes."""
         own, path = self.rules_for(choices, root), choices.paths.get(key_of(root))
         return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id, as_proposed=True)
 
     def _follow_moves(self, names: Collection[str]) -> None:
-        """Where a known path has come to lead elsewhere, this copies its exclusions and links there, once.
+        """Copies a shared path's exclusions and links to its new target, if a symbolic link now redirects it.
 
-        A disk may hang, so a path that has no exclusions is looked at only if it has one of the `names`.
+        Accessing a disk may hang, so a path without exclusions is examined only if its name is among `names`.
         """
         for key, path in self.database.read().paths.items():
             if not (path.root and path.rules and (path.rules.exclude or Path(path.root).name in names)):
@@ -282,7 +307,10 @@ class Library:
                     draft.paths[key] = replace(draft.paths[key], moved_to=place)
 
     def _locate_inner_paths(self, root: str) -> None:
-        """Earlier releases recorded only a hash of each path. This finds those that lie inside a folder."""
+        """Finds which folders inside `root` have exclusions stored by an earlier release.
+
+        Earlier releases recorded only a hash of each path, so this walks the folder and compares hashes.
+        """
         known = self.database.read().paths
         if keys := {
             key for key, one in known.items() if not (one.root or (one.rules and not one.rules.exclude))
@@ -298,7 +326,7 @@ class Library:
     def resolve(
         self, paths: Sequence[str], asked: SelectionRules, cwd: Path | None = None
     ) -> dict[str, SelectionRules]:
-        """Each path's rules, with typed exclusions made into patterns. Refuses one that matches nothing."""
+        """Converts typed exclusions into rules for each path. Refuses an exclusion that matches nothing."""
         if not asked.exclude:
             return dict.fromkeys(paths, asked)
         with refusing():
@@ -307,7 +335,7 @@ class Library:
             patterns = resolve_exclusions([*map(Path, paths)], asked.exclude, cwd=cwd, remembered=remembered)
         return {path: dataclasses.replace(asked, exclude=patterns.get(Path(path))) for path in paths}
 
-    # Validating.
+    # Methods that validate a request before the transaction begins.
 
     def _validated(self, request: TransferRequest) -> Transfer:
         match request:
@@ -327,9 +355,10 @@ class Library:
     def _validated_get(self, request: Get) -> Get:
         files = (request.files or []) if request.only else request.files
         request = replace(request, link=share_link(request.link), to=absolute(request.to), files=files)
-        if request.seed:  # exclusions hold for it too
+        if request.seed:  # Exclusions also apply to a download that is seeded, so load the latest ones.
             self.refresh()
-        # A command that works alone finds these faults at once anyway, and waits for a disk that is away.
+        # Only the daemon checks the destination in advance. A command that runs by itself meets the same
+        # errors immediately, and waits for a disconnected disk instead of refusing.
         if self.database.for_daemon and not _same_as(self.database.choices, request):
             try:
                 if cause := missing_disk_message(self.home, Path(request.to)):
@@ -337,12 +366,13 @@ class Library:
                 Destination(ShareUri.parse(request.link), Path(request.to)).close()
             except OSError as error:
                 raise Refused(
-                    f"Cannot save there: {describe_os_error(error)}. Choose another folder."
+                    f"Cannot save in that folder: {describe_os_error(error)}. Choose another folder."
                 ) from None
         return request
 
     def _validated_publish(self, request: Publish) -> Publish:
-        from lanternfish.library import descriptions, editions, keys  # not above, for every download's sake
+        # Imported here, so that downloads start faster.
+        from lanternfish.library import descriptions, editions, keys
 
         request = descriptions.expanded(request, self.database.read())
         if not (paths := [*map(readable, request.paths)]):
@@ -353,7 +383,7 @@ class Library:
         return self.with_rules_resolved(replace(request, paths=paths))
 
     def with_rules_resolved(self, request: Publish) -> Publish:
-        """The same request, with each path's rules in `choices`, and typed exclusions made into patterns."""
+        """Converts a request's typed exclusions into rules for each path, stored in its `choices` field."""
         paths, own = request.paths, {path: choice.rules for path, choice in request.choices.items()}
         rules = dict.fromkeys(paths, request.rules)
         if not request.exclude_as_is:
@@ -364,7 +394,7 @@ class Library:
         return replace(request, choices=choices, **dataclasses.asdict(UNCHANGED_RULES))
 
     def _require_shareable(self, transfers: Sequence[Transfer]) -> "Review":
-        """Refuses with the faults of all the paths together, or with a question that has had no answer."""
+        """Raises Refused if any path cannot be shared, or if possibly private files need confirmation."""
         requests = [one.request for one in transfers if isinstance(one.request, Share | Publish)]
         review = self.review(*requests)
         if faults := [survey.fault for survey in review.surveys.values() if survey.fault]:
@@ -374,13 +404,16 @@ class Library:
         return review
 
     def _refuse_to_unmask_daemon(self, requests: Sequence[TransferRequest]) -> None:
-        """A daemon that is stopped holds no lock, but its hidden links are just as secret."""
+        """Refuses to seed publicly while the daemon has anonymous shares stored, even if it is stopped.
+
+        A stopped daemon holds no role lock, but a public seeder here could still expose its anonymous links.
+        """
         if not self.database.for_daemon and "public" in map(visibility_of, requests):
             stored = Database(self.home, for_daemon=True).read() if self.database.path.exists() else Choices()
             if any(visibility_of(transfer.request) == "hidden" for transfer in stored.transfers.values()):
                 raise Refused(MIXED_SHARES.format("hidden"))
 
-    # Applying.
+    # Methods that apply a validated request inside the transaction.
 
     def _add(self, draft: Choices, new: Transfer, staged: bool) -> str:
         request = new.request
@@ -409,30 +442,41 @@ class Library:
             case Mirror() as before, Mirror() as again if before.to == again.to:
                 return old if before == again else replace(new, round=old.round + 1)
             case Get() as before, Get() as again if before.to == again.to:
-                if again.files == [] and not again.only:  # it asks only for the list of files
+                # The new request asks only for the file list, which the existing download already covers.
+                if again.files == [] and not again.only:
                     return old
                 files, only = _union(before.files, again.files), before.only + again.only
                 merged = replace(again, files=files, only=only, seed=before.seed or again.seed)
                 name = self.resume_data.get(id, ResumeData()).name
                 if name and again.replace not in (None, name):
                     raise Refused(f"This link is to {name}, and not to an edition of {shown(again.replace)}.")
-                if not again.replace and name in (None, before.replace):  # it remains an update
+                # A repeated request without `replace` does not cancel an update that is in progress.
+                if not again.replace and name in (None, before.replace):
                     merged = replace(merged, replace=before.replace)
-                if not staged or self._is_saved(id):  # and a new round checks again whatever was saved
+                # Restart the task, which also verifies again any files that were saved.
+                if not staged or self._is_saved(id):
                     return replace(old, request=merged, round=old.round + 1)
                 return _widened(old, merged)
         place = old.request.to if isinstance(old.request, Get | Mirror) else next(iter(old.roots))
-        raise Refused(f"That collection is already in {place}. First: remove {id}")
+        raise Refused(
+            f"That collection is already in {place}. To put it somewhere else, first run: lanternfish"
+            f" remove {id}"
+        )
 
     def _propose_all(self, draft: Choices, id: str, transfer: Transfer) -> None:
         assert isinstance(transfer.request, Share | Publish)
         draft.drop_proposals(id)
         stated = {transfer.roots[path]: asked for path, asked in rules_by_path(transfer.request).items()}
-        for root in sorted(stated):  # outer folders first, so that an inner one can waive their patterns
+        # Process outer folders first, so that an inner path can override their exclusions.
+        for root in sorted(stated):
             self._propose(draft, id, root, stated[root])
 
     def _propose(self, draft: Choices, id: str, root: str, asked: SelectionRules) -> None:
-        """New exclusions hold at once. Those that are lifted hold until the request has been carried out."""
+        """Applies a request's rules to one path.
+
+        New exclusions take effect immediately. Exclusions that the request removes stay in effect until its
+        new link has been issued.
+        """
         wanted = self.rules_for(draft, root, asked)
         path = replace(
             draft.paths.get(key_of(root), OwnPath()).located_at(root), proposal=None, doubted=False
@@ -452,7 +496,8 @@ class Library:
         draft.drop_proposals(id)
         for place in places:
             draft.schedules.pop(place, None)
-        # Sharing the path again must not bring its links back. A program that stops sharing ends none.
+        # When the daemon's share is removed, forget its links so that sharing the path again does not revive
+        # them. A program that uses the Python interface keeps its links when it stops sharing.
         if self.database.for_daemon and isinstance(transfer.request, Share):
             [root] = transfer.roots.values()
             sharers = (one for one in draft.transfers.values() if isinstance(one.request, Share))
@@ -487,7 +532,7 @@ def _roots_of(request: Share | Publish) -> dict[str, str]:
 
 
 def _same_as(choices: Choices, request: TransferRequest) -> str | None:
-    """The id of the transfer that a request asks for again, or that is in its way."""
+    """Returns the id of the existing transfer that a request repeats or conflicts with, if any."""
     for id, transfer in choices.transfers.items():
         match request, transfer.request:
             case Publish(), Publish():
@@ -504,7 +549,10 @@ def _union(files: Sequence[int] | None, more: Sequence[int] | None) -> list[int]
 
 
 def _widened(transfer: Transfer, request: Get) -> Transfer:
-    """A download that has fetched only its list of files takes its first choice without beginning again."""
+    """Updates a download's request, and restarts its task if necessary.
+
+    A download that has fetched only its file list takes its first selection of files without restarting.
+    """
     before = transfer.request
     assert isinstance(before, Get)
     goes_on = request == (

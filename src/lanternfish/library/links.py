@@ -1,7 +1,7 @@
-"""Gives a path a link, keeps its earlier links alive, and tells its owner what has changed.
+"""Issues a link for a shared path, keeps its earlier links working, and tells the user what has changed.
 
-`read` does the slow work, and changes nothing. `issue` then records the link inside a transaction, with all
-that it takes to serve it. Nothing is served until that transaction has been committed.
+`scan_path` does the slow hashing, and changes nothing. `issue` then records the link inside a transaction,
+with the hashes needed to serve it. Nothing is served until that transaction has been committed.
 """
 
 import contextlib
@@ -43,27 +43,29 @@ from lanternfish.store import (
 from lanternfish.store.hashes import HashesByPath, cache_file_for, load, load_cached_hashes, save
 from lanternfish.store.selection import is_hidden, join_truncated, select
 
-# Of one path. Beyond it, links that cannot be served are forgotten first, and then the oldest.
+# The most links kept for one path. Beyond this, links that can no longer be served are forgotten first, and
+# then the oldest.
 MAX_LINKS = 32
-MAX_PAST_LINKS = 256  # The oldest are forgotten beyond it.
+MAX_PAST_LINKS = 256  # The most link hashes remembered for one path. Beyond this, the oldest are forgotten.
 NAMES_SHOWN = 3
 
-Document = tuple[str, HashesByPath]  # a collection's name, and its files
+# What is stored for each issued link: the collection's name, and the hashes of its files.
+Document = tuple[str, HashesByPath]
 
 
 class Superseded(Exception):
-    """The rules or the request changed while a path was being read, so it must be read again."""
+    """Raised when the request or its rules changed while a path was being hashed, so it must be redone."""
 
 
 @dataclass(frozen=True, slots=True)
 class Reading:
-    """A path as it was just read, and what that means for its earlier links."""
+    """The result of hashing a shared path: its new manifest, and which earlier links remain valid."""
 
     root: str
     shared_path: SharedPath
-    rules: RulesInForce  # by which it was read
-    whole: dict[str, bool]  # for each earlier link, whether all its files are still there
-    excluded: frozenset[str]  # the earlier links that have a file which the rules exclude
+    rules: RulesInForce  # The exclusion rules with which the path was scanned.
+    whole: dict[str, bool]  # For each earlier link, whether all of its files are still present.
+    excluded: frozenset[str]  # The earlier links that contain a file which is now excluded.
     notice: str | None
 
 
@@ -82,13 +84,14 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     if str(LOCAL.resolve(Path(path))) != root:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
     shared_path = open_shared_path(Path(path), library.home.folder("hashes"), rules)
-    if root in transfer.approvals:  # An earlier release's request has no approval.
+    if root in transfer.approvals:  # Requests stored by earlier releases have no list of approved files.
         require_approved(Path(root), shared_path.hashes(), transfer.approvals[root])
     remarks = _omissions(shared_path)
     if shared_path.corrupted:
         remarks.append(
-            f"Damaged, so readers cannot finish: {_some(shared_path.corrupted)}. Mend that with `lanternfish"
-            " verify`. If it is an edit that kept the date, `touch` the file and share it again."
+            f"Damaged, so readers cannot finish: {_some(shared_path.corrupted)}. Repair that with"
+            " `lanternfish verify`. If it is an edit that kept the date, `touch` the file and share it"
+            " again."
         )
     manifest = shared_path.manifest
     whole = {one.link: False for one in links}
@@ -110,7 +113,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
 
 
 def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
-    """Makes a reading its path's latest link, and returns that. The transfer's rules become the path's."""
+    """Records and returns a scanned path's new link, and applies the transfer's pending rules."""
     request = draft.transfers[id].request
     assert not isinstance(request, Get | Mirror)
     path = draft.paths.get(key_of(reading.root)) or OwnPath(reading.root)
@@ -134,7 +137,11 @@ def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
 
 @contextlib.contextmanager
 def answering(library: Library, id: str, transfer: Transfer, *readings: Reading) -> Iterator[Choices]:
-    """The transaction that ends a round. Raises Superseded if the round or a reading is out of date."""
+    """Opens the transaction that completes a share or publish request.
+
+    Raises Superseded if a newer request has arrived, or if the rules have changed since the paths were
+    scanned.
+    """
     with library.database.transaction() as draft:
         latest = draft.transfers.get(id)
         if latest is None or latest.round != transfer.round:
@@ -157,14 +164,17 @@ def answer_share(library: Library, id: str, transfer: Transfer, reading: Reading
 
 
 def answer_with_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:
-    """Ends a round without new links. The transfer goes on with those that it had."""
+    """Completes a request with a refusal. The transfer keeps serving the links that it already had."""
     with answering(library, id, transfer) as draft:
         draft.transfers[id] = replace(draft.transfers[id], refusal=refusal)
         draft.drop_proposals(id)
 
 
 def open_offer(database: Database, offer: Offer) -> SharedPath:
-    """What to serve for an offer. Every link that is served from its owner's files has passed this check."""
+    """Returns the files to serve for a link, or raises Refused if any of them is now excluded.
+
+    Every link that is served from the user's own files passes through this check.
+    """
     for outer, _ in offer.exclusions.barred_by:
         raise Refused(f"you have excluded all of it from {shown(outer)}")
     require_in_place(offer.root)
@@ -177,13 +187,16 @@ def open_offer(database: Database, offer: Offer) -> SharedPath:
 
 
 def require_in_place(root: str) -> None:
-    """Exclusions go by a folder's real path, so one stated after a move would miss the earlier links."""
+    """Raises Refused if a shared folder's path now leads elsewhere through a symbolic link.
+
+    Exclusions are stored by real path, so one stated after the move would not protect the earlier links.
+    """
     if (place := str(LOCAL.resolve(Path(root)))) != root:
         raise Refused(f"it has been moved to {shown(place)}")
 
 
 def last_shared(library: Library, path: Path) -> tuple[Manifest | None, SelectionRules | None]:
-    """The manifest of a path's latest link, and the rules by which it is shared, if it ever was."""
+    """Returns the manifest of a path's latest link and its sharing rules, or Nones if it was never shared."""
     _adopt_early_link(library, str(path))
     choices, root = library.database.read(), str(LOCAL.resolve(path))
     if not (known := choices.paths.get(key_of(root))):
@@ -196,7 +209,7 @@ def last_shared(library: Library, path: Path) -> tuple[Manifest | None, Selectio
 
 
 def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
-    """The manifests of a path's links before its latest, from the newest to the oldest."""
+    """Yields the manifests of a path's links other than the latest, newest first."""
     root = str(LOCAL.resolve(path))
     for issued in library.database.choices.links_of(root)[1:]:
         if shared_path := _load(library.database, root, issued.document):
@@ -210,7 +223,7 @@ def record_of_link(shared_path: SharedPath, public: bool, add_document: Callable
 
 
 def early_link(cache: Path, path: str) -> SharedPath | None:
-    """The first release kept only a path's last hashes. They make a link once the path's name is known."""
+    """Rebuilds the link that the first release issued for a path, from the hash cache that it left."""
     root = LOCAL.resolve(Path(path))
     hashes = load(LOCAL, cache_file_for(cache, root), HashesByPath)
     return SharedPath(LOCAL, root, manifest_names([Path(path).name])[0], hashes) if hashes else None
@@ -227,7 +240,10 @@ def _adopt_early_link(library: Library, path: str) -> None:
 
 
 def _restore_cache(library: Library, root: str) -> None:
-    """Only a file's earlier date tells rot from an edit. If the cache has lost that, the link has it."""
+    """Restores a path's hash cache from its latest link's record, if the cache has been lost.
+
+    Without a file's earlier modification time, corruption could not be distinguished from an edit.
+    """
     cache, links = library.home.path / "hashes", library.database.read().links_of(root)
     if (
         links
@@ -248,7 +264,7 @@ def _excluded_from(manifest: Manifest, rules: SelectionRules) -> list[tuple[str,
 
 
 def _lives_on(old: SharedPath, new: Manifest) -> bool:
-    """Whether its files are all still there, counting hidden ones, which the new link may have left out."""
+    """Whether all of an old link's files still exist, including hidden ones that the new link omits."""
     beyond = set(old.manifest.files) - set(new.files)
     if old.manifest.is_folder != new.is_folder:
         return False
@@ -273,7 +289,7 @@ def _omissions(shared_path: SharedPath) -> list[str]:
 
 
 def remarks_on(shared_path: SharedPath, choices: Choices) -> str | None:
-    """What to tell the owner of a link that is served again without its path having been read again."""
+    """Returns warnings about added or hidden files, for a link that is served again without rehashing."""
     manifest, remarks, path = shared_path.manifest, [], choices.paths.get(key_of(shared_path.path))
     rules = choices.in_force(str(shared_path.path), (path and path.rules) or UNCHANGED_RULES)
     ours = {tuple(map(collision_key, file.path)) for file in manifest.files}
@@ -285,7 +301,7 @@ def remarks_on(shared_path: SharedPath, choices: Choices) -> str | None:
             remarks.append(
                 f"Added, and not part of its link: {_some(added)}. For a new link, share it again."
             )
-    # The first release took in hidden files without a word.
+    # The first release included hidden files without telling the user, so warn about them now.
     if not rules.hidden and (hidden := [file.path for file in manifest.files if is_hidden(file.path)]):
         remarks.append(
             f"Its link gives out hidden files: {_some(hidden)}. To end that, share it with --exclude '.*'."
@@ -294,7 +310,7 @@ def remarks_on(shared_path: SharedPath, choices: Choices) -> str | None:
 
 
 class Condition(NamedTuple):
-    """How much of a link can still be served, and what its owner should do about the rest."""
+    """How many bytes of a shared collection are intact, and advice for the user about the rest."""
 
     sound_bytes: int
     notice: str | None

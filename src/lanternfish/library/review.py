@@ -1,11 +1,12 @@
-"""Works out which files a request would give out, before the request is committed. Every call blocks.
+"""Works out which files a request would share, before the request is committed. Every function here blocks.
 
-Two rules keep a file from going out without its owner's knowledge.
+Two rules prevent a file from being shared without its owner's knowledge.
 
-1. A request gives out only the files that were there when it was made, with the sizes and dates that they
-   had. However much later a folder is hashed, `require_approved` refuses anything else.
-2. If an exclusion may have missed a file, the request is refused with a question that lists the files in
-   doubt. The answer is the same request with the question's code, which stands for exactly that list.
+1. A request shares only the files that existed when it was made, with the sizes and dates that they had.
+However much later a folder is hashed, `require_approved` refuses anything else.
+
+2. If an exclusion may have missed a file, the request is refused with a question that lists the suspect
+files. The user confirms by repeating the request with the question's code, which is a hash of that list.
 """
 
 import glob
@@ -41,22 +42,22 @@ _DAMAGED = "The record of where your excluded files were has been damaged, so a 
 
 
 class Survey(NamedTuple):
-    """What a request would give out of one path."""
+    """The files that a request would share from one path, and the rules that selected them."""
 
     rules: SelectionRules
     selection: Selection
-    fault: str | None  # why the path cannot be shared
+    fault: str | None  # Why the path cannot be shared, or None if it can.
 
     @property
     def approval(self) -> bytes:
-        """A stamp for each selected file, to be stored with the request."""
+        """A short hash of each selected file's path, size and date, to be stored with the request."""
         files = self.selection.files.items()
         return b"".join(_stamp("/".join(parts), stat.size, stat.modified) for parts, stat in files)
 
 
 @dataclass(frozen=True, slots=True)
 class Question:
-    """Asks the owner whether some files are meant to go out."""
+    """Asks the user to confirm that some possibly private files are meant to be shared."""
 
     text: str
     code: str
@@ -69,21 +70,27 @@ class Question:
 
 
 class Review(NamedTuple):
-    """What some requests would give out, and what their owner must be asked first."""
+    """The files that some requests would share, and any question that the user must answer first."""
 
-    surveys: dict[str, Survey]  # by root
+    surveys: dict[str, Survey]  # The selected files of each shared path, by its real path.
     question: Question | None
-    changes: withheld.Record | None  # to the record of withheld files, if the request is committed
-    exclusions: dict[str, SelectionRules]  # by root, to be added to folders that are away
+    # The changes to make to the record of excluded files if the request is committed.
+    changes: withheld.Record | None
+    # Exclusions to add to shared folders whose disks are disconnected, by real path.
+    exclusions: dict[str, SelectionRules]
 
     def commit(self, database: Database, draft: Choices, transfers: Sequence[Transfer]) -> list[Transfer]:
-        """In a transaction: records the withheld files, and returns the transfers with their approvals."""
+        """Records the excluded files, and returns the transfers with their lists of approved files.
+
+        Call this inside a transaction.
+        """
         if self.changes is not None:
             withheld.update(database, draft, self.changes)
         for root, added in self.exclusions.items():
             if (path := draft.paths.get(key_of(root))) and path.rules:
                 draft.paths[key_of(root)] = replace(path, rules=added.over(path.rules), proposal=None)
-        # A root has no survey if a symbolic link was changed meanwhile, and then none of its files goes out.
+        # If a symbolic link was redirected since the review, its new target was not reviewed, so none of the
+        # target's files is approved.
         approvals = defaultdict(bytes, {root: survey.approval for root, survey in self.surveys.items()})
         return [
             replace(transfer, approvals={root: approvals[root] for root in transfer.roots.values()})
@@ -92,7 +99,10 @@ class Review(NamedTuple):
 
 
 def review(library: Library, before: Choices, draft: Choices, transfers: Mapping[str, str]) -> Review:
-    """`draft` has the rules that a request proposes, and `transfers` has the transfer's id for each root."""
+    """Lists the files that a request would share, and finds those that an exclusion may have missed.
+
+    `draft` has the rules that the request proposes. `transfers` maps each shared path to its transfer's id.
+    """
     surveys = {root: _survey(library, draft, id, root) for root, id in transfers.items()}
     stored = withheld.load(library.database, before)
     if stored is None and not before.exclusions:
@@ -101,13 +111,14 @@ def review(library: Library, before: Choices, draft: Choices, transfers: Mapping
     found = {root: withheld.excluded_entries(Path(root), *survey[:2]) for root, survey in surveys.items()}
     current = {entry: True for entries in found.values() for entry in entries}
 
-    # A missing file is accounted for if the request excludes it in a new place.
+    # An excluded file that has disappeared needs no question if this request excludes it at its new location.
     old_paths = {entry.encoded_path for entry, watched in record.items() if watched}
     arrived = {entry[1:] for entry in current if entry.size and entry.encoded_path not in old_paths}
     gone = withheld.missing_entries(record)
     missing = [entry for entry in gone if entry[1:] not in arrived]
 
-    # Whoever excludes a folder of drafts for the first time does not mean to exclude their final copies.
+    # Look for copies of newly excluded files only in paths that already had exclusions. A user who first
+    # excludes a folder of drafts does not mean to exclude the final copies.
     originals = [*record, *(one for root in found if before.patterns_of(root) for one in found[root])]
     alarm = _DAMAGED if stored is None else _describe_missing(missing)
     auditor = _Auditor(originals, missing, _lasting_patterns(before, surveys))
@@ -119,12 +130,14 @@ def review(library: Library, before: Choices, draft: Choices, transfers: Mapping
     question = _question(alarm, missing, doubts) if doubts else None
 
     current_paths = {entry.encoded_path for entry in current}
-    unwatched = [entry for entry in record if entry.encoded_path in current_paths]  # earlier versions
+    # Stop watching the earlier versions of files that are still excluded.
+    unwatched = [entry for entry in record if entry.encoded_path in current_paths]
     unwatched += gone if question else set(gone).difference(missing)
     changes = dict.fromkeys(unwatched, False) | current
     changes = {entry: watched for entry, watched in changes.items() if record.get(entry) != watched}
     exclusions = _exclusions_for_absent_folders(library, before, [one for one in changes if changes[one]])
-    if stored is None:  # A damaged record is replaced only once its owner has been told.
+    # A damaged record of excluded files is replaced only after the user has been warned about it.
+    if stored is None:
         return Review(surveys, question, changes if question else None, exclusions)
     return Review(surveys, question, changes or None, exclusions)
 
@@ -132,9 +145,10 @@ def review(library: Library, before: Choices, draft: Choices, transfers: Mapping
 def _exclusions_for_absent_folders(
     library: Library, choices: Choices, excluded: Sequence[withheld.Entry]
 ) -> dict[str, SelectionRules]:
-    """Excludes newly excluded files in their former places too.
+    """Returns exclusions that apply newly excluded files to shared folders that are currently missing.
 
-    A disk may come up under another name for a while. Its old links are served again when it is back.
+    A disk may be mounted under another name for a while. When it returns to its old name, its old links are
+    served again, and must not include files that were excluded in the meantime.
     """
     files = {(entry.path.name, entry.size, entry.modified) for entry in excluded if entry.size}
     found = {}
@@ -148,7 +162,7 @@ def _exclusions_for_absent_folders(
 
 
 def require_approved(root: Path, hashes: HashesByPath, approval: bytes) -> None:
-    """Raises Refused if a path has files that its request's `Survey.approval` does not cover."""
+    """Raises Refused if a path has files that were added or changed after the request was reviewed."""
     approved = {approval[at : at + STAMP_SIZE] for at in range(0, len(approval), STAMP_SIZE)}
     late = [name for name, one in hashes.items() if _stamp(name, one.size, one.modified) not in approved]
     if late:
@@ -164,7 +178,7 @@ def _stamp(name: str, size: int, modified: int) -> bytes:
 
 
 def _survey(library: Library, draft: Choices, id: str, root: str) -> Survey:
-    """Finds the faults that need no hashing."""
+    """Selects the files to share from one path, and finds the errors that can be found without hashing."""
     path, selection = Path(root), Selection()
     rules = library.proposed_rules(draft, id, root)
     try:
@@ -173,7 +187,7 @@ def _survey(library: Library, draft: Choices, id: str, root: str) -> Survey:
         refuse_if_barred(root, rules)
         selection.require_usable(path, rules)
         refuse_to_give_out(library.home, path, selection)
-        # A stray hidden file does not spoil a bag that has been validated already.
+        # Once a BagIt bag has been validated and shared, a stray hidden file does not make it invalid.
         require_complete_bag(
             path, Selection(excluded=selection.excluded) if draft.links_of(root) else selection
         )
@@ -185,7 +199,7 @@ def _survey(library: Library, draft: Choices, id: str, root: str) -> Survey:
 
 
 def _lasting_patterns(before: Choices, surveys: Mapping[str, Survey]) -> list[str]:
-    """The names and wildcards that earlier requests excluded from any of these paths, and this one keeps."""
+    """Returns the unanchored patterns that these paths already excluded, and that this request keeps."""
     kept = (before.patterns_of(root).intersection(one.rules.exclude or ()) for root, one in surveys.items())
     return sorted(
         {pattern for patterns in kept for pattern in patterns if not pattern.startswith(ANCHORED_PREFIX)}
@@ -193,8 +207,10 @@ def _lasting_patterns(before: Choices, surveys: Mapping[str, Survey]) -> list[st
 
 
 class _Doubt(NamedTuple):
+    """A file that the user must confirm before it is shared."""
+
     stat: Stat
-    reason: str | None  # None if it is in doubt only because it is new
+    reason: str | None  # Why the file looks private, or None if it is suspect only because it is new.
 
 
 class _Auditor:
@@ -211,7 +227,7 @@ class _Auditor:
     def doubts(
         self, root: Path, selection: Selection, given_out: HashesByPath, *, doubts_all_new: bool
     ) -> dict[Path, _Doubt]:
-        """`given_out` has the files of the path's latest link."""
+        """Returns the selected files that need confirmation. `given_out` has the latest link's files."""
 
         @cache
         def is_given_out_already(pattern: str) -> bool:
@@ -221,7 +237,9 @@ class _Auditor:
         for parts, stat in selection.files.items():
             path, old = below(root, *parts), given_out.get("/".join(parts))
             if withheld.Entry(bytes(path), stat.size, stat.modified) in self._originals:
-                continue  # It has not moved, so it is selected because its exclusion has been lifted.
+                # The file is at the path where it was excluded, so the user must have removed that exclusion
+                # on purpose.
+                continue
             is_new = old is None or (old.size, old.modified) != (stat.size, stat.modified)
             originals = self._lookalikes.originals_of(path, stat) if is_new or self._missing else []
             matching = (one for one, rules in self._patterns.items() if not old and rules.excludes(parts))

@@ -1,7 +1,7 @@
-"""The record of the files and folders that exclusions have kept out, and of where they were.
+"""Remembers which files and folders the user's exclusions have kept private, and where they were.
 
-An exclusion is a pattern of paths, so a rename or a copy is enough to slip past it. `review.py` uses this
-record to notice when that may have happened. Every call blocks.
+An exclusion matches paths, so renaming or copying a file is enough to bypass it. `review.py` uses this record
+to notice when that may have happened. Every function here blocks.
 """
 
 import contextlib
@@ -20,12 +20,13 @@ from lanternfish.store.disk import Stat
 from lanternfish.store.selection import Selection, SelectionRules
 from lanternfish.store.source import read_or_nothing
 
-MAX_UNWATCHED = 20_000  # beyond it, the entries that were made longest ago are forgotten
-SAMPLE = 4096  # bytes from each end of a file
+# The most entries kept for excluded files that are no longer watched. Beyond this, the oldest are forgotten.
+MAX_UNWATCHED = 20_000
+SAMPLE = 4096  # Two files are compared by reading this many bytes from each end.
 
 
 class Entry(NamedTuple):
-    """An excluded file, as it was at some request. A folder's size and date are zero."""
+    """An excluded file's path, size and modification time. A folder's size and time are zero."""
 
     encoded_path: bytes
     size: int = 0
@@ -36,15 +37,19 @@ class Entry(NamedTuple):
         return Path(os.fsdecode(self.encoded_path))
 
 
-# An entry is watched (True) until the file is edited, or its owner has accounted for its disappearance.
+# Maps each excluded file to whether it is still watched for disappearing. Watching ends when the file is
+# edited, or when the user has confirmed that it is gone.
 Record = dict[Entry, bool]
 
 
 def excluded_entries(root: Path, rules: SelectionRules, selection: Selection) -> list[Entry]:
-    """All that a selection excludes. The root counts too, since its exclusions do not move with it."""
+    """Returns an entry for every file and folder that a selection excludes.
+
+    The shared folder itself is included, because its exclusions would not follow it if it were moved.
+    """
     entries = [Entry(bytes(root))] if any(rules.exclude or ()) else []
     for top in (below(root, *parts) for parts in selection.excluded):
-        with contextlib.suppress(OSError):  # a private folder need not be readable
+        with contextlib.suppress(OSError):  # An excluded folder may be unreadable, which is not an error.
             for parts, stat in walk(LOCAL, top):
                 if stat.kind is EntryKind.FILE:
                     entries.append(Entry(bytes(top.joinpath(*parts)), stat.size, stat.modified))
@@ -54,7 +59,7 @@ def excluded_entries(root: Path, rules: SelectionRules, selection: Selection) ->
 
 
 def missing_entries(record: Record) -> list[Entry]:
-    """The watched entries that are no longer in their places, or only by way of a symbolic link."""
+    """Returns the watched files that are gone from their paths, or reachable only via a symbolic link."""
     is_real = cache(lambda folder: LOCAL.resolve(folder) == folder)
 
     def is_in_place(entry: Entry) -> bool:
@@ -67,7 +72,7 @@ def missing_entries(record: Record) -> list[Entry]:
 
 
 class Lookalikes:
-    """Finds the excluded files of which another file may be a copy."""
+    """An index of excluded files, for detecting that a file about to be shared is a copy of one."""
 
     def __init__(self, entries: Iterable[Entry]) -> None:
         self._index: dict[tuple[int, str | int], list[Entry]] = {}
@@ -77,7 +82,11 @@ class Lookalikes:
             self._index.setdefault((entry.size, entry.modified), []).append(entry)
 
     def originals_of(self, path: Path, stat: Stat) -> list[Entry]:
-        """They have its size, and its name or date. If one is still there, its content must match too."""
+        """Returns the excluded files of which this file may be a copy.
+
+        A match has the same size, and the same name or modification time. If the excluded file still exists,
+        a sample of its content must match too.
+        """
         alike = (
             *self._index.get((stat.size, path.name), ()),
             *self._index.get((stat.size, stat.modified), ()),
@@ -87,7 +96,7 @@ class Lookalikes:
 
 
 def _sample(entry: Entry) -> int | None:
-    """A hash of a file's two ends, or None if the file is no longer as the entry describes it."""
+    """Hashes the start and end of a file. Returns None if the file no longer matches its entry."""
     with contextlib.suppress(OSError):
         if LOCAL.stat(entry.path) == (EntryKind.FILE, entry.size, entry.modified):
             offsets = 0, max(0, entry.size - SAMPLE)
@@ -96,7 +105,7 @@ def _sample(entry: Entry) -> int | None:
 
 
 def load(database: Database, choices: Choices) -> Record | None:
-    """Returns None if the record has been damaged."""
+    """Returns the stored record of excluded files, or None if that record is damaged."""
     if not (row := choices.withheld.get(LATEST)):
         return {}
     with contextlib.suppress(msgspec.DecodeError):
@@ -111,6 +120,9 @@ def encode(record: Record) -> bytes:
 
 
 def update(database: Database, draft: Choices, changes: Record) -> None:
-    """In a transaction: merges a request's changes into the record, and replaces a damaged record."""
+    """Merges a request's changes into the record of excluded files, replacing the record if it is damaged.
+
+    Call this inside a transaction.
+    """
     record = (load(database, draft) or {}) | changes
     draft.withheld[LATEST] = Withheld(database.add_document(encode(record)))
