@@ -124,7 +124,7 @@ def _tracked_lock(path: Path):
 def _tracked_database(path: Path, **options):
     if not (daemon := _owner(path)):
         return _open_database(path, **options)
-    if path.name != database.NAME:
+    if path.name != database.DATABASE_FILE:
         connection = _open_database(path, **options)
         daemon._closers.append(connection.close)
         return connection

@@ -191,7 +191,7 @@ def test_an_error_that_nobody_foresaw_fails_only_its_transfer(owner, monkeypatch
         raise AttributeError("no such thing")
 
     first = owner.share("tape")
-    monkeypatch.setattr("lanternfish.library.links.read", stumble)
+    monkeypatch.setattr("lanternfish.library.links.scan_path", stumble)
     with pytest.raises(Refused, match="AttributeError: no such thing"):
         owner.share("map")
     assert [task.running for task in owner.client.transfers.values()] == [True, False] and first.settled

@@ -10,7 +10,7 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.cli.options import refuse_expanded_wildcards
-from lanternfish.library.choices import key_of
+from lanternfish.library.choices import hashed_key
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL, SelectionRules
@@ -65,7 +65,7 @@ def test_a_lost_row_stops_every_share_until_its_exclusions_are_stated(owner, voi
     owner.do("share", path=voices, exclude=["*.csv"])
     owner.kill()
     content = (database := owner.home / "library.db").read_bytes()
-    row = re.escape(f'"paths", "{key_of(voices)}"'.encode())
+    row = re.escape(f'"paths", "{hashed_key(voices)}"'.encode())
     database.write_bytes(re.sub(row, lambda found: found[0].upper(), content))
     owner.start()
     assert settle(owner) == set()

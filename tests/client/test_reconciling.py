@@ -274,9 +274,9 @@ def publish_without_the_daemon(owner, path):
     library = Library(Home(owner.home))
     [id] = library.add(Publish([path], "Harbour"))
     transfer = library.database.choices.transfers[id]
-    readings = {path: links.read(library, id, transfer, path)}
+    readings = {path: links.scan_path(library, id, transfer, path)}
     draft = editions.draft_edition(library, transfer.request, readings)
-    editions.answer_publish(library, id, transfer, readings, draft, 1e9)
+    editions.commit_publish(library, id, transfer, readings, draft, 1e9)
     owner.start()
 
 

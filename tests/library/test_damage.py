@@ -11,7 +11,7 @@ import pytest
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, Pointer
 from lanternfish.library.choices import Transfer
-from lanternfish.library.database import EXCLUSIONS_LOST, NAME, Database
+from lanternfish.library.database import DATABASE_FILE, EXCLUSIONS_LOST_FILE, Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Get, Share, Subscribe
 from lanternfish.library.subscriptions import Subscriptions
@@ -91,11 +91,11 @@ def test_a_flipped_bit_in_the_library_costs_one_transfer_at_most(tmp_path, quick
     }
     with Database(Home(tmp_path), for_daemon=True).transaction() as draft:
         draft.transfers.update(transfers)
-    for at in flips(tmp_path / NAME):
+    for at in flips(tmp_path / DATABASE_FILE):
         found = transfers_in(tmp_path)
         assert found, at
         assert all(transfers[id] == transfer for id, transfer in found.items()), at
-        assert found == transfers or (tmp_path / f"{NAME}.damaged-1").exists(), at
+        assert found == transfers or (tmp_path / f"{DATABASE_FILE}.damaged-1").exists(), at
 
 
 @pytest.mark.slow
@@ -103,7 +103,7 @@ def test_no_flipped_bit_gives_out_an_excluded_file(tmp_path, quick_disk):
     folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
     share(Library(Home(home), for_daemon=True), folder)
     share(Library(Home(home), for_daemon=True), folder, rules=SelectionRules(exclude=("names",)))
-    for at in flips(home / NAME):
+    for at in flips(home / DATABASE_FILE):
         library = Library(Home(home), for_daemon=True)
         with contextlib.suppress(Refused):
             for one in served(library, library.database.choices):
@@ -116,16 +116,16 @@ def test_no_flipped_bit_gives_out_an_excluded_file(tmp_path, quick_disk):
 def test_after_the_loss_of_the_library_a_path_is_shared_only_with_its_exclusions_stated(tmp_path, damage):
     folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
     link = offer(folder, home, rules=SelectionRules(exclude=("names",))).shared_path.manifest.uri
-    damage(home / NAME)
+    damage(home / DATABASE_FILE)
     for _ in range(2):
         with pytest.raises(Refused, match="--exclude"):
             offer(folder, home)
     assert offer(folder, home, rules=SelectionRules(exclude=("names",))).shared_path.manifest.uri == link
     assert offer(folder, home).shared_path.manifest.uri == link
     other = put(tmp_path / "maps", {"map": b"public"})
-    with pytest.raises(Refused, match=EXCLUSIONS_LOST):
+    with pytest.raises(Refused, match=EXCLUSIONS_LOST_FILE):
         offer(other, home)
-    (home / EXCLUSIONS_LOST).unlink()
+    (home / EXCLUSIONS_LOST_FILE).unlink()
     assert offer(other, home)
 
 
@@ -150,11 +150,11 @@ def test_damage_to_subscriptions_is_told_of_and_never_makes_up_another(tmp_path,
     Subscriptions(library.database).see(pointer := Pointer.sign(os.urandom(32), 5, URI), catalogue)
     library.follow(Subscribe(str(CatalogueUri.of(bytes(32)))))
     followed = library.database.choices.catalogues
-    for at in flips(tmp_path / NAME):
+    for at in flips(tmp_path / DATABASE_FILE):
         database = Database(Home(tmp_path))
         found = database.read().catalogues
         assert all(followed[link] == record for link, record in found.items()), at
-        assert found == followed or (tmp_path / f"{NAME}.damaged-1").exists(), at
+        assert found == followed or (tmp_path / f"{DATABASE_FILE}.damaged-1").exists(), at
         for known in Subscriptions(database).all():
             assert known.newest == pointer and known.catalogue in (catalogue, None), at
 
@@ -163,4 +163,4 @@ def test_damage_to_subscriptions_is_told_of_and_never_makes_up_another(tmp_path,
 def quick_disk(monkeypatch):
     """Thousands of damaged files are made and salvaged, and no power is cut meanwhile."""
     monkeypatch.setattr("lanternfish.system.sync", lambda path: None)
-    monkeypatch.setattr("lanternfish.library.database.SYNCHRONOUS", "OFF")
+    monkeypatch.setattr("lanternfish.library.database.SQLITE_SYNC_MODE", "OFF")

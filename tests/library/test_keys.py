@@ -1,7 +1,7 @@
 import pytest
 
 from lanternfish.library.database import Database
-from lanternfish.library.keys import WORKING, replace_key, signer_of
+from lanternfish.library.keys import WORKING_KEY_FILE, replace_key, signer_of
 from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.runtime import Home, Refused
 from tests.library.rig import offer
@@ -25,7 +25,7 @@ def test_the_master_key_leaves_the_home_and_the_link_stays(tmp_path):
         (first.uri, generation) for generation in (0, 100, 101, 150)
     ]
     assert len({signer.secret for signer in signers}) == 4
-    assert [path.name for path in home.path.glob("*.key")] == [WORKING]
+    assert [path.name for path in home.path.glob("*.key")] == [WORKING_KEY_FILE]
     assert safe.stat().st_mode & 0o777 == 0o600
 
 
@@ -44,7 +44,7 @@ def test_a_damaged_working_key_does_not_become_a_new_catalogue(tmp_path):
     home = Home(tmp_path / "home")
     uri = signer_of(home).uri
     rekey(home, tmp_path / "safe")
-    (home.path / WORKING).write_text("00" * 164)
+    (home.path / WORKING_KEY_FILE).write_text("00" * 164)
     with pytest.raises(Refused, match="damaged"):
         signer_of(home)
     with pytest.raises(Refused, match="does not exist"):
@@ -56,7 +56,7 @@ def test_a_copy_of_the_working_key_is_not_shared(tmp_path):
     signer_of(home := Home(tmp_path / "home"))
     rekey(home, tmp_path / "safe")
     with pytest.raises(Refused, match="your secret key"):
-        offer(put(tmp_path / "backups", {"old": (home.path / WORKING).read_bytes()}), home.path)
+        offer(put(tmp_path / "backups", {"old": (home.path / WORKING_KEY_FILE).read_bytes()}), home.path)
 
 
 def test_a_new_computer_keeps_the_key_apart_from_what_it_shares(tmp_path):

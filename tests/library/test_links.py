@@ -8,9 +8,9 @@ import bagit
 import msgspec
 import pytest
 
-from lanternfish.library.choices import key_of
+from lanternfish.library.choices import hashed_key
 from lanternfish.library.library import Library
-from lanternfish.library.links import MAX_LINKS, condition_of
+from lanternfish.library.links import MAX_LINKS_PER_PATH, share_health
 from lanternfish.library.requests import Remove
 from lanternfish.manifest import PIECE
 from lanternfish.runtime import Home, Refused
@@ -43,7 +43,7 @@ def links(offering):
 @pytest.mark.parametrize("restart", [True, False])
 def test_a_link_outlives_additions(folder, home, share, restart):
     [uri] = share(folder, home)
-    for turn in range(MAX_LINKS + 2):
+    for turn in range(MAX_LINKS_PER_PATH + 2):
         (folder / ".DS_Store").write_bytes(bytes(turn))
         if restart:
             offering = sharing.resume(folder, home)
@@ -51,7 +51,7 @@ def test_a_link_outlives_additions(folder, home, share, restart):
         else:
             offering = sharing.offer(folder, home, False, SelectionRules(hidden=True))
             assert links(offering) == [str(SharedPath.open(folder).manifest.uri), uri]
-    assert len(Library(Home(home)).database.read().paths[key_of(folder)].links) <= MAX_LINKS
+    assert len(Library(Home(home)).database.read().paths[hashed_key(folder)].links) <= MAX_LINKS_PER_PATH
 
 
 @pytest.mark.parametrize("share", [as_an_early_version, lambda *at: links(sharing.offer(*at, False))])
@@ -102,26 +102,26 @@ def test_a_restart_without_the_disk_keeps_the_link(folder, home, tmp_path):
     folder.rename(tmp_path / "away")
     folder.mkdir()
     shared_path = sharing.resume(folder, home).shared_path
-    assert "Check its disk" in condition_of(shared_path).notice
+    assert "Check its disk" in share_health(shared_path).notice
     with pytest.raises(OSError, match="has gone"):
         shared_path.read(0)
     (tmp_path / "away").replace(folder)
     assert shared_path.read(0)
-    assert condition_of(shared_path) == (shared_path.manifest.total_bytes, None)
+    assert share_health(shared_path) == (shared_path.manifest.total_bytes, None)
 
 
 def test_the_owner_is_told_which_files_changed_and_how(folder, home):
     shared_path = sharing.offer(folder, home, False).shared_path
     os.utime(folder / "a", (1, 1))
-    assert condition_of(shared_path).notice is None
+    assert share_health(shared_path).notice is None
     (folder / "a").write_bytes(b"FIRST")
     (folder / "b").unlink()
     rot(folder / "reel/tape")
     with pytest.raises(DamagedPieces):
         shared_path.read(1)
-    assert "a has changed; b has gone; reel/tape has been damaged" in condition_of(shared_path).notice
+    assert "a has changed; b has gone; reel/tape has been damaged" in share_health(shared_path).notice
     put(folder, FILES)
-    assert condition_of(shared_path).notice is None
+    assert share_health(shared_path).notice is None
 
 
 @pytest.mark.parametrize(
@@ -147,13 +147,13 @@ def test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link(folder, ho
 
 
 def test_the_owner_is_told_of_each_older_link_that_ends(folder, home):
-    for number in range(MAX_LINKS):
+    for number in range(MAX_LINKS_PER_PATH):
         (folder / f"added {number}").touch()
         assert "no longer" not in (sharing.offer(folder, home).notice or "")
     (folder / "one too many").touch()
     assert "1 of the older links to tapes is no longer served" in sharing.offer(folder, home).notice
     (folder / "a").unlink()
-    assert f"{MAX_LINKS - 1} of the older links to tapes are" in sharing.offer(folder, home).notice
+    assert f"{MAX_LINKS_PER_PATH - 1} of the older links to tapes are" in sharing.offer(folder, home).notice
 
 
 def test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted(folder, home):

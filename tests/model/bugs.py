@@ -14,7 +14,7 @@ from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.fixity import has_fixity_record
 from lanternfish.client.tasks import verify
 from lanternfish.library import library, withheld
-from lanternfish.library.choices import key_of
+from lanternfish.library.choices import hashed_key
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish, Share
@@ -190,7 +190,7 @@ def exclusion_undone_by_restart():
     def restore_old_rules(draft):
         for transfer in draft.transfers.values():
             if isinstance(request := transfer.request, Share) and request.exclude and not transfer.unanswered:
-                key = key_of(transfer.roots[request.path])
+                key = hashed_key(transfer.roots[request.path])
                 if path := draft.paths.get(key):
                     draft.paths[key] = replace(path, rules=request.rules.over(path.rules or request.rules))
 
@@ -208,7 +208,7 @@ def exclusion_lost_in_crash():
     earlier = {}
 
     def propose(real, self, draft, id, root, asked):
-        earlier[key_of(root)] = draft.paths.get(key_of(root))
+        earlier[hashed_key(root)] = draft.paths.get(hashed_key(root))
         real(self, draft, id, root, asked)
 
     def forget_proposals(draft):
@@ -266,7 +266,7 @@ def removed_share_kills_catalogue_link():
     def remove(real, self, draft, id, *arguments):
         transfer = draft.transfers[id]
         real(self, draft, id, *arguments)
-        for key in map(key_of, transfer.roots.values() if isinstance(transfer.request, Share) else ()):
+        for key in map(hashed_key, transfer.roots.values() if isinstance(transfer.request, Share) else ()):
             draft.paths[key] = replace(draft.paths[key], links=())
 
     return [around(Library, "_remove", remove)]

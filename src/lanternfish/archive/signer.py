@@ -40,7 +40,7 @@ class CatalogueSigner:
 
     @classmethod
     def certify_working_key(
-        cls, lasting: bytes, secret: bytes, after: int, unix_time: float
+        cls, master_key: bytes, secret: bytes, after: int, unix_time: float
     ) -> "CatalogueSigner":
         """Uses the master key to certify a new working key, and returns a signer for that key.
 
@@ -48,8 +48,8 @@ class CatalogueSigner:
         of earlier keys.
         """
         generation, public = max(int(unix_time // 60), after + 1), SigningKey(secret).public
-        deed = public + SigningKey(lasting).sign(deed_statement(generation, public))
-        return cls(CatalogueUri.of(lasting), secret, generation, deed)
+        deed = public + SigningKey(master_key).sign(deed_statement(generation, public))
+        return cls(CatalogueUri.of(master_key), secret, generation, deed)
 
     @classmethod
     def decode(cls, encoded: bytes) -> "CatalogueSigner":

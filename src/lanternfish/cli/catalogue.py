@@ -115,7 +115,7 @@ def publish(
     from msgspec.structs import replace
 
     from lanternfish.library.database import Database
-    from lanternfish.library.descriptions import expanded
+    from lanternfish.library.descriptions import expand_publish_request
     from lanternfish.library.keys import describe_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import Publish, WithRules
@@ -157,7 +157,7 @@ def publish(
     )
     # A running daemon's table of transfers says whether an earlier request is waiting or has failed.
     has_daemon = DaemonClient(common.home).network() is not None
-    wanted = expanded(typed, Database(common.home, for_daemon=has_daemon).read())
+    wanted = expand_publish_request(typed, Database(common.home, for_daemon=has_daemon).read())
     each = library.resolve(wanted.paths, rules, Path.cwd())
     choices = {path: WithRules(**asdict(its_rules)) for path, its_rules in each.items()}
     wanted = replace(wanted, choices=choices, exclude_as_is=True)
@@ -287,7 +287,7 @@ def browse(common: CommonOptions, which: str | None, news: bool) -> None:
     """List the collections in your catalogues. WHICH is a link, a fingerprint, or part of a title."""
     for known in _chosen(common, which):
         every = range(len(known.catalogue.collections) if known.catalogue else 0)
-        _show(common, known, sorted(known.news_by_place()) if news else every)
+        _show(common, known, sorted(known.changes_by_index()) if news else every)
 
 
 @catalogue.command()
@@ -461,7 +461,7 @@ def _show(common: CommonOptions, subscription: "Subscription", places: Sequence[
     import msgspec
 
     _show_heading(common, subscription)
-    news = subscription.news_by_place()
+    news = subscription.changes_by_index()
     for place in places:
         assert subscription.catalogue
         item = subscription.catalogue.collections[place]

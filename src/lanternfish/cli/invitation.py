@@ -41,7 +41,7 @@ def join(
             " --network to join the invitation's network."
         )
     if common.known_network not in (None, invitation.network) and not leave_network:
-        raise Refused(joining.OTHER_NETWORK)
+        raise Refused(joining.OTHER_NETWORK_MESSAGE)
     _present(invitation)
     if not yes and not (sys.stdin.isatty() and click.confirm("Join?", err=True)):
         raise Refused("Nothing was joined. To join without being asked, add --yes.")

@@ -23,7 +23,7 @@ from lanternfish.host import Event as Report
 from lanternfish.host import Host, Semaphore, Signal, ignore
 from lanternfish.library import requests
 from lanternfish.library.choices import Choices, Transfer
-from lanternfish.library.library import NO_SUCH_TRANSFER, Library, new_id
+from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_id
 from lanternfish.library.roles import Role
 from lanternfish.library.validation import share_link
 from lanternfish.manifest import ShareUri
@@ -145,7 +145,7 @@ class Client:
 
     async def change(self, request: requests.TransferChange) -> TransferTask:
         if (task := self.transfers.get(request.id)) is None:
-            raise Refused(NO_SUCH_TRANSFER)
+            raise Refused(NO_SUCH_TRANSFER_MESSAGE)
         discards = isinstance(request, requests.Remove) and request.discard
         if discards and self.repairing and task.writes(self.repairing):
             raise Refused("It is being repaired. Discard it when that has ended.")
@@ -357,8 +357,8 @@ class Client:
             self._adopt_limits()
         if (
             before.paths != self.choices.paths
-            and self.choices.excluded_quotation
-            and not before.excluded_quotation
+            and self.choices.excluded_file_in_edition
+            and not before.excluded_file_in_edition
         ):
             for one in self.transfers.values():
                 if isinstance(one.transfer.request, requests.Publish):

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from lanternfish.client.task import closing, message_of
 from lanternfish.host import Signal
-from lanternfish.library.choices import Offer
+from lanternfish.library.choices import ServableLink
 from lanternfish.store import SharedPath
 from lanternfish.swarm.upload import Seeding
 
@@ -28,7 +28,7 @@ SURVEY_TIME_PER_SEED = 0.01
 class Seed:
     """One link that is being served from one path, or that should be."""
 
-    def __init__(self, client: "Client", offer: Offer) -> None:
+    def __init__(self, client: "Client", offer: ServableLink) -> None:
         self.offer = offer
         self.shared_path: SharedPath | None = None
         self.seeding: Seeding | None = None
@@ -57,12 +57,12 @@ class Seed:
     async def _serve(self) -> None:
         from lanternfish.library import links  # not above, where every download would wait for it
 
-        def check_files() -> links.Condition:
+        def check_files() -> links.ShareHealth:
             links.require_in_place(self.offer.root)
-            return links.condition_of(shared_path)
+            return links.share_health(shared_path)
 
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
-        shared_path = await host.job("links", partial(links.open_offer, database, self.offer))
+        shared_path = await host.job("links", partial(links.open_servable_link, database, self.offer))
         with closing(
             host, self._client.user.share(shared_path, host.now, public=self.offer.public)
         ) as seeding:
@@ -90,7 +90,7 @@ class Seeds:
         self._seeds: dict[tuple[str, str], Seed] = {}
         self._roots: dict[str, list[str]] = {}  # by link
         self._links: dict[str, list[str]] = {}  # by root
-        self._offers: Mapping[tuple[str, str], Offer] = {}
+        self._offers: Mapping[tuple[str, str], ServableLink] = {}
         self.watchers: dict[str, list[Signal]] = {}  # by root
 
     def __len__(self) -> int:
@@ -108,7 +108,7 @@ class Seeds:
         seeds = (self._seeds[root, link] for root in self._roots.get(link, ()))
         return next((seed.shared_path for seed in seeds if seed.shared_path), None)
 
-    def match(self, offers: Mapping[tuple[str, str], Offer], now: float) -> None:
+    def match(self, offers: Mapping[tuple[str, str], ServableLink], now: float) -> None:
         if offers is self._offers:
             return
         self._offers = offers

@@ -27,9 +27,15 @@ from lanternfish.daemon.player import NO_MANIFEST_MESSAGE, PreviewReader
 from lanternfish.daemon.setup import SetupService
 from lanternfish.daemon.views import TransferSnapshot, TransferViews, list_files, map_pieces
 from lanternfish.library import keys, requests
-from lanternfish.library.library import NO_SUCH_TRANSFER
+from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE
 from lanternfish.library.requests import Count, Request
-from lanternfish.library.validation import absolute, catalogue_link, readable, share_link, with_absolute_log
+from lanternfish.library.validation import (
+    absolute_path,
+    catalogue_link,
+    readable_path,
+    share_link,
+    with_absolute_log,
+)
 from lanternfish.manifest.share_uri import SCHEME
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.traffic_meter import TrafficMeter
@@ -181,7 +187,7 @@ class Api:
             lambda query: host.job("browsing", partial(folders.complete, query.prefix)), CompleteFolderPath
         )
         self.register(
-            lambda query: host.job("browsing", partial(folders.browse, Path(absolute(query.path)))),
+            lambda query: host.job("browsing", partial(folders.browse, Path(absolute_path(query.path)))),
             BrowseFolder,
         )
         self.register(self._preview, PreviewShare)
@@ -216,7 +222,7 @@ class Api:
             case FollowTransfer():
                 return EventStream(client, self._find(request.id), self._host.now)
             case requests.Inspect():
-                one_shot = self._checks.begin(absolute(request.path), with_absolute_log(request.options))
+                one_shot = self._checks.begin(absolute_path(request.path), with_absolute_log(request.options))
             case _:
                 one_shot = client.begin(work_for(request))
         return EventStream(client, one_shot, self._host.now)
@@ -233,7 +239,7 @@ class Api:
                 " shows."
             )
         if not found:
-            raise Refused(NO_SUCH_TRANSFER)
+            raise Refused(NO_SUCH_TRANSFER_MESSAGE)
         return found[0]
 
     def _link_of(self, which: str) -> str | None:
@@ -264,7 +270,7 @@ class Api:
     async def _verify(self, request: requests.Verify) -> None:
         if request.accept and request.every is not None:
             raise Refused("Edits can be accepted only in a single check, and not on a schedule.")
-        paths = [*map(absolute, request.paths), *(self._find(request.id).places if request.id else ())]
+        paths = [*map(absolute_path, request.paths), *(self._find(request.id).places if request.id else ())]
         if not paths:
             raise Refused(
                 "There is nothing to check yet. Give paths, or a collection that is saved or shared."
@@ -329,7 +335,7 @@ class Api:
     async def _preview(self, query: PreviewShare) -> dict[str, Any]:
         library = self._client.library
         return await self._host.job(
-            "previews", lambda: folders.preview(library, Path(readable(query.path)), query.rules)
+            "previews", lambda: folders.preview(library, Path(readable_path(query.path)), query.rules)
         )
 
     def _describe(self, task: TransferTask) -> dict[str, Any]:

@@ -20,7 +20,7 @@ from lanternfish.client.tasks.one_shots import count_seeders
 from lanternfish.client.tasks.subscriber import QUEUE, update_catalogues
 from lanternfish.daemon.views import media_kind
 from lanternfish.directory import Side
-from lanternfish.library.choices import Followed
+from lanternfish.library.choices import SubscriptionRecord
 from lanternfish.library.requests import Count, Publish, Request, Subscribe, Unsubscribe
 from lanternfish.library.subscriptions import Subscription, Subscriptions
 from lanternfish.library.validation import catalogue_link, share_link
@@ -66,7 +66,7 @@ class CatalogueService:
         self._counts: dict[Side, OneShotTask] = {}
         self._counted_at: dict[str, float] = {}
         # The following three attributes are used only by jobs on the search index's queue.
-        self._indexed: dict[str, Followed] = {}
+        self._indexed: dict[str, SubscriptionRecord] = {}
         self._known: list[Subscription] = []
         self._index = SearchIndex([])
         self.look_for([])
@@ -198,7 +198,7 @@ class CatalogueService:
         known = [one for one in self._refresh() if one.catalogue]
         headings, news = (
             [_heading(str(one.uri), one) for one in known],
-            [one.news_by_place() for one in known],
+            [one.changes_by_index() for one in known],
         )
         within = asked.catalogue and catalogue_link(asked.catalogue)
         link = asked.link and share_link(asked.link)

@@ -18,7 +18,7 @@ from lanternfish.client.events import Event, Fixity
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.verify import LOG, QUEUE, Entry, due_at, inspect
-from lanternfish.library.choices import Schedule
+from lanternfish.library.choices import CheckSchedule
 from lanternfish.library.requests import Verify, VerifyOptions
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
@@ -107,7 +107,7 @@ class FixityScheduler:
                 path = min(due, key=due.__getitem__)
                 await self._check(path, schedules[path])
 
-    async def _check(self, path: str, schedule: Schedule) -> None:
+    async def _check(self, path: str, schedule: CheckSchedule) -> None:
         options = schedule.at_once or schedule.options
         if schedule.at_once and path in self._may_undo_edits:
             self._may_undo_edits.remove(path)
@@ -125,12 +125,12 @@ class FixityScheduler:
             )
         if schedule.at_once:
             try:
-                await client.commit(partial(client.library.settle_check, path, schedule))
+                await client.commit(partial(client.library.finish_check, path, schedule))
             # The check could not be marked as done, so it stays due and will be repeated.
             except (OSError, Refused):
                 await self._host.sleep(MAX_SLEEP_S)
 
-    def _due(self, path: str, schedule: Schedule, unix_time: float) -> float:
+    def _due(self, path: str, schedule: CheckSchedule, unix_time: float) -> float:
         if schedule.at_once or not schedule.every:
             return 0
         if path in self._checked_at:

@@ -8,13 +8,13 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lanternfish.library.choices import Listing
-from lanternfish.library.descriptions import Describer, expanded
+from lanternfish.library.choices import PublishedCollection
+from lanternfish.library.descriptions import MetadataResolver, expand_publish_request
 from lanternfish.library.editions import last_catalogue
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish
-from lanternfish.library.review import Survey
-from lanternfish.library.validation import absolute, refusing
+from lanternfish.library.review import PathSelection
+from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
 from lanternfish.store import LOCAL, below
@@ -29,15 +29,15 @@ def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
     An error that concerns one collection is returned in its `trouble` field, so that the user can leave it
     out.
     """
-    with refusing():
+    with errors_as_refusals():
         choices, last = library.database.read(), last_catalogue(library)
-        request = expanded(request, choices)
-        describer = Describer(request, choices, last)
+        request = expand_publish_request(request, choices)
+        describer = MetadataResolver(request, choices, last)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
-        own = {path: rules for path, rules in request.choices.items() if absolute(path) in there}
+        own = {path: rules for path, rules in request.choices.items() if absolute_path(path) in there}
         review = library.review(library.with_rules_resolved(replace(request, paths=there, choices=own)))
-        surveys = {path: review.surveys.get(str(LOCAL.resolve(Path(path)))) for path in request.paths}
-        rows = [_row(library, describer, path, survey) for path, survey in surveys.items()]
+        selections = {path: review.selections.get(str(LOCAL.resolve(Path(path)))) for path in request.paths}
+        rows = [_row(library, describer, path, selected) for path, selected in selections.items()]
     listed = {*request.paths}
     for listing in choices.edition.listings if choices.edition else ():
         if listing.path not in listed:
@@ -61,13 +61,15 @@ def _blank(path: str, status: str) -> dict[str, Any]:
     )
 
 
-def _row(library: Library, describer: Describer, path: str, survey: Survey | None) -> dict[str, Any]:
+def _row(
+    library: Library, describer: MetadataResolver, path: str, selected: PathSelection | None
+) -> dict[str, Any]:
     listing, item = describer.last_of(path)
     row = _blank(path, "changed" if listing else "new")
     try:
-        if survey is None:
+        if selected is None:
             raise Refused(f"{shown(path)} is missing or unreadable. Connect its disk, or leave it out.")
-        _, selection, trouble = survey
+        _, selection, trouble = selected
         now = {"/".join(parts): (entry.size, entry.modified) for parts, entry in selection.files.items()}
         before = _listed_files(library, listing)
         row |= {
@@ -77,7 +79,7 @@ def _row(library: Library, describer: Describer, path: str, survey: Survey | Non
             "edited": sum(before[name] != now[name] for name in now.keys() & before.keys()),
             "deleted": len(before.keys() - now.keys()),
         }
-        with refusing():
+        with errors_as_refusals():
             entry = describer.describe(
                 path,
                 now,
@@ -86,7 +88,7 @@ def _row(library: Library, describer: Describer, path: str, survey: Survey | Non
             )
             row |= {"about": entry.about.stated(), "cover": entry.cover, "trouble": trouble}
     except Refused as refusal:
-        return row | {"trouble": (survey and survey.fault) or str(refusal)}
+        return row | {"trouble": (selected and selected.fault) or str(refusal)}
     if listing and item:
         row["described"] = (entry.about, entry.cover) != (item.dublin_core(), listing.cover)
         if not (row["described"] or trouble or now != before):
@@ -94,7 +96,7 @@ def _row(library: Library, describer: Describer, path: str, survey: Survey | Non
     return row
 
 
-def _listed_files(library: Library, listing: Listing | None) -> dict[str, tuple[int, int]]:
+def _listed_files(library: Library, listing: PublishedCollection | None) -> dict[str, tuple[int, int]]:
     """Returns the size and modification time of each file that the last edition listed for a collection."""
     issued = library.database.choices.links_of(listing.root) if listing else ()
     document = next((one.document for one in issued if listing and one.link == listing.link), None)

@@ -9,14 +9,16 @@ from typing import Any
 from lanternfish import system
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Share
-from lanternfish.library.validation import refusing
+from lanternfish.library.validation import errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused, describe_os_error
 from lanternfish.store import SelectionRules
 from lanternfish.store.selection import Parts, is_hidden
 
 MAX_SUGGESTIONS = 50
-MAX_LISTED = 1000  # The most names returned in each list of files or folders. The rest are only counted.
+MAX_NAMES_LISTED = (
+    1000  # The most names returned in each list of files or folders. The rest are only counted.
+)
 
 
 def complete(prefix: str) -> list[str]:
@@ -47,7 +49,7 @@ def browse(folder: Path) -> dict[str, Any]:
         "count": len(found),
         "entries": [
             {"name": name, "path": str(folder / name), "folder": not is_file}
-            for is_file, _, name in found[:MAX_LISTED]
+            for is_file, _, name in found[:MAX_NAMES_LISTED]
         ],
     }
 
@@ -59,15 +61,15 @@ def preview(library: Library, path: Path, asked: SelectionRules) -> dict[str, An
         asked = library.resolve([str(path)], asked)[str(path)]
     except Refused as refusal:
         trouble = str(refusal)
-    with refusing():
+    with errors_as_refusals():
         library.home.refuse_to_share(path)
         review = library.review(Share(str(path), **dataclasses.asdict(asked)))
-    [(rules, selection, fault)] = review.surveys.values()
+    [(rules, selection, fault)] = review.selections.values()
     if selection.unacceptable and not rules.skip_bad_names and selection.files:
         fault = None  # Omit the summary error, because the reply's `unacceptable` list gives the details.
 
     def listed(paths: list[Parts]) -> dict[str, Any]:
-        first = heapq.nsmallest(MAX_LISTED, paths)
+        first = heapq.nsmallest(MAX_NAMES_LISTED, paths)
         names = [(shown("/".join(parts) or path.name), selection.unacceptable.get(parts)) for parts in first]
         return {
             "count": len(paths),

@@ -21,16 +21,16 @@ from lanternfish.manifest.names import collision_key
 from lanternfish.store import UNCHANGED_RULES, PartialCopySize, SelectionRules, manifest_names
 from lanternfish.store.selection import ANCHORED_PREFIX, Parts
 
-LATEST = "latest"  # The key under which single-row tables, such as the settings, store their row.
+SINGLE_ROW_KEY = "latest"  # The key under which single-row tables, such as the settings, store their row.
 
 # An outer folder, and one of its exclusion patterns that covers the whole of a path inside it.
-Bar = tuple[str, str]
+OuterExclusion = tuple[str, str]
 # A transfer's id, and an outer folder's exclusion that the user has overridden by sharing the inner path
 # explicitly.
-Waiver = tuple[str, Bar]
+ExclusionOverride = tuple[str, OuterExclusion]
 
 
-class Record(msgspec.Struct, frozen=True, omit_defaults=True):
+class StoredRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """The base class of all records that the database stores."""
 
     def __repr__(self) -> str:
@@ -38,7 +38,7 @@ class Record(msgspec.Struct, frozen=True, omit_defaults=True):
         return f"<{type(self).__name__}>"
 
 
-class Transfer(Record, frozen=True):
+class Transfer(StoredRecord, frozen=True):
     """The stored state of a download, share, published catalogue or mirror that the user has requested."""
 
     request: TransferRequest
@@ -62,7 +62,7 @@ class Transfer(Record, frozen=True):
         return self.answered < self.round
 
 
-class ResumeData(Record, frozen=True):
+class ResumeData(StoredRecord, frozen=True):
     """The stored progress of a download or mirror. It is only a cache, which the task can rebuild."""
 
     round: int = 0  # The transfer's request number at the time when its destination folder was last locked.
@@ -76,7 +76,7 @@ class ResumeData(Record, frozen=True):
     notice: str | None = None
 
 
-class IssuedLink(Record, frozen=True):
+class IssuedLink(StoredRecord, frozen=True):
     """The record of a link that was issued for a shared path, with what is needed to keep serving it."""
 
     link: str
@@ -88,25 +88,25 @@ class IssuedLink(Record, frozen=True):
     whole: bool = True  # Whether all of the link's files were still present when the path was last scanned.
 
 
-class Proposal(Record, frozen=True):
+class PendingRules(StoredRecord, frozen=True):
     """Exclusion rules that a transfer has requested. They take effect when its new link is issued."""
 
     transfer: str
     rules: SelectionRules
-    waived: tuple[Waiver, ...] = ()
+    waived: tuple[ExclusionOverride, ...] = ()
 
 
-class OwnPath(Record, frozen=True):
+class SharedPathRecord(StoredRecord, frozen=True):
     """The record of a file or folder that has been shared. Its exclusions persist after sharing ends."""
 
     # The real path. It is None in records from earlier releases, which stored only its hash.
     root: str | None = None
     # The path's exclusion rules, or None if they were lost when the database was damaged.
     rules: SelectionRules | None = UNCHANGED_RULES
-    waived: tuple[Waiver, ...] = ()
+    waived: tuple[ExclusionOverride, ...] = ()
     # True after database damage that may have lost the exclusions of a folder above or inside this path.
     doubted: bool = False
-    proposal: Proposal | None = None
+    proposal: PendingRules | None = None
     links: tuple[IssuedLink, ...] = ()  # The links that have been issued for this path, most recent first.
     # The hashes of all links ever issued for this path, including links that are no longer served.
     past_links: tuple[str, ...] = ()
@@ -117,19 +117,19 @@ class OwnPath(Record, frozen=True):
     # The metadata last entered for this path, kept in case the path skips an edition and is listed again.
     typed: Description | None = None
 
-    def located_at(self, root: str) -> "OwnPath":
+    def located_at(self, root: str) -> "SharedPathRecord":
         """Fills in the path of a record from an earlier release, which stored only the path's hash."""
         if self.root:
             return self
         return replace(self, root=root, rules=self.rules and anchored(self.rules, root))
 
-    def as_proposed_by(self, transfer: str | None) -> "OwnPath":
+    def with_pending_rules_of(self, transfer: str | None) -> "SharedPathRecord":
         if self.proposal and self.proposal.transfer == transfer:
             return replace(self, rules=self.proposal.rules, waived=self.proposal.waived, proposal=None)
         return self
 
 
-class Listing(Record, frozen=True):
+class PublishedCollection(StoredRecord, frozen=True):
     """The local record of one collection in the user's own catalogue."""
 
     path: str
@@ -142,7 +142,7 @@ class Listing(Record, frozen=True):
     quoted: tuple[str, ...] = ()
 
 
-class Edition(Record, frozen=True):
+class PublishedEdition(StoredRecord, frozen=True):
     """The most recently signed edition of the user's own catalogue."""
 
     link: str  # The catalogue's permanent link.
@@ -150,18 +150,18 @@ class Edition(Record, frozen=True):
     document: str
     title: str
     size: int
-    listings: tuple[Listing, ...]
+    listings: tuple[PublishedCollection, ...]
     public: bool = False
     number: int = 1  # Incremented by every publication, even one that changes nothing.
 
 
-class Withheld(Record, frozen=True):
+class ExcludedFilesRecord(StoredRecord, frozen=True):
     """Refers to the stored list of files that exclusions have kept private. See `withheld.py`."""
 
     document: str
 
 
-class Followed(Record, frozen=True):
+class SubscriptionRecord(StoredRecord, frozen=True):
     """The stored state of a subscribed catalogue.
 
     Until an edition has been downloaded, the daemon looks for one at each start.
@@ -176,7 +176,7 @@ class Followed(Record, frozen=True):
     news: EditionChanges | None = None
 
 
-class Schedule(Record, frozen=True):
+class CheckSchedule(StoredRecord, frozen=True):
     """The fixity checks that the daemon has been asked to run on one path."""
 
     options: VerifyOptions = VerifyOptions()
@@ -187,7 +187,7 @@ class Schedule(Record, frozen=True):
     asked: int = 0
 
 
-class Settings(Record, frozen=True):
+class Settings(StoredRecord, frozen=True):
     """The user's stored settings, such as the download folder and traffic limits."""
 
     folder: str | None = None  # The folder that the web page suggests for downloads.
@@ -205,7 +205,7 @@ class Settings(Record, frozen=True):
 
 
 @dataclass(frozen=True, slots=True)
-class RulesInForce(SelectionRules):
+class EffectiveRules(SelectionRules):
     """A path's own exclusion rules, combined with those of the shared folders above it and inside it.
 
     An exclusion protects the files that it matches, so sharing their parent folder does not publish them.
@@ -214,7 +214,7 @@ class RulesInForce(SelectionRules):
     top: Parts = ()
     others: tuple[tuple[Parts, SelectionRules], ...] = ()
     # The outer folders' exclusions that cover this entire path, except those that the user has overridden.
-    barred_by: tuple[Bar, ...] = ()
+    barred_by: tuple[OuterExclusion, ...] = ()
 
     def excludes(self, parts: Parts) -> bool:
         whole = self.top + parts
@@ -224,14 +224,14 @@ class RulesInForce(SelectionRules):
         )
 
 
-class Offer(NamedTuple):
+class ServableLink(NamedTuple):
     """A link that should be served from a local path, provided that none of its files is excluded."""
 
     root: str
     link: str
     document: str
     public: bool
-    exclusions: RulesInForce
+    exclusions: EffectiveRules
 
 
 @dataclass(frozen=True)
@@ -240,28 +240,28 @@ class Choices:
 
     transfers: dict[str, Transfer] = field(default_factory=dict)  # By transfer id, oldest first.
     resume_data: dict[str, ResumeData] = field(default_factory=dict)  # By transfer id.
-    schedules: dict[str, Schedule] = field(default_factory=dict)  # By the path to check.
-    # By the hash of the real path, as computed by `key_of`.
-    paths: dict[str, OwnPath] = field(default_factory=dict)
-    editions: dict[str, Edition] = field(default_factory=dict)
-    withheld: dict[str, Withheld] = field(default_factory=dict)
-    catalogues: dict[str, Followed] = field(default_factory=dict)  # By the catalogue's link.
+    schedules: dict[str, CheckSchedule] = field(default_factory=dict)  # By the path to check.
+    # By the hash of the real path, as computed by `hashed_key`.
+    paths: dict[str, SharedPathRecord] = field(default_factory=dict)
+    editions: dict[str, PublishedEdition] = field(default_factory=dict)
+    withheld: dict[str, ExcludedFilesRecord] = field(default_factory=dict)
+    catalogues: dict[str, SubscriptionRecord] = field(default_factory=dict)  # By the catalogue's link.
     settings: dict[str, Settings] = field(default_factory=dict)
 
     def copy(self) -> Self:
         return type(self)(*(dict(getattr(self, table.name)) for table in fields(self)))
 
     @property
-    def edition(self) -> Edition | None:
-        return self.editions.get(LATEST)
+    def edition(self) -> PublishedEdition | None:
+        return self.editions.get(SINGLE_ROW_KEY)
 
     @property
     def current_settings(self) -> Settings:
-        return self.settings.get(LATEST) or Settings()
+        return self.settings.get(SINGLE_ROW_KEY) or Settings()
 
     def documents(self) -> set[str]:
         """Returns the digests of the stored documents that some record still refers to."""
-        holders: list[IssuedLink | Edition | Followed | Withheld] = [
+        holders: list[IssuedLink | PublishedEdition | SubscriptionRecord | ExcludedFilesRecord] = [
             *self.editions.values(),
             *self.catalogues.values(),
         ]
@@ -269,13 +269,13 @@ class Choices:
         holders += [link for path in self.paths.values() for link in path.links]
         return {holder.document for holder in holders if holder.document}
 
-    def drop_proposals(self, transfer: str) -> None:
+    def drop_pending_rules(self, transfer: str) -> None:
         """Discards the rule changes that a transfer requested. Call this inside a transaction."""
         for key, path in self.paths.items():
             if path.proposal and path.proposal.transfer == transfer:
                 self.paths[key] = replace(path, proposal=None)
 
-    def drop_waivers(self, ended: Collection[Bar]) -> None:
+    def drop_overrides(self, ended: Collection[OuterExclusion]) -> None:
         """Makes these exclusions apply again to inner paths that were shared in spite of them.
 
         Call this inside a transaction.
@@ -288,17 +288,17 @@ class Choices:
                 self.paths[key] = replace(path, waived=kept, proposal=proposal)
 
     def links_of(self, root: str) -> tuple[IssuedLink, ...]:
-        path = self.paths.get(key_of(root))
+        path = self.paths.get(hashed_key(root))
         return path.links if path else ()
 
     def patterns_of(self, root: str) -> set[str]:
         """The exclusion patterns that were stated for this very path."""
-        rules = self.paths.get(key_of(root), OwnPath()).rules
+        rules = self.paths.get(hashed_key(root), SharedPathRecord()).rules
         return {*filter(None, (rules and rules.exclude) or ())}
 
-    def in_force(
+    def effective_rules(
         self, root: str, own: SelectionRules, transfer: str | None = None, *, as_proposed: bool = False
-    ) -> RulesInForce:
+    ) -> EffectiveRules:
         """Returns the exclusion rules that apply to a path, including those of related shared folders.
 
         Only the overrides of `transfer` count, or those of all transfers if it is None. With `as_proposed`,
@@ -309,10 +309,10 @@ class Choices:
             self.transfers if transfer is None else [transfer],
         )
         top, others, barred_by = manifest_names(PurePath(root).parts), [], []
-        waivers = self.paths.get(key_of(root), OwnPath()).as_proposed_by(proposer).waived
+        waivers = self.paths.get(hashed_key(root), SharedPathRecord()).with_pending_rules_of(proposer).waived
         waived = [bar for holder, bar in waivers if holder in holders]
         for other_root, path in self._related_to(root).items():
-            rules, other, patterns = path.as_proposed_by(proposer).rules, _folded(other_root), []
+            rules, other, patterns = path.with_pending_rules_of(proposer).rules, _folded(other_root), []
             # If a path's rules were lost, assume that they excluded everything.
             for pattern in filter(None, rules.exclude or ()) if rules else ["*"]:
                 if not SelectionRules(exclude=(pattern,)).excludes(top[len(other) :]):
@@ -321,7 +321,9 @@ class Choices:
                     barred_by.append((other_root, pattern))
             if patterns:
                 others.append((other, SelectionRules(exclude=tuple(patterns))))
-        return RulesInForce(own.hidden, own.exclude, own.skip_bad_names, top, tuple(others), tuple(barred_by))
+        return EffectiveRules(
+            own.hidden, own.exclude, own.skip_bad_names, top, tuple(others), tuple(barred_by)
+        )
 
     @cached_property
     def exclusions(self) -> frozenset[tuple[str, SelectionRules | None]]:
@@ -335,22 +337,22 @@ class Choices:
         If the download is a copy of one of the user's own links, the original folder's exclusions apply too.
         An exclusion of the whole download is ignored, since it only keeps that folder out of a share.
         """
-        link = key_of(str(manifest.uri))
+        link = hashed_key(str(manifest.uri))
         originals = [path.root for path in self.paths.values() if path.root and link in path.past_links]
         for place in (root, *originals) if manifest.is_folder else ():
-            rules = self.in_force(place, SelectionRules(exclude=tuple(self.patterns_of(place))))
+            rules = self.effective_rules(place, SelectionRules(exclude=tuple(self.patterns_of(place))))
             for file in manifest.files if rules.exclude or rules.others else ():
                 if rules.excludes(file.path):
                     return "/".join(file.path)
         return None
 
-    def _related_to(self, root: str) -> dict[str, OwnPath]:
+    def _related_to(self, root: str) -> dict[str, SharedPathRecord]:
         """Returns the records of the other shared paths that contain this path or lie inside it."""
         top, above = _folded(root), map(str, PurePath(root).parents)
         related = {
             parent: self.paths[key].located_at(parent)
             for parent in above
-            if (key := key_of(parent)) in self.paths
+            if (key := hashed_key(parent)) in self.paths
         }
         for path in self.paths.values():
             if path.root and path.root != root and not (path.rules and not path.rules.exclude):
@@ -379,49 +381,49 @@ class Choices:
             case request:
                 return request.link
 
-    def why_not_offered(self, root: str, link: str) -> str:
+    def why_not_served(self, root: str, link: str) -> str:
         """Returns the reason, in words for the user, why one of a transfer's links is not being served."""
-        if (path := self.paths.get(key_of(root))) is None or path.rules is None or path.doubted:
+        if (path := self.paths.get(hashed_key(root))) is None or path.rules is None or path.doubted:
             return "a record of exclusions has been lost to damage"
         if any(one.link == link and not one.public for one in path.links):
             return "its link was last given out as a hidden one"
         return "its link has been ended by an exclusion or a removal"
 
     @cached_property
-    def excluded_quotation(self) -> str | None:
+    def excluded_file_in_edition(self) -> str | None:
         """A file that is now excluded, but from which the last edition took a cover or metadata.
 
         While there is such a file, that edition is not served.
         """
         for listing in self.edition.listings if self.edition else ():
-            path = self.paths.get(key_of(listing.root))
+            path = self.paths.get(hashed_key(listing.root))
             for name in listing.quoted:
                 if path and path.rules and not path.doubted:
-                    rules = self.in_force(listing.root, SelectionRules(exclude=path.rules.exclude))
+                    rules = self.effective_rules(listing.root, SelectionRules(exclude=path.rules.exclude))
                     if not (rules.barred_by or rules.excludes(tuple(name.split("/")))):
                         continue
                 return os.path.join(listing.root, name)
         return None
 
     @cached_property
-    def offers(self) -> dict[tuple[str, str], Offer]:
+    def offers(self) -> dict[tuple[str, str], ServableLink]:
         """The links to serve, by path and link: each transfer's current links, and valid earlier ones."""
-        main: list[Offer] = []
-        earlier: dict[str, Offer] = {}
+        main: list[ServableLink] = []
+        earlier: dict[str, ServableLink] = {}
         shares = [one for one in self.transfers.values() if isinstance(one.request, Share)]
         paused = {root for one in shares if one.paused for root in one.roots.values()}
         for id, transfer in self.transfers.items():
             if transfer.paused or not isinstance(request := transfer.request, Share | Publish):
                 continue
             for root, link in self.main_links(transfer):
-                path = self.paths.get(key_of(root))
+                path = self.paths.get(hashed_key(root))
                 if path is None or path.rules is None or path.doubted:
                     continue
-                exclusions = self.in_force(root, SelectionRules(exclude=path.rules.exclude), id)
+                exclusions = self.effective_rules(root, SelectionRules(exclude=path.rules.exclude), id)
                 # A link that was issued for anonymous seeding is never seeded publicly, because its holders
                 # would learn this machine's address.
                 for issued in (one for one in path.links if one.public or not request.public):
-                    offer = Offer(root, issued.link, issued.document, request.public, exclusions)
+                    offer = ServableLink(root, issued.link, issued.document, request.public, exclusions)
                     if issued.link == link:
                         main.append(offer)
                     elif issued.whole and (issued.listed or isinstance(request, Share) or root not in paused):
@@ -438,7 +440,7 @@ def _folded(root: str) -> Parts:
 
 
 @lru_cache(maxsize=1 << 16)
-def key_of(root: str | Path) -> str:
+def hashed_key(root: str | Path) -> str:
     return hashlib.sha256(os.fsencode(root)).hexdigest()[:32]
 
 

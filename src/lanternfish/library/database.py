@@ -27,18 +27,18 @@ from typing import Any, get_args
 import msgspec
 
 from lanternfish import system
-from lanternfish.library.choices import LATEST, Choices, Withheld
+from lanternfish.library.choices import SINGLE_ROW_KEY, Choices, ExcludedFilesRecord
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 from lanternfish.runtime.home import FORMAT, Home
 
-NAME = "library.db"
-EXCLUSIONS_LOST = "exclusions-lost"
+DATABASE_FILE = "library.db"
+EXCLUSIONS_LOST_FILE = "exclusions-lost"
 # SQLite commits by deleting its journal file. The EXTRA setting syncs that deletion, so a power cut cannot
 # undo a commit.
-SYNCHRONOUS = "EXTRA"
+SQLITE_SYNC_MODE = "EXTRA"
 # Seconds to wait for another process's lock on the database. This is shorter than a command's wait for the
 # daemon's reply.
-BUSY_TIMEOUT = 20
+BUSY_TIMEOUT_S = 20
 
 TABLES: dict[str, type] = {table.name: get_args(table.type)[1] for table in fields(Choices)}
 # Only the daemon stores these tables. Other commands keep their own versions in memory.
@@ -60,7 +60,7 @@ class Database:
     def __init__(self, home: Home, *, for_daemon: bool = False) -> None:
         self.home = home
         self.for_daemon = for_daemon
-        self.path = home.path / NAME
+        self.path = home.path / DATABASE_FILE
         self.choices = Choices()  # The choices as last read or committed. Any thread may read this attribute.
         self.warning: str | None = None  # A message for the user, if this process found the database damaged.
         self._lock = threading.RLock()
@@ -72,7 +72,7 @@ class Database:
 
     @property
     def exclusions_lost(self) -> bool:
-        return os.path.lexists(self.home.path / EXCLUSIONS_LOST)
+        return os.path.lexists(self.home.path / EXCLUSIONS_LOST_FILE)
 
     def read(self) -> Choices:
         """Returns the latest choices, including changes that other commands have committed."""
@@ -117,7 +117,7 @@ class Database:
             with self._lock, self._connect(self.path) as connection:
                 return self._documents.get(digest) or _document(connection, digest)
         except DATABASE_ERRORS as error:
-            raise self._trouble(error) from None
+            raise self._as_os_error(error) from None
 
     def _tables(self) -> list[str]:
         return [table for table in TABLES if self.for_daemon or table not in DAEMON_TABLES]
@@ -151,7 +151,7 @@ class Database:
             # refuse to use it.
             self.home.require_format()
         if self.path.exists():
-            migration.clear_up(self.home)
+            migration.delete_old_files(self.home)
         return True
 
     @contextlib.contextmanager
@@ -165,14 +165,14 @@ class Database:
                     self._refresh(connection)
                 except DATABASE_ERRORS as error:
                     if salvaged or not self._is_damage(error):
-                        raise self._trouble(error) from None
+                        raise self._as_os_error(error) from None
                 else:
                     try:
                         yield connection
                     except DATABASE_ERRORS as error:
                         # Make the next transaction check the integrity of the whole file.
                         self._checksums = None
-                        raise self._trouble(error) from None
+                        raise self._as_os_error(error) from None
                     return
             self._salvage()
 
@@ -186,8 +186,8 @@ class Database:
             return
         tables, checksums = {}, {}
         for table in self._tables():
-            tables[table], checksums[table], sound = _read_table(connection, table)
-            if not sound:
+            tables[table], checksums[table], intact = _read_table(connection, table)
+            if not intact:
                 raise _Damaged("a record is damaged")
         self.choices, self._checksums = replace(self.choices, **tables), checksums
         self._was_read = True
@@ -196,10 +196,10 @@ class Database:
     def _connect(self, path: Path) -> Iterator[sqlite3.Connection]:
         if not os.path.lexists(path):
             raise _Damaged("the file has gone")
-        connection = system.open_database(path, timeout=BUSY_TIMEOUT, isolation_level=None)
+        connection = system.open_database(path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
         with contextlib.closing(connection):
             connection.text_factory = bytes
-            connection.execute(f"PRAGMA synchronous = {SYNCHRONOUS}")
+            connection.execute(f"PRAGMA synchronous = {SQLITE_SYNC_MODE}")
             # Overwrite deleted records, so that removed links and paths cannot be recovered from the file's
             # free pages.
             connection.execute("PRAGMA secure_delete = ON")
@@ -211,7 +211,7 @@ class Database:
         read_only = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_READONLY
         return is_damage(error) or (read_only and os.access(self.path, os.W_OK))
 
-    def _trouble(self, error: Exception) -> OSError:
+    def _as_os_error(self, error: Exception) -> OSError:
         busy = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
         advice = "Try again when the other command has finished" if busy else "See that its disk has room"
         return OSError(errno.EIO, f"{error}, so nothing was changed. {advice}", str(self.path))
@@ -231,24 +231,24 @@ class Database:
                 connection.commit()
             yield draft
         except DATABASE_ERRORS as error:
-            raise self._trouble(error) from None
+            raise self._as_os_error(error) from None
         finally:
             draft.unlink(missing_ok=True)
 
-    def _read_what_is_sound(self) -> tuple[Choices, dict[str, bytes], set[str]]:
+    def _read_intact_records(self) -> tuple[Choices, dict[str, bytes], set[str]]:
         """Returns the intact records and documents, and the names of the provably complete tables."""
         choices, documents, whole = Choices(), {}, set()
         try:
             with self._connect(self.path) as connection:
                 for table in TABLES:
-                    records, _, sound = _read_table(connection, table)
+                    records, _, intact = _read_table(connection, table)
                     getattr(choices, table).update(records)
-                    whole |= {table} if sound else set()
+                    whole |= {table} if intact else set()
                 documents = {one: text for one in choices.documents() if (text := _document(connection, one))}
         except DATABASE_ERRORS as error:
             # A temporary read error is not damage, and must not cause records to be discarded.
             if not is_damage(error):
-                raise self._trouble(error) from None
+                raise self._as_os_error(error) from None
         return choices, documents, whole
 
     def _salvage(self) -> None:
@@ -257,7 +257,7 @@ class Database:
         Safe to repeat after a crash.
         """
         with self.home.exclusive("salvage"):
-            choices, documents, whole = self._read_what_is_sound()
+            choices, documents, whole = self._read_intact_records()
             # Search the raw file for records that SQLite can no longer reach. Such a record may be out of
             # date, which is harmless only in the daemon's tables.
             for table in (table for table in DAEMON_TABLES if table not in whole and self.path.exists()):
@@ -269,18 +269,20 @@ class Database:
             # Refer to a document that does not exist, so that the loss of the excluded files' record is
             # reported later.
             if "withheld" not in whole and choices.exclusions:
-                choices.withheld[LATEST] = Withheld("lost")
+                choices.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord("lost")
             if "paths" not in whole:
                 for key, path in choices.paths.items():
                     choices.paths[key] = msgspec.structs.replace(path, doubted=True)
-                self.home.write(EXCLUSIONS_LOST, "Delete this once you have stated your exclusions again.\n")
+                self.home.write(
+                    EXCLUSIONS_LOST_FILE, "Delete this once you have stated your exclusions again.\n"
+                )
             with self._new_file(choices, documents) as draft:
                 advice = (
                     "Add again any transfer or catalogue that `list` and `catalogue list` no longer"
                     " show. No collection was touched."
                 )
                 set_aside(self.path, advice, in_place=True)
-                self.path.with_name(f"{NAME}-journal").unlink(missing_ok=True)
+                self.path.with_name(f"{DATABASE_FILE}-journal").unlink(missing_ok=True)
                 system.replace(draft, self.path)
             system.sync(self.home.path.resolve())
         self.warning = f"{self.path} was damaged, and what was sound in it has been kept. {advice}"

@@ -18,20 +18,22 @@ from msgspec.structs import replace
 from lanternfish.archive import bags
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.dublin_core import DublinCore
-from lanternfish.library.choices import Choices, Listing, OwnPath, key_of
+from lanternfish.library.choices import Choices, PublishedCollection, SharedPathRecord, hashed_key
 from lanternfish.library.requests import Description, Publish, WithRules
 from lanternfish.library.spreadsheets import read_descriptions
-from lanternfish.library.validation import absolute, readable
+from lanternfish.library.validation import absolute_path, readable_path
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL, STAGING_FOLDER, EntryKind
 from lanternfish.store.selection import is_hidden
 
 # Unless the user names another file, a collection's cover is the first of these files that it contains.
-USUAL_COVERS = [f"{top}cover.{kind}" for top in ("", "data/") for kind in ("jpg", "jpeg", "png", "webp")]
+DEFAULT_COVER_FILES = [
+    f"{top}cover.{kind}" for top in ("", "data/") for kind in ("jpg", "jpeg", "png", "webp")
+]
 
 
-class Entry(NamedTuple):
+class CollectionMetadata(NamedTuple):
     """The metadata and cover that a new catalogue edition will give for one collection."""
 
     typed: Description
@@ -40,7 +42,7 @@ class Entry(NamedTuple):
     quoted: tuple[str, ...]  # The files in the collection from which the metadata or the cover are taken.
 
 
-def expanded(request: Publish, choices: Choices) -> Publish:
+def expand_publish_request(request: Publish, choices: Choices) -> Publish:
     """Expands a request's `keep`, `subfolders`, `without` and `csv` into `paths` and `descriptions`.
 
     A folder that is reachable by several paths, through symbolic links, is listed once, under the first path.
@@ -49,9 +51,9 @@ def expanded(request: Publish, choices: Choices) -> Publish:
     unsigned = _unsigned_request(request, choices)
     # A collection that the last request left out stays out, even if that request failed.
     kept = [path for path in listed if request.keep and (not unsigned or path in unsigned.paths)]
-    inner = [path for folder in request.subfolders for path in _subfolders(readable(folder), listed)]
+    inner = [path for folder in request.subfolders for path in _subfolders(readable_path(folder), listed)]
     by_root: dict[Path, str] = {}
-    for path in *kept, *map(absolute, request.paths), *inner:
+    for path in *kept, *map(absolute_path, request.paths), *inner:
         by_root.setdefault(_root_of(path), path)
     known = {*by_root, *map(_root_of, listed if request.keep else ())}
     by_root = {root: by_root[root] for root in _without(request.without, by_root, known)}
@@ -95,7 +97,7 @@ def expanded(request: Publish, choices: Choices) -> Publish:
 
 
 def _root_of(path: str) -> Path:
-    return LOCAL.resolve(Path(absolute(path)))
+    return LOCAL.resolve(Path(absolute_path(path)))
 
 
 def _unsigned_request(request: Publish, choices: Choices) -> Publish | None:
@@ -145,7 +147,7 @@ def _as_description(stated: str | Description) -> Description:
     return Description(description=stated) if isinstance(stated, str) else stated
 
 
-class Describer:
+class MetadataResolver:
     """Assembles the metadata for each path of a publish request, from the request and earlier editions."""
 
     def __init__(self, request: Publish, choices: Choices, last: Catalogue | None) -> None:
@@ -164,13 +166,13 @@ class Describer:
         self._moved = {item.name: item for item in gone if names[item.name] == 1}
         self._typed = {listing.link: listing.typed for listing in self._listings.values()}
 
-    def last_of(self, path: str) -> tuple[Listing | None, CatalogueEntry | None]:
+    def last_of(self, path: str) -> tuple[PublishedCollection | None, CatalogueEntry | None]:
         listing = self._listings.get(path)
         return listing, self._items.get(listing.link) if listing else self._moved.get(PurePath(path).name)
 
     def describe(
         self, path: str, files: Collection[str], size: int, read: Callable[[str, int], bytes]
-    ) -> Entry:
+    ) -> CollectionMetadata:
         """Returns the metadata and cover for one path.
 
         `files` lists the shared files, which total `size` bytes. `read` returns one, up to a size limit.
@@ -179,7 +181,7 @@ class Describer:
         bagged = bags.read_metadata(read) if bags.INFO in files else DublinCore()
         typed = stated.over(self._typed_before(path, stated, bagged, size))
         spellings = {_folded(name): name for name in files}
-        wanted = USUAL_COVERS if typed.cover is None else [typed.cover]
+        wanted = DEFAULT_COVER_FILES if typed.cover is None else [typed.cover]
         cover = next(filter(None, (spellings.get(_folded(name)) for name in wanted)), None)
         if stated.cover and not cover:
             raise Refused(
@@ -187,11 +189,11 @@ class Describer:
                 " that are shared. Choose one that is."
             )
         quoted = [bags.INFO] * bool(bagged.stated().keys() - typed.stated().keys()) + [cover or ""]
-        return Entry(typed, typed.over(bagged).bounded(), cover, tuple(filter(None, quoted)))
+        return CollectionMetadata(typed, typed.over(bagged).bounded(), cover, tuple(filter(None, quoted)))
 
     def _typed_before(self, path: str, stated: Description, bagged: DublinCore, size: int) -> Description:
         listing, item = self.last_of(path)
-        own = self._paths.get(key_of(LOCAL.resolve(Path(path))), OwnPath()).typed
+        own = self._paths.get(hashed_key(LOCAL.resolve(Path(path))), SharedPathRecord()).typed
         typed = listing.typed if listing else own or (self._typed.get(item.link) if item else None)
         if typed or not item:
             return typed or Description()

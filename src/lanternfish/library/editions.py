@@ -15,8 +15,14 @@ from lanternfish.archive.catalogue import (
 from lanternfish.archive.covers import MAX_COVER_BYTES, MAX_PICTURE_BYTES, MAX_TOTAL_COVER_BYTES, make_cover
 from lanternfish.archive.publisher import EditionFile, sign_edition
 from lanternfish.library import links
-from lanternfish.library.choices import LATEST, Edition, Listing, Transfer, key_of
-from lanternfish.library.descriptions import Describer, Entry
+from lanternfish.library.choices import (
+    SINGLE_ROW_KEY,
+    PublishedCollection,
+    PublishedEdition,
+    Transfer,
+    hashed_key,
+)
+from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
 from lanternfish.library.keys import has_key, signer_of
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish, visibility_of
@@ -26,11 +32,11 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
 
 
-class Draft(NamedTuple):
+class UnsignedEdition(NamedTuple):
     """A catalogue edition that has been assembled but not yet signed."""
 
     catalogue: Catalogue
-    entries: dict[str, Entry]  # The metadata of each listed collection, by path.
+    entries: dict[str, CollectionMetadata]  # The metadata of each listed collection, by path.
 
 
 def last_catalogue(library: Library) -> Catalogue | None:
@@ -45,13 +51,15 @@ def require_title(library: Library) -> Catalogue:
     return last
 
 
-def draft_edition(library: Library, request: Publish, readings: dict[str, links.Reading]) -> Draft:
+def draft_edition(
+    library: Library, request: Publish, readings: dict[str, links.ScannedPath]
+) -> UnsignedEdition:
     """Assembles an unsigned edition from the hashed paths in `readings`, without changing anything.
 
     This is slow, because it makes the cover images.
     """
     last = last_catalogue(library)
-    describer = Describer(request, library.database.read(), last)
+    describer = MetadataResolver(request, library.database.read(), last)
     entries = {
         path: describer.describe(
             path, _names(one.shared_path), one.shared_path.manifest.total_bytes, one.shared_path.content_of
@@ -69,15 +77,17 @@ def draft_edition(library: Library, request: Publish, readings: dict[str, links.
         items[item.link] = item
     listed = sorted(items.values(), key=lambda item: (item.name, item.link))
     publisher = (last.publisher if last else "") if request.publisher is None else request.publisher
-    return Draft(Catalogue(request.title or require_title(library).title, publisher, tuple(listed)), entries)
+    return UnsignedEdition(
+        Catalogue(request.title or require_title(library).title, publisher, tuple(listed)), entries
+    )
 
 
-def answer_publish(
+def commit_publish(
     library: Library,
     id: str,
     transfer: Transfer,
-    readings: dict[str, links.Reading],
-    edition: Draft,
+    readings: dict[str, links.ScannedPath],
+    edition: UnsignedEdition,
     unix_time: float,
 ) -> None:
     signer, subscriptions, catalogue = (
@@ -88,16 +98,18 @@ def answer_publish(
     known = subscriptions.get(signer.uri)
     content = catalogue.encode()
     pointer = sign_edition(signer, content, known.newest if known else None, unix_time)
-    with links.answering(library, id, transfer, *readings.values()) as draft:
+    with links.completing_request(library, id, transfer, *readings.values()) as draft:
         listings = []
         for path, reading in readings.items():
             link, entry = links.issue(library, draft, id, reading), edition.entries[path]
-            key = key_of(reading.root)
+            key = hashed_key(reading.root)
             draft.paths[key] = replace(draft.paths[key], typed=entry.typed)
-            listings.append(Listing(path, reading.root, link, entry.typed, entry.cover, entry.quoted))
+            listings.append(
+                PublishedCollection(path, reading.root, link, entry.typed, entry.cover, entry.quoted)
+            )
         document = library.database.add_document(content)
         size = sum(item.bytes for item in catalogue.collections)
-        draft.editions[LATEST] = Edition(
+        draft.editions[SINGLE_ROW_KEY] = PublishedEdition(
             str(signer.uri),
             pointer.encode(),
             document,
@@ -110,7 +122,7 @@ def answer_publish(
         subscriptions.see_in(draft, pointer, catalogue)
 
 
-def open_edition(library: Library, edition: Edition) -> tuple[EditionFile, Catalogue]:
+def open_edition(library: Library, edition: PublishedEdition) -> tuple[EditionFile, Catalogue]:
     if not (content := library.database.document(edition.document)):
         raise Refused("The home's record of its last edition is damaged. Publish it again.")
     return EditionFile(content), Catalogue.decode(content)
@@ -120,7 +132,9 @@ def _names(shared_path: SharedPath) -> list[str]:
     return ["/".join(file.path) for file in shared_path.manifest.files]
 
 
-def _cover(path: str, shared_path: SharedPath, entry: Entry, describer: Describer, room: int) -> bytes | None:
+def _cover(
+    path: str, shared_path: SharedPath, entry: CollectionMetadata, describer: MetadataResolver, room: int
+) -> bytes | None:
     """Makes a collection's cover image, or reuses the previous edition's.
 
     An unreadable picture is an error if the user chose it, but is ignored if it merely has a default cover
@@ -143,7 +157,9 @@ def _cover(path: str, shared_path: SharedPath, entry: Entry, describer: Describe
         ) from None
 
 
-def _item(shared_path: SharedPath, entry: Entry, cover: bytes | None, room: int) -> CatalogueEntry:
+def _item(
+    shared_path: SharedPath, entry: CollectionMetadata, cover: bytes | None, room: int
+) -> CatalogueEntry:
     """Builds a collection's catalogue entry, listing as many file names as fit in `room` bytes."""
     manifest, names = shared_path.manifest, []
     for name in _names(shared_path):

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 
 from lanternfish.archive.invitation import MAX_TEXT_CHARACTERS, PREFIX, Invitation
 from lanternfish.directory import Network
-from lanternfish.library.choices import LATEST
-from lanternfish.library.library import Library, follow_in
-from lanternfish.library.validation import refusing, sentence
+from lanternfish.library.choices import SINGLE_ROW_KEY
+from lanternfish.library.library import Library, add_subscription
+from lanternfish.library.validation import errors_as_refusals, sentence
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.network_file import NETWORK_FILE, known_network
 
-OTHER_NETWORK = (
+OTHER_NETWORK_MESSAGE = (
     "This invitation is to another network than the one that you have joined, so nothing was changed."
     " Use another home for it, or stop Lanternfish and run `lanternfish join --leave-network`."
 )
@@ -35,7 +35,7 @@ def parse_invitation(text: str) -> Invitation:
 def open_invitation(link_or_path: str | os.PathLike[str]) -> Invitation:
     if isinstance(link_or_path, str) and PREFIX in link_or_path.lower():
         return parse_invitation(link_or_path)
-    with refusing(), open(Path(link_or_path), encoding="utf-8", errors="replace") as file:
+    with errors_as_refusals(), open(Path(link_or_path), encoding="utf-8", errors="replace") as file:
         return parse_invitation(file.read(MAX_TEXT_CHARACTERS + 1))
 
 
@@ -51,20 +51,22 @@ def join(
     path = home.path / NETWORK_FILE
     written, before = False, None
     try:
-        with refusing(), library.database.transaction() as draft:
+        with errors_as_refusals(), library.database.transaction() as draft:
             current = known_network(home)
             if {current, running_on} - {None, network} and not leave:
-                raise Refused(OTHER_NETWORK)
+                raise Refused(OTHER_NETWORK_MESSAGE)
             for uri in invitation.catalogues:
-                follow_in(draft, str(uri))
+                add_subscription(draft, str(uri))
             # A later invitation to the same network may add catalogues, but it does not rename the network.
             if not (settings := draft.current_settings).name_of(network.digest) and invitation.name:
-                draft.settings[LATEST] = replace(settings, invited_by=(network.digest, invitation.name))
+                draft.settings[SINGLE_ROW_KEY] = replace(
+                    settings, invited_by=(network.digest, invitation.name)
+                )
             if current != network or not path.exists():
                 written, before = True, current if path.exists() else None
                 home.write(NETWORK_FILE, network.to_toml())
     except Refused:
         if written:
-            with refusing():
+            with errors_as_refusals():
                 home.write(NETWORK_FILE, before.to_toml()) if before else home.forget(NETWORK_FILE)
         raise

@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, generation_of
 from lanternfish.archive.signer import ENCODED_SIZE, CatalogueSigner
-from lanternfish.library.choices import LATEST, Edition
+from lanternfish.library.choices import SINGLE_ROW_KEY, PublishedEdition
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import BackUpKey
 from lanternfish.library.subscriptions import Subscriptions
-from lanternfish.library.validation import absolute, refusing
+from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import SECRET_BYTES, Home
@@ -27,8 +27,8 @@ from lanternfish.store.selection import Selection
 from lanternfish.wire import Malformed
 from lanternfish.wire.stamps import STAMP_FILE
 
-ROLE = "catalogue"
-WORKING = "catalogue-working.key"
+KEY_NAME = "catalogue"
+WORKING_KEY_FILE = "catalogue-working.key"
 # The possible sizes in bytes of a key file: a hexadecimal key, followed by a line ending of up to two bytes.
 _KEY_FILE_SIZES = {2 * size + ending for size in (SECRET_BYTES, ENCODED_SIZE) for ending in range(3)}
 
@@ -37,29 +37,31 @@ _HOME_FILES = {(name,) for name in ("library.db", "user.db", "relay.key", "direc
 
 
 def has_key(home: Home) -> bool:
-    return any((home.path / name).exists() for name in (WORKING, f"{ROLE}.key"))
+    return any((home.path / name).exists() for name in (WORKING_KEY_FILE, f"{KEY_NAME}.key"))
 
 
 def signer_of(home: Home) -> CatalogueSigner:
     """Returns the signer of the user's catalogue. If the home has no key, a new one is generated."""
-    if not (home.path / WORKING).exists():
-        return CatalogueSigner.from_master_key(home.secret(ROLE))
+    if not (home.path / WORKING_KEY_FILE).exists():
+        return CatalogueSigner.from_master_key(home.secret(KEY_NAME))
     if signer := _working(home):
         return signer
-    raise Refused(f"{home.path / WORKING} is damaged. Make another with `lanternfish catalogue rekey`.")
+    raise Refused(
+        f"{home.path / WORKING_KEY_FILE} is damaged. Make another with `lanternfish catalogue rekey`."
+    )
 
 
-def require_key_of_edition(home: Home, edition: Edition | None) -> None:
+def require_key_of_edition(home: Home, edition: PublishedEdition | None) -> None:
     """Refuses to publish with a missing or damaged key, which would begin a new catalogue in silence."""
     if edition and not (has_key(home) and str(signer_of(home).uri) == edition.link):
         raise Refused(
-            f"This home has lost its catalogue's key, or has a different one. Move any {ROLE}.key or"
-            f" {WORKING} out of {home.path}, and give your backup to `lanternfish catalogue rekey`. To begin"
-            " a new catalogue, use another home"
+            f"This home has lost its catalogue's key, or has a different one. Move any {KEY_NAME}.key or"
+            f" {WORKING_KEY_FILE} out of {home.path}, and give your backup to `lanternfish catalogue rekey`."
+            " To begin a new catalogue, use another home"
         )
 
 
-def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
+def refuse_to_share_secrets(home: Home, root: Path, selection: Selection) -> None:
     """Raises Refused if the files to share include a Lanternfish home or a catalogue's secret key."""
     for parts in selection.files:
         if parts[-1:] in _HOME_FILES and (*parts[:-1], STAMP_FILE) in selection.files:
@@ -72,7 +74,7 @@ def refuse_to_give_out(home: Home, root: Path, selection: Selection) -> None:
     ]
     # Recognise a key by its file name too, because a new computer has no key yet to compare it with.
     for path in likely:
-        if any(map(path.match, ("lanternfish-*.key", f"{ROLE}.key", WORKING))):
+        if any(map(path.match, ("lanternfish-*.key", f"{KEY_NAME}.key", WORKING_KEY_FILE))):
             raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
     if not (likely and has_key(home)):
         return
@@ -89,23 +91,23 @@ def describe_key(library: Library) -> dict[str, Any] | None:
         return None
     uri, backup = signer_of(home).uri, library.database.read().current_settings.key_backup
     backup = backup if backup and Path(backup).name == _backup_name(uri) else None
-    needs_backup = not backup and (home.path / f"{ROLE}.key").exists()
+    needs_backup = not backup and (home.path / f"{KEY_NAME}.key").exists()
     return {"link": str(uri), "fingerprint": uri.fingerprint, "backup": backup, "needs_backup": needs_backup}
 
 
 def back_up_key(library: Library, request: BackUpKey) -> dict[str, Any] | None:
     """Copies the master key into a folder that is not shared, and records the backup's location."""
-    home, folder = library.home, Path(absolute(request.folder)).resolve()
-    if not (home.path / f"{ROLE}.key").exists():
+    home, folder = library.home, Path(absolute_path(request.folder)).resolve()
+    if not (home.path / f"{KEY_NAME}.key").exists():
         why = (
             "was moved out of it by `catalogue rekey`" if has_key(home) else "is made when you first publish"
         )
         raise Refused(f"This home has no key to back up. The catalogue's key {why}.")
     if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
         raise Refused("Choose a folder outside Lanternfish's own, ideally on a disk that you can lock away.")
-    secret = home.secret(ROLE)
+    secret = home.secret(KEY_NAME)
     backup = folder / _backup_name(CatalogueUri.of(secret))
-    with refusing(), library.database.transaction() as draft:
+    with errors_as_refusals(), library.database.transaction() as draft:
         for root in (path.root for path in draft.paths.values()):
             if root and folder.is_relative_to(root):
                 raise Refused(
@@ -120,7 +122,7 @@ def back_up_key(library: Library, request: BackUpKey) -> dict[str, Any] | None:
         LOCAL.sync(folder)
         if _read_hex(backup) != secret:
             raise Refused(f"{shown(backup)} exists, and is not this catalogue's key. Choose another folder.")
-        draft.settings[LATEST] = replace(draft.current_settings, key_backup=str(backup))
+        draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, key_backup=str(backup))
     return describe_key(library)
 
 
@@ -138,26 +140,26 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
     for root in (one.root for one in Database(home).read().paths.values() if one.links):
         if root and path.resolve().is_relative_to(root):
             raise Refused(f"You have shared {shown(root)}, so a key in it may be fetched. Keep it elsewhere.")
-    at_home = home.path / f"{ROLE}.key"
+    at_home = home.path / f"{KEY_NAME}.key"
     current = _working(home) or (
-        CatalogueSigner.from_master_key(home.secret(ROLE)) if at_home.exists() else None
+        CatalogueSigner.from_master_key(home.secret(KEY_NAME)) if at_home.exists() else None
     )
     if not path.exists():
         if not at_home.exists():
             raise Refused(f"{path} does not exist, and this home has no master key to move there.")
         system.create_private(path)
-        path.write_text(home.secret(ROLE).hex() + "\n")
-    lasting = _read_hex(path)
-    if len(lasting) != SECRET_BYTES or (current and current.uri != CatalogueUri.of(lasting)):
+        path.write_text(home.secret(KEY_NAME).hex() + "\n")
+    master_key = _read_hex(path)
+    if len(master_key) != SECRET_BYTES or (current and current.uri != CatalogueUri.of(master_key)):
         raise Refused(f"{path} is not the master key of this home's catalogue. Name the file that is.")
-    known = subscriptions.get(CatalogueUri.of(lasting))
+    known = subscriptions.get(CatalogueUri.of(master_key))
     last = max(current.generation if current else 0, generation_of(known.newest.version) if known else 0)
-    signer = CatalogueSigner.certify_working_key(lasting, os.urandom(SECRET_BYTES), last, unix_time)
-    leaving = at_home.exists() and home.secret(ROLE) == lasting
+    signer = CatalogueSigner.certify_working_key(master_key, os.urandom(SECRET_BYTES), last, unix_time)
+    leaving = at_home.exists() and home.secret(KEY_NAME) == master_key
     if leaving:
         LOCAL.sync(path.resolve())
         LOCAL.sync(path.resolve().parent)
-    home.write(WORKING, signer.encode().hex() + "\n")
+    home.write(WORKING_KEY_FILE, signer.encode().hex() + "\n")
     if leaving:
         at_home.unlink()
     return signer.uri
@@ -165,7 +167,7 @@ def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time:
 
 def _working(home: Home) -> CatalogueSigner | None:
     with contextlib.suppress(FileNotFoundError, Malformed):
-        return CatalogueSigner.decode(_read_hex(home.path / WORKING))
+        return CatalogueSigner.decode(_read_hex(home.path / WORKING_KEY_FILE))
     return None
 
 

@@ -17,18 +17,18 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.library.choices import (
+    CheckSchedule,
     Choices,
-    Followed,
-    OwnPath,
-    Proposal,
+    EffectiveRules,
+    PendingRules,
     ResumeData,
-    RulesInForce,
-    Schedule,
+    SharedPathRecord,
+    SubscriptionRecord,
     Transfer,
-    key_of,
+    hashed_key,
     stricter,
 )
-from lanternfish.library.database import EXCLUSIONS_LOST, Database
+from lanternfish.library.database import EXCLUSIONS_LOST_FILE, Database
 from lanternfish.library.requests import (
     Choose,
     Get,
@@ -47,8 +47,15 @@ from lanternfish.library.requests import (
     rules_by_path,
     visibility_of,
 )
-from lanternfish.library.roles import MIXED_SHARES, Roles, roles_of
-from lanternfish.library.validation import absolute, catalogue_link, readable, refusing, sentence, share_link
+from lanternfish.library.roles import MIXED_SHARES_MESSAGE, RoleLocks, roles_of
+from lanternfish.library.validation import (
+    absolute_path,
+    catalogue_link,
+    errors_as_refusals,
+    readable_path,
+    sentence,
+    share_link,
+)
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.runtime.disks import missing_disk_message
 from lanternfish.runtime.errors import Refused, describe_os_error
@@ -66,18 +73,18 @@ from lanternfish.store.exclusions import resolve_exclusions
 from lanternfish.store.hashes import HashesByPath
 
 if TYPE_CHECKING:
-    from lanternfish.library.review import Review
+    from lanternfish.library.review import SharingReview
 
-NO_SUCH_TRANSFER = "There is no such collection. Give an id or name that `list` shows."
+NO_SUCH_TRANSFER_MESSAGE = "There is no such collection. Give an id or name that `list` shows."
 
 # The most overrides of outer folders' exclusions that are stored for one path. Each command that runs without
 # the daemon leaves its own, and the oldest are dropped.
-MAX_WAIVERS = 64
+MAX_EXCLUSION_OVERRIDES = 64
 
 # A file that reserves disk space for the database. If a download fills the home's disk, this file is deleted
 # to make room for the request that pauses or discards the download.
-RESERVE = "library.reserve"
-RESERVE_SIZE = 128 << 10
+DISK_RESERVE_FILE = "library.reserve"
+DISK_RESERVE_BYTES = 128 << 10
 
 
 def new_id(taken: Collection[str]) -> str:
@@ -94,7 +101,7 @@ def is_staged(request: Get) -> bool:
     ).exists()
 
 
-def refuse_if_barred(root: str, rules: RulesInForce) -> None:
+def refuse_if_excluded_by_parent(root: str, rules: EffectiveRules) -> None:
     """Raises Refused if the whole path is covered by an exclusion of a shared folder that contains it."""
     for outer, pattern in rules.barred_by:
         raise Refused(
@@ -103,8 +110,8 @@ def refuse_if_barred(root: str, rules: RulesInForce) -> None:
         )
 
 
-def follow_in(draft: Choices, link: str) -> None:
-    followed = draft.catalogues.get(link, Followed())
+def add_subscription(draft: Choices, link: str) -> None:
+    followed = draft.catalogues.get(link, SubscriptionRecord())
     draft.catalogues[link] = replace(followed, awaited=followed.document is None)
 
 
@@ -117,7 +124,7 @@ class Library:
     def __init__(self, home: Home, *, for_daemon: bool = False) -> None:
         self.home = home
         self.database = Database(home, for_daemon=for_daemon)
-        self.roles = Roles(home)
+        self.roles = RoleLocks(home)
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`
         # writes it to the database.
         self.resume_data = dict(self.database.read().resume_data) if for_daemon else {}
@@ -133,7 +140,7 @@ class Library:
 
         A request for a transfer that exists already resumes that transfer, and adds any newly selected files.
         """
-        with refusing(), contextlib.ExitStack() as stack:
+        with errors_as_refusals(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
             review = self._require_shareable(validated) if any(one.roots for one in validated) else None
             stack.callback(self.roles.claim(*(role for one in validated for role in roles_of(one.request))))
@@ -144,7 +151,7 @@ class Library:
                     validated = review.commit(self.database, draft, validated)
                 return [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
 
-    def review(self, *requests: Share | Publish) -> "Review":
+    def review(self, *requests: Share | Publish) -> "SharingReview":
         """Works out which files these requests would share if committed together, without committing them."""
         # Imported here, so that downloads, which need no review, start faster.
         from lanternfish.library.review import review
@@ -176,9 +183,13 @@ class Library:
         known = self.database.choices.transfers.get(request.id)
         get = known.request if known and isinstance(request, Resume) else None
         staged = not isinstance(get, Get) or is_staged(get)
-        with refusing(), self._using_reserve(), self.database.transaction(transfers_only=True) as draft:
+        with (
+            errors_as_refusals(),
+            self._using_reserve(),
+            self.database.transaction(transfers_only=True) as draft,
+        ):
             if (transfer := draft.transfers.get(request.id)) is None:
-                raise Refused(NO_SUCH_TRANSFER)
+                raise Refused(NO_SUCH_TRANSFER_MESSAGE)
             match request, transfer.request:
                 case Pause(), _:
                     transfer = replace(transfer, paused=True)
@@ -198,9 +209,9 @@ class Library:
 
     def schedule(self, request: Verify) -> None:
         """Stores a schedule of fixity checks. Without `every`, it adds one check and keeps the schedule."""
-        with refusing(), self.database.transaction(transfers_only=True) as draft:
+        with errors_as_refusals(), self.database.transaction(transfers_only=True) as draft:
             for path in request.paths:
-                old = draft.schedules.pop(path, Schedule())
+                old = draft.schedules.pop(path, CheckSchedule())
                 if request.every is None:
                     draft.schedules[path] = replace(old, at_once=request.options, asked=old.asked + 1)
                 elif request.every:
@@ -208,9 +219,9 @@ class Library:
 
     def follow(self, request: Subscribe | Unsubscribe) -> None:
         link = catalogue_link(request.link)
-        with refusing(), self.database.transaction() as draft:
+        with errors_as_refusals(), self.database.transaction() as draft:
             if isinstance(request, Subscribe):
-                follow_in(draft, link)
+                add_subscription(draft, link)
             elif any(draft.link_of(transfer) == link for transfer in draft.transfers.values()):
                 raise Refused(
                     "This home publishes or mirrors that catalogue. Remove that transfer first, and"
@@ -221,7 +232,7 @@ class Library:
 
     # Tasks call the next three methods to update a stored request as they carry it out.
 
-    def settle_patterns(
+    def replace_patterns_with_files(
         self, id: str, patterns: Collection[str], files: Sequence[int], refusal: str | None = None
     ) -> None:
         """Replaces a download's `--only` patterns with the indexes of the files that they match.
@@ -237,7 +248,7 @@ class Library:
                     refusal=refusal or transfer.refusal,
                 )
 
-    def settle_update(self, id: str, round: int, superseded: Collection[str]) -> None:
+    def finish_update(self, id: str, round: int, superseded: Collection[str]) -> None:
         """Records that a new edition has been saved, and removes the replaced editions' transfers."""
         with self.database.transaction(transfers_only=True) as draft:
             if (transfer := draft.transfers.get(id)) and transfer.round == round:
@@ -246,7 +257,7 @@ class Library:
             for other in draft.transfers.keys() & superseded:
                 self._remove(draft, other, ())
 
-    def settle_check(self, path: str, made: Schedule) -> None:
+    def finish_check(self, path: str, made: CheckSchedule) -> None:
         with self.database.transaction(transfers_only=True) as draft:
             if (schedule := draft.schedules.get(path)) and schedule.asked == made.asked:
                 draft.schedules[path] = replace(schedule, at_once=None)
@@ -272,11 +283,13 @@ class Library:
 
         Raises Refused if the stored rules may have been lost and the request states no exclusions.
         """
-        path = choices.paths.get(key_of(root))
+        path = choices.paths.get(hashed_key(root))
         known = path.located_at(root).rules if path else UNCHANGED_RULES
         is_doubted = (path is None or path.doubted) and self.database.exclusions_lost
         if (known is None or is_doubted) and not asked.exclude:
-            way_out = f". To end this caution, delete {self.home.path / EXCLUSIONS_LOST}" if known else ""
+            way_out = (
+                f". To end this caution, delete {self.home.path / EXCLUSIONS_LOST_FILE}" if known else ""
+            )
             raise Refused(
                 f"The record of what is excluded from {shown(root)} may have been lost to damage, so nothing"
                 f" in it is shared. Share it with every --exclude that it needs, or --exclude '' for"
@@ -284,10 +297,12 @@ class Library:
             )
         return asked.over(known or UNCHANGED_RULES)
 
-    def proposed_rules(self, choices: Choices, id: str, root: str) -> RulesInForce:
+    def proposed_rules(self, choices: Choices, id: str, root: str) -> EffectiveRules:
         """Returns the rules with which a transfer's path is scanned, including its pending rule changes."""
-        own, path = self.rules_for(choices, root), choices.paths.get(key_of(root))
-        return choices.in_force(root, (path and path.as_proposed_by(id).rules) or own, id, as_proposed=True)
+        own, path = self.rules_for(choices, root), choices.paths.get(hashed_key(root))
+        return choices.effective_rules(
+            root, (path and path.with_pending_rules_of(id).rules) or own, id, as_proposed=True
+        )
 
     def _follow_moves(self, names: Collection[str]) -> None:
         """Copies a shared path's exclusions and links to its new target, if a symbolic link now redirects it.
@@ -299,9 +314,9 @@ class Library:
                 continue
             if (place := str(LOCAL.resolve(Path(path.root)))) not in (path.root, path.moved_to):
                 with self.database.transaction() as draft:
-                    new = draft.paths.get(key_of(place), replace(path, waived=()))
+                    new = draft.paths.get(hashed_key(place), replace(path, waived=()))
                     rules = new.rules and stricter(new.located_at(place).rules or new.rules, path.rules)
-                    draft.paths[key_of(place)] = replace(
+                    draft.paths[hashed_key(place)] = replace(
                         new, root=place, rules=rules, proposal=None, moved_to=None
                     )
                     draft.paths[key] = replace(draft.paths[key], moved_to=place)
@@ -316,12 +331,12 @@ class Library:
             key for key, one in known.items() if not (one.root or (one.rules and not one.rules.exclude))
         }:
             folders = (folder for folder, _, _ in os.walk(root))
-            if found := [folder for folder in folders if key_of(folder) in keys]:
+            if found := [folder for folder in folders if hashed_key(folder) in keys]:
                 with self.database.transaction() as draft:
                     for folder in found:
-                        draft.paths[key_of(folder)] = draft.paths.get(key_of(folder), OwnPath()).located_at(
-                            folder
-                        )
+                        draft.paths[hashed_key(folder)] = draft.paths.get(
+                            hashed_key(folder), SharedPathRecord()
+                        ).located_at(folder)
 
     def resolve(
         self, paths: Sequence[str], asked: SelectionRules, cwd: Path | None = None
@@ -329,7 +344,7 @@ class Library:
         """Converts typed exclusions into rules for each path. Refuses an exclusion that matches nothing."""
         if not asked.exclude:
             return dict.fromkeys(paths, asked)
-        with refusing():
+        with errors_as_refusals():
             choices = self.database.read()
             remembered = {Path(path): choices.patterns_of(str(LOCAL.resolve(Path(path)))) for path in paths}
             patterns = resolve_exclusions([*map(Path, paths)], asked.exclude, cwd=cwd, remembered=remembered)
@@ -342,9 +357,11 @@ class Library:
             case Get():
                 return Transfer(self._validated_get(request))
             case Mirror():
-                return Transfer(replace(request, link=catalogue_link(request.link), to=absolute(request.to)))
+                return Transfer(
+                    replace(request, link=catalogue_link(request.link), to=absolute_path(request.to))
+                )
             case Share():
-                request = replace(request, path=readable(request.path))
+                request = replace(request, path=readable_path(request.path))
                 if not request.exclude_as_is:
                     rules = self.resolve([request.path], request.rules)[request.path]
                     request = replace(request, exclude=rules.exclude)
@@ -354,7 +371,7 @@ class Library:
 
     def _validated_get(self, request: Get) -> Get:
         files = (request.files or []) if request.only else request.files
-        request = replace(request, link=share_link(request.link), to=absolute(request.to), files=files)
+        request = replace(request, link=share_link(request.link), to=absolute_path(request.to), files=files)
         if request.seed:  # Exclusions also apply to a download that is seeded, so load the latest ones.
             self.refresh()
         # Only the daemon checks the destination in advance. A command that runs by itself meets the same
@@ -374,8 +391,8 @@ class Library:
         # Imported here, so that downloads start faster.
         from lanternfish.library import descriptions, editions, keys
 
-        request = descriptions.expanded(request, self.database.read())
-        if not (paths := [*map(readable, request.paths)]):
+        request = descriptions.expand_publish_request(request, self.database.read())
+        if not (paths := [*map(readable_path, request.paths)]):
             raise Refused("A catalogue must list something. Give the path of a file or folder.")
         keys.require_key_of_edition(self.home, self.database.choices.edition)
         if not request.title:
@@ -393,11 +410,11 @@ class Library:
         choices = {path: WithRules(**dataclasses.asdict(rules)) for path, rules in asked.items()}
         return replace(request, choices=choices, **dataclasses.asdict(UNCHANGED_RULES))
 
-    def _require_shareable(self, transfers: Sequence[Transfer]) -> "Review":
+    def _require_shareable(self, transfers: Sequence[Transfer]) -> "SharingReview":
         """Raises Refused if any path cannot be shared, or if possibly private files need confirmation."""
         requests = [one.request for one in transfers if isinstance(one.request, Share | Publish)]
         review = self.review(*requests)
-        if faults := [survey.fault for survey in review.surveys.values() if survey.fault]:
+        if faults := [selected.fault for selected in review.selections.values() if selected.fault]:
             raise Refused(". ".join(fault.removesuffix(".") for fault in faults))
         if review.question and all(request.confirm != review.question.code for request in requests):
             raise review.question.refusal()
@@ -411,7 +428,7 @@ class Library:
         if not self.database.for_daemon and "public" in map(visibility_of, requests):
             stored = Database(self.home, for_daemon=True).read() if self.database.path.exists() else Choices()
             if any(visibility_of(transfer.request) == "hidden" for transfer in stored.transfers.values()):
-                raise Refused(MIXED_SHARES.format("hidden"))
+                raise Refused(MIXED_SHARES_MESSAGE.format("hidden"))
 
     # Methods that apply a validated request inside the transaction.
 
@@ -421,7 +438,7 @@ class Library:
             new = replace(new, follows=draft.edition.number)
         for other in draft.transfers.values():
             if {visibility_of(request), theirs := visibility_of(other.request)} == {"public", "hidden"}:
-                raise Refused(MIXED_SHARES.format(theirs))
+                raise Refused(MIXED_SHARES_MESSAGE.format(theirs))
         if (id := _same_as(draft, request)) is None:
             id = new_id(draft.transfers)
             if isinstance(request, Get):
@@ -465,7 +482,7 @@ class Library:
 
     def _propose_all(self, draft: Choices, id: str, transfer: Transfer) -> None:
         assert isinstance(transfer.request, Share | Publish)
-        draft.drop_proposals(id)
+        draft.drop_pending_rules(id)
         stated = {transfer.roots[path]: asked for path, asked in rules_by_path(transfer.request).items()}
         # Process outer folders first, so that an inner path can override their exclusions.
         for root in sorted(stated):
@@ -479,21 +496,23 @@ class Library:
         """
         wanted = self.rules_for(draft, root, asked)
         path = replace(
-            draft.paths.get(key_of(root), OwnPath()).located_at(root), proposal=None, doubted=False
+            draft.paths.get(hashed_key(root), SharedPathRecord()).located_at(root),
+            proposal=None,
+            doubted=False,
         )
         earlier = (path.rules and path.rules.exclude) or ()
-        draft.drop_waivers({(root, pattern) for pattern in wanted.exclude or () if pattern not in earlier})
-        bars = draft.in_force(root, wanted, id).barred_by if asked.lifts_exclusions else ()
-        waived = (*path.waived, *((id, bar) for bar in bars))[-MAX_WAIVERS:]
+        draft.drop_overrides({(root, pattern) for pattern in wanted.exclude or () if pattern not in earlier})
+        bars = draft.effective_rules(root, wanted, id).barred_by if asked.lifts_exclusions else ()
+        waived = (*path.waived, *((id, bar) for bar in bars))[-MAX_EXCLUSION_OVERRIDES:]
         if (wanted, waived) != (path.rules, path.waived):
             rules = stricter(wanted, path.rules or UNCHANGED_RULES)
-            path = replace(path, rules=rules, proposal=Proposal(id, wanted, waived))
-        draft.paths[key_of(root)] = path
+            path = replace(path, rules=rules, proposal=PendingRules(id, wanted, waived))
+        draft.paths[hashed_key(root)] = path
 
     def _remove(self, draft: Choices, id: str, places: Collection[str]) -> None:
         transfer = draft.transfers.pop(id)
         draft.resume_data.pop(id, None)
-        draft.drop_proposals(id)
+        draft.drop_pending_rules(id)
         for place in places:
             draft.schedules.pop(place, None)
         # When the daemon's share is removed, forget its links so that sharing the path again does not revive
@@ -501,17 +520,17 @@ class Library:
         if self.database.for_daemon and isinstance(transfer.request, Share):
             [root] = transfer.roots.values()
             sharers = (one for one in draft.transfers.values() if isinstance(one.request, Share))
-            if (path := draft.paths.get(key_of(root))) and all(
+            if (path := draft.paths.get(hashed_key(root))) and all(
                 root not in one.roots.values() for one in sharers
             ):
-                draft.paths[key_of(root)] = replace(
+                draft.paths[hashed_key(root)] = replace(
                     path, links=tuple(one for one in path.links if one.listed)
                 )
 
     @contextlib.contextmanager
     def _using_reserve(self) -> Iterator[None]:
         if self.database.for_daemon:
-            (self.home.path / RESERVE).unlink(missing_ok=True)
+            (self.home.path / DISK_RESERVE_FILE).unlink(missing_ok=True)
         try:
             yield
         finally:
@@ -520,8 +539,10 @@ class Library:
     def _make_reserve(self) -> None:
         if self.database.for_daemon:
             with contextlib.suppress(OSError):
-                system.touch_private(self.home.path / RESERVE)
-                system.write(self.home.path / RESERVE, 0, os.urandom(RESERVE_SIZE), RESERVE_SIZE)
+                system.touch_private(self.home.path / DISK_RESERVE_FILE)
+                system.write(
+                    self.home.path / DISK_RESERVE_FILE, 0, os.urandom(DISK_RESERVE_BYTES), DISK_RESERVE_BYTES
+                )
 
     def _is_saved(self, id: str) -> bool:
         return bool((resume_data := self.resume_data.get(id)) and resume_data.saved)

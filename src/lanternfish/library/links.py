@@ -17,15 +17,15 @@ from msgspec.structs import replace
 from lanternfish.archive.bags import open_shared_path
 from lanternfish.library.choices import (
     Choices,
+    EffectiveRules,
     IssuedLink,
-    Offer,
-    OwnPath,
-    RulesInForce,
+    ServableLink,
+    SharedPathRecord,
     Transfer,
-    key_of,
+    hashed_key,
 )
 from lanternfish.library.database import Database
-from lanternfish.library.library import Library, refuse_if_barred
+from lanternfish.library.library import Library, refuse_if_excluded_by_parent
 from lanternfish.library.requests import Get, Mirror, Share
 from lanternfish.library.review import require_approved
 from lanternfish.manifest import Manifest, shown
@@ -45,12 +45,12 @@ from lanternfish.store.selection import is_hidden, join_truncated, select
 
 # The most links kept for one path. Beyond this, links that can no longer be served are forgotten first, and
 # then the oldest.
-MAX_LINKS = 32
+MAX_LINKS_PER_PATH = 32
 MAX_PAST_LINKS = 256  # The most link hashes remembered for one path. Beyond this, the oldest are forgotten.
-NAMES_SHOWN = 3
+MAX_NAMES_SHOWN = 3
 
 # What is stored for each issued link: the collection's name, and the hashes of its files.
-Document = tuple[str, HashesByPath]
+LinkContents = tuple[str, HashesByPath]
 
 
 class Superseded(Exception):
@@ -58,18 +58,18 @@ class Superseded(Exception):
 
 
 @dataclass(frozen=True, slots=True)
-class Reading:
+class ScannedPath:
     """The result of hashing a shared path: its new manifest, and which earlier links remain valid."""
 
     root: str
     shared_path: SharedPath
-    rules: RulesInForce  # The exclusion rules with which the path was scanned.
+    rules: EffectiveRules  # The exclusion rules with which the path was scanned.
     whole: dict[str, bool]  # For each earlier link, whether all of its files are still present.
     excluded: frozenset[str]  # The earlier links that contain a file which is now excluded.
     notice: str | None
 
 
-def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
+def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> ScannedPath:
     """Hashes one of a transfer's paths. Raises StoreError or Refused if it cannot be shared."""
     assert not isinstance(transfer.request, Get | Mirror)
     root, public = transfer.roots[path], transfer.request.public
@@ -77,7 +77,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     _restore_cache(library, root)
     choices = library.database.read()
     rules = library.proposed_rules(choices, id, root)
-    refuse_if_barred(root, rules)
+    refuse_if_excluded_by_parent(root, rules)
     links = choices.links_of(root)
     earlier = {one.link: found for one in links if (found := _load(library.database, root, one.document))}
     excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))
@@ -95,7 +95,7 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
         )
     manifest = shared_path.manifest
     whole = {one.link: False for one in links}
-    whole |= {link: link not in excluded and _lives_on(one, manifest) for link, one in earlier.items()}
+    whole |= {link: link not in excluded and _has_all_files(one, manifest) for link, one in earlier.items()}
     served = [one.link for one in links if whole.get(one.link) and one.public >= public]
     if links and links[0].link != str(manifest.uri):
         fate = "still" if links[0].link in served else "no longer"
@@ -103,20 +103,20 @@ def read(library: Library, id: str, transfer: Transfer, path: str) -> Reading:
     ended = [
         one for one in links[1:] if one.whole and one.link not in served and one.link != str(manifest.uri)
     ]
-    if count := len(ended) + max(0, len({*served, str(manifest.uri)}) - MAX_LINKS):
+    if count := len(ended) + max(0, len({*served, str(manifest.uri)}) - MAX_LINKS_PER_PATH):
         remarks.append(
             f"{count} of the older links to {manifest.name} {'are' if count > 1 else 'is'} no longer served."
         )
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
-    return Reading(root, shared_path, rules, whole, excluded, " ".join(remarks) or None)
+    return ScannedPath(root, shared_path, rules, whole, excluded, " ".join(remarks) or None)
 
 
-def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
+def issue(library: Library, draft: Choices, id: str, reading: ScannedPath) -> str:
     """Records and returns a scanned path's new link, and applies the transfer's pending rules."""
     request = draft.transfers[id].request
     assert not isinstance(request, Get | Mirror)
-    path = draft.paths.get(key_of(reading.root)) or OwnPath(reading.root)
+    path = draft.paths.get(hashed_key(reading.root)) or SharedPathRecord(reading.root)
     new = record_of_link(reading.shared_path, request.public, library.database.add_document)
     earlier = path.links
     was_listed = any(one.listed for one in path.links if one.link == new.link)
@@ -126,17 +126,19 @@ def issue(library: Library, draft: Choices, id: str, reading: Reading) -> str:
         if one.link != new.link and one.link not in reading.excluded
     ]
     signed = {listing.link for listing in draft.edition.listings} if draft.edition else set()
-    best = sorted(others, key=lambda one: not one.whole)[: MAX_LINKS - 1]
+    best = sorted(others, key=lambda one: not one.whole)[: MAX_LINKS_PER_PATH - 1]
     kept = [one for one in others if one in best or one.link in signed]
     path = replace(path, links=(replace(new, listed=was_listed or not isinstance(request, Share)), *kept))
-    past = dict.fromkeys([*(key_of(one.link) for one in (new, *earlier)), *path.past_links])
+    past = dict.fromkeys([*(hashed_key(one.link) for one in (new, *earlier)), *path.past_links])
     path = replace(path, past_links=tuple(past)[:MAX_PAST_LINKS])
-    draft.paths[key_of(reading.root)] = path.as_proposed_by(id)
+    draft.paths[hashed_key(reading.root)] = path.with_pending_rules_of(id)
     return new.link
 
 
 @contextlib.contextmanager
-def answering(library: Library, id: str, transfer: Transfer, *readings: Reading) -> Iterator[Choices]:
+def completing_request(
+    library: Library, id: str, transfer: Transfer, *readings: ScannedPath
+) -> Iterator[Choices]:
     """Opens the transaction that completes a share or publish request.
 
     Raises Superseded if a newer request has arrived, or if the rules have changed since the paths were
@@ -152,8 +154,8 @@ def answering(library: Library, id: str, transfer: Transfer, *readings: Reading)
         yield draft
 
 
-def answer_share(library: Library, id: str, transfer: Transfer, reading: Reading) -> None:
-    with answering(library, id, transfer, reading) as draft:
+def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:
+    with completing_request(library, id, transfer, reading) as draft:
         link = issue(library, draft, id, reading)
         for other_id, other in draft.transfers.items():
             if other_id != id and draft.link_of(other) == link:
@@ -163,14 +165,14 @@ def answer_share(library: Library, id: str, transfer: Transfer, reading: Reading
                 )
 
 
-def answer_with_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:
+def commit_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:
     """Completes a request with a refusal. The transfer keeps serving the links that it already had."""
-    with answering(library, id, transfer) as draft:
+    with completing_request(library, id, transfer) as draft:
         draft.transfers[id] = replace(draft.transfers[id], refusal=refusal)
-        draft.drop_proposals(id)
+        draft.drop_pending_rules(id)
 
 
-def open_offer(database: Database, offer: Offer) -> SharedPath:
+def open_servable_link(database: Database, offer: ServableLink) -> SharedPath:
     """Returns the files to serve for a link, or raises Refused if any of them is now excluded.
 
     Every link that is served from the user's own files passes through this check.
@@ -199,11 +201,11 @@ def last_shared(library: Library, path: Path) -> tuple[Manifest | None, Selectio
     """Returns the manifest of a path's latest link and its sharing rules, or Nones if it was never shared."""
     _adopt_early_link(library, str(path))
     choices, root = library.database.read(), str(LOCAL.resolve(path))
-    if not (known := choices.paths.get(key_of(root))):
+    if not (known := choices.paths.get(hashed_key(root))):
         return None, None
     _restore_cache(library, root)
     shared_path = _load(library.database, root, known.links[0].document) if known.links else None
-    return shared_path.manifest if shared_path else None, choices.in_force(
+    return shared_path.manifest if shared_path else None, choices.effective_rules(
         root, known.rules or UNCHANGED_RULES
     )
 
@@ -234,9 +236,9 @@ def _adopt_early_link(library: Library, path: str) -> None:
     if not (shared_path := early_link(cache, path)):
         return
     with library.database.transaction() as draft:
-        if (known := draft.paths.get(key_of(shared_path.path))) and known.has_early_link:
+        if (known := draft.paths.get(hashed_key(shared_path.path))) and known.has_early_link:
             link = record_of_link(shared_path, False, library.database.add_document)
-            draft.paths[key_of(shared_path.path)] = replace(known, links=(link,), has_early_link=False)
+            draft.paths[hashed_key(shared_path.path)] = replace(known, links=(link,), has_early_link=False)
 
 
 def _restore_cache(library: Library, root: str) -> None:
@@ -250,20 +252,24 @@ def _restore_cache(library: Library, root: str) -> None:
         and not load_cached_hashes(LOCAL, cache, Path(root))
         and (content := library.database.document(links[0].document))
     ):
-        _, hashes = msgspec.msgpack.decode(content, type=Document)
+        _, hashes = msgspec.msgpack.decode(content, type=LinkContents)
         save(LOCAL, cache_file_for(library.home.folder("hashes"), Path(root), ".files"), hashes)
 
 
 def _load(database: Database, root: str, digest: str) -> SharedPath | None:
     content = database.document(digest)
-    return SharedPath(LOCAL, Path(root), *msgspec.msgpack.decode(content, type=Document)) if content else None
+    return (
+        SharedPath(LOCAL, Path(root), *msgspec.msgpack.decode(content, type=LinkContents))
+        if content
+        else None
+    )
 
 
 def _excluded_from(manifest: Manifest, rules: SelectionRules) -> list[tuple[str, ...]]:
     return [file.path for file in manifest.files if manifest.is_folder and rules.excludes(file.path)]
 
 
-def _lives_on(old: SharedPath, new: Manifest) -> bool:
+def _has_all_files(old: SharedPath, new: Manifest) -> bool:
     """Whether all of an old link's files still exist, including hidden ones that the new link omits."""
     beyond = set(old.manifest.files) - set(new.files)
     if old.manifest.is_folder != new.is_folder:
@@ -288,10 +294,10 @@ def _omissions(shared_path: SharedPath) -> list[str]:
     return [f"{what}: {_some(paths)}." for what, paths in kinds.items() if paths]
 
 
-def remarks_on(shared_path: SharedPath, choices: Choices) -> str | None:
+def warnings_for(shared_path: SharedPath, choices: Choices) -> str | None:
     """Returns warnings about added or hidden files, for a link that is served again without rehashing."""
-    manifest, remarks, path = shared_path.manifest, [], choices.paths.get(key_of(shared_path.path))
-    rules = choices.in_force(str(shared_path.path), (path and path.rules) or UNCHANGED_RULES)
+    manifest, remarks, path = shared_path.manifest, [], choices.paths.get(hashed_key(shared_path.path))
+    rules = choices.effective_rules(str(shared_path.path), (path and path.rules) or UNCHANGED_RULES)
     ours = {tuple(map(collision_key, file.path)) for file in manifest.files}
     with contextlib.suppress(OSError, StoreError):
         there = select(LOCAL, shared_path.path, rules).files
@@ -309,29 +315,29 @@ def remarks_on(shared_path: SharedPath, choices: Choices) -> str | None:
     return " ".join(remarks) or None
 
 
-class Condition(NamedTuple):
+class ShareHealth(NamedTuple):
     """How many bytes of a shared collection are intact, and advice for the user about the rest."""
 
     sound_bytes: int
     notice: str | None
 
 
-def condition_of(shared_path: SharedPath) -> Condition:
+def share_health(shared_path: SharedPath) -> ShareHealth:
     manifest, where = shared_path.manifest, shown(shared_path.path)
     try:
         changes = shared_path.changes()
     except OSError as error:
         cause = "has gone" if error.errno == errno.ENODEV else f"cannot be read ({error.strerror})"
-        return Condition(0, f"{where} {cause}. Check its disk; it is served again as soon as it is back.")
+        return ShareHealth(0, f"{where} {cause}. Check its disk; it is served again as soon as it is back.")
     if not changes.files:
-        return Condition(manifest.total_bytes, None)
+        return ShareHealth(manifest.total_bytes, None)
     notice = (
         f"Readers cannot finish {manifest.name}: {'; '.join(_clauses(manifest, changes))}. To keep its link,"
         f" put the originals back, or fetch them from others with `lanternfish verify {where}`."
     )
     if changes.missing or changes.edited:
         notice += f" To publish it as it is now, under a new link: `lanternfish share {where}`."
-    return Condition(manifest.total_bytes - sum(manifest.files[f].size for f in changes.files), notice)
+    return ShareHealth(manifest.total_bytes - sum(manifest.files[f].size for f in changes.files), notice)
 
 
 def _clauses(manifest: Manifest, changes: ChangedFiles) -> Iterator[str]:
@@ -342,4 +348,4 @@ def _clauses(manifest: Manifest, changes: ChangedFiles) -> Iterator[str]:
 
 
 def _some(paths: Sequence[tuple[str, ...]]) -> str:
-    return join_truncated([shown("/".join(parts)) for parts in paths], NAMES_SHOWN)
+    return join_truncated([shown("/".join(parts)) for parts in paths], MAX_NAMES_SHOWN)

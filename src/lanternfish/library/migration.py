@@ -29,22 +29,22 @@ from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, Pointer
 from lanternfish.library import links, withheld
 from lanternfish.library.choices import (
-    LATEST,
+    SINGLE_ROW_KEY,
+    CheckSchedule,
     Choices,
-    Edition,
-    Followed,
-    Listing,
-    OwnPath,
-    Proposal,
+    ExcludedFilesRecord,
+    PendingRules,
+    PublishedCollection,
+    PublishedEdition,
     ResumeData,
-    Schedule,
+    SharedPathRecord,
+    SubscriptionRecord,
     Transfer,
-    Withheld,
     anchored,
-    key_of,
+    hashed_key,
     stricter,
 )
-from lanternfish.library.database import NAME, digest_of
+from lanternfish.library.database import DATABASE_FILE, digest_of
 from lanternfish.library.requests import Get, Mirror, Publish, Share, TransferRequest
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import ask, daemon_socket
@@ -68,7 +68,7 @@ OLD_FILES = {
     "edition/catalogue.json": rb'\{.*"title".*"publisher".*"collections"',
 }
 # The number of bytes read from the start of an old file to recognise it.
-SAMPLE = 8192
+FILE_HEADER_BYTES = 8192
 OLD_RECORD = re.compile(r"([0-9a-f]{32})(\.rules|\.links)?")
 
 
@@ -110,7 +110,7 @@ def read(home: Home) -> tuple[Choices, dict[str, bytes]]:
     """Returns the choices stored in the old files, and the documents to which they refer."""
     with contextlib.suppress(OSError):
         ask(daemon_socket(home), "network")
-        if not (home.path / NAME).exists():
+        if not (home.path / DATABASE_FILE).exists():
             raise Refused(
                 "An earlier release's daemon is running in this home. End it with `lanternfish stop`."
             )
@@ -123,12 +123,12 @@ def read(home: Home) -> tuple[Choices, dict[str, bytes]]:
     return reader.choices, reader.documents
 
 
-def clear_up(home: Home) -> None:
+def delete_old_files(home: Home) -> None:
     """Deletes the old files after a migration. Any that cannot be deleted are ignored from then on."""
     records = [home.path / "hashes" / found[0] for found in _old_records(home) if found[2]]
     for name, beginning in OLD_FILES.items():
         with contextlib.suppress(OSError):
-            if re.match(beginning, LOCAL.read(home.path / name, 0, SAMPLE), re.DOTALL):
+            if re.match(beginning, LOCAL.read(home.path / name, 0, FILE_HEADER_BYTES), re.DOTALL):
                 (home.path / name).unlink()
     for path in records:
         with contextlib.suppress(OSError):
@@ -156,13 +156,15 @@ class _Reader:
             names = LOCAL.names(folder) if LOCAL.stat(folder) else []
             issued = []
             for name in load(LOCAL, folder / "order", list[str]) or [one for one in names if one != "order"]:
-                if document := load(LOCAL, folder / name, links.Document):
+                if document := load(LOCAL, folder / name, links.LinkContents):
                     shared_path = SharedPath(LOCAL, Path(), *document)
                     issued.append(
                         links.record_of_link(shared_path, name.endswith(".public"), self._add_document)
                     )
             has_early_link = (self._cache / key).exists() and not LOCAL.stat(folder)
-            self.choices.paths[key] = OwnPath(rules=rules, links=tuple(issued), has_early_link=has_early_link)
+            self.choices.paths[key] = SharedPathRecord(
+                rules=rules, links=tuple(issued), has_early_link=has_early_link
+            )
 
     def read_catalogues(self) -> None:
         if not (path := self._home.path / "catalogues.db").exists():
@@ -173,13 +175,15 @@ class _Reader:
                 database.execute("PRAGMA locking_mode = EXCLUSIVE")
                 tables = {name for (name,) in database.execute("SELECT name FROM sqlite_master")}
                 for (link,) in database.execute("SELECT link FROM awaited") if "awaited" in tables else ():
-                    self.choices.catalogues[str(CatalogueUri.parse(str(link)))] = Followed(awaited=True)
+                    self.choices.catalogues[str(CatalogueUri.parse(str(link)))] = SubscriptionRecord(
+                        awaited=True
+                    )
                 query = "SELECT key, pointer, held, document FROM catalogues"
                 for key, pointer, held, document in database.execute(query) if "catalogues" in tables else ():
                     link = str(CatalogueUri(Pointer.decode(CatalogueUri(key), pointer).key))
                     digest = document and self._add_document(Catalogue.decode(document).encode())
                     awaited = link in self.choices.catalogues
-                    self.choices.catalogues[link] = Followed(
+                    self.choices.catalogues[link] = SubscriptionRecord(
                         pointer, int(held) if digest else None, digest, awaited
                     )
         except (*DATABASE_ERRORS, Malformed, ValueError, TypeError) as error:
@@ -192,7 +196,7 @@ class _Reader:
             return
         text = path.read_bytes().decode(errors="replace")
         figures = self._decoded("progress.json", dict[str, tuple[int, int]]) or {}
-        for old, request in _sound_transfers(text):
+        for old, request in _intact_transfers(text):
             transfer = Transfer(request, old.paused)
             if isinstance(request, Share | Publish):
                 transfer = self._with_links(old, transfer)
@@ -214,7 +218,7 @@ class _Reader:
         try:
             for path, old in (schedules or {}).items():
                 old["options"] = old.pop("terms", {})
-                self.choices.schedules[path] = msgspec.convert(old, Schedule)
+                self.choices.schedules[path] = msgspec.convert(old, CheckSchedule)
         except msgspec.ValidationError:
             schedules = None
         if schedules is None and (file := self._home.path / "checks.json").exists():
@@ -229,7 +233,7 @@ class _Reader:
                     entries += withheld.excluded_entries(Path(path.root), path.rules, selection)
         if entries:
             record = withheld.encode(dict.fromkeys(entries, True))
-            self.choices.withheld[LATEST] = Withheld(self._add_document(record))
+            self.choices.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(self._add_document(record))
 
     def _with_links(self, old: _OldTransfer, transfer: Transfer) -> Transfer:
         """Connects a migrated share or catalogue to the links that were issued for its paths.
@@ -251,7 +255,7 @@ class _Reader:
 
         Returns whether its link can still be served.
         """
-        known = self.choices.paths.get(key_of(root), OwnPath()).located_at(root)
+        known = self.choices.paths.get(hashed_key(root), SharedPathRecord()).located_at(root)
         if known.has_early_link and (early := links.early_link(self._cache, path)):
             issued = links.record_of_link(early, old.public, self._add_document)
             known = replace(known, links=(issued,), has_early_link=False)
@@ -263,13 +267,15 @@ class _Reader:
         if known.rules is not None or stated.exclude is not None:
             recorded = known.rules or UNCHANGED_RULES
             wanted = stated.over(recorded)
-            rules = stricter(wanted, recorded) if (self._cache / f"{key_of(root)}.rules").exists() else wanted
-            known = replace(known, rules=rules, proposal=None if link else Proposal(old.id, wanted))
-        self.choices.paths[key_of(root)] = known
+            rules = (
+                stricter(wanted, recorded) if (self._cache / f"{hashed_key(root)}.rules").exists() else wanted
+            )
+            known = replace(known, rules=rules, proposal=None if link else PendingRules(old.id, wanted))
+        self.choices.paths[hashed_key(root)] = known
         document = next((one.document for one in known.links if one.link == link), None)
         if not (document and known.rules):
             return False
-        _, hashes = msgspec.msgpack.decode(self.documents[document], type=links.Document)
+        _, hashes = msgspec.msgpack.decode(self.documents[document], type=links.LinkContents)
         return not any(known.rules.excludes(tuple(name.split("/"))) for name in hashes if name)
 
     def _read_edition(self, old: _OldTransfer, roots: dict[str, str]) -> None:
@@ -285,12 +291,14 @@ class _Reader:
             # The edition may have been signed by a command without the daemon, in which case it lists a newer
             # link than the daemon's record.
             known = (one.link for one in self.choices.links_of(root))
-            listings.append(Listing(path, root, next((one for one in known if one in signed), link)))
+            listings.append(
+                PublishedCollection(path, root, next((one for one in known if one in signed), link))
+            )
         size = sum(item.bytes for item in catalogue.collections)
-        edition = Edition(
+        edition = PublishedEdition(
             old.link, followed.newest, followed.document, catalogue.title, size, tuple(listings), old.public
         )
-        self.choices.editions[LATEST] = edition
+        self.choices.editions[SINGLE_ROW_KEY] = edition
 
     def _add_document(self, content: bytes) -> str:
         self.documents[digest := digest_of(content)] = content
@@ -309,7 +317,7 @@ def _count_records(text: str) -> int | None:
     return None
 
 
-def _sound_transfers(text: str) -> Iterator[tuple[_OldTransfer, TransferRequest]]:
+def _intact_transfers(text: str) -> Iterator[tuple[_OldTransfer, TransferRequest]]:
     """Yields the intact records of library.json, parsing each separately to survive damage to others.
 
     Quotation marks inside a JSON string are escaped, so a file name cannot be mistaken for a record.

@@ -17,7 +17,7 @@ from lanternfish.runtime.home import Home
 
 Role = Visibility | Literal["catalogue"]
 
-MIXED_SHARES = (
+MIXED_SHARES_MESSAGE = (
     "This home already has {} shares. It cannot have both kinds, because a public share would give away the"
     " address of a hidden one. Remove those first, or keep the two apart with --home, best on another machine"
 )
@@ -29,7 +29,7 @@ def roles_of(request: TransferRequest) -> list[Role]:
     return [*roles, visibility] if visibility else roles
 
 
-class Roles:
+class RoleLocks:
     """Holds the role locks of one node. Each lock is held while any of the node's transfers claims it."""
 
     def __init__(self, home: Home) -> None:
@@ -86,7 +86,7 @@ class Roles:
                             # Nobody holds this lock, so its file was left by a process that was killed.
                             self._forget(path.stem)
                     except Refused:
-                        raise Refused(MIXED_SHARES.format(other)) from None
+                        raise Refused(MIXED_SHARES_MESSAGE.format(other)) from None
                 yield
             finally:
                 self._forget(f"{role}-{self._name}")

@@ -7,10 +7,10 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import asdict, replace
 
-from lanternfish.library.choices import LATEST
+from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Configure, Get
-from lanternfish.library.validation import absolute, refusing
+from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.system import desktop
@@ -30,9 +30,9 @@ def configure(library: Library, request: Configure) -> None:
         changes["folder"] = _download_folder(library.home, changes["folder"])
     registered_before = None
     try:
-        with refusing(), library.database.transaction() as draft:
+        with errors_as_refusals(), library.database.transaction() as draft:
             old = draft.current_settings
-            draft.settings[LATEST] = new = replace(old, **changes)
+            draft.settings[SINGLE_ROW_KEY] = new = replace(old, **changes)
             for id, transfer in draft.transfers.items() if old.seed and not new.seed else ():
                 if isinstance(transfer.request, Get) and transfer.request.seed:
                     draft.transfers[id] = replace(transfer, request=replace(transfer.request, seed=False))
@@ -41,13 +41,13 @@ def configure(library: Library, request: Configure) -> None:
                 registered_before = old.at_login
     except Refused:
         if registered_before is not None:
-            with refusing():
+            with errors_as_refusals():
                 _register_at_login(library.home, registered_before)
         raise
 
 
 def _download_folder(home: Home, text: str) -> str:
-    folder = absolute(text)
+    folder = absolute_path(text)
     if not (os.path.isdir(folder) and os.access(folder, os.W_OK)):
         raise Refused(f"{folder} is not a folder that you can save in. Choose another.")
     if Path(folder).resolve().is_relative_to(home.path.resolve()):

@@ -16,7 +16,7 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
 
 FOLDER, COVER = "folder", "cover"
-MAX_FAULTS_NAMED = 10
+MAX_ERRORS_SHOWN = 10
 
 
 def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]:
@@ -51,7 +51,7 @@ def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]
         faults.append(f"Line {line}: {fault}")
     if faults or not descriptions:
         raise Refused(
-            f"{join_truncated(faults, MAX_FAULTS_NAMED, '. ') or 'The file has no rows'}. Nothing was"
+            f"{join_truncated(faults, MAX_ERRORS_SHOWN, '. ') or 'The file has no rows'}. Nothing was"
             " imported."
         )
     return descriptions

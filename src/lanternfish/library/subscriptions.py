@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import Catalogue, EditionChanges
 from lanternfish.archive.pointer import CatalogueUri, Pointer
-from lanternfish.library.choices import Choices, Followed
+from lanternfish.library.choices import Choices, SubscriptionRecord
 from lanternfish.library.database import Database
 
 
@@ -30,7 +30,7 @@ class Subscription:
     def up_to_date(self) -> bool:
         return self.version == self.newest.version
 
-    def news_by_place(self) -> dict[int, str]:
+    def changes_by_index(self) -> dict[int, str]:
         """Maps the index of each new or changed collection in the catalogue to "new" or "changed"."""
         return (
             dict.fromkeys(self.news.new, "new") | dict.fromkeys(self.news.changed, "changed")
@@ -69,7 +69,7 @@ class Subscriptions:
 
     def see_in(self, draft: Choices, pointer: Pointer, catalogue: Catalogue | None) -> None:
         uri = CatalogueUri(pointer.key)
-        followed = draft.catalogues.get(str(uri), Followed())
+        followed = draft.catalogues.get(str(uri), SubscriptionRecord())
         if not followed.newest or Pointer.decode(uri, followed.newest).version < pointer.version:
             followed = replace(followed, newest=pointer.encode())
         if catalogue and (followed.version or 0) <= pointer.version:

@@ -16,7 +16,7 @@ from lanternfish.store import StoreError
 Options = TypeVar("Options", bound=VerifyOptions)
 
 
-def absolute(text: str) -> str:
+def absolute_path(text: str) -> str:
     # ValueError means that the text has characters that no path can contain.
     with contextlib.suppress(ValueError):
         path = os.path.expanduser(text)
@@ -25,8 +25,8 @@ def absolute(text: str) -> str:
     raise Refused(f"Give a whole path, such as {Path.home() / 'Archive'}.")
 
 
-def readable(text: str) -> str:
-    if not os.access(path := absolute(text), os.R_OK):
+def readable_path(text: str) -> str:
+    if not os.access(path := absolute_path(text), os.R_OK):
         raise Refused(f"{path} is missing or unreadable. Give the path of a file or folder.")
     return path
 
@@ -43,7 +43,7 @@ def catalogue_link(text: str) -> str:
 
 
 def with_absolute_log(options: Options) -> Options:
-    return replace(options, log=options.log and absolute(options.log))
+    return replace(options, log=options.log and absolute_path(options.log))
 
 
 def sentence(text: str) -> str:
@@ -51,7 +51,7 @@ def sentence(text: str) -> str:
 
 
 @contextlib.contextmanager
-def refusing() -> Iterator[None]:
+def errors_as_refusals() -> Iterator[None]:
     """Converts storage and disk errors into Refused, with a message for the user."""
     try:
         yield

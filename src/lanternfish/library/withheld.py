@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from lanternfish.library.choices import LATEST, Choices, Withheld
+from lanternfish.library.choices import SINGLE_ROW_KEY, Choices, ExcludedFilesRecord
 from lanternfish.library.database import Database
 from lanternfish.store import LOCAL, EntryKind, below, walk
 from lanternfish.store.disk import Stat
@@ -21,11 +21,11 @@ from lanternfish.store.selection import Selection, SelectionRules
 from lanternfish.store.source import read_or_nothing
 
 # The most entries kept for excluded files that are no longer watched. Beyond this, the oldest are forgotten.
-MAX_UNWATCHED = 20_000
-SAMPLE = 4096  # Two files are compared by reading this many bytes from each end.
+MAX_UNWATCHED_ENTRIES = 20_000
+CONTENT_SAMPLE_BYTES = 4096  # Two files are compared by reading this many bytes from each end.
 
 
-class Entry(NamedTuple):
+class ExcludedFile(NamedTuple):
     """An excluded file's path, size and modification time. A folder's size and time are zero."""
 
     encoded_path: bytes
@@ -39,30 +39,30 @@ class Entry(NamedTuple):
 
 # Maps each excluded file to whether it is still watched for disappearing. Watching ends when the file is
 # edited, or when the user has confirmed that it is gone.
-Record = dict[Entry, bool]
+ExcludedFiles = dict[ExcludedFile, bool]
 
 
-def excluded_entries(root: Path, rules: SelectionRules, selection: Selection) -> list[Entry]:
+def excluded_entries(root: Path, rules: SelectionRules, selection: Selection) -> list[ExcludedFile]:
     """Returns an entry for every file and folder that a selection excludes.
 
     The shared folder itself is included, because its exclusions would not follow it if it were moved.
     """
-    entries = [Entry(bytes(root))] if any(rules.exclude or ()) else []
+    entries = [ExcludedFile(bytes(root))] if any(rules.exclude or ()) else []
     for top in (below(root, *parts) for parts in selection.excluded):
         with contextlib.suppress(OSError):  # An excluded folder may be unreadable, which is not an error.
             for parts, stat in walk(LOCAL, top):
                 if stat.kind is EntryKind.FILE:
-                    entries.append(Entry(bytes(top.joinpath(*parts)), stat.size, stat.modified))
+                    entries.append(ExcludedFile(bytes(top.joinpath(*parts)), stat.size, stat.modified))
                 elif stat.kind is EntryKind.FOLDER:
-                    entries.append(Entry(bytes(top.joinpath(*parts))))
+                    entries.append(ExcludedFile(bytes(top.joinpath(*parts))))
     return entries
 
 
-def missing_entries(record: Record) -> list[Entry]:
+def missing_entries(record: ExcludedFiles) -> list[ExcludedFile]:
     """Returns the watched files that are gone from their paths, or reachable only via a symbolic link."""
     is_real = cache(lambda folder: LOCAL.resolve(folder) == folder)
 
-    def is_in_place(entry: Entry) -> bool:
+    def is_in_place(entry: ExcludedFile) -> bool:
         with contextlib.suppress(OSError):
             stat = LOCAL.stat(entry.path)
             return is_real(entry.path.parent) and stat is not None and stat.kind is not EntryKind.OTHER
@@ -71,17 +71,17 @@ def missing_entries(record: Record) -> list[Entry]:
     return [entry for entry, watched in record.items() if watched and not is_in_place(entry)]
 
 
-class Lookalikes:
+class ExcludedCopyFinder:
     """An index of excluded files, for detecting that a file about to be shared is a copy of one."""
 
-    def __init__(self, entries: Iterable[Entry]) -> None:
-        self._index: dict[tuple[int, str | int], list[Entry]] = {}
+    def __init__(self, entries: Iterable[ExcludedFile]) -> None:
+        self._index: dict[tuple[int, str | int], list[ExcludedFile]] = {}
         self._sample = cache(_sample)
         for entry in (entry for entry in entries if entry.size):
             self._index.setdefault((entry.size, entry.path.name), []).append(entry)
             self._index.setdefault((entry.size, entry.modified), []).append(entry)
 
-    def originals_of(self, path: Path, stat: Stat) -> list[Entry]:
+    def originals_of(self, path: Path, stat: Stat) -> list[ExcludedFile]:
         """Returns the excluded files of which this file may be a copy.
 
         A match has the same size, and the same name or modification time. If the excluded file still exists,
@@ -91,38 +91,40 @@ class Lookalikes:
             *self._index.get((stat.size, path.name), ()),
             *self._index.get((stat.size, stat.modified), ()),
         )
-        sample = self._sample(Entry(bytes(path), stat.size, stat.modified)) if alike else None
+        sample = self._sample(ExcludedFile(bytes(path), stat.size, stat.modified)) if alike else None
         return [entry for entry in alike if sample is None or self._sample(entry) in (None, sample)]
 
 
-def _sample(entry: Entry) -> int | None:
+def _sample(entry: ExcludedFile) -> int | None:
     """Hashes the start and end of a file. Returns None if the file no longer matches its entry."""
     with contextlib.suppress(OSError):
         if LOCAL.stat(entry.path) == (EntryKind.FILE, entry.size, entry.modified):
-            offsets = 0, max(0, entry.size - SAMPLE)
-            return hash(tuple(read_or_nothing(LOCAL, entry.path, offset, SAMPLE) for offset in offsets))
+            offsets = 0, max(0, entry.size - CONTENT_SAMPLE_BYTES)
+            return hash(
+                tuple(read_or_nothing(LOCAL, entry.path, offset, CONTENT_SAMPLE_BYTES) for offset in offsets)
+            )
     return None
 
 
-def load(database: Database, choices: Choices) -> Record | None:
+def load(database: Database, choices: Choices) -> ExcludedFiles | None:
     """Returns the stored record of excluded files, or None if that record is damaged."""
-    if not (row := choices.withheld.get(LATEST)):
+    if not (row := choices.withheld.get(SINGLE_ROW_KEY)):
         return {}
     with contextlib.suppress(msgspec.DecodeError):
         content = database.document(row.document) or b""
-        return dict(msgspec.msgpack.decode(content, type=list[tuple[Entry, bool]]))
+        return dict(msgspec.msgpack.decode(content, type=list[tuple[ExcludedFile, bool]]))
     return None
 
 
-def encode(record: Record) -> bytes:
-    forgotten = set([entry for entry, watched in record.items() if not watched][:-MAX_UNWATCHED])
+def encode(record: ExcludedFiles) -> bytes:
+    forgotten = set([entry for entry, watched in record.items() if not watched][:-MAX_UNWATCHED_ENTRIES])
     return msgspec.msgpack.encode([item for item in record.items() if item[0] not in forgotten])
 
 
-def update(database: Database, draft: Choices, changes: Record) -> None:
+def update(database: Database, draft: Choices, changes: ExcludedFiles) -> None:
     """Merges a request's changes into the record of excluded files, replacing the record if it is damaged.
 
     Call this inside a transaction.
     """
     record = (load(database, draft) or {}) | changes
-    draft.withheld[LATEST] = Withheld(database.add_document(encode(record)))
+    draft.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(database.add_document(encode(record)))

@@ -177,7 +177,7 @@ class DownloadTask(TransferTask):
                 _unmatched(manifest, matches),
             )
             await self.client.commit(
-                partial(self.client.library.settle_patterns, self.id, patterns, files, refusal)
+                partial(self.client.library.replace_patterns_with_files, self.id, patterns, files, refusal)
             )
             if refusal and self.request.files == []:
                 raise Refused(refusal)
@@ -198,7 +198,7 @@ class DownloadTask(TransferTask):
         if request.files and not set(chosen) <= set(
             request.files
         ):  # an update keeps the files that were saved
-            await self.client.commit(partial(library.settle_patterns, self.id, [], list(chosen)))
+            await self.client.commit(partial(library.replace_patterns_with_files, self.id, [], list(chosen)))
         if (superseded := self._superseded(path)) or request.replace:
             if not request.seed and any(
                 visibility_of(self.client.transfers[id].transfer.request) for id in superseded
@@ -206,7 +206,7 @@ class DownloadTask(TransferTask):
                 notice = "The earlier edition is no longer seeded. To seed this one, get it with --seed."
                 self.note(notice=" ".join(filter(None, [self.resume_data.notice, notice])))
                 self.report(events.Changed(request.link, notice))
-            await self.client.commit(partial(library.settle_update, self.id, self.transfer.round, superseded))
+            await self.client.commit(partial(library.finish_update, self.id, self.transfer.round, superseded))
         if download.saved:
             self.note(saved=path, part=download.store.part)
         self.client.changed()

@@ -12,7 +12,7 @@ from lanternfish.client.tasks.fetching import Fetching
 from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.library import requests
-from lanternfish.library.validation import absolute, catalogue_link, share_link
+from lanternfish.library.validation import absolute_path, catalogue_link, share_link
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import Survey
@@ -31,7 +31,7 @@ def work_for(request: requests.OneShotRequest) -> Work:
         case requests.ListFiles():
             return partial(list_files, _uri(request.link))
         case requests.FetchCopies():
-            folder = Path(absolute(request.folder))
+            folder = Path(absolute_path(request.folder))
             return partial(fetch_copies, _uri(request.link), folder, request.files, request.patience)
         case requests.UpdateCatalogues():
             from lanternfish.client.tasks.subscriber import (

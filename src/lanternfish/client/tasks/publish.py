@@ -13,7 +13,7 @@ from lanternfish.client.tasks.share import OfferingTask
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup
 from lanternfish.library import editions, links, requests
-from lanternfish.library.choices import Edition, ResumeData, Transfer
+from lanternfish.library.choices import PublishedEdition, ResumeData, Transfer
 from lanternfish.library.roles import roles_of
 from lanternfish.library.subscriptions import Subscriptions
 from lanternfish.manifest import shown
@@ -34,7 +34,7 @@ class PublishTask(OfferingTask):
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._announced: tuple[Pointer, PointerAnnouncer, Seeding] | None = None
-        self._opened: tuple[Edition, Catalogue] | None = None
+        self._opened: tuple[PublishedEdition, Catalogue] | None = None
 
     async def run(self) -> None:
         client = self.client
@@ -61,17 +61,17 @@ class PublishTask(OfferingTask):
                 " not know. If you made it, publish again. If not, first run `lanternfish catalogue rekey`."
             )
 
-    async def _announce_meanwhile(self, edition: Edition) -> None:
+    async def _announce_meanwhile(self, edition: PublishedEdition) -> None:
         with contextlib.suppress(Refused, OSError):  # the next edition may be the cure
             await self._announce(edition)
 
-    async def _announce(self, edition: Edition) -> Pointer:
+    async def _announce(self, edition: PublishedEdition) -> Pointer:
         """Serves an edition's file and announces its pointer for ever, unless the ring has a newer to return.
 
         A home that was restored from a backup may hold a replaced key, or an edition that has a successor.
         Readers would ignore what it announced, and it might take the newer pointer's place on the ring.
         """
-        await self.client.news.until(lambda: not self.client.choices.excluded_quotation)
+        await self.client.news.until(lambda: not self.client.choices.excluded_file_in_edition)
         if self.request.public and not edition.public:  # its readers must not learn this address
             raise Refused("The last edition was given out as a hidden one. Publish it again.")
         host, user, uri = self.host, self.client.user, CatalogueUri.parse(edition.link)
@@ -101,7 +101,7 @@ class PublishTask(OfferingTask):
             finally:
                 self._announced = None
 
-    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> str | None:
+    async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
         host, library = self.host, self.client.library
         before = edition.listings if (edition := self.client.choices.edition) else ()
         roots = {*transfer.roots, *transfer.roots.values()}
@@ -109,14 +109,18 @@ class PublishTask(OfferingTask):
         draft = await host.job("covers", partial(editions.draft_edition, library, self.request, readings))
         await self.client.commit(
             partial(
-                editions.answer_publish, library, self.id, transfer, readings, draft, host.unix_time(host.now)
+                editions.commit_publish, library, self.id, transfer, readings, draft, host.unix_time(host.now)
             )
         )
         return f"No longer listed: {join_truncated(dropped, MAX_DROPPED_SHOWN)}." if dropped else None
 
     @property
     def error(self) -> str | None:
-        if self.failure or self.transfer.unanswered or not (quoted := self.client.choices.excluded_quotation):
+        if (
+            self.failure
+            or self.transfer.unanswered
+            or not (quoted := self.client.choices.excluded_file_in_edition)
+        ):
             return self.failure
         return (
             f"The latest edition is not served, since it quotes {shown(quoted)}, which you have excluded."
@@ -153,7 +157,7 @@ class PublishTask(OfferingTask):
         ]
         if not unserved:
             return None
-        names = join_truncated(unserved, links.NAMES_SHOWN, "; ")
+        names = join_truncated(unserved, links.MAX_NAMES_SHOWN, "; ")
         return (
             f"The latest edition lists collections that are not served: {names}."
             " It goes on naming their files. Run `lanternfish catalogue publish` again, with every path."
@@ -171,7 +175,7 @@ class PublishTask(OfferingTask):
         return edition is not None and edition.number != self.transfer.follows
 
     @property
-    def _edition(self) -> Edition | None:
+    def _edition(self) -> PublishedEdition | None:
         return self.client.choices.edition if self.transfer.answered else None
 
     @property

@@ -34,7 +34,7 @@ class OfferingTask(TransferTask):
         self._outcome: Event | None = None
 
     @abstractmethod
-    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> str | None:
+    async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
         """Commits the new links, and returns any remark on the request as a whole."""
 
     @abstractmethod
@@ -61,7 +61,7 @@ class OfferingTask(TransferTask):
         for root, link in self._main_links():
             await self.news.until(partial(self._is_opened, root, link))
             if (seed := self.client.seeds.get(root, link)) and seed.shared_path:
-                work = partial(links.remarks_on, seed.shared_path, self.client.choices)
+                work = partial(links.warnings_for, seed.shared_path, self.client.choices)
                 remarks.append(await self.host.job("survey", work))
         self._remarks = _joined(remarks)
 
@@ -69,7 +69,7 @@ class OfferingTask(TransferTask):
         host, transfer, readings = self.host, self.transfer, {}
         for path in transfer.roots:
             self.report(Reading(f"Reading {path}"))
-            reading = partial(links.read, self.client.library, self.id, transfer, path)
+            reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
             readings[path] = await host.job("hashing", reading)  # one queue, as a disk reads fastest in order
         remark = await self._issue(transfer, readings)
         for root, link in self._main_links():  # issuing a link again mends its record
@@ -80,9 +80,7 @@ class OfferingTask(TransferTask):
         """Goes on with the links that it had. If even that cannot be recorded, the round is tried again."""
         library = self.client.library
         try:
-            await self.client.commit(
-                partial(links.answer_with_refusal, library, self.id, self.transfer, refusal)
-            )
+            await self.client.commit(partial(links.commit_refusal, library, self.id, self.transfer, refusal))
         except links.Superseded:
             await self.client.commit(library.database.read)
         except OSError as error:
@@ -138,7 +136,7 @@ class OfferingTask(TransferTask):
     def _why_not_served(self, root: str, link: str) -> str | None:
         if seed := self.client.seeds.get(root, link):
             return seed.refusal
-        return self.client.choices.why_not_offered(root, link) if self.running else None
+        return self.client.choices.why_not_served(root, link) if self.running else None
 
     def _earlier_links_lost(self) -> str | None:
         if self.transfer.unanswered:  # the reading will say what becomes of them
@@ -147,7 +145,7 @@ class OfferingTask(TransferTask):
         if not (refused := [seed for seed in others if seed.refusal]):
             return None
         names = join_truncated(
-            sorted({shown(PurePath(seed.offer.root).name) for seed in refused}), links.NAMES_SHOWN
+            sorted({shown(PurePath(seed.offer.root).name) for seed in refused}), links.MAX_NAMES_SHOWN
         )
         return f"An earlier link to {names} is not served, since {refused[0].refusal}."
 
@@ -192,9 +190,9 @@ class ShareTask(OfferingTask):
             await self._prepare()
             await self._narrate()
 
-    async def _issue(self, transfer: Transfer, readings: dict[str, links.Reading]) -> None:
+    async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> None:
         await self.client.commit(
-            partial(links.answer_share, self.client.library, self.id, transfer, *readings.values())
+            partial(links.commit_share, self.client.library, self.id, transfer, *readings.values())
         )
 
     def _reached(self) -> Event | None:
