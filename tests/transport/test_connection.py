@@ -184,10 +184,7 @@ def test_cells_that_overtake_each_other_are_not_taken_for_lost():
     assert path.connection.duplicates < len(path.connection.arrivals) / 1000
 
 
-TOO_SLOW = pytest.mark.xfail(strict=True, reason="jitter of five round trips looks like a standing queue")
-
-
-@pytest.mark.parametrize("jitter", [0.02, 0.2, pytest.param(2, marks=TOO_SLOW)])
+@pytest.mark.parametrize("jitter", [0.02, 0.2, 2])
 def test_messages_arrive_both_ways_despite_loss_and_reordering_of_data_and_acknowledgements(jitter):
     path = Path(loss=0.1, stock=2000)
     for wire in path.downstream, path.upstream:
@@ -203,13 +200,32 @@ def test_messages_arrive_both_ways_despite_loss_and_reordering_of_data_and_ackno
     assert not path.deaths
 
 
-def test_a_connection_never_stalls_when_cells_arrive_up_to_five_round_trips_late():
-    path = Path(loss=0.1, stock=2000)
-    for wire in path.downstream, path.upstream:
-        wire.reorders, wire.jitter = True, 2
-    while len(path.connection.arrivals) < 2000:
-        assert path.run(10) > 0
+@pytest.mark.parametrize("jitter", [0.2, 0.5])
+def test_heavy_reordering_is_taken_neither_for_loss_nor_for_a_queue(jitter):
+    path = Path(200, loss=0.1)
+    path.downstream.reorders, path.downstream.jitter = True, jitter
+    path.run(10)
+    assert path.run(60) > 0.85 * 200 * 0.9
+    assert path.connection.duplicates < 0.02 * path.connection.down.sent
+    assert path.relay.dropped < 0.02 * path.connection.down.sent
+
+
+def test_the_queue_shortens_again_after_reordering_has_stopped():
+    path = Path(200)
+    path.downstream.reorders, path.downstream.jitter = True, 1
+    path.run(20)
+    path.downstream.reorders, path.downstream.jitter = False, 0.004
+    path.run(120)
+    assert path.sender.rtt < 0.4 + 0.35
+
+
+def test_a_receiver_that_acknowledges_late_to_feign_reordering_cannot_run_away(lie):
+    """Each acknowledgement leaves out the cells just before the newest, and a later one includes them."""
+    lie(lambda ack: {"bitmap": ack.bitmap[:-20] + bytes(19) + b"\1" if ack.end else ack.bitmap})
+    path = Path(200)
+    path.run(60)
     assert not path.deaths
+    assert path.connection.down.sent < 3 * 200 * 60
 
 
 def test_a_connection_ends_when_its_key_has_sealed_too_many_cells(monkeypatch):

@@ -132,7 +132,7 @@ class BacklogController:
     def acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
         self._rtt = rtt
         for sample in samples:
-            queue = self._baseline.queue(sample, now)
+            queue = max(0.0, self._baseline.queue(sample, now) - sample.reordering_s)
             if not self._history or sample.sent >= self._history[-1].sent + SAMPLE_INTERVAL_S:
                 self._observe(sample, queue)
         if self._queued_run:
@@ -151,9 +151,9 @@ class BacklogController:
             self._clean_bursts, self._burst_ends = self._clean_bursts + 1, self._sent
         if self._baseline.wants_drain:
             self._baseline.wants_drain = False
-            self._drain_until = now + (min(queue, OVERFULL_DELAY_S) + DRAIN_MARGIN_S + 4 / self.rate) / (
-                1 - DRAIN_GAIN
-            )
+            # The delay that was attributed to reordering may hide a queue, which must be drained too.
+            backlog_s = min(queue, OVERFULL_DELAY_S) + sample.reordering_s
+            self._drain_until = now + (backlog_s + DRAIN_MARGIN_S + 4 / self.rate) / (1 - DRAIN_GAIN)
         self._forget_old_samples()
         self._update_pacing()
 

@@ -16,6 +16,9 @@ class Sample(NamedTuple):
     # The arrival time, on the receiver's clock. That clock has a different origin, and the receiver may
     # falsify it.
     arrived: float
+    # The seconds by which cells on this path have recently been seen to arrive out of order. Queues keep
+    # cells in order, so this much of a cell's delay is no evidence of a queue.
+    reordering_s: float = 0.0
 
 
 class Controller(Protocol):

@@ -3,6 +3,7 @@
 As in QUIC, every transmission takes a new cell number, so an acknowledgement is never ambiguous.
 """
 
+import math
 from bisect import bisect
 from collections import deque
 from collections.abc import Callable
@@ -14,6 +15,13 @@ from lanternfish.wire import Malformed
 # The tolerance of reordering, in seconds. A missing cell is declared lost once it is overdue by this long,
 # judging by the arrival of a later cell. A quarter of the round-trip time is used if that is shorter.
 REORDERING_WINDOW_S = 0.03
+
+# A cell that arrives after it was declared lost shows that the path reorders by more than that tolerance. As
+# in TCP's RACK (RFC 8985), the tolerance then grows, by at most MAX_REORDERING_S. The addition fades with a
+# time constant of REORDERING_MEMORY_S.
+MAX_REORDERING_S = 1.0
+REORDERING_MEMORY_S = 30.0
+MAX_WATCHED_LOSSES = 32  # Only this many of the latest lost cells are watched for a late arrival.
 
 
 class Message:
@@ -42,6 +50,10 @@ class Flight:
         # Each entry holds a cell's number, its ordinal among data cells, its send time and its message.
         self._cells: deque[tuple[int, int, float, Message]] = deque()
         self._skipped: deque[int] = deque()
+        # For each cell that was recently declared lost, its number and the seconds by which it was overdue.
+        self._watched_losses: deque[tuple[int, float]] = deque(maxlen=MAX_WATCHED_LOSSES)
+        self._reordering_s = 0.0  # How far the path has been seen to reorder, as of `_sampled_at`.
+        self._sampled_at = 0.0  # The send time of the latest sample.
 
     def admit(self, body: bytes) -> Message:
         self.unacknowledged += 1
@@ -98,6 +110,7 @@ class Flight:
         # integer.
         bits = f"{int.from_bytes(ack.bitmap):0{depth}b}"[::-1]
         self._check_skipped(top, bits)
+        self._check_late_arrivals(top, bits)
         cells, marks = self._cells, dict(ack.marks)
         samples, missing = [], []
         while cells and cells[0][0] <= top:
@@ -112,12 +125,15 @@ class Flight:
             if ordinal > self.reported:
                 self.reported = ordinal
                 if number in marks:
-                    samples.append(Sample(ordinal, self.arrived, sent, marks[number]))
+                    samples.append(Sample(ordinal, self.arrived, sent, marks[number], self._reordering_s))
+        if samples:
+            self._reordering_s *= math.exp((self._sampled_at - samples[-1].sent) / REORDERING_MEMORY_S)
+            self._sampled_at = samples[-1].sent
         if missing:
             # An acknowledgement with no new sample means that the missing cells were already missing at the
             # previous acknowledgement, so all of them are declared lost.
             overdue = samples[-1].sent + ack.time - samples[-1].arrived if samples else float("inf")
-            self._declare_lost(missing, overdue - min(REORDERING_WINDOW_S, rtt / 4))
+            self._declare_lost(missing, overdue, min(REORDERING_WINDOW_S, rtt / 4) + self._reordering_s)
         return samples
 
     def _check_skipped(self, top: int, bits: str) -> None:
@@ -126,10 +142,21 @@ class Flight:
             if age < len(bits) and bits[age] == "1":
                 raise Malformed("acknowledged a cell that was never sent")
 
-    def _declare_lost(self, missing: list[tuple[int, int, float, Message]], overdue: float) -> None:
-        while missing and missing[-1][2] > overdue:
+    def _check_late_arrivals(self, top: int, bits: str) -> None:
+        for loss in list(self._watched_losses):
+            number, overdue_s = loss
+            if 0 <= top - number < len(bits) and bits[top - number] == "1":
+                self._watched_losses.remove(loss)
+                self._reordering_s = max(self._reordering_s, min(overdue_s, MAX_REORDERING_S))
+
+    def _declare_lost(
+        self, missing: list[tuple[int, int, float, Message]], overdue: float, tolerance_s: float
+    ) -> None:
+        while missing and missing[-1][2] > overdue - tolerance_s:
             self._cells.appendleft(missing.pop())
-        for _, _, _, message in missing:
+        for number, _, sent, message in missing:
+            if overdue < math.inf:
+                self._watched_losses.append((number, overdue - sent))
             if message.body is not None and message.copies == 1:
                 self.lost.append(message)
             else:
