@@ -21,7 +21,7 @@ If you read only a few entries, read these five:
 | [Narrow paths](narrow-paths.md) | Should all cells be small, or should large cells be fragmented where the path MTU is low? |
 | [The post-quantum handshake](hybrid-handshake.md) | How does a hybrid handshake fit into one 1,280-byte packet? |
 | [The fair queue](queue.md) | In which order should a relay send cells, so that bulk circuits do not delay quiet ones? |
-| [The uplink estimator](governor.md) | How does a node discover the real rate of its uplink? |
+| [The uplink estimator](uplink-estimator.md) | How does a node discover the real rate of its uplink? |
 | [The cost of a cell](cell-cost.md) | Where does a relay's processor time go? |
 | [Thin flows](thin-flows.md) | How does that cost change with many slow links, or with too few cores? |
 | [Building circuits](circuit-building.md) | Should a circuit be built in one pass, or hop by hop? |
@@ -61,7 +61,7 @@ If you read only a few entries, read these five:
 |---|---|
 | [Scheduling](scheduling.md) | Which chunks are requested on which connection, and when? |
 | [The first seconds](start.md) | How does the first piece arrive in four seconds instead of ten, and is an erasure code worthwhile? |
-| [The number of connections](fleet-size.md) | How many connections should a download open? This was the first design. |
+| [The number of connections](connection-count.md) | How many connections should a download open? This was the first design. |
 | [The multipath controller](multipath.md) | Which single controller replaced that design, without any load reports from relays? |
 | [Ordering downloads](ordering.md) | When relays are full, how do short and old downloads get to go first? |
 | [The retry budget](retry-budget.md) | Why did overload cause a collapse, and what prevents it? |

@@ -9,7 +9,7 @@ so only a signed pointer of 108 bytes is new.
 
 - *A new relay service that keeps the highest version for each key.* Old pointers could never crowd out the new.
   But relays would learn each catalogue's key, and it would need its own replication, rotation and defence against floods.
-- *Ask a seeder over a channel.* No change to relays, but a whole rendezvous for each look, and one answer at a time.
+- *Ask a seeder over a connection.* No change to relays, but a whole rendezvous for each look, and one answer at a time.
 - **Put the pointer in an ordinary announcement slot.** Chosen: relays do not change, and it inherits the daily
   positions, the encryption and the bidding for places. `Finder` became a `Lookup` of any signed record.
 

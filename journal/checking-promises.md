@@ -18,7 +18,7 @@ and looks at the disk before every change to it. Real processes use the lab's em
   no innocent node is blamed.
 
 Two plants had to be done again. A first-come, first-served queue starved the pings altogether, which any check would notice;
-plain round robin is the subtler bug. And a downloader that never replaced a channel still finished, on invitations that
+plain round robin is the subtler bug. And a downloader that never replaced a connection still finished, on invitations that
 it had sent before the seeder died, so the seeder now stays away until those have failed.
 
 ## What it found
@@ -31,9 +31,9 @@ building the case. Each was reproduced before it was fixed, and `tests/promises/
 |---|---|---|
 | Another program cut an unfinished file short, or wrote in it, while the download ran. It was **saved with wrong bytes** | Pieces of the current run were never read again, and later writes gave the file its right size | A large draft whose size or time is not as we left it is read again before it is saved |
 | Get one edition, move it away, get a newer one of the same name, and run the first command again. It **overwrote the newer edition's files, or mixed the two**, and said `saved` | The ledger took whatever stood under the name for its own, and a difference for damage | Before it mends anything or accepts extra files, the store looks at which link was last saved there |
-| A download **stopped for good** after the only seeder's disk failed for a moment (2 of 8 seeds) | LACK went out on the channel that asked, but HAVE goes only to the watching one, which had never heard of the loss | A download with nothing to do asks again every 15 s for all that each peer holds |
+| A download **stopped for good** after the only seeder's disk failed for a moment (2 of 8 seeds) | LACK went out on the connection that asked, but HAVE goes only to the watching one, which had never heard of the loss | A download with nothing to do asks again every 15 s for all that each peer holds |
 | A seeder restarted with its clock 20 minutes back, as one without a battery does. A running download **ignored it until the clock caught up** | Record versions follow the clock | After four failed invitations, any record of that peer is accepted |
-| A seeder that claimed a round trip of a minute, and withheld chunks, stretched a 13 s download to as much as 64 s | A channel was not measured until one claimed round trip had passed | That grace is 5 s at most. The same twelve seeds then took 12.5 to 16 s |
+| A seeder that claimed a round trip of a minute, and withheld chunks, stretched a 13 s download to as much as 64 s | A connection was not measured until one claimed round trip had passed | That grace is 5 s at most. The same twelve seeds then took 12.5 to 16 s |
 | `share` **never said why** it could not be found | Only downloads and relays explained their waits | It reports `waiting` too |
 | Two hundred downloads at once on a 1 Mbit/s uplink: **none finished** in 300 s. A hundred took 44 s | Their lookups and spare circuits alone fill the uplink, time out, and are built again | The daemon runs 32 at a time, and one that gets nothing for a minute goes to the back (`client/download_queue.py`) |
 | The volunteer's guide asked for 128 MB. With every table full, a relay weighs **202 MiB**, and 216 after five floods in 700 s | Each table had been flooded and weighed alone | The guide says 256 MB, as the service file already did |
@@ -50,9 +50,9 @@ We read the history of every assertion, limit and seed under `tests/`, and ran t
 
 | test | the change | verdict |
 |---|---|---|
-| a saturated relay is not under-rated (`directory/test_listing.py`) | 5 Mbit/s instead of 2, and no restart of the directories | A different case, not a stricter one. Both pass on seeds 1 to 8, and the old one is back beside the new |
+| a saturated relay is not under-rated (`directory/test_listing.py`) | 5 Mbit/s instead of 2, and no restart of the authorities | A different case, not a stricter one. Both pass on seeds 1 to 8, and the old one is back beside the new |
 | a flooded relay (`attackers/flooded_relay.py`) | Compared with the same window of a calm run, not with an earlier one | The old measure passed too, at 51 to 85% against a limit of 50. It now takes the higher of the two baselines, which is stricter than either |
-| acknowledgements beside seeding (`link/test_uplink.py`) | The median instead of the maximum | **Loosened.** The old assertion fails, 352 ms against 215, while a thin uplink is first probed. The maximum is now asserted from 20 s on, and the first seconds are a [known limit](governor.md) |
+| acknowledgements beside seeding (`link/test_uplink.py`) | The median instead of the maximum | **Loosened.** The old assertion fails, 352 ms against 215, while a thin uplink is first probed. The maximum is now asserted from 20 s on, and the first seconds are a [known limit](uplink-estimator.md) |
 | damaged pieces are fetched again (`swarm/download/test_downloads.py`) | The case without a restart now has a 60 s outage | **Narrowed, with the code,** which read back only downloads of over 45 s. That broke the first promise, so [both have been put back](store.md#reading-back) |
 | the planted wrong bytes (`promises/bugs.py`) | The plant also blinds reading back | Otherwise nothing wrong is ever shown, and the check has nothing to catch |
 | power cuts (`store/test_crashes.py`) | `operator.eq` instead of `==` | The same comparison |
@@ -69,14 +69,14 @@ Each was run with its fix taken out, and with other seeds.
 
 The test uses seed 1. It did fail without its fix when it was written (585), but a few commits later it passed, and it never
 showed the livelock itself. The second case does, and the first stays beside it. After the later changes to
-bidding and to replacing channels, the second case livelocks without the fix on all three seeds, and the first on seed 1 too.
+bidding and to replacing connections, the second case livelocks without the fix on all three seeds, and the first on seed 1 too.
 
 | `directory/test_rush.py`, seed 1 | slowness (limit 6) | waste (2) | queue (1.5 s) |
 |---|---|---|---|
 | as built; seeds 2 to 5 gave 4.2-4.6, 1.5 and 0.3-0.8 | 3.8 | 1.5 | 0.6 |
-| directories never say BUSY | 4.6 | **4.5** | **46** |
+| authorities never say BUSY | 4.6 | **4.5** | **46** |
 | newcomers come back within 0.5 s | 2.5 | **2.3** | 1.1 |
-| directories say BUSY at 2 ms of queue | **14.5** | 1.6 | 0.2 |
+| authorities say BUSY at 2 ms of queue | **14.5** | 1.6 | 0.2 |
 | newcomers back off far too fast | **11.5** | 1.5 | 0.6 |
 
 Each limit catches a fault. The one on slowness does not guard the original fix, but its cure being overdone.
@@ -90,7 +90,7 @@ Each was read by someone other than its author, and run with its fix taken out.
 | damaged pieces are fetched again; rot during a long wait | both fail | Stricter than before |
 | the thin uplink, both cases | neither finishes | Stricter than before |
 | a piece that was unreadable for a moment, whose second fault had stopped firing | 3 of 8 seeds hang | As strict |
-| the death of the busiest entry: "80% of full speed after 2.5 s" became "costs under 3 s" | all 20 seeds still pass without a seeder's weights | **Loosened.** The first bound is back beside it, for the median of 20 seeds: 93%, and about 70% without the weights. Four seeds miss it, with 71-79% |
+| the death of the busiest guard: "80% of full speed after 2.5 s" became "costs under 3 s" | all 20 seeds still pass without a seeder's weights | **Loosened.** The first bound is back beside it, for the median of 20 seeds: 93%, and about 70% without the weights. Four seeds miss it, with 71-79% |
 
 ## A second reading, of the store and the commands
 
@@ -106,7 +106,7 @@ Each was read by someone other than its author, and run with its fix taken out.
 ## A second check, after a round of speed work
 
 Somebody else again listed the promises afresh, ran the storms, and read what had changed: the C module, the resting
-driver, reading back, bidding, the directories' queues, loss reports, path choice and catalogue keys.
+driver, reading back, bidding, the authorities' queues, loss reports, path choice and catalogue keys.
 Again **the storms found nothing**: not in 7 real and 56 simulated ones while the work was landing, nor on the
 [final code](../docs/promises.md), where every planted bug was still caught.
 
@@ -126,7 +126,7 @@ An outside check of 79e9ced broke three promises that every storm had upheld. Th
 storm saw any. Now every other downloader starts with half of its files in view, and 4,487 of 10,752 looks see some (seeds 5 to 24).
 Only those count. Every check yields its trials, passed or failed, so that one which was never tried shows.
 
-**One check could not fail at all.** It allowed a user six entry relays, and the suite's storms had four or six on a side. A user who was never
+**One check could not fail at all.** It allowed a user six guards, and the suite's storms had four or six on a side. A user who was never
 harmed has no need of a stand-in, and is now held to three. That catches the planted bug on seed 1. Seeds 2 to 4 have eight relays, most
 of them harmed, and give no evidence either way, so a storm of 30 relays runs too. Thirteen of those blamed nobody who was innocent.
 
@@ -188,11 +188,11 @@ A seeder whose parity alone was wrong delayed none of 60 small downloads beyond 
 - A repair of somebody's own folder asks only at its start whether the changes have been shared since. An edit that is shared or accepted
   while the repair waits for a seeder is undone, by our reading, and kept in `replaced`.
 
-- By our reading, a relay with an old disk, if every directory says that it is busy, uses and serves its old list until
+- By our reading, a relay with an old disk, if every authority says that it is busy, uses and serves its old list until
   its next round. That costs time only, for nobody goes back to an older list.
 - If the first `catalogue rekey` is killed between making its file and writing it, the empty file is refused until somebody
   deletes it. The key is still in the home.
-- By our reading, if a majority of the directories sign with clocks that are a day ahead, no newer list can follow until that day comes.
+- By our reading, if a majority of the authorities sign with clocks that are a day ahead, no newer list can follow until that day comes.
   Downloads go on with the last one.
 - A peer can name piece four million in its holdings, and so make each operation on them handle half a megabyte. It is bounded,
   and we did not measure what it costs.

@@ -1,6 +1,6 @@
 # Building circuits in one pass
 
-**The problem.** A cold download needs a lookup, a meeting, an introduction and the seeder's own circuit before
+**The problem.** A cold download needs a lookup, a rendezvous circuit, an introduction and the seeder's own circuit before
 its first byte: four builds, three of them in sequence. Built hop by hop, as in Tor, each crosses the first link
 three times and the second twice. On our links that is 1.2 to 2.8 s a build, before any loss.
 
@@ -51,16 +51,16 @@ has none, and can be replayed:
 
 In one pass the originator sees no progress, so a hop must name the failure. Hops have no timers: they count the
 originator's repeats, and give up after four copies and 1.9 s. The first idea, a plain timeout at each hop, cannot
-work: the entry would blame a healthy middle that is itself waiting. So a waiting hop answers repeats with "still
+work: the guard would blame a healthy middle that is itself waiting. So a waiting hop answers repeats with "still
 waiting", and a hop whose next link shows life waits longer the nearer it is to the user.
 
 | dead hop | 190 ms, 3%: p50 / p95 | 300 ms, 5% in runs: p50 / p95 | rightly named |
 |---|---|---|---|
-| entry | 3.23 / 3.23 | 3.23 / 3.23 | 100% |
+| guard | 3.23 / 3.23 | 3.23 / 3.23 | 100% |
 | middle | 2.23 / 2.63 | 2.34 / 3.14 | 100% |
 | last | 2.42 / 2.82 | 2.64 / 3.84 | 100%, 99.6% |
 
-A hop can lie about the next one, so its word only shuns a relay for a while, and never counts against an entry.
+A hop can lie about the next one, so its word only shuns a relay for a while, and never counts against a guard.
 
 "Busy" is said to the neighbour without a handshake, and the neighbour passes it on under its own. A relay that is
 short of processor time would otherwise spend three Diffie-Hellmans to say so.

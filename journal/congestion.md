@@ -1,10 +1,10 @@
 # Congestion control: predict the backlog, and let it tell the rate
 
-**The problem.** A path loses 4-26% of its cells at random, feedback is 0.3-2 s old, and a channel's share of
+**The problem.** A path loses 4-26% of its cells at random, feedback is 0.3-2 s old, and a connection's share of
 a relay changes every few seconds as other circuits come and go. Relay capacity is what the network is short
 of, so a cell dropped at the third relay has wasted two others, and an acknowledgement costs as much as data.
 
-**What ships** (`transport/backlog.py`). Relays are fair to circuits, so a channel with cells waiting at one
+**What ships** (`transport/backlog.py`). Relays are fair to circuits, so a connection with cells waiting at one
 gets exactly its share, and sees it in the arrival times. The sender predicts its backlog: the queue that the
 last acknowledged cell met, plus what it has sent since, draining at the measured rate. Below 200 ms it sends
 at twice the rate, and above at half. If the backlog proves to be gone, the refill is a short burst whose
@@ -40,7 +40,7 @@ measured queue, without prediction (and here without its backstop for short buff
 | a share of 2 cells/s becomes 200: seconds | **34** | 65 | over 100 | 35 | over 100 | over 100 |
 | a 20 ms buffer: goodput % / dropped % | 92 / 13 | 61 / 97 | 83 / 9 | 94 / 32 | 0.7 / 0 | 88 / 62 |
 
-The mesh is the case that matters: 16 saturated relays of 3-60 Mbit/s, and 36 channels of three or five relays
+The mesh is the case that matters: 16 saturated relays of 3-60 Mbit/s, and 36 connections of three or five relays
 that live 20-60 s. Of our missing 4.4 points, 1.6 are acknowledgements. The controllers that regain a share in
 0.2 s do so because they never gave it up, and dropped the difference.
 
@@ -79,21 +79,21 @@ A data cell costs the sender 3.5 us and the receiver 3.5 us (`python -m lab.benc
   queue with. Spans of 16-48 cut drops from 2.9 to 0.8 per 100 in the slow crowd, and slow the start a little.
 - **A bitmap of 1,536 cells** was outrun by long runs of lost acknowledgements, which then looked like
   congestion loss. It now has 4,096, and gives way only to messages.
-- **Capping the rate after one lossy round** once held a channel at a tenth of its path for 30 s, for a run of
+- **Capping the rate after one lossy round** once held a connection at a tenth of its path for 30 s, for a run of
   bad luck. It now takes two rounds in a row, which raised drops behind a 20 ms buffer from 11% to 13%.
 - **Starting at 300 cells/s instead of 100** gained nothing on `fast-lines.json` (ratios of 1.28 and 1.12 against
   1.25 and 1.12, simulated, seeds 1 and 2), and doubled the drops in the modems of `mobile.json`.
-- **An outage was measured as a very slow path**, and the channel crawled afterwards. A test found it.
+- **An outage was measured as a very slow path**, and the connection crawled afterwards. A test found it.
 - **A delay target for the downloader's own line** failed in the whole system: see [downlink.md](downlink.md).
 
 ## Clocks and liars
 
 The first design drained all queues at fixed times of the wall clock, to keep the baseline delay honest. That
-shows a host's clock on every circuit. With fair relays no agreement is needed: a channel that has not seen its
-baseline for 30 s drains its own backlog once. Arrival times count from the channel's start, on a clock given a
-random error in speed for each channel.
+shows a host's clock on every circuit. With fair relays no agreement is needed: a connection that has not seen its
+baseline for 30 s drains its own backlog once. Arrival times count from the connection's start, on a clock given a
+random error in speed for each connection.
 
-A receiver that hides losses soon acknowledges a skipped number and loses the channel. One that lies about time
+A receiver that hides losses soon acknowledges a skipped number and loses the connection. One that lies about time
 can claim at most three times the rate really sent, and the loss that it cannot hide then caps the rate: in
 the test it is sent less than three times what its path carries. Relays confine that to its own queue.
 
@@ -101,7 +101,7 @@ the test it is sent less than three times what its path carries. Relays confine 
 
 - At 2 cells/s feedback comes only every 6-10 s, so a hundredfold rise in share takes about half a minute to use.
 - Behind a very short buffer 13% is dropped, as each cap is outgrown and found again.
-- If a route lengthens by more than 200 ms, the channel takes it for a queue for up to 90 s.
-- A FIFO shared by many channels anywhere but in the user's own downlink is filled: 46% dropped in the
+- If a route lengthens by more than 200 ms, the connection takes it for a queue for up to 90 s.
+- A FIFO shared by many connections anywhere but in the user's own downlink is filled: 46% dropped in the
   `downlink-unrationed` scenario, where the hybrid drops 15%. A relay whose downlink is slower than its
   `--upload` would be such a place.

@@ -31,32 +31,32 @@ Runs of the judge, without those three overloaded ones. Each row adds to the one
 | the first version | 36 | 40.1 | 1.09 |
 | begun pieces first; early word of a piece's last losses | 63 | 39.4 | 1.09 |
 | credit by habit | 42 | 42.2 | 0.96 |
-| quiet lanes skip the batch; slow feeds hold less work | 26 | 40.6 | 1.02 |
-| a fixed fleet splits its hint | 39, 43 | 39.6, 38.9 | 1.06, 1.07 |
+| quiet flow queues skip the batch; slow connections hold less work | 26 | 40.6 | 1.02 |
+| a fixed connection pool splits its hint | 39, 43 | 39.6, 38.9 | 1.06, 1.07 |
 | an acknowledgement every 12 cells at a crawl | 29, 29 | 37.9, 38.4 | 1.11, 1.10 |
-| *feeds take bites in turns (taken out again)* | 63, 35 | 38.1, 38.6 | 1.07, 1.08 |
+| *connections take bites in turns (taken out again)* | 63, 35 | 38.1, 38.6 | 1.07, 1.08 |
 | allowances below a cell a second | 28, 26, 22 | 38.6, 38.5, 38.6 | 1.11, 1.13, 1.13 |
 
 **Goodput that was too good.** Three hops of 3% loss and the headers allow about 38 Mbit/s, so 42 meant that pieces
 were finishing late. In the simulator a piece took 27 s from its first chunk to its last, half of that for the last
-3%, because a crawling channel acknowledged every ten seconds and repaired no sooner. Early acknowledgements for a
+3%, because a crawling connection acknowledged every ten seconds and repaired no sooner. Early acknowledgements for a
 piece's last six chunks made that 19 s (they were [deleted later](rules-off.md)). Acknowledging every 12 cells instead of 20 cost nothing measurable, since
-senders had been running dry while requests waited for a ride. Also, the first users to arrive opened fifty channels
+senders had been running dry while requests waited for a ride. Also, the first users to arrive opened fifty connections
 on a hint meant for one, and began a piece on each.
 
-**Quiet circuits queued behind bulk ones.** A lane that runs just under its share keeps its full credit, and when
+**Quiet circuits queued behind bulk ones.** A flow queue that runs just under its share keeps its full credit, and when
 a crowd shrinks nearly all do, so the credit queue became first come, first served. Now credit runs from 8 cells,
-for a lane that takes its whole share, to 16 for one that takes none. Our first try, a bonus for the time since a
-lane's last cell, made the median better and the tail worse (in the simulator, up to 925 ms against 839). We think
+for a flow queue that takes its whole share, to 16 for one that takes none. Our first try, a bonus for the time since a
+flow queue's last cell, made the median better and the tail worse (in the simulator, up to 925 ms against 839). We think
 that a keepalive just before a probe put it behind everyone.
 
-**Thin lines were overfilled.** A user's downlink allowed each channel at least four cells a second, which for fifty
-channels on 0.2 Mbit/s is ten times the line. The excess had already used three relays.
+**Thin lines were overfilled.** A user's downlink allowed each connection at least four cells a second, which for fifty
+connections on 0.2 Mbit/s is ten times the line. The excess had already used three relays.
 
 **`share` never fell below a cell a second,** so no relay would ever have called itself crowded: rates that low are
 mostly noise. A saturated uplink now also reads its share from the pace of its virtual time.
 
-Tried in the simulator and left alone, for no clear gain: fewer probes, a shorter death for silent channels, bolder
+Tried in the simulator and left alone, for no clear gain: fewer probes, a shorter death for silent connections, bolder
 or longer bursts, longer pauses between builds, and chasing the last 14 or 30 chunks instead of 6.
 
 ## Bulk circuits, and small fetches
@@ -70,15 +70,15 @@ or longer bursts, longer pauses between builds, and chasing the last 14 or 30 ch
 | fetch, idle relays, p50 / p95 | 3.5 / 3.7 s | 3.5 / 3.7 s |
 | fetch, loaded | 4.4 / 4.5 s | 5.9 / 7.2 s |
 
-At first a fetch through the crowd took about 10 s in the simulator: its channels paced themselves at their share,
+At first a fetch through the crowd took about 10 s in the simulator: its connections paced themselves at their share,
 and left their credit unused. Now a transfer that is already ending sends its first 16 cells at once. That made it
-*slower* (12 s) until we found the credit going on eight copies of the manifest. Letting every new channel sprint,
+*slower* (12 s) until we found the credit going on eight copies of the manifest. Letting every new connection sprint,
 with a credit of 24 or 32, gave a median of 7 s, but some fetches took 25 s or never ended.
 
 ## Floods
 
 `python -m lab.benchmarks.crowd --flood --seconds 600`, at 3669d1b. Two hundred of the 2,000 circuits ignore all
-feedback, and offer each meeting relay twice its uplink.
+feedback, and offer each rendezvous point twice its uplink.
 
 - Quiet circuits: p99 of 826 ms, against 814 idle. Probe loss 0.22.
 - Honest users: 0.88 Mbit/s each, against 0.92 in a crowd without floods. Gap p99 1,477 ms.
@@ -86,7 +86,7 @@ feedback, and offer each meeting relay twice its uplink.
   [Later](thin-flows.md#a-relays-creeping-memory) we found out what the 0.3 MiB a minute was.
 
 `python -m lab.benchmarks.circuit_flood`: ten hosts ask for three-hop circuits and keep them. Every relay's table fills
-(6,000 hops). The entry relay's downlink is 100 Mbit/s.
+(6,000 hops). The guard's downlink is 100 Mbit/s.
 
 | flood | relay memory | a running download keeps | a new one takes |
 |---|---|---|---|

@@ -17,9 +17,9 @@ No single module in what is left takes more than 6 ms, so we stopped there.
 
 ## Circuits in reserve
 
-We expected ready circuits to be most of the daemon's advantage. They are not. A download builds its meeting
+We expected ready circuits to be most of the daemon's advantage. They are not. A download builds its rendezvous circuit
 circuits while it looks for seeders, and the lookup needs a new circuit either way, because its last relay
-depends on the link. What the daemon really saves is the relay list and the links to the entry relays.
+depends on the link. What the daemon really saves is the relay list and the links to the guards.
 
 `python -m lab.benchmarks.readiness`: virtual time, the target's links, a hidden seeder, 20 seeds. Idle traffic
 includes a testing network's very frequent lists, which is the 2.7 in the row without a reserve.
@@ -51,8 +51,8 @@ choice of files and the refusals cannot differ between the two. A command that f
 summary five times a second, and makes the contract's events from it. A stream of events would need a buffer for
 each slow client, and a rule for catching up after the daemon restarts; polling needs neither.
 
-A node with no entry relays asks the directories for each list. The first daemon took its entry relays only when
-a transfer ran, so one that had reached its monthly limit would have shown itself to the directories all month.
+A node with no guards asks the authorities for each list. The first daemon took its guards only when
+a transfer ran, so one that had reached its monthly limit would have shown itself to the authorities all month.
 It now takes them at the start.
 
 ## Containing damage
@@ -70,9 +70,9 @@ error fails its own transfer, with its text in `list`. Likewise the control sock
 holds 32 connections and drops strangers first, and a relay's metrics port serves one at a time.
 
 **State that was believed.** Catching more exceptions would have passed the check, but most flipped bits raise nothing:
-they name another entry relay, another folder, or a last vote centuries ahead. So each row of `ROLE.db` and each record of
+they name another guard, another folder, or a last vote centuries ahead. So each row of `ROLE.db` and each record of
 `library.json` has a CRC. The damaged file is set aside and its sound records are kept, because starting afresh means new
-entry relays. Keys and `catalogues.db` are refused instead, since replacing them is a decision for their owner.
+guards. Keys and `catalogues.db` are refused instead, since replacing them is a decision for their owner.
 
 `verified_bytes` fell after a crash because it was saved every 10 s. Counting each ledger before answering would make
 `list` wait for the slowest disk, and fail for an absent one. Saving `library.json` before each answer costs too much with
@@ -81,8 +81,8 @@ they are shown, and only if they have changed.
 
 ## Known limits
 
-Damage to the first page of `ROLE.db`, which describes its table, can cost all of it, entry relays included. A flipped bit
+Damage to the first page of `ROLE.db`, which describes its table, can cost all of it, guards included. A flipped bit
 that leaves a key file valid hexadecimal makes another key, and nothing notices.
 
-Two commands that start for the very first time in one home, at the same moment, each choose entry relays, and
-the home remembers only the later choice. That once, the user has been seen by up to six entry relays of a side.
+Two commands that start for the very first time in one home, at the same moment, each choose guards, and
+the home remembers only the later choice. That once, the user has been seen by up to six guards of a side.

@@ -16,7 +16,7 @@ never asked to back up the key, and met a form of 75,000 pixels when updating 20
 | Where is the network kept? | In `library.db`; or in `network.toml`, as before | In the file, which relays and earlier releases read too. It is written inside the transaction that adds the catalogues. A crash between the two leaves the network alone, and joining again completes it. |
 
 A second invitation can never move a home, since every share would then be announced to a stranger's relays. `join --leave-network` does that, from a terminal, with the daemon stopped.
-The price is that an invitation made after a directory was replaced counts as another network for those who joined earlier.
+The price is that an invitation made after an authority was replaced counts as another network for those who joined earlier.
 
 ## Settings
 

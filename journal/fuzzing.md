@@ -24,10 +24,10 @@ These are the sums of runs of 10 to 360 s on one day, during which both the code
 | `texts` | decoders | 1,571,186 | 83 |
 | `transport-formats` | decoders | 6,606,306 | 12 |
 | `link` | a relay's links: any cell, replays, new keys, new addresses, overload | 47,711 | 956 |
-| `relay` | a whole relay: circuits through it, its services, a hostile directory | 70,092 | 1,373 |
-| `directory` | a whole directory: relays that knock, and colleagues' signed gossip | 37,780 | 1,369 |
+| `relay` | a whole relay: circuits through it, its services, a hostile authority | 70,092 | 1,373 |
+| `directory` | a whole authority: relays that knock, and colleagues' signed gossip | 37,780 | 1,369 |
 | `circuit` | a user's circuits and list, when every hop is hostile | 59,982 | 1,090 |
-| `ring` | announcements, mailboxes and meetings, with tiny limits | 946,024 | 230 |
+| `ring` | announcements, introduction circuits and rendezvous circuits, with tiny limits | 946,024 | 230 |
 | `transport` | a sender and a receiver | 191,149 | 493 |
 | `seeder` | a seeder: introductions, requests, acknowledgements, receipts | 92,905 | 1,290 |
 | `downloader` | a download: pages, greetings, news and chunks, down to the saved bytes | 43,420 | 2,097 |
@@ -43,7 +43,7 @@ The total flatters: 32,162,149 inputs went to decoders, most of which have no ne
   hashes a slot. Random scripts found it in the first second, because `ring` has limits of 3 to 7 where a relay has thousands.
 - A sealed announcement of under eight bytes raised the wrong exception. No page can carry one.
 
-It also signed a seeder's record by itself, with zeros for both key and signature. Anybody can sign for a key of small order, which is
+It also signed a seeder's descriptor by itself, with zeros for both key and signature. Anybody can sign for a key of small order, which is
 no more than they can do with a key of their own, so this stays allowed. Three other runs ended on mistakes in the harness.
 
 ## What it does not reach

@@ -90,7 +90,7 @@ overloaded machine, seed 3 gave 0.68 before that change too (82730cb).
 
     python -m lab.benchmarks.home_lines [--real-periods | --older COMMAND]
 
-| | goal | real periods | testing periods, with c5145e2 as a directory, two relays, the seeder and a reader |
+| | goal | real periods | testing periods, with c5145e2 as an authority, two relays, the seeder and a reader |
 |---|---|---|---|
 | An outbound-only relay carries cells after a change of address | 60 s | 12 to 29 s | 7 to 18 s |
 | A reachable relay is relisted | 1,200 s with real periods | 537 and 557 s | 19 and 26 s, which is six to nine periods of 3 s |

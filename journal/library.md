@@ -32,7 +32,7 @@ likely results would tell their seeders what was looked for.
 | A link that was given out with hidden files? | It is still served, with a warning, until one of them is excluded. | Ending it, which breaks links without being asked to. |
 | A bag with hidden files in its payload? | Refused without `--hidden`. | Leaving them out makes the bag invalid, and taking them in is the leak again. |
 | When are seeders counted? | By the mirrors' survey: what the home seeds while the page is open, and a whole catalogue on request. | Counting the results on the screen, which sends the search to the ring. |
-| Where does the daemon verify? | On one thread, with the same blocking `Inspector` that the command uses alone. | A task of the client. `verify` must also work with no network, so there would have been two. The price is that a stuck repair holds up other checks until its patience ends. |
+| Where does the daemon verify? | On one thread, with the same blocking code that the command uses alone. | A task of the client. `verify` must also work with no network, so there would have been two. The price is that a stuck repair holds up other checks until its timeout. |
 | Who repairs, `verify` or the download? | `verify`. The client stops the download meanwhile, and it reads everything back when it starts again. | Leaving it to the download, which may be paused or may not have noticed. A mirror stops whole for one collection's repair. |
 
 A stalled download used to promise "33 days", because its rate decays by halves and was never quite nothing. Now no time is given while

@@ -13,7 +13,7 @@ constant byte, so a mac, not a type field, tells handshakes apart. And a dead ne
 |---|---|
 | a keepalive a second on every link | 2,000 links would take 22 Mbit/s |
 | a fixed timeout on unanswered cells | a slow circuit is acknowledged every 8 s, so it would be either chatty or slow for all |
-| **patience that adapts** | half a second, doubled by each false alarm, and reset by a CREATE or by lively traffic |
+| **timeout that adapts** | half a second, doubled by each false alarm, and reset by a CREATE or by lively traffic |
 
 It takes 24 pings to give a link up, because loss comes in runs of packets: with runs averaging three, eight in a row are lost once in
 25 runs. `tests/link/test_links.py` shows a busy link ending within 4 s of its neighbour, and a link of two cells a second adding under

@@ -11,7 +11,7 @@ cells of a transfer take several round trips.
 comparison, `last_flight`, needed the duplicates and was removed with them. It is in the tree of 5b009dc.
 
 Seconds, median / p95 of 100 seeds, and the cells sent beyond those needed. "64 KB" is timed from the first
-cell on a new channel. "Tail" is the end of 1,000 messages at 150 cells/s, timed from when the last one first
+cell on a new connection. "Tail" is the end of 1,000 messages at 150 cells/s, timed from when the last one first
 left; its extra cells include the ordinary repairs of the whole transfer. The code is ideal and free to compute.
 
 | | 64 KB, mid4 | 64 KB, worst6 | tail, mid4 | tail, worst6 |
@@ -21,10 +21,10 @@ left; its extra cells include the ordinary repairs of the whole transfer. The co
 | code, 25% parity | 0.56 / 0.62 (27) | 1.56 / 4.00 (40) | 1.54 / 2.36 (184) | 8.64 / 13.3 (438) |
 | code, 60% parity | 0.56 / 0.62 (42) | 1.22 / 3.02 (51) | 1.46 / 2.36 (242) | 8.68 / 16.0 (517) |
 
-**The code wins for a small object on one channel**, by 0.5 s on a middling path and with fewer cells.
+**The code wins for a small object on one connection**, by 0.5 s on a middling path and with fewer cells.
 Duplicates win or tie at the end of a long transfer, where what is late is older repairs that a code over the
 last 160 messages does not cover. We ship duplicates. They need no wire format and no native library, any
-channel can fill any gap, and a wrong byte still names the seeder who sent it, which a decoded block mixed from
+connection can fill any gap, and a wrong byte still names the seeder who sent it, which a decoded block mixed from
 several would not. If browsing small objects comes to matter more than downloads, a code is the next step.
 
 At first every cell of the last flight was sent twice. In a simulated swarm of 60 MB downloads that was 5% of
@@ -39,7 +39,7 @@ of a tail on worst6 was 37 s without copies; with eight it was 16 s.
 
     python -m lab.experiments.congestion.hop_by_hop
 
-Twenty bulk channels load a path to 92%, and a quiet one pings through it. Hop-by-hop repair is flattered: it
+Twenty bulk connections load a path to 92%, and a quiet one pings through it. Hop-by-hop repair is flattered: it
 notices a loss in exactly one round trip of the link, its acknowledgements are free, and it never slows down.
 
 | path | repair | ping p50 / p99, s | bulk goodput, % of a relay | gap p99, s | relay cells a message | cells a relay holds |

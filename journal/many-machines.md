@@ -16,27 +16,27 @@ user got a process.
 The price of emulating in user space is that a late process looks like a queue in the modem. The first
 rehearsal, on a machine that was already 97% busy, finished 0 of 22 downloads: relays that sent at 5% of their
 rate saw delay, cut their uplinks from 6 MB/s to 42 kB/s, refused circuits, and could no longer afford
-handshakes. A volunteer's busy machine would do the same, so the governor now distrusts delay that it cannot
+handshakes. A volunteer's busy machine would do the same, so the uplink estimator now distrusts delay that it cannot
 have caused. Reports carry `lateness` so that such runs can be recognised.
 
 ## Too many newcomers
 
-With 3,000 relays, 39,600 users with no list arrived at about 175 a second. Three directories of 100 Mbit/s can
+With 3,000 relays, 39,600 users with no list arrived at about 175 a second. Three authorities of 100 Mbit/s can
 serve at most about 170. They did not slow down, they collapsed: answers waited longer than the askers'
-patience, so everything was asked for again, each directory dropped over a million cells, and no list was
+patience, so everything was asked for again, each authority dropped over a million cells, and no list was
 signed for 43 periods. Worse, one that had vouched for 3,000 relays vouched for 921, because it took its own
 overload for their silence.
 
 | change | result |
 |---|---|
-| A directory with 0.15 s of queue answers BUSY to new transfers, and askers back off. | `tests/directory/test_rush.py`: the longest queue fell from 46 s to 0.9 s, and the bytes sent from 4.8 to 1.8 times the lists'. On 28 machines the directories kept signing through three minutes of the same rush. Then the waiting crowd's handshakes swamped them, and 80 s after the last idle user arrived about a fifth still had no list. |
-| One who was turned away asks one directory a round, not three, and waits up to two minutes. | 1.5 times the lists' bytes in that test. With link tables and handshake limits scaled down too, 1.64 against 2.25, but that model did not reproduce the collapse. **Not tried again on real machines.** |
-| Probes slow down while the directory is overloaded, or most of them fail. | In the full run the directory that was examined still vouched for 2,997 relays after 50 s of overload. |
+| An authority with 0.15 s of queue answers BUSY to new transfers, and askers back off. | `tests/directory/test_rush.py`: the longest queue fell from 46 s to 0.9 s, and the bytes sent from 4.8 to 1.8 times the lists'. On 28 machines the authorities kept signing through three minutes of the same rush. Then the waiting crowd's handshakes swamped them, and 80 s after the last idle user arrived about a fifth still had no list. |
+| One who was turned away asks one authority a round, not three, and waits up to two minutes. | 1.5 times the lists' bytes in that test. With link tables and handshake limits scaled down too, 1.64 against 2.25, but that model did not reproduce the collapse. **Not tried again on real machines.** |
+| Probes slow down while the authority is overloaded, or most of them fail. | In the full run the authority that was examined still vouched for 2,997 relays after 50 s of overload. |
 
 The later runs give idle users a recent list to begin with. That is closer to life, where 40,000 users are not
 all new within four minutes, but it goes round the problem: a rush of more than about 150 newcomers a second is
-not known to be survived. Having a busy directory refer newcomers to relays would lift the limit. It was left
-out because the newcomer would contact a relay that is not one of its entries.
+not known to be survived. Having a busy authority refer newcomers to relays would lift the limit. It was left
+out because the newcomer would contact a relay that is not one of its guards.
 
 ## A downloader that drowned itself
 
@@ -47,7 +47,7 @@ late, so they were repeated; requests for data waited behind them, so nothing ar
 16,000 cells queued. No smaller test had both a thin uplink and a large swarm.
 
 In the simulator (130 seeders, 0.4 Mbit/s up, a 40 s cut) one seed of two did the same: 110 s after the cut it
-had verified nothing and had 10,926 cells queued. Now no scout or spare circuit is begun while the uplink is
+had verified nothing and had 10,926 cells queued. Now no stall-recovery circuit or spare circuit is begun while the uplink is
 0.25 s behind, and a CREATE is not repeated while its last copy is still waiting. The same seed had verified
 24 MiB by then. `tests/swarm/upload/test_thin_uplink.py` fails without the change.
 
@@ -60,10 +60,10 @@ The first two, and the rush, were taken up in [honest-crowds.md](honest-crowds.m
   to the limit. The 876 seeders of the full run used 143 cores at the peak, and about 200 once they had next to
   nothing left to send. A seeder cannot tell honest rivals from a flood, and giving up sooner helps the flood, so this needs
   a design and not a constant.
-- **A directory on a busy machine.** At 80% CPU the directories' governors cut their uplinks to a quarter, and
+- **An authority on a busy machine.** At 80% CPU the authorities' uplink estimators cut their uplinks to a quarter, and
   the relays' own requests for each new list, which are never turned away, filled the rest. No list was signed
-  for at least 50 s. A test network signs every 3 s and a real one every 10 minutes, so real directories have
-  far less of this to do, but give a directory a machine of its own.
+  for at least 50 s. A test network signs every 3 s and a real one every 10 minutes, so real authorities have
+  far less of this to do, but give an authority a machine of its own.
 - **Ratios below 1 flatter.** The ideal lets a downloader seed only once it has finished. Here 70% seed from
   their first piece, which is most of the supply.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 At the target's peak the relays are the limit. There the slowest downloads took 3.3-3.9 times the ideal, where a fluid model with nothing
-wasted gives 2.0. [The rules for a fleet's size](fleet-size.md) had grown one at a time, and a fixed two circuits beat them all. They also
+wasted gives 2.0. [The rules for a connection pool's size](connection-count.md) had grown one at a time, and a fixed two circuits beat them all. They also
 leant on each hop's report of its fair rate, with which a stranger could find a seeder's guards ([side-channels.md](side-channels.md)).
 
 ## Do we need reports of load at all?
@@ -26,7 +26,7 @@ over the judge's own cast, with guards, lasting middles, sides and faults. It ra
 Replacing the worst connection does everything that reports did, and more. Old reports are worse than none, since everybody follows them
 together. So CREATED no longer carries one, and the code that weighed them is gone.
 
-[path-weights.md](path-weights.md) says that moving channels to an idle relay failed. That rule moved whenever some hop *looked* idle, which
+[path-weights.md](path-weights.md) says that moving connections to an idle relay failed. That rule moved whenever some hop *looked* idle, which
 one nearly always does. This one moves at a fixed, slow pace, and judges by what arrives.
 
 ## How many?

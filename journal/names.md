@@ -7,8 +7,8 @@ each had three meanings. `directory`, `rendezvous` and `swarm` mixed the code of
 folder, so the names of files did not say what runs on whose machine.
 
 **The choice.** The field's word wherever there is one, and otherwise a plain description. Packages are divided
-by role, and the import linter holds the roles apart. The lab is no longer installed. Entries in this journal
-from before the change keep their old words, and this table translates them.
+by role, and the import linter holds the roles apart. The lab is no longer installed. Earlier entries in this journal
+have been updated to the new words. This table translates those in old commits.
 
 | before | now | whose word |
 |---|---|---|

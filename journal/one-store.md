@@ -75,7 +75,7 @@ The attack on c5145e2 found 20 defects, and a trial by a new user found four mor
 | A catalogue exhausts memory | `archive/test_search.py` |
 | A mirror overruns its disk | `archive/test_catalogues.py` |
 | A download is saved but never intact | `manifest/test_parcels.py` |
-| A slip of the clock silences a directory | `directory/test_clock_slips.py` |
+| A slip of the clock silences an authority | `directory/test_clock_slips.py` |
 | `verify` ignores later files; a collection named `saved` breaks it | `archive/test_preservation.py` |
 | A huge `disk` kills the daemon | `defects/test_absurd_numbers.py` |
 | A repair reverts an edit | `defects/test_repairs.py` |

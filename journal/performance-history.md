@@ -200,7 +200,7 @@ These are production authorities, relays and users, datagram by datagram in virt
 Relays have 5-150 Mbit/s with a heavy tail, links have 80-300 ms and 1-5% loss, and 5% of the relays vanish each hour
 without a word and are replaced. Users arrive cold at a steady rate, look up one collection of Zipf popularity, and stay
 online. Every collection has just one seeder, an archive that holds a thousand, so announcements are as stale as they get.
-A lookup succeeds if, within 30 s, it yields a record with an introduction circuit that the seeder still keeps at a living relay. No
+A lookup succeeds if, within 30 s, it yields a descriptor with an introduction circuit that the seeder still keeps at a living relay. No
 content moves. The nodes of one process share the work of checking a list, so CPU is given only for authorities.
 
     python -m lab.benchmarks.population steady --relays 30     # at bb500d1

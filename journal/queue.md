@@ -28,8 +28,8 @@ when two cells fall within one round, which real traffic does all the time.
   never looks like a congested relay to its transport.
 - **Cells may wait 1.5 s,** and the last eight any time. We began with 0.5 s and four, but feedback takes longer than that, and a dropped
   cell has already used the relays before this one.
-- **A link's pings go first.** In an ordinary lane they waited for seconds on a saturated uplink, and 4 runs in 160 gave up a live link.
-  Weight alone was not enough: 130 new lanes, each spending its credit, still held them back. So answers to pings are rationed, or a
+- **A link's pings go first.** In an ordinary flow queue they waited for seconds on a saturated uplink, and 4 runs in 160 gave up a live link.
+  Weight alone was not enough: 130 new flow queues, each spending its credit, still held them back. So answers to pings are rationed, or a
   neighbour could live off that priority.
-- **Handshakes bypass the lanes but not the shaper,** so `--upload` holds. Each kind has a fixed part of the uplink.
+- **Handshakes bypass the flow queues but not the shaper,** so `--upload` holds. Each kind has a fixed part of the uplink.
 - **Fairness is by circuit.** Whoever opens more circuits gets more, up to the relay's limits on one address.

@@ -12,17 +12,17 @@ Resident MiB after each phase, with 5,100 strangers and 3,000 honest relays:
 |---|---|---|---|
 | idle | 40 | 40 | |
 | 21,000 announcements | 69 | 63 | |
-| links and 5,800 mailboxes | 139 | 110 | each cipher is 1.4 KB, and each empty deque 0.8 |
+| links and 5,800 introduction circuits | 139 | 110 | each cipher is 1.4 KB, and each empty deque 0.8 |
 | new keys, never used | 158 | 119 | two more ciphers for each link |
 | stamps never echoed | 189 | 136 | 48 marks in a dict were 8.5 KB |
 | a link to each listed relay | 207 | 150 | |
 | half-open handshakes | 216 | 153 | two ciphers each |
-| the list, asked for 32 times at once | 293 | 175 | a deque keeps up to 16 blocks that it has used: 8 KB a lane |
+| the list, asked for 32 times at once | 293 | 175 | a deque keeps up to 16 blocks that it has used: 8 KB a flow queue |
 | peak in a flood, with the socket's queue | 307 | 184 | |
 
 ## What we did
 
-**Entries are lighter.** A lane's queue is a list. Marks are packed, in 0.9 KB. A cipher is made by the first authentic
+**Entries are lighter.** A flow queue is a list. Marks are packed, in 0.9 KB. A cipher is made by the first authentic
 cell that needs it, and a link without circuits lets go of its own. One end of an idle link was 8.0 KB, and is 3.9
 (300 links in the simulator, by `tracemalloc`, plus the ciphers that it cannot see), so 3,000 of them take 11 MiB.
 
@@ -33,7 +33,7 @@ the kind found three things, which no attack has yet been written for: outgoing 
 12,000, a mirror counted its documents and not their bytes, and a dict keeps its size when its entries go.
 
 **The relay weighs itself** twice a second (`operator/memory_usage.py`). From 208 MiB to 224, the limits on links, circuits,
-queued cells and announcements fall to an eighth. The largest holders lose circuits, idle links close, the longest lanes
+queued cells and announcements fall to an eighth. The largest holders lose circuits, idle links close, the longest flow queues
 are cut, and announcements stop growing. The siege never gets that far, so we ran it once with those marks lowered to 112 and 128.
 The process stopped at 123 MiB, where it would have reached 176, and still carried 1,536 circuits.
 
@@ -52,7 +52,7 @@ Nanoseconds, the best of 15 loops, in two runs on a shared machine:
 | | before | after |
 |---|---|---|
 | seal and open a cell | 2227, 1935 | 1894, 1998 |
-| queue and serve one, in a lane of 8 | 522, 496 | 476, 484 |
-| in a lane of 500 | 563, 566 | 649, 634 |
-| in a lane of 8,000, which only a flood makes | 574, 560 | 1232, 1307 |
+| queue and serve one, in a flow queue of 8 | 522, 496 | 476, 484 |
+| in a flow queue of 500 | 563, 566 | 649, 634 |
+| in a flow queue of 8,000, which only a flood makes | 574, 560 | 1232, 1307 |
 | a stamp and its echo, at most 50 a second on a link | 1980, 1901 | 2443, 2485 |

@@ -111,7 +111,7 @@ against a median of 1.09 with it, and relays sent 3% more. Neither was among the
 
 ## The first rules
 
-`python -m lab.experiments.first_rules WORKLOAD` sizes downloads by [the first rules](fleet-size.md), with relays' exact load as an oracle. The rest
+`python -m lab.experiments.first_rules WORKLOAD` sizes downloads by [the first rules](connection-count.md), with relays' exact load as an oracle. The rest
 is as today, so it does not collapse as 79e9ced did.
 
 | ratio, and bytes (seeds) | first rules | multipath |

@@ -83,7 +83,7 @@ The profile of a relay is flat: sockets 19%, sealing 17%, the loop 15%, the lab 
 sizes and neighbours, run it and its twin, and we ran them once under the address and undefined-behaviour sanitizers.
 
 **The collapse** had two causes that feed each other. Fewer cells a turn make each cell dearer. And late turns look like a queue in the
-modem, so governors cut their rates: 148 times in 30 s among 20 relays on one core. So `runtime/loop_pacer.py` watches how late the process
+modem, so uplink estimators cut their rates: 148 times in 30 s among 20 relays on one core. So `runtime/loop_pacer.py` watches how late the process
 wakes. From 0.4 ms on average to 2 ms, turns grow from 8 cells or 5 ms to 48 cells or 20 ms. The node is told its `lag`, which the shaper
 and the senders make up for, and which is not taken for a queue. An idle machine behaves as before. On two cores, seed 1:
 
@@ -112,12 +112,12 @@ modem, where an idle one overlooks 35. A system whose timers are always a millis
   (On the overloaded machine, 44 against 46, 36 against 43 and 74 against 67.) Too little for a second copy of such delicate code.
 - **Fewer delay stamps among relays** (one in 0.5 s on a link, and 60 a second in all): 39 us against 41.5. But in the simulator a relay
   with 40 neighbours, whose line fell to a quarter, kept a long queue for 6.6 s instead of 1.1.
-- **Fewer acknowledgements** are not the answer: on thin flows they are 8% of a channel's cells. Loss on six links takes 17%.
+- **Fewer acknowledgements** are not the answer: on thin flows they are 8% of a connection's cells. Loss on six links takes 17%.
 
 ## A relay's creeping memory
 
 Under `python -m lab.benchmarks.crowd --flood` a relay grew by 0.3 MiB a minute. A census of its objects showed two causes, both bounded.
-The table of past CREATEs fills slowly, to 6 MiB. And each closed meeting or lookup was a reference cycle, which held its hop and lane
+The table of past CREATEs fills slowly, to 6 MiB. And each closed rendezvous circuit or lookup was a reference cycle, which held its hop and flow queue
 until a full collection: none came in six minutes, as one needs some 125,000 more objects than the last left. Those cycles are now broken
-on closing. With only the meetings' broken, the two flooded relays grew by 0.7 and 1.0 MiB in three and a half minutes, against 1.2 and 1.1
+on closing. With only the rendezvous circuits' broken, the two flooded relays grew by 0.7 and 1.0 MiB in three and a half minutes, against 1.2 and 1.1
 before (`--seconds 240`). The lookups' was found in that run, and its effect was not measured.

@@ -5,7 +5,7 @@ or the household may be using the line, and a user gives no figure at all. A see
 every per cent that it leaves idle is a per cent of the download's time.
 
 **The design** is in `link/uplink_estimator.py`. Each link cell carries a four-byte delay report. When more than three quarters of the
-neighbours see over 35 ms of queue, it is ours. The slope of that delay gives the modem's rate. The governor drains the queue, settles
+neighbours see over 35 ms of queue, it is ours. The slope of that delay gives the modem's rate. The uplink estimator drains the queue, settles
 at 97.5% of that rate, and climbs until a queue forms again, about every five seconds.
 
 We did not build a controller that holds a standing queue, as LEDBAT does. Every new link would take that queue for its baseline and
@@ -25,8 +25,8 @@ How busy the seeder's 20 Mbit/s modem was, by seconds from the first bulk traffi
 | single-hidden | 41% | 88% | 98% | 99.4% | 99.6% | 13 ms | 0 |
 | worst-links | 34% | 74% | 96% | 99.2% | 99.2% | 13 ms | 0 |
 
-The first seconds include the channels' own start. An earlier version started faster, and dropped 114 and 223 cells in its third
-second. With an endless backlog, in the simulator, the governor alone loses 1.0 s in finding
+The first seconds include the connections' own start. An earlier version started faster, and dropped 114 and 223 cells in its third
+second. With an endless backlog, in the simulator, the uplink estimator alone loses 1.0 s in finding
 20 Mbit/s (1.3 s on the worst links) and 2.2 s in finding 60, and overshoots once, dropping 230-450 and 1,400-1,900 cells.
 
     python -m lab.benchmarks.uplink_fall --circuits 50
@@ -59,8 +59,8 @@ The downloader's row is the work of `transport/downlink.py`, which reads the sam
 - **A full modem looks fast.** It drops the excess, so the delay stops growing and the slope says "all that you sent". We first cut to
   60% whenever a queue outlived a drain. That also fired when the drain was merely too short: a 5 Mbit/s line was used 72-81%, and one
   run on 1 Mbit/s dropped 431,000 cells. Now the rate is also measured during the drain, and those lines are used 99%.
-- **A lone witness won in the end.** With one busy neighbour and one idle, the idle one's denial aged out, and the rate was cut 3-4 times
-  in 8 s. Now a lone witness makes us ask others, and wait a second for them.
+- **A lone neighbour won in the end.** With one busy neighbour and one idle, the idle one's denial aged out, and the rate was cut 3-4 times
+  in 8 s. Now a lone neighbour makes us ask others, and wait a second for them.
 - **Delay that we did not cause.** On a machine starved of processor time, a relay using 5% of its 48 Mbit/s took that for its capacity,
   fell to 42 kB/s and refused circuits. Now the rate stays above a quarter of the best known unless cells are waiting for it.
 - **A phantom queue after a pause.** Stamps read three seconds late wrap round and look early, which spoiled the baseline for two
@@ -74,13 +74,13 @@ Random workloads ([going-round-trouble.md](going-round-trouble.md)) turned up a 
 were four faults, each of which could leave a thin modem full for good.
 
 1. **Delay alone cannot tell a modem that drops from one that keeps up.** So a stamped cell now says, in three spare bits, what share
-   of the other side's cells arrive. A cut takes that share of the rate, and a witness that misses half our cells vouches for nothing.
+   of the other side's cells arrive. A cut takes that share of the rate, and a neighbour that misses half our cells vouches for nothing.
 2. **A link opened in the burst at start-up took that queue for none,** and then outvoted the other two. A quiet new link now measures again.
-3. **Behind a second of queue every stamp was forgotten before its echo came,** so the governor heard nothing. Stamps now thin out.
+3. **Behind a second of queue every stamp was forgotten before its echo came,** so the uplink estimator heard nothing. Stamps now thin out.
 4. **The search went on doubling while every report showed a deep queue,** once up to 73 times the line.
 
-There was also the opposite fault: two throttled entry relays passed for our own modem, and a 21 Mbit/s seeder crept along at 5 for 10 s.
-Two witnesses, like one, now make us ask others.
+There was also the opposite fault: two throttled guards passed for our own modem, and a 21 Mbit/s seeder crept along at 5 for 10 s.
+Two neighbours, like one, now make us ask others.
 
     python -m lab.benchmarks.thin_modem
 
@@ -108,12 +108,12 @@ Before the loss report we tried to do with delay alone, and kept none of this:
 | take the rate from the queue's growth only | next to none | |
 | ignore a link until it has seen the others calm | none in its own test | |
 
-## One voice for each witness
+## One voice for each neighbour
 
-Witnesses voted on *whether* to cut, but the latest three reports said *how far*, and those come from the busiest or nearest neighbour.
+Neighbours voted on *whether* to cut, but the latest three reports said *how far*, and those come from the busiest or nearest neighbour.
 One that reported heavy loss, truly or not, held a relay on a 4 Mbit/s line to 1.0-1.2 Mbit/s. One that invented a deep queue held it to 3.6.
-Now the loss is the median over witnesses, and a witness whose queue is over twice the median's is left out. Both cases use over 96%
-of the line (`pytest tests/link/test_uplink_estimator.py -k deepen`). With only two witnesses, either can still exaggerate a queue.
+Now the loss is the median over neighbours, and a neighbour whose queue is over twice the median's is left out. Both cases use over 96%
+of the line (`pytest tests/link/test_uplink_estimator.py -k deepen`). With only two neighbours, either can still exaggerate a queue.
 
 ## Known limits
 
