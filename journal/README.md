@@ -1,9 +1,9 @@
 # The design journal
 
-Each entry records one design decision: the problem, the options that were tried, their measurements with the commands that
-produced them, and what went wrong. An entry's figures are from the commit on which it was written, and later entries sometimes
-replace its design. [docs/performance.md](../docs/performance.md) has the current figures, and
-[the glossary](../docs/architecture.md#words) defines the terms.
+Each entry records one design decision: the problem, the options that were tried, their measurements with the commands
+that produced them, and what went wrong. An entry's figures are from the commit on which it was written, and later
+entries sometimes replace its design. [docs/performance.md](../docs/performance.md) has the current figures, and [the
+glossary](../docs/architecture.md#words) defines the terms.
 
 If you read only a few entries, read these five:
 

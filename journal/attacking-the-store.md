@@ -2,9 +2,9 @@
 
 ## The problem
 
-[One store](one-store.md) was meant to end a class of defects, and its author could not judge whether it had. So somebody who
-had not written the code attacked it, on real processes over loopback, and looked for anything that loses, leaks or
-misreports data. After the fixes, a new attacker began again. This entry records every round.
+[One store](one-store.md) was meant to end a class of defects, and its author could not judge whether it had. So
+somebody who had not written the code attacked it, on real processes over loopback, and looked for anything that loses,
+leaks or misreports data. After the fixes, a new attacker began again. This entry records every round.
 
 | round | commit | findings | lose | leak | misreport | minor |
 |---|---|---|---|---|---|---|
@@ -16,8 +16,9 @@ misreports data. After the fixes, a new attacker began again. This entry records
 
 **No round has come back clean.** The third found no way to lose a file, but as many leaks as the second.
 
-No finding was a lost or torn write, a request that acted before its commit, or a late callback. Those were the causes that the
-rebuild addressed. What remains is of another kind: a rule that guesses what a person meant, or a fact that was true when it was recorded.
+No finding was a lost or torn write, a request that acted before its commit, or a late callback. Those were the causes
+that the rebuild addressed. What remains is of another kind: a rule that guesses what a person meant, or a fact that was
+true when it was recorded.
 
 ## Round 1
 
@@ -40,8 +41,8 @@ The attacker's notes have not survived, so this list is made from the commits th
 
 ## Round 2
 
-The findings are grouped by cause. Their tests are in `tests/client/test_exclusions.py`, `test_saved_downloads.py` and `test_checks.py`,
-and in `tests/library`.
+The findings are grouped by cause. Their tests are in `tests/client/test_exclusions.py`, `test_saved_downloads.py` and
+`test_checks.py`, and in `tests/library`.
 
 | cause | what happened | the rule now |
 |---|---|---|
@@ -54,21 +55,23 @@ and in `tests/library`.
 | Files were lost (2) | A seeder behind a bind mount of a mirror's own copy passed for a witness. Migration deleted any `progress.json` in the home. | One file leaves the copy's folder during the proof. Old files are known by their content. |
 | Others (4) | `public=1` from Python made the database unreadable. Two folders of one name swapped descriptions. | A record is decoded before it is committed. Descriptions go by path. |
 
-Two minor findings were documented and not fixed. Removing a share in the daemon also ends that link for a program in the same home.
-A collection that is the whole of a disk cannot be repaired.
+Two minor findings were documented and not fixed. Removing a share in the daemon also ends that link for a program in
+the same home. A collection that is the whole of a disk cannot be repaired.
 
-The same attacker then tried the fixes, and found three of them incomplete. An edition that changes nothing keeps its pointer, so
-publications are now counted. A waiver outlived its share, so it now belongs to one transfer. A seeding command did not look for
-another command's exclusions. Two more leaks were in features that had just been added: only the latest backup of the catalogue's key was
-kept from being shared, and `publish --keep` undid a `--without` that was still being carried out.
+The same attacker then tried the fixes, and found three of them incomplete. An edition that changes nothing keeps its
+pointer, so publications are now counted. A waiver outlived its share, so it now belongs to one transfer. A seeding
+command did not look for another command's exclusions. Two more leaks were in features that had just been added: only
+the latest backup of the catalogue's key was kept from being shared, and `publish --keep` undid a `--without` that was
+still being carried out.
 
-Two storms on real processes found nothing. One made 24 exclusions on nested shares through 13 kills of the daemon, though few of its probes
-were answered in time. The other made 14 updates through 40 to 48 kills, and lost none of 161 contents.
+Two storms on real processes found nothing. One made 24 exclusions on nested shares through 13 kills of the daemon,
+though few of its probes were answered in time. The other made 14 updates through 40 to 48 kills, and lost none of 161
+contents.
 
 ## Round 3
 
-A third attacker had half an hour. Many of the findings were in what had just been added for publishers: `--subfolders`, `--keep`, `--without`,
-descriptions and the key's backup.
+A third attacker had half an hour. Many of the findings were in what had just been added for publishers: `--subfolders`,
+`--keep`, `--without`, descriptions and the key's backup.
 
 | cause | what happened | the rule now |
 |---|---|---|
@@ -85,16 +88,21 @@ These remain, and the guides state the first five:
 - A new subfolder takes on its neighbours' exclusions only if it has at least two, and they all share the pattern.
 - A first `publish` that has failed is tried again every two minutes, with the folder as it is by then.
 - An edited file with a second hard link is set aside and restored.
-- A file that is replaced by a corrupt copy of the same size and date, and is then shared, gets a new link as if it had been edited.
-- On a new computer, what the last edition said is taken for typed, even if it came from a `bag-info.txt` that has been redacted since.
+- A file that is replaced by a corrupt copy of the same size and date, and is then shared, gets a new link as if it had
+  been edited.
+- On a new computer, what the last edition said is taken for typed, even if it came from a `bag-info.txt` that has been
+  redacted since.
 
 ## What went wrong
 
-- **Many first fixes were incomplete**, and each attacker showed that within minutes. A fix to this layer should be attacked before it is believed.
-- **Exclusions by path are the lasting weakness.** Most leaks in all three rounds came from a file that reached a request under a name which no pattern
-  covered. Recognising files and following moves narrows that, and does not end it. Confirming each new file before it first goes out would, at the price of a step
-  in every publication. That has not been tried.
-- **A test's idea of rot had shaped the product.** Several tests made rot by writing to a file, which changes its date. To pass them,
-  downloads compared only sizes, and so reverted a correction of one digit. Those tests now restore the date, as a failing disk would.
-- **[The model](model-based-test.md) found none of these.** It had no renames and no nested shares. A scene with both has been added, and at once found two more
-  leaks. It still has no second process and no seeding download.
+- **Many first fixes were incomplete**, and each attacker showed that within minutes. A fix to this layer should be
+  attacked before it is believed.
+- **Exclusions by path are the lasting weakness.** Most leaks in all three rounds came from a file that reached a
+  request under a name which no pattern covered. Recognising files and following moves narrows that, and does not end
+  it. Confirming each new file before it first goes out would, at the price of a step in every publication. That has not
+  been tried.
+- **A test's idea of rot had shaped the product.** Several tests made rot by writing to a file, which changes its date.
+  To pass them, downloads compared only sizes, and so reverted a correction of one digit. Those tests now restore the
+  date, as a failing disk would.
+- **[The model](model-based-test.md) found none of these.** It had no renames and no nested shares. A scene with both
+  has been added, and at once found two more leaks. It still has no second process and no seeding download.

@@ -12,20 +12,22 @@ and looks at the disk before every change to it. Real processes use the lab's em
 
 - **Downloaders are struck by their progress, not by the clock.** Otherwise a fast machine finishes before the fault,
   and a slow one has nothing to lose yet.
-- **A power cut without root:** the launcher notes every write and `fsync`, and the checker zeroes what was never synced.
+- **A power cut without root:** the launcher notes every write and `fsync`, and the checker zeroes what was never
+  synced.
 - **Delay is asserted only in virtual time.** On real processes it is just recorded.
-- **The bugs planted in real processes share one network**, one to a node. That takes one run instead of twelve, and also shows that
-  no innocent node is blamed.
+- **The bugs planted in real processes share one network**, one to a node. That takes one run instead of twelve, and
+  also shows that no innocent node is blamed.
 
-Two plants had to be done again. A first-come, first-served queue starved the pings altogether, which any check would notice;
-plain round robin is the subtler bug. And a downloader that never replaced a connection still finished, on invitations that
-it had sent before the seeder died, so the seeder now stays away until those have failed.
+Two plants had to be done again. A first-come, first-served queue starved the pings altogether, which any check would
+notice; plain round robin is the subtler bug. And a downloader that never replaced a connection still finished, on
+invitations that it had sent before the seeder died, so the seeder now stays away until those have failed.
 
 ## What it found
 
-**The storms found nothing**, on the first run or since. Nor did 19 kinds of disaster with three seeds each, nor about 100
-runs of a throwaway script in which seeders and a downloader sent plausible nonsense. Everything below came from reading the code, and then
-building the case. Each was reproduced before it was fixed, and `tests/promises/test_findings.py` keeps the first six.
+**The storms found nothing**, on the first run or since. Nor did 19 kinds of disaster with three seeds each, nor about
+100 runs of a throwaway script in which seeders and a downloader sent plausible nonsense. Everything below came from
+reading the code, and then building the case. Each was reproduced before it was fixed, and
+`tests/promises/test_findings.py` keeps the first six.
 
 | what happened | why | what we did |
 |---|---|---|
@@ -38,15 +40,18 @@ building the case. Each was reproduced before it was fixed, and `tests/promises/
 | Two hundred downloads at once on a 1 Mbit/s uplink: **none finished** in 300 s. A hundred took 44 s | Their lookups and spare circuits alone fill the uplink, time out, and are built again | The daemon runs 32 at a time, and one that gets nothing for a minute goes to the back (`client/download_queue.py`) |
 | The volunteer's guide asked for 128 MB. With every table full, a relay weighs **202 MiB**, and 216 after five floods in 700 s | Each table had been flooded and weighed alone | The guide says 256 MB, as the service file already did |
 
-For the many downloads we first tried holding lookups back while the uplink is behind. That was worse: a hundred took 106 s, and
-of three hundred, five finished. Probably the lookups that did get through still took the whole uplink with their polls.
+For the many downloads we first tried holding lookups back while the uplink is behind. That was worse: a hundred took
+106 s, and of three hundred, five finished. Probably the lookups that did get through still took the whole uplink with
+their polls.
 
-The storms are small: they missed a livelock that took thin uplinks and a hundred seeders, which the lab's full population showed.
-We filled the ring store, and still missed a way to crash a relay whose store is full. [Fuzzing](fuzzing.md) found it.
+The storms are small: they missed a livelock that took thin uplinks and a hundred seeders, which the lab's full
+population showed. We filled the ring store, and still missed a way to crash a relay whose store is full.
+[Fuzzing](fuzzing.md) found it.
 
 ## Tests that were changed after they were written
 
-We read the history of every assertion, limit and seed under `tests/`, and ran the earlier version wherever it might be stricter.
+We read the history of every assertion, limit and seed under `tests/`, and ran the earlier version wherever it might be
+stricter.
 
 | test | the change | verdict |
 |---|---|---|
@@ -67,9 +72,10 @@ Each was run with its fix taken out, and with other seeds.
 | cut off after 6 s, as first written | 222, 189, 237 | **363**, 1,034, 542 |
 | cut off after 15 s, when it knows the whole swarm (added) | 246, 200, 141 | 10,468 and never finishes, 718, 550 |
 
-The test uses seed 1. It did fail without its fix when it was written (585), but a few commits later it passed, and it never
-showed the livelock itself. The second case does, and the first stays beside it. After the later changes to
-bidding and to replacing connections, the second case livelocks without the fix on all three seeds, and the first on seed 1 too.
+The test uses seed 1. It did fail without its fix when it was written (585), but a few commits later it passed, and it
+never showed the livelock itself. The second case does, and the first stays beside it. After the later changes to
+bidding and to replacing connections, the second case livelocks without the fix on all three seeds, and the first on
+seed 1 too.
 
 | `directory/test_rush.py`, seed 1 | slowness (limit 6) | waste (2) | queue (1.5 s) |
 |---|---|---|---|
@@ -122,15 +128,18 @@ Reading back was planted with two bugs by hand: new pieces are never doubted, an
 
 An outside check of 79e9ced broke three promises that every storm had upheld. The storms had three faults.
 
-**They counted looks that could not fail.** A download shows its files only at its last moment, so 20 of some 470 looks in a
-storm saw any. Now every other downloader starts with half of its files in view, and 4,487 of 10,752 looks see some (seeds 5 to 24).
-Only those count. Every check yields its trials, passed or failed, so that one which was never tried shows.
+**They counted looks that could not fail.** A download shows its files only at its last moment, so 20 of some 470 looks
+in a storm saw any. Now every other downloader starts with half of its files in view, and 4,487 of 10,752 looks see some
+(seeds 5 to 24). Only those count. Every check yields its trials, passed or failed, so that one which was never tried
+shows.
 
-**One check could not fail at all.** It allowed a user six guards, and the suite's storms had four or six on a side. A user who was never
-harmed has no need of a stand-in, and is now held to three. That catches the planted bug on seed 1. Seeds 2 to 4 have eight relays, most
-of them harmed, and give no evidence either way, so a storm of 30 relays runs too. Thirteen of those blamed nobody who was innocent.
+**One check could not fail at all.** It allowed a user six guards, and the suite's storms had four or six on a side. A
+user who was never harmed has no need of a stand-in, and is now held to three. That catches the planted bug on seed 1.
+Seeds 2 to 4 have eight relays, most of them harmed, and give no evidence either way, so a storm of 30 relays runs too.
+Thirteen of those blamed nobody who was innocent.
 
-**They left out most of the product.** `tests/promises/everyday/` covers the daemon, the player, catalogues, mirrors, bags, `verify` and edits.
+**They left out most of the product.** `tests/promises/everyday/` covers the daemon, the player, catalogues, mirrors,
+bags, `verify` and edits.
 
 | check | what it finds in 79e9ced |
 |---|---|
@@ -144,18 +153,21 @@ of them harmed, and give no evidence either way, so a storm of 30 relays runs to
 | `nothing_crashes` | A bad `bagit.txt` ends the daemon |
 | `work_gets_done` | No end after an emptied destination, a stray `.DS_Store`, or a shared disk's return; no answer after a crowd at the page; no start with a damaged home |
 
-Six more checks were made to fail by a throwaway wrapper around the command that lied or did damage. `editions_never_go_back` has not been seen to fail.
+Six more checks were made to fail by a throwaway wrapper around the command that lied or did damage.
+`editions_never_go_back` has not been seen to fail.
 
-Our first version missed two known defects. Its small file shared a piece with unfinished ones, and was read back with them. And its owner shared a
-folder on a disk, whose absence is plain, where the defect needs the mount point itself. Each victim suffers one special harm, and that one last:
-a hang would hide later defects, and a restart reads everything again, which covers for earlier ones.
+Our first version missed two known defects. Its small file shared a piece with unfinished ones, and was read back with
+them. And its owner shared a folder on a disk, whose absence is plain, where the defect needs the mount point itself.
+Each victim suffers one special harm, and that one last: a hang would hide later defects, and a restart reads everything
+again, which covers for earlier ones.
 
 It does not cover a mirror on a thin line, a relay's memory, disks that ignore case, or power cuts under a daemon.
 
 ## Two writers in one folder
 
-An update and a repair were each safe at every crash, and had never met. `tests/promises/updating.py` makes them meet, by keeping
-one edition's seeder away until the other's work is done. Its scenes came from reading the code, and four of them failed:
+An update and a repair were each safe at every crash, and had never met. `tests/promises/updating.py` makes them meet,
+by keeping one edition's seeder away until the other's work is done. Its scenes came from reading the code, and four of
+them failed:
 
 | what happened | the rule now |
 |---|---|
@@ -164,9 +176,9 @@ one edition's seeder away until the other's work is done. Its scenes came from r
 | An update was made while the daemon was down. The daemon fetched the old edition's dropped file back, and `verify` passed the result | A download whose record has gone does not begin again over another edition, unless it is asked to |
 | Of two updates in a daemon, the earlier finished last, and replaced the later | Saving an update removes those that were asked for before it |
 
-The repair could not simply take the download's own lock: a `get` of other files may hold that for days.
-The same reading found that a mirror which made room deleted a file that somebody had edited without changing its size. It now hashes
-each file first, so a rotten one stays too.
+The repair could not simply take the download's own lock: a `get` of other files may hold that for days. The same
+reading found that a mirror which made room deleted a file that somebody had edited without changing its size. It now
+hashes each file first, so a rotten one stays too.
 
 ## A third check, after lanes and the new controller
 
@@ -179,20 +191,21 @@ each file first, so a rotten one stays too.
 | A test that refused introductions do not count against a seeder had been cut from 15 s to 1 s, and failed at 15 s. | The seeder is no longer forgotten, and the test runs for 150 s. The download still backs off from that seeder, on purpose. |
 | A slow seeder can keep a download from a fast one that has returned. With one connection, only resampling tries another peer. It does so once in two minutes, and never in the last 800 chunks. | Open. c5145e2 was no better. |
 
-These trials in the simulator, at a667c33, found nothing. When all three of a hidden seeder's guards died, or all three middles, the next megabyte came within 19 s.
-A seeder whose parity alone was wrong delayed none of 60 small downloads beyond 12 s. A download that the controller took for one of 20 GB kept pace with
-49 small ones on relays that refused circuits and restarted.
+These trials in the simulator, at a667c33, found nothing. When all three of a hidden seeder's guards died, or all three
+middles, the next megabyte came within 19 s. A seeder whose parity alone was wrong delayed none of 60 small downloads
+beyond 12 s. A download that the controller took for one of 20 GB kept pace with 49 small ones on relays that refused
+circuits and restarted.
 
 ## Noticed, and left
 
-- A repair of somebody's own folder asks only at its start whether the changes have been shared since. An edit that is shared or accepted
-  while the repair waits for a seeder is undone, by our reading, and kept in `replaced`.
+- A repair of somebody's own folder asks only at its start whether the changes have been shared since. An edit that is
+  shared or accepted while the repair waits for a seeder is undone, by our reading, and kept in `replaced`.
 
 - By our reading, a relay with an old disk, if every authority says that it is busy, uses and serves its old list until
   its next round. That costs time only, for nobody goes back to an older list.
-- If the first `catalogue rekey` is killed between making its file and writing it, the empty file is refused until somebody
-  deletes it. The key is still in the home.
-- By our reading, if a majority of the authorities sign with clocks that are a day ahead, no newer list can follow until that day comes.
-  Downloads go on with the last one.
-- A peer can name piece four million in its holdings, and so make each operation on them handle half a megabyte. It is bounded,
-  and we did not measure what it costs.
+- If the first `catalogue rekey` is killed between making its file and writing it, the empty file is refused until
+  somebody deletes it. The key is still in the home.
+- By our reading, if a majority of the authorities sign with clocks that are a day ahead, no newer list can follow until
+  that day comes. Downloads go on with the last one.
+- A peer can name piece four million in its holdings, and so make each operation on them handle half a megabyte. It is
+  bounded, and we did not measure what it costs.

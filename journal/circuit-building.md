@@ -1,7 +1,7 @@
 # Building circuits in one pass
 
-**The problem.** A cold download needs a lookup, a rendezvous circuit, an introduction and the seeder's own circuit before
-its first byte: four builds, three of them in sequence. Built hop by hop, as in Tor, each crosses the first link
+**The problem.** A cold download needs a lookup, a rendezvous circuit, an introduction and the seeder's own circuit
+before its first byte: four builds, three of them in sequence. Built hop by hop, as in Tor, each crosses the first link
 three times and the second twice. On our links that is 1.2 to 2.8 s a build, before any loss.
 
 ## Options

@@ -37,12 +37,12 @@ Runs of the judge, without those three overloaded ones. Each row adds to the one
 | *connections take bites in turns (taken out again)* | 63, 35 | 38.1, 38.6 | 1.07, 1.08 |
 | allowances below a cell a second | 28, 26, 22 | 38.6, 38.5, 38.6 | 1.11, 1.13, 1.13 |
 
-**Goodput that was too good.** Three hops of 3% loss and the headers allow about 38 Mbit/s, so 42 meant that pieces
-were finishing late. In the simulator a piece took 27 s from its first chunk to its last, half of that for the last
-3%, because a crawling connection acknowledged every ten seconds and repaired no sooner. Early acknowledgements for a
-piece's last six chunks made that 19 s (they were [deleted later](rules-off.md)). Acknowledging every 12 cells instead of 20 cost nothing measurable, since
-senders had been running dry while requests waited for a ride. Also, the first users to arrive opened fifty connections
-on a hint meant for one, and began a piece on each.
+**Goodput that was too good.** Three hops of 3% loss and the headers allow about 38 Mbit/s, so 42 meant that pieces were
+finishing late. In the simulator a piece took 27 s from its first chunk to its last, half of that for the last 3%,
+because a crawling connection acknowledged every ten seconds and repaired no sooner. Early acknowledgements for a
+piece's last six chunks made that 19 s (they were [deleted later](rules-off.md)). Acknowledging every 12 cells instead
+of 20 cost nothing measurable, since senders had been running dry while requests waited for a ride. Also, the first
+users to arrive opened fifty connections on a hint meant for one, and began a piece on each.
 
 **Quiet circuits queued behind bulk ones.** A flow queue that runs just under its share keeps its full credit, and when
 a crowd shrinks nearly all do, so the credit queue became first come, first served. Now credit runs from 8 cells,
@@ -61,7 +61,8 @@ or longer bursts, longer pauses between builds, and chasing the last 14 or 30 ch
 
 ## Bulk circuits, and small fetches
 
-`python -m lab.benchmarks.crowd --circuits N`, seed 1, at 53b8f08. A fetch is 64 KB, by a new process with an empty home.
+`python -m lab.benchmarks.crowd --circuits N`, seed 1, at 53b8f08. A fetch is 64 KB, by a new process with an empty
+home.
 
 | | 50 circuits | 2,000 |
 |---|---|---|
@@ -82,8 +83,8 @@ feedback, and offer each rendezvous point twice its uplink.
 
 - Quiet circuits: p99 of 826 ms, against 814 idle. Probe loss 0.22.
 - Honest users: 0.88 Mbit/s each, against 0.92 in a crowd without floods. Gap p99 1,477 ms.
-- The largest relay, each minute: 80.3, 80.5, 81.1, 81.8, 81.9, 82.1, 82.4, 82.5, 82.7, 83.0, 83.3 MiB. That is nearly flat.
-  [Later](thin-flows.md#a-relays-creeping-memory) we found out what the 0.3 MiB a minute was.
+- The largest relay, each minute: 80.3, 80.5, 81.1, 81.8, 81.9, 82.1, 82.4, 82.5, 82.7, 83.0, 83.3 MiB. That is nearly
+  flat. [Later](thin-flows.md#a-relays-creeping-memory) we found out what the 0.3 MiB a minute was.
 
 `python -m lab.benchmarks.circuit_flood`: ten hosts ask for three-hop circuits and keep them. Every relay's table fills
 (6,000 hops). The guard's downlink is 100 Mbit/s.
@@ -94,7 +95,8 @@ feedback, and offer each rendezvous point twice its uplink.
 | 227 Mbit/s (`--requests 150`) | 88 MiB | 37% | 7.5 s |
 | 346 Mbit/s from 200 addresses (`--requests 150 --ports 20`, at 22bfe09) | 91 MiB | 18% | 8.6 s |
 
-One shorter run (`--seconds 45`) of an earlier form of this benchmark, at 100 Mbit/s on a busy machine, left the download 11%.
+One shorter run (`--seconds 45`) of an earlier form of this benchmark, at 100 Mbit/s on a busy machine, left the
+download 11%.
 
 These fill one table. With all of a relay's tables full at once it weighs about 200 MiB
 (`python -m tests.promises.brimming`), so the bound under any load is 256 MiB, not 128.

@@ -1,7 +1,8 @@
 # A review of the cryptography
 
-The reviewer had written none of the code, and read `crypto`, `link`, `onion`, `relay`, `rendezvous` and the authorities' signatures
-beside [protocol.md](../docs/protocol.md). It was one reading by one reviewer from within the project: not an audit, and no proof.
+The reviewer had written none of the code, and read `crypto`, `link`, `onion`, `relay`, `rendezvous` and the
+authorities' signatures beside [protocol.md](../docs/protocol.md). It was one reading by one reviewer from within the
+project: not an audit, and no proof.
 
 ## Found and fixed
 
@@ -34,25 +35,29 @@ Findings 7 and 10 [have since been fixed](keys.md), and [the daily ring](ring.md
 
 ## Looked for, and not found
 
-- **Nonce reuse.** Each handshake key encrypts once. A repeated HELLO, CREATE, REKEY or greeting gets the same bytes again, and a
-  replay after a restart gets a new ephemeral key. Each pair of keys makes one sealer, even when three circuits race to a rendezvous point.
-  Resent data takes a new number. `attackers/test_nonces.py` watches every encryption in a network that is losing, repeating and restarting.
+- **Nonce reuse.** Each handshake key encrypts once. A repeated HELLO, CREATE, REKEY or greeting gets the same bytes
+  again, and a replay after a restart gets a new ephemeral key. Each pair of keys makes one sealer, even when three
+  circuits race to a rendezvous point. Resent data takes a new number. `attackers/test_nonces.py` watches every
+  encryption in a network that is losing, repeating and restarting.
 - **Replay of cells.** The window agrees with a model, also across the counter's wrap (the fuzz target `replay-window`).
-- **Mixed-up keys.** Links, new link keys, each depth of hop and connections have prologues of their own, and every signature has a label.
-  A badge is good at one relay only, and gossip for one receiver. A seeder's public and hidden keys are unrelated.
-- **Points of small order** are refused in every exchange, and such a key cannot be listed, as it cannot answer a probe. A weak Ed25519
-  key harms only the descriptor, family or catalogue that chose it.
-- **Amplification** at the gate: one datagram gets at most one, and two relays cannot be set to answer each other for ever.
-- **Fields that cross a hop.** Indices, circuit ids, counters' offsets and delay clocks are drawn for each link or layer. Padding and the
-  body of a DESTROY are never passed on.
+- **Mixed-up keys.** Links, new link keys, each depth of hop and connections have prologues of their own, and every
+  signature has a label. A badge is good at one relay only, and gossip for one receiver. A seeder's public and hidden
+  keys are unrelated.
+- **Points of small order** are refused in every exchange, and such a key cannot be listed, as it cannot answer a probe.
+  A weak Ed25519 key harms only the descriptor, family or catalogue that chose it.
+- **Amplification** at the gate: one datagram gets at most one, and two relays cannot be set to answer each other for
+  ever.
+- **Fields that cross a hop.** Indices, circuit ids, counters' offsets and delay clocks are drawn for each link or
+  layer. Padding and the body of a DESTROY are never passed on.
 
-The document's vectors for sealing, links, authorities, circuits, topics, work and catalogues were worked out again from its text alone,
-with another Noise library and none of our code, and all agree (`tests/test_protocol_document.py`).
+The document's vectors for sealing, links, authorities, circuits, topics, work and catalogues were worked out again from
+its text alone, with another Noise library and none of our code, and all agree (`tests/test_protocol_document.py`).
 
 ## A second review
 
-Another reviewer, who had written none of it, read what came later: [the hybrid handshake](hybrid-handshake.md), `doctor`'s probe,
-[onion keys, the ends' psk and closing on a forgery](keys.md), and [the shared random value](ring.md). Again it is a reading, not a proof.
+Another reviewer, who had written none of it, read what came later: [the hybrid handshake](hybrid-handshake.md),
+`doctor`'s probe, [onion keys, the ends' psk and closing on a forgery](keys.md), and [the shared random value](ring.md).
+Again it is a reading, not a proof.
 
 | | found and fixed | now |
 |---|---|---|
@@ -69,14 +74,19 @@ Another reviewer, who had written none of it, read what came later: [the hybrid 
 
 **Used as analysed?**
 
-- `NK` and `NKpsk0` are the specification's, and agree with another library. The psk comes before the first payload, and `e` is mixed into the key as section 9.2 asks.
-- `NK1hfs` follows the extension's two rules for placing tokens. NK1 and KEMs in Noise's key chain have each been analysed, but not together,
-  and the extension calls itself unofficial and unstable. Nothing secret is sent before `es`, and a responder makes no link until a cell under the final keys comes.
-  An initiator may try several replies with one ML-KEM key, which ML-KEM is built to withstand.
-- The eight-byte mac is keyed with a public key, and authenticates nothing. To displace another's HELLO by it takes a second preimage, 2^64 hashes, within one
-  round trip. The eight-byte cookie can only be guessed online, and a right guess buys one address's ration for four minutes at most.
+- `NK` and `NKpsk0` are the specification's, and agree with another library. The psk comes before the first payload, and
+  `e` is mixed into the key as section 9.2 asks.
+- `NK1hfs` follows the extension's two rules for placing tokens. NK1 and KEMs in Noise's key chain have each been
+  analysed, but not together, and the extension calls itself unofficial and unstable. Nothing secret is sent before
+  `es`, and a responder makes no link until a cell under the final keys comes. An initiator may try several replies with
+  one ML-KEM key, which ML-KEM is built to withstand.
+- The eight-byte mac is keyed with a public key, and authenticates nothing. To displace another's HELLO by it takes a
+  second preimage, 2^64 hashes, within one round trip. The eight-byte cookie can only be guessed online, and a right
+  guess buys one address's ration for four minutes at most.
 - A probe of 32 bytes gets 24, and those get nothing. So it amplifies nothing, and cannot start a loop.
-- Only a circuit's own hops can close it by a forgery, and they could send DESTROY. The closing is itself one signal, as a DESTROY would be.
+- Only a circuit's own hops can close it by a forgery, and they could send DESTROY. The closing is itself one signal, as
+  a DESTROY would be.
 
-**Citations.** The extension's text, NK1's place in section 7.6 and its model in Noise Explorer, I2P's use of `hfs` with ML-KEM, the two papers' authors and
-venues, and Tor's 28 days were looked up, and are right. The papers' proofs were not read, nor the sections of FIPS 203 and RFC 9001 that the code cites.
+**Citations.** The extension's text, NK1's place in section 7.6 and its model in Noise Explorer, I2P's use of `hfs` with
+ML-KEM, the two papers' authors and venues, and Tor's 28 days were looked up, and are right. The papers' proofs were not
+read, nor the sections of FIPS 203 and RFC 9001 that the code cites.

@@ -32,8 +32,9 @@ includes a testing network's very frequent lists, which is the 2.7 in the row wi
 | 4 | 8 s | 2.39 s, 2.79 s | 7.55 s, 8.33 s | 8.9 |
 | 8 | 8 s | 2.40 s, 3.06 s | 7.63 s, 8.96 s | 14.3 |
 
-The first version, four circuits probed as often as a download probes its own, cost every idle user 6 GB a month.
-Again with rarer probes, and on a later commit (`WATCH_WHEN_IDLE` in `rendezvous/client/preemptive_circuits.py` sets the interval):
+The first version, four circuits probed as often as a download probes its own, cost every idle user 6 GB a month. Again
+with rarer probes, and on a later commit (`WATCH_WHEN_IDLE` in `rendezvous/client/preemptive_circuits.py` sets the
+interval):
 
 | in reserve | probed every | manifest: median, worst | 3 MB saved: median, worst | idle GB a month |
 |---|---|---|---|---|
@@ -65,19 +66,19 @@ with `Range`, and would have spliced the two itself. So a ticket is for one link
 manifest that its response began with.
 
 **One failure that stopped everything.** We had listed the errors that a transfer may meet, and let any other end the
-process, to be sure of seeing it. But the library is reloaded at each start, so one `bagit.txt` ended every start. Now any
-error fails its own transfer, with its text in `list`. Likewise the control socket outlives a failed `accept`, the page
-holds 32 connections and drops strangers first, and a relay's metrics port serves one at a time.
+process, to be sure of seeing it. But the library is reloaded at each start, so one `bagit.txt` ended every start. Now
+any error fails its own transfer, with its text in `list`. Likewise the control socket outlives a failed `accept`, the
+page holds 32 connections and drops strangers first, and a relay's metrics port serves one at a time.
 
 **State that was believed.** Catching more exceptions would have passed the check, but most flipped bits raise nothing:
 they name another guard, another folder, or a last vote centuries ahead. So each row of `ROLE.db` and each record of
-`library.json` has a CRC. The damaged file is set aside and its sound records are kept, because starting afresh means new
-guards. Keys and `catalogues.db` are refused instead, since replacing them is a decision for their owner.
+`library.json` has a CRC. The damaged file is set aside and its sound records are kept, because starting afresh means
+new guards. Keys and `catalogues.db` are refused instead, since replacing them is a decision for their owner.
 
 `verified_bytes` fell after a crash because it was saved every 10 s. Counting each ledger before answering would make
-`list` wait for the slowest disk, and fail for an absent one. Saving `library.json` before each answer costs too much with
-thousands of collections. So the figures of unfinished downloads have a small file of their own, which is written before
-they are shown, and only if they have changed.
+`list` wait for the slowest disk, and fail for an absent one. Saving `library.json` before each answer costs too much
+with thousands of collections. So the figures of unfinished downloads have a small file of their own, which is written
+before they are shown, and only if they have changed.
 
 ## Known limits
 

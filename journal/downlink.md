@@ -42,12 +42,12 @@ With those mended, `yardstick/judge.py run yardstick/workloads/mobile.json` give
 
 Two more were found later, in [going-round-trouble.md](going-round-trouble.md):
 
-- **A throttled guard is a phantom queue too,** when it is the only one that we hear from. It held one download to 1 Mbit/s
-  for 15 s. Now a queue makes us ping a guard that has been quiet, and a budget ends when the traffic does.
-- **After a dip in the line, six loops are 12 s,** since the dip has stretched the loop. While the line gives under half of what
-  lately arrived, we now come back three times as fast. The price is more probing: in the 25 s after a fall to an eighth, the
-  model's median queue is 140 ms instead of 70. The gain is small and noisy: see the `dip` row there. Remembering the old rate for
-  30 s instead of 20 kept the queue above 100 ms for too long.
+- **A throttled guard is a phantom queue too,** when it is the only one that we hear from. It held one download to
+  1 Mbit/s for 15 s. Now a queue makes us ping a guard that has been quiet, and a budget ends when the traffic does.
+- **After a dip in the line, six loops are 12 s,** since the dip has stretched the loop. While the line gives under half
+  of what lately arrived, we now come back three times as fast. The price is more probing: in the 25 s after a fall to
+  an eighth, the model's median queue is 140 ms instead of 70. The gain is small and noisy: see the `dip` row there.
+  Remembering the old rate for 30 s instead of 20 kept the queue above 100 ms for too long.
 
 ## Costs
 

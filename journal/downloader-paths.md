@@ -1,9 +1,10 @@
 # What is a downloader's middle worth?
 
-**The problem.** A hidden seeder's byte crosses five relays, and at the peak [relays are what runs out](cheaper-bytes.md). One of the five
-is the downloader's middle, which is drawn afresh for each circuit. Since a download [keeps replacing its slowest connection](multipath.md),
-it builds about 580 rendezvous circuits and 240 to 360 introductions an hour. A seeder that never answers raises that to 680 and 3,400.
-Each is a chance for the seeder's own relay to be the middle, and to see the guard. So the middle may cost much and protect little.
+**The problem.** A hidden seeder's byte crosses five relays, and at the peak [relays are what runs
+out](cheaper-bytes.md). One of the five is the downloader's middle, which is drawn afresh for each circuit. Since a
+download [keeps replacing its slowest connection](multipath.md), it builds about 580 rendezvous circuits and 240 to 360
+introductions an hour. A seeder that never answers raises that to 680 and 3,400. Each is a chance for the seeder's own
+relay to be the middle, and to see the guard. So the middle may cost much and protect little.
 
 | name | a downloader's circuits |
 |---|---|
@@ -12,9 +13,9 @@ Each is a chance for the seeder's own relay to be the middle, and to see the gua
 | `lasting` | Every middle is one of eight, which are kept as a seeder keeps its own |
 | `lasting-padded` | The same, and the guard [pads](side-channels.md#round-trips) every circuit, not only introductions |
 
-**The decision: nothing changes yet.** Four relays are faster, and give the guard away. Lasting middles hide the guard for weeks instead of
-hours, and cost little, but they give each reader a mark that any seeder can read in seconds. [The recommendation](#recommendation) is to
-build them without that mark.
+**The decision: nothing changes yet.** Four relays are faster, and give the guard away. Lasting middles hide the guard
+for weeks instead of hours, and cost little, but they give each reader a mark that any seeder can read in seconds. [The
+recommendation](#recommendation) is to build them without that mark.
 
 ## Speed
 
@@ -35,21 +36,22 @@ Time over ideal time in the simulator, at 2ff91e9. No run had a violation.
 | | `none`, against seed 1 alone | 1.53 | 1.53 (-3%) | 1.04 (-2%) | 6.13 |
 | | `lasting-padded` | 1.46, 1.67, 2.09 | 1.74 (0%) | 1.14 (+2%) | 6.47 |
 
-The other runs of `none` on `swarm` were stopped when their machines ran short of memory. On the slow links of a small scale, padding
-probably costs less than at full speed.
+The other runs of `none` on `swarm` were stopped when their machines ran short of memory. On the slow links of a small
+scale, padding probably costs less than at full speed.
 
 | one download, mean of seeds 1 to 8 | `fresh` | `none` | `lasting` | `lasting-padded` |
 |---|---|---|---|---|
 | `single-hidden`, 200 MB | 1.086 | 1.060 (-2.4%) | 1.089 (+0.3%) | 1.089 (+0.3%) |
 | `lab/benchmarks/workloads/short.json`, 15 MB | 0.972 | 0.904 (-7%) | 0.963 (-1%) | 0.985 (+1.3%) |
 
-Single seeds of `lasting` lie between 5% faster and 9% slower at p95, so four of them cannot show a difference of one or two percent.
+Single seeds of `lasting` lie between 5% faster and 9% slower at p95, so four of them cannot show a difference of one or
+two percent.
 
 ## A seeder with one relay
 
-It waits until a circuit comes to its relay from a guard. This is a model: production code chooses the paths of 300 downloaders among
-3,000 relays, of which 5% leave each hour, and the attacker always recognises its victim's circuit. The table has the share whose guard it has
-seen, after so long a time of downloading from it.
+It waits until a circuit comes to its relay from a guard. This is a model: production code chooses the paths of 300
+downloaders among 3,000 relays, of which 5% leave each hour, and the attacker always recognises its victim's circuit.
+The table has the share whose guard it has seen, after so long a time of downloading from it.
 
     python -m lab.experiments.downloader_paths.exposure relay --mbit 20
 
@@ -62,14 +64,14 @@ seen, after so long a time of downloading from it.
 | | `none` | 1% | 23% | 100% | | | 2.4 hours |
 | | `lasting` | 1% | 1% | 1% | 6% | 23% | |
 
-Against this attacker a fresh middle is worth nothing: without it, the attacker waits as long to be the rendezvous point. (The fast relay
-waits longer under `none` because guard duty is then a quarter of all bytes, and leaves it less weight for other places.) With a tenth of
-the churn, `lasting` gives 1% and 6% in 30 days, and the others are as before.
+Against this attacker a fresh middle is worth nothing: without it, the attacker waits as long to be the rendezvous
+point. (The fast relay waits longer under `none` because guard duty is then a quarter of all bytes, and leaves it less
+weight for other places.) With a tenth of the churn, `lasting` gives 1% and 6% in 30 days, and the others are as before.
 
 ## A seeder who can compel relays
 
-It has no relay, but can have one after another watched from then on, and wants the downloader's address. It begins with the fastest relay,
-and makes that its introduction point. The victim never stops downloading.
+It has no relay, but can have one after another watched from then on, and wants the downloader's address. It begins with
+the fastest relay, and makes that its introduction point. The victim never stops downloading.
 
     python -m lab.experiments.downloader_paths.exposure orders --order-hours 24 --churn 0.005
 
@@ -79,9 +81,10 @@ and makes that its introduction point. The victim never stops downloading.
 | a day | 0.5% | 3 days | 3 days | 3 days |
 | a day | 5%, never to return | 22 days; 80% within 30 | 23 days; 71% | 23 days; 72% |
 
-These are medians, and the first two rows took three orders. No choice of middle helps here. A lasting middle can be named and ordered, and
-fresh ones come to the watched relay by themselves. If relays kept records, one finished connection could be followed back instead. By counting,
-that takes three orders with a middle and two without, or two in any case for a seeder whose own relay is its introduction point.
+These are medians, and the first two rows took three orders. No choice of middle helps here. A lasting middle can be
+named and ordered, and fresh ones come to the watched relay by themselves. If relays kept records, one finished
+connection could be followed back instead. By counting, that takes three orders with a middle and two without, or two in
+any case for a seeder whose own relay is its introduction point.
 
 ## Two attacks that only the alternatives allow
 
@@ -96,14 +99,15 @@ Both run in the simulator, with 3,000 relays.
 | `same_reader`: runs of 20 in which two downloads by one reader had two or more middles in common | 0 | 0 | **20** | **20** |
 | the same, for two readers | 0 | 0 | 0 | 0 |
 
-**Round trips.** A seeder is told each rendezvous point, and can time each connection; the attack is given the downloader's own estimate.
-With no middle, that is the distance from the guard to a known relay, so the seeder needs no relay at all. Ten minutes were enough for 59 guards
-of 60. This is what a fresh middle really buys: an unknown detour. Known middles lose most of that, which is why they need padding. Padding
-might mend `none` too, and was not tried there.
+**Round trips.** A seeder is told each rendezvous point, and can time each connection; the attack is given the
+downloader's own estimate. With no middle, that is the distance from the guard to a known relay, so the seeder needs no
+relay at all. Ten minutes were enough for 59 guards of 60. This is what a fresh middle really buys: an unknown detour.
+Known middles lose most of that, which is why they need padding. Padding might mend `none` too, and was not tried there.
 
-**The same reader.** A seeder chooses its introduction points, so one slow relay shows it the middles of six introductions within eight
-seconds. Eight relays of 3,000 are as good as a name. Whoever seeds many collections could list what each reader fetches, across changes of
-address, until the middles change. Tor's clients avoid this with one more, fresh, hop towards an introduction point. Our cells have room for three.
+**The same reader.** A seeder chooses its introduction points, so one slow relay shows it the middles of six
+introductions within eight seconds. Eight relays of 3,000 are as good as a name. Whoever seeds many collections could
+list what each reader fetches, across changes of address, until the middles change. Tor's clients avoid this with one
+more, fresh, hop towards an introduction point. Our cells have room for three.
 
 ## The test suite's attackers
 
@@ -118,20 +122,23 @@ So the suite saw neither of the two attacks above.
 
 ## Recommendation
 
-**Do not ship four relays.** With today's paths, finding a guard takes a relay and an hour or more. With four it takes a link and ten minutes.
+**Do not ship four relays.** With today's paths, finding a guard takes a relay and an hour or more. With four it takes a
+link and ten minutes.
 
-**Do not ship lasting middles as they are here,** although they protect the guard and their cost appears to be within 3%. A usual download takes
-minutes. For that, they lower a 1-2% risk of showing the guard, and make it certain that a seeder who cares can link it to the reader's other downloads.
+**Do not ship lasting middles as they are here,** although they protect the guard and their cost appears to be within
+3%. A usual download takes minutes. For that, they lower a 1-2% risk of showing the guard, and make it certain that a
+seeder who cares can link it to the reader's other downloads.
 
-**Build this instead:** lasting, padded middles for rendezvous circuits, whose last hop the downloader draws itself; and a separate few for
-each collection, for lookups and introductions, whose last hop a stranger can choose. A seeder would then see only middles that belong to its own
-collection, and get a few draws for each collection instead of 800 an hour. The bytes would take the paths of `lasting-padded`. The authorities'
-trials would have to be padded too, so as to go on looking like downloads. None of this is built or measured. Until it is, a long download
-from a hostile seeder with one relay shows it a guard, as [the threat model](../docs/threat-model.md#a-peer-who-also-runs-a-relay) says.
+**Build this instead:** lasting, padded middles for rendezvous circuits, whose last hop the downloader draws itself; and
+a separate few for each collection, for lookups and introductions, whose last hop a stranger can choose. A seeder would
+then see only middles that belong to its own collection, and get a few draws for each collection instead of 800 an hour.
+The bytes would take the paths of `lasting-padded`. The authorities' trials would have to be padded too, so as to go on
+looking like downloads. None of this is built or measured. Until it is, a long download from a hostile seeder with one
+relay shows it a guard, as [the threat model](../docs/threat-model.md#a-peer-who-also-runs-a-relay) says.
 
 ## Wrong guesses
 
-- That lasting middles would hamper the balancing of relays at the peak. It did not show. But eight are a quarter of `peak`'s relays, and among 3,000
-  a reader could be left for days with eight slow ones. That is not measured.
-- That a middle which is no use against one relay is no use at all. We thought of the round trips only afterwards, which is also why the
-  padded runs are smaller than the others.
+- That lasting middles would hamper the balancing of relays at the peak. It did not show. But eight are a quarter of
+  `peak`'s relays, and among 3,000 a reader could be left for days with eight slow ones. That is not measured.
+- That a middle which is no use against one relay is no use at all. We thought of the round trips only afterwards, which
+  is also why the padded runs are smaller than the others.

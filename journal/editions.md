@@ -5,8 +5,8 @@ folder, and a mirror stored it twice. The aim was that changing 1 MB of 2 GB sho
 
 ## What is fetched
 
-`python -m lab.benchmarks.editions` counts every datagram to and from a new reader, IP headers, the relay list and circuit
-building included. These are MB down + up for 2 GB, at seed 1.
+`python -m lab.benchmarks.editions` counts every datagram to and from a new reader, IP headers, the relay list and
+circuit building included. These are MB down + up for 2 GB, at seed 1.
 
 | | 1 file | 2,000 files | 20,000 files |
 |---|---|---|---|
@@ -15,40 +15,44 @@ building included. These are MB down + up for 2 GB, at seed 1.
 | **Nor for the manifest.** | 2.01 + 0.54 | 2.38 + 0.58 | 3.83 + 0.62 |
 | The same, at seed 2. | 1.93 + 0.50 | 2.01 + 0.54 | 3.83 + 0.56 |
 
-We expected the probes to be what cost most. It was the endgame. An update asks for a few pieces at a time, so it is always at
-its end, and 2.2 bytes arrived for each that was needed. In a 50 MB file that made 7.73 MB. Keeping only the part of the endgame
-that moves work to a faster connection made 4.53, and dropping all of it 3.92. Heads then brought it to 1.92.
-The price is time: the update of 2,000 files takes 19 virtual seconds, and took 12 with an endgame for its manifest.
+We expected the probes to be what cost most. It was the endgame. An update asks for a few pieces at a time, so it is
+always at its end, and 2.2 bytes arrived for each that was needed. In a 50 MB file that made 7.73 MB. Keeping only the
+part of the endgame that moves work to a faster connection made 4.53, and dropping all of it 3.92. Heads then brought it
+to 1.92. The price is time: the update of 2,000 files takes 19 virtual seconds, and took 12 with an endgame for its
+manifest.
 
-Matching by root alone would have been simpler, but a corrected header in a 2 GB recording would cost 2 GB. A new message for a
-file's row of hashes would save round trips, but old seeders would not know it. Any seeder serves the first chunk of a parcel.
+Matching by root alone would have been simpler, but a corrected header in a 2 GB recording would cost 2 GB. A new
+message for a file's row of hashes would save round trips, but old seeders would not know it. Any seeder serves the
+first chunk of a parcel.
 
-**What still misses.** The manifest is fetched whole, at about 83 bytes a file. With 50,000 files it is 4.15 MB, and the update
-moves 6.84 + 0.74. So the aim holds up to a little over 20,000 files. A mirror still has an endgame for manifests, which makes
-its limit lower. An insertion in a large file shifts all that follows it, which is then fetched.
+**What still misses.** The manifest is fetched whole, at about 83 bytes a file. With 50,000 files it is 4.15 MB, and the
+update moves 6.84 + 0.74. So the aim holds up to a little over 20,000 files. A mirror still has an endgame for
+manifests, which makes its limit lower. An insertion in a large file shifts all that follows it, which is then fetched.
 
 ## Which edition
 
-Reusing any file that the reader has would tell a seeder what the reader has. Even "the download of the same name" is too
-much, since the link's author chooses the name: a supposed edition of the maps could call itself `leaks`, and both probe and
-replace that. So the name is settled before the manifest is seen. `--update` takes the folder's only download, and otherwise asks
-for `--replace NAME`. A mirror goes by catalogue and name.
+Reusing any file that the reader has would tell a seeder what the reader has. Even "the download of the same name" is
+too much, since the link's author chooses the name: a supposed edition of the maps could call itself `leaks`, and both
+probe and replace that. So the name is settled before the manifest is seen. `--update` takes the folder's only download,
+and otherwise asks for `--replace NAME`. A mirror goes by catalogue and name.
 
 ## Taking the old one's place
 
-- *Exchange the changed files in place.* No copying, and no room for two. But a crash leaves a mixture of editions under the
-  name, which no link describes.
-- *Hard-link the unchanged files into the draft.* A draft is written in place, so mending it would write to a file in view.
-- **Copy into a draft, and exchange the whole by two renames.** Chosen: from the draft on it is an ordinary download. It needs
-  room for both editions until it ends, and between the renames the name is absent.
+- *Exchange the changed files in place.* No copying, and no room for two. But a crash leaves a mixture of editions under
+  the name, which no link describes.
+- *Hard-link the unchanged files into the draft.* A draft is written in place, so mending it would write to a file in
+  view.
+- **Copy into a draft, and exchange the whole by two renames.** Chosen: from the draft on it is an ordinary download. It
+  needs room for both editions until it ends, and between the renames the name is absent.
 
-The earlier edition's record leaves before the new files appear. Otherwise, after a crash, `verify` would hold them to the
-old manifest and undo the update. Cutting the power at every step found one fault: deleted duplicates came back, since their
-folders had not been synced.
+The earlier edition's record leaves before the new files appear. Otherwise, after a crash, `verify` would hold them to
+the old manifest and undo the update. Cutting the power at every step found one fault: deleted duplicates came back,
+since their folders had not been synced.
 
 ## Storing a mirror's files once
 
-Moving unchanged files to the new edition would break the old one, and a mirror promises to delete nothing. Reflinks would be
-best, but ext4 and NTFS have none. So once the new edition is saved, each file that is still identical in both becomes a
-read-only hard link. The new name is linked to the old file, and not the reverse, so that a third edition joins the same one.
-Rot then reaches every edition at once, and each finds it by its own manifest. `--disk` still counts each edition in full.
+Moving unchanged files to the new edition would break the old one, and a mirror promises to delete nothing. Reflinks
+would be best, but ext4 and NTFS have none. So once the new edition is saved, each file that is still identical in both
+becomes a read-only hard link. The new name is linked to the old file, and not the reverse, so that a third edition
+joins the same one. Rot then reaches every edition at once, and each finds it by its own manifest. `--disk` still counts
+each edition in full.

@@ -1,9 +1,9 @@
 # Relays on home and mobile lines
 
-Relay capacity is what downloads wait for at the peak, and many volunteers cannot be called: in I2P that was 44% of peers
-(Hoang and others, IMC 2018). Such relays were worse than useless here. The authority probed from the port that the relay had
-just knocked at, so a firewall passed the probe as a reply. The relay was listed, was told that it was ready, and then failed
-every circuit that chose it.
+Relay capacity is what downloads wait for at the peak, and many volunteers cannot be called: in I2P that was 44% of
+peers (Hoang and others, IMC 2018). Such relays were worse than useless here. The authority probed from the port that
+the relay had just knocked at, so a firewall passed the probe as a reply. The relay was listed, was told that it was
+ready, and then failed every circuit that chose it.
 
 ## Testing reachability
 
@@ -13,16 +13,16 @@ every circuit that chose it.
 | The short PROBE datagram of `doctor` | It would be the only routine datagram that is not a cell, and it does not show that a cell fits. |
 | **A cell of noise from a fresh port** | Chosen. Every release answers it with a RESET, so older relays need no change. |
 
-RESETs are rationed, so a flood of junk could have made a relay miss its calls, where an established link had been immune. A call
-therefore carries a mac, and has its own ration. Older relays do not have that protection.
+RESETs are rationed, so a flood of junk could have made a relay miss its calls, where an established link had been
+immune. A call therefore carries a mac, and has its own ration. Older relays do not have that protection.
 
-A NAT that filters by address alone, and keeps the port, still passes a call from an address that the relay has knocked at. Only a
-second address at each authority would show that, and we have not built it.
+A NAT that filters by address alone, and keeps the port, still passes a call from an address that the relay has knocked
+at. Only a second address at each authority would show that, and we have not built it.
 
 ## What such a relay can do
 
-It can be a middle behind a guard to which it has a link already. Nothing else is safe or useful: guards, introduction points and
-rendezvous points are called by strangers, and a seeder's middle must not have a public list of neighbours.
+It can be a middle behind a guard to which it has a link already. Nothing else is safe or useful: guards, introduction
+points and rendezvous points are called by strangers, and a seeder's middle must not have a public list of neighbours.
 
 | question | chosen | and not |
 |---|---|---|
@@ -32,20 +32,22 @@ rendezvous points are called by strangers, and a seeder's middle must not have a
 | How is it listed? | At a reserved address for its side, with its subnet as a verdict. | At its real address. The merge, which old and new authorities must compute alike, would then have dropped it whenever it moved into a subnet of the other side. |
 | Who decides? | The list. The relay always applies for its own address, and applies as outbound-only when that is refused. | A mode that the relay negotiates, which would need its own way back. |
 
-A reader gives these relays a share of its middles that should just fill them: their share of all capacity, times five. It works that
-share out for each guard, from the relays that are anchored there. Reachable relays keep at least a tenth.
+A reader gives these relays a share of its middles that should just fill them: their share of all capacity, times five.
+It works that share out for each guard, from the relays that are anchored there. Reachable relays keep at least a tenth.
 
 ## A wrong guess: the checksums
 
-The first version worked in the simulator and behind router namespaces, but the judge's symmetric relays never became ready. We
-looked for a fault in the enrolment. The relays had not even got a list, and the authority's `InCsumErrors` counted the reason. When
-Linux translates a segmented UDP send itself, on the way to a tunnel device, the segments leave with wrong checksums, and the sender
-is not told. A reader behind a VPN with a masquerading rule would have been cut off in the same way. Now only authorities and
-reachable relays segment. That costs the others about 1.5 microseconds a cell ([cell-cost](cell-cost.md)).
+The first version worked in the simulator and behind router namespaces, but the judge's symmetric relays never became
+ready. We looked for a fault in the enrolment. The relays had not even got a list, and the authority's `InCsumErrors`
+counted the reason. When Linux translates a segmented UDP send itself, on the way to a tunnel device, the segments leave
+with wrong checksums, and the sender is not told. A reader behind a VPN with a masquerading rule would have been cut off
+in the same way. Now only authorities and reachable relays segment. That costs the others about 1.5 microseconds a cell
+([cell-cost](cell-cost.md)).
 
 ## What they add
 
-**With the judge,** a fifth of the capacity behind NAT serves about as well as the same capacity with open ports. No run had a violation.
+**With the judge,** a fifth of the capacity behind NAT serves about as well as the same capacity with open ports. No run
+had a violation.
 
     yardstick/judge.py run yardstick/workloads/home-relays.json --seed N --command .venv/bin/lanternfish    # and home-relays-open.json
 
@@ -55,12 +57,14 @@ reachable relays segment. That costs the others about 1.5 microseconds a cell ([
 | 1a6a541, on 8 cores at a load of 11 to 15 | not timed | not timed | 0.90, 0.91, 0.76 |
 | f4aa937, side by side on 32 cores at a load of 18 or less | 154, 150, 185 | 150, 144, 182 | 0.92, 0.92, 0.76 |
 
-Seed 3 kills the fastest seed-side relay for good, and the rest of that side then limits all traffic. Outbound-only relays should have had nine
-in ten of readers' middles, and had about eight. A reader in a congested network doubts many relays at once. Among reachable relays that only
-moves weight from one to another, but all that a doubted outbound-only relay lost went to the reachable ones. The reader now draws again. On the
-overloaded machine, seed 3 gave 0.68 before that change too (82730cb).
+Seed 3 kills the fastest seed-side relay for good, and the rest of that side then limits all traffic. Outbound-only
+relays should have had nine in ten of readers' middles, and had about eight. A reader in a congested network doubts many
+relays at once. Among reachable relays that only moves weight from one to another, but all that a doubted outbound-only
+relay lost went to the reachable ones. The reader now draws again. On the overloaded machine, seed 3 gave 0.68 before
+that change too (82730cb).
 
-**In the simulator,** the goal was 20% more goodput from 30% more capacity behind symmetric NAT, among 3,000 relays. **That goal is missed.**
+**In the simulator,** the goal was 20% more goodput from 30% more capacity behind symmetric NAT, among 3,000 relays.
+**That goal is missed.**
 
     python -m lab.benchmarks.population.outbound goodput --seed N [--hidden 0] [--relays 300 --scale 0.1 --downloads 180 --shards 2]
 
@@ -75,18 +79,22 @@ overloaded machine, seed 3 gave 0.68 before that change too (82730cb).
 | 300 | 1a6a541 | 3 | 141, 158 | 12% | 85%, 75% |
 | 60, at `--scale 0.5` | 82730cb | 1 | 178, 206 | 16% | 94%, 86% |
 
-- The simulator can carry only a fiftieth of the peak's traffic, so each of 3,000 relays has about three circuits. Nearly half of the capacity is
-  then idle already, and more capacity helps little. The smaller networks have about 20 and 100 circuits at each relay, and are short of capacity.
-- These relays take nine in ten of one place among four and a half, so no network can gain more than 25%. To gain 20%, the reachable relays must
-  stay almost as full as before, and they lose about eight points. The probable reason is that readers' middles were the place that evened out
-  the load, while guards and lanes are fixed for weeks. We have not tested that.
-- Drawing again after a doubt makes no clear difference here. Among 300 relays, one pair of runs gave 164 Mbit/s with it and 158 without. An
-  earlier pair, which also differed in the share for each guard, gave 156 with it and 165 without.
+- The simulator can carry only a fiftieth of the peak's traffic, so each of 3,000 relays has about three circuits.
+  Nearly half of the capacity is then idle already, and more capacity helps little. The smaller networks have about 20
+  and 100 circuits at each relay, and are short of capacity.
+- These relays take nine in ten of one place among four and a half, so no network can gain more than 25%. To gain 20%,
+  the reachable relays must stay almost as full as before, and they lose about eight points. The probable reason is that
+  readers' middles were the place that evened out the load, while guards and lanes are fixed for weeks. We have not
+  tested that.
+- Drawing again after a doubt makes no clear difference here. Among 300 relays, one pair of runs gave 164 Mbit/s with it
+  and 158 without. An earlier pair, which also differed in the share for each guard, gave 156 with it and 165 without.
 
-**Keeping the links** costs each of 931 such relays 24 kbit/s up and 3 down on average, and at most 34 and 4, where the goal was under 40
-(`python -m lab.benchmarks.population.outbound upkeep --seed 1 --shards 3`, at 3768338). The authorities' measurements, twice a day, are counted apart.
+**Keeping the links** costs each of 931 such relays 24 kbit/s up and 3 down on average, and at most 34 and 4, where the
+goal was under 40 (`python -m lab.benchmarks.population.outbound upkeep --seed 1 --shards 3`, at 3768338). The
+authorities' measurements, twice a day, are counted apart.
 
-**Behind the kernel's NAT,** at 1a6a541, the relays behind a firewall, a cone and a symmetric NAT were all listed as outbound-only.
+**Behind the kernel's NAT,** at 1a6a541, the relays behind a firewall, a cone and a symmetric NAT were all listed as
+outbound-only.
 
     python -m lab.benchmarks.home_lines [--real-periods | --older COMMAND]
 
@@ -99,16 +107,19 @@ overloaded machine, seed 3 gave 0.68 before that change too (82730cb).
 
 ## What they give away
 
-The [threat model](../docs/threat-model.md#a-relay-behind-nat) has what such a relay learns of readers' guards. The audit of the fifth promise
-found no relay next to both ends in 1,293 connections, of which 1,035 had such a middle (`python -m lab.rigs.one_relay 1 4 --outbound`, at 8d4896f).
+The [threat model](../docs/threat-model.md#a-relay-behind-nat) has what such a relay learns of readers' guards. The
+audit of the fifth promise found no relay next to both ends in 1,293 connections, of which 1,035 had such a middle
+(`python -m lab.rigs.one_relay 1 4 --outbound`, at 8d4896f).
 
-The six attacks on seeders in the threat model's table named a guard in 1 run of 30, where chance gives 1.2. That was at 3768338:
+The six attacks on seeders in the threat model's table named a guard in 1 run of 30, where chance gives 1.2. That was at
+3768338:
 
     python -m tests.attackers.side_channels NAME --relays 1000 --outbound 300 --seeds 5 --seconds S
 
 ## What the first version got wrong
 
-The first of two rounds of attack found seven defects. Each now has a test in `tests/directory/test_calls.py` or `test_outbound.py`.
+The first of two rounds of attack found seven defects. Each now has a test in `tests/directory/test_calls.py` or
+`test_outbound.py`.
 
 | defect | the rule now |
 |---|---|
@@ -122,8 +133,8 @@ The first of two rounds of attack found seven defects. Each now has a test in `t
 
 ## What the fixes got wrong
 
-A second reviewer attacked those fixes in the simulator. The first round's attacks no longer worked, but four others did.
-Each now has a test in `tests/directory/test_outbound.py`.
+A second reviewer attacked those fixes in the simulator. The first round's attacks no longer worked, but four others
+did. Each now has a test in `tests/directory/test_outbound.py`.
 
 | defect | the rule now |
 |---|---|
@@ -132,5 +143,5 @@ Each now has a test in `tests/directory/test_outbound.py`.
 | An authority that also listens on IPv6 listed relays that had no IPv4. Each /48 counts as a machine, so one allocation could have filled the list, and the table above. | A relay must apply in the address family of the authorities' first addresses. |
 | A relay without an agreed subnet was passed over, but still counted towards its anchors' share. Fifty such relays brought a slow one nineteen times its circuits. | Such relays are left out before the share is worked out. |
 
-Moving a relay away and back nine times did not use up its admissions, and 40 runs of random faults with real periods listed nobody wrongly.
-What remains is in the [threat model](../docs/threat-model.md#a-relay-behind-nat).
+Moving a relay away and back nine times did not use up its admissions, and 40 runs of random faults with real periods
+listed nobody wrongly. What remains is in the [threat model](../docs/threat-model.md#a-relay-behind-nat).

@@ -1,12 +1,13 @@
 # The page as a library
 
-**The problem.** Tried as a newcomer would try it, the page knew nothing of catalogues, and an archivist needed three commands
-that each held a terminal. `share` gave out `.env` and `.git/config` without a word. Only search was measured; the rest was reasoned.
+**The problem.** Tried as a newcomer would try it, the page knew nothing of catalogues, and an archivist needed three
+commands that each held a terminal. `share` gave out `.env` and `.git/config` without a word. Only search was measured;
+the rest was reasoned.
 
 ## Search
 
-`python -m lab.benchmarks.search`: 10,000 collections, each with 50 words of description and 20 file names, asked over HTTP of a real
-daemon, 20 times each. The machine's 32 cores had a load of 37.
+`python -m lab.benchmarks.search`: 10,000 collections, each with 50 words of description and 20 file names, asked over
+HTTP of a real daemon, 20 times each. The machine's 32 cores had a load of 37.
 
 | query | found | median | worst |
 |---|---|---|---|
@@ -15,13 +16,14 @@ daemon, 20 times each. The machine's 32 cores had a load of 37.
 | three common words | 9,678 | 29 ms | 36 ms |
 | sixteen single letters | 5,338 | 50 ms | 88 ms |
 
-The index is SQLite's FTS5, in memory. Building it takes 1.5 s. The first search used to pay that, and took 1,416 ms. Now a thread builds
-it when the daemon starts and when an edition arrives, and the first search takes 33 ms. One that is asked in that second and a half
-still waits for it, and `catalogue search`, a process of its own, builds it each time. On disk it would be paid once, but there would be a stored format to keep, and words left behind after unsubscribing.
+The index is SQLite's FTS5, in memory. Building it takes 1.5 s. The first search used to pay that, and took 1,416 ms.
+Now a thread builds it when the daemon starts and when an edition arrives, and the first search takes 33 ms. One that is
+asked in that second and a half still waits for it, and `catalogue search`, a process of its own, builds it each time.
+On disk it would be paid once, but there would be a stored format to keep, and words left behind after unsubscribing.
 Words now match at their start and no longer in their middle, except in scripts that have no spaces.
 
-File names travel in the catalogue. Fetching each manifest instead would take 10,000 downloads, and fetching only those of
-likely results would tell their seeders what was looked for.
+File names travel in the catalogue. Fetching each manifest instead would take 10,000 downloads, and fetching only those
+of likely results would tell their seeders what was looked for.
 
 ## Other choices
 
@@ -35,5 +37,5 @@ likely results would tell their seeders what was looked for.
 | Where does the daemon verify? | On one thread, with the same blocking code that the command uses alone. | A task of the client. `verify` must also work with no network, so there would have been two. The price is that a stuck repair holds up other checks until its timeout. |
 | Who repairs, `verify` or the download? | `verify`. The client stops the download meanwhile, and it reads everything back when it starts again. | Leaving it to the download, which may be paused or may not have noticed. A mirror stops whole for one collection's repair. |
 
-A stalled download used to promise "33 days", because its rate decays by halves and was never quite nothing. Now no time is given while
-it waits, or when the last three seconds brought less than a quarter of the mean.
+A stalled download used to promise "33 days", because its rate decays by halves and was never quite nothing. Now no time
+is given while it waits, or when the last three seconds brought less than a quarter of the mean.

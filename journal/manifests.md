@@ -28,18 +28,20 @@ Links, attributes and unknown keys are then refused without having to be thought
 Those that could escape, collide or deceive are refused when sharing as well as when fetching, so the publisher
 hears of it and not the reader. A collection's own name may not start with a dot: `get --to ~` must not make `~/.ssh`.
 
-**What it costs** (`python -m lab.benchmarks.store FOLDER 100000 2000`). The manifest of 100,000 files is 8.0 MB and is parsed
-in 0.46 s, off the network loop.
+**What it costs** (`python -m lab.benchmarks.store FOLDER 100000 2000`). The manifest of 100,000 files is 8.0 MB and is
+parsed in 0.46 s, off the network loop.
 
-**The limits** were first 32 MiB, 250,000 entries and 1 TiB, and two hostile manifests broke the client's 300 MiB. One had 249,900
-files, 32 deep, with an emoji in each name, so that Python keeps four bytes for every letter: 180 MiB parsed, and 257 meanwhile. The
-other was 146 bytes long and claimed one file of 1 TiB: sets of its four million pieces took a downloader to 807 MiB.
+**The limits** were first 32 MiB, 250,000 entries and 1 TiB, and two hostile manifests broke the client's 300 MiB. One
+had 249,900 files, 32 deep, with an emoji in each name, so that Python keeps four bytes for every letter: 180 MiB
+parsed, and 257 meanwhile. The other was 146 bytes long and claimed one file of 1 TiB: sets of its four million pieces
+took a downloader to 807 MiB.
 
-They are now 16 MiB, 150,000 entries, 24 MiB of paths and 256 GiB. 100,000 files with names of 76 letters, seven deep, still fit. The
-heaviest that we can make takes 75 MiB parsed and 89 meanwhile (`pytest -s tests/manifest -k heaviest`). A downloader that had opened
-one file of 256 GiB weighed 164 MiB, and with 149,700 files as well, 252. Most of that was Python's sets of pieces, which are now a byte for
-each piece (`store/pieceset.py`). In a second measurement, of a `UserNode` with no sockets, those two peaks fell from 151 to 57 MiB and
-from 263 to 171 MiB. What is left is mostly the parsed list of files, which an honest collection of that size needs too.
+They are now 16 MiB, 150,000 entries, 24 MiB of paths and 256 GiB. 100,000 files with names of 76 letters, seven deep,
+still fit. The heaviest that we can make takes 75 MiB parsed and 89 meanwhile (`pytest -s tests/manifest -k heaviest`).
+A downloader that had opened one file of 256 GiB weighed 164 MiB, and with 149,700 files as well, 252. Most of that was
+Python's sets of pieces, which are now a byte for each piece (`store/pieceset.py`). In a second measurement, of a
+`UserNode` with no sockets, those two peaks fell from 151 to 57 MiB and from 263 to 171 MiB. What is left is mostly the
+parsed list of files, which an honest collection of that size needs too.
 
 **What is still short.** The list of files has one hash, so all of it must arrive before any data: 8 MB for
 100,000 files. Splitting it would have meant giving up the link being the BitTorrent info hash.

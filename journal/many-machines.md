@@ -46,20 +46,20 @@ second. With a hundred seeders known, that is several times what such an uplink 
 late, so they were repeated; requests for data waited behind them, so nothing arrived; and so it went on, with
 16,000 cells queued. No smaller test had both a thin uplink and a large swarm.
 
-In the simulator (130 seeders, 0.4 Mbit/s up, a 40 s cut) one seed of two did the same: 110 s after the cut it
-had verified nothing and had 10,926 cells queued. Now no stall-recovery circuit or spare circuit is begun while the uplink is
-0.25 s behind, and a CREATE is not repeated while its last copy is still waiting. The same seed had verified
-24 MiB by then. `tests/swarm/upload/test_thin_uplink.py` fails without the change.
+In the simulator (130 seeders, 0.4 Mbit/s up, a 40 s cut) one seed of two did the same: 110 s after the cut it had
+verified nothing and had 10,926 cells queued. Now no stall-recovery circuit or spare circuit is begun while the uplink
+is 0.25 s behind, and a CREATE is not repeated while its last copy is still waiting. The same seed had verified 24 MiB
+by then. `tests/swarm/upload/test_thin_uplink.py` fails without the change.
 
 ## Still wrong then
 
 The first two, and the rush, were taken up in [honest-crowds.md](honest-crowds.md).
 
-- **Honest seeders outbid each other.** A ring relay has 64 places for a collection, and a seeder started with
-  `share` stays above the median bid. When such seeders hold most of the places, each raises the others' price
-  to the limit. The 876 seeders of the full run used 143 cores at the peak, and about 200 once they had next to
-  nothing left to send. A seeder cannot tell honest rivals from a flood, and giving up sooner helps the flood, so this needs
-  a design and not a constant.
+- **Honest seeders outbid each other.** A ring relay has 64 places for a collection, and a seeder started with `share`
+  stays above the median bid. When such seeders hold most of the places, each raises the others' price to the limit. The
+  876 seeders of the full run used 143 cores at the peak, and about 200 once they had next to nothing left to send. A
+  seeder cannot tell honest rivals from a flood, and giving up sooner helps the flood, so this needs a design and not a
+  constant.
 - **An authority on a busy machine.** At 80% CPU the authorities' uplink estimators cut their uplinks to a quarter, and
   the relays' own requests for each new list, which are never turned away, filled the rest. No list was signed
   for at least 50 s. A test network signs every 3 s and a real one every 10 minutes, so real authorities have
@@ -69,18 +69,21 @@ The first two, and the rush, were taken up in [honest-crowds.md](honest-crowds.m
 
 ## The full load on half the cores
 
-With those fixed, we tried 2,020 downloads on 100 machines of four cores, where the first run had eight. A rehearsal on six such machines,
-with 180 relays, had carried the same load for each machine at 84% of its processors.
+With those fixed, we tried 2,020 downloads on 100 machines of four cores, where the first run had eight. A rehearsal on
+six such machines, with 180 relays, had carried the same load for each machine at 84% of its processors.
 
-**It collapsed in its first two minutes, before any fault.** On the five machines that we examined, verified bytes fell from 6 to 2 MB/s, where we
-expected 23, while the processors were over 90% busy. The rehearsal misled us, because among 180 relays nearly every link is open already. Among 3,000,
-nearly every new circuit needs new links: the relays that we looked at had 900-1,500 after two minutes. Late processes missed each other's answers, so links
-were given up. Relays cut their uplinks and refused most circuits. Downloads with nothing arriving then built circuits as fast as they may,
+**It collapsed in its first two minutes, before any fault.** On the five machines that we examined, verified bytes fell
+from 6 to 2 MB/s, where we expected 23, while the processors were over 90% busy. The rehearsal misled us, because among
+180 relays nearly every link is open already. Among 3,000, nearly every new circuit needs new links: the relays that we
+looked at had 900-1,500 after two minutes. Late processes missed each other's answers, so links were given up. Relays
+cut their uplinks and refused most circuits. Downloads with nothing arriving then built circuits as fast as they may,
 which is the dearest thing that they can ask of a relay.
 
-In life a relay has a processor to itself, and the ones that we looked at were using about a tenth of one. But the loop is real, and **it is not fixed: a user does not slow
-down when most of its circuits are refused.** It backs off only for its own uplink. The obvious cure, a pause that grows with the share of
-refusals, also lets a flooded ring relay slow its visitors, so it has to be designed against the attacks in [floods.md](floods.md). We stopped the run
-at about 150 s, so we do not know whether it would have recovered, nor whether the earlier code would have done better on so few cores.
+In life a relay has a processor to itself, and the ones that we looked at were using about a tenth of one. But the loop
+is real, and **it is not fixed: a user does not slow down when most of its circuits are refused.** It backs off only for
+its own uplink. The obvious cure, a pause that grows with the share of refusals, also lets a flooded ring relay slow its
+visitors, so it has to be designed against the attacks in [floods.md](floods.md). We stopped the run at about 150 s, so
+we do not know whether it would have recovered, nor whether the earlier code would have done better on so few cores.
 
-The same machines then carried 900 downloads, with all 3,000 relays and 40,000 users, through every fault and with no help.
+The same machines then carried 900 downloads, with all 3,000 relays and 40,000 users, through every fault and with no
+help.

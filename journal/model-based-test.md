@@ -10,8 +10,8 @@ choose their faults at random, but they run real processes, and manage only a fe
 ## The design
 
 `tests/model` is a Hypothesis state machine. It drives one daemon through its API on the simulator's network, with real
-folders. The model was written from the guides and `docs/api.md`, before its author had read the code that it checks. It knows
-only what the daemon's owner knows: which files they made, and which requests were confirmed.
+folders. The model was written from the guides and `docs/api.md`, before its author had read the code that it checks. It
+knows only what the daemon's owner knows: which files they made, and which requests were confirmed.
 
 | scene | steps |
 |---|---|
@@ -21,42 +21,51 @@ only what the daemon's owner knows: which files they made, and which requests we
 | `everything` | all of these in one daemon |
 | `nesting` | share and publish folders that lie inside one another, add and lift exclusions, rename. It checks only for losses and leaks |
 
-Every scene can also pause, resume, remove, wait, kill the daemon and damage its cache. Three requests in eight carry a fault:
-a disk that is full before or just after the confirmation, or a kill after a given number of the daemon's disk jobs.
+Every scene can also pause, resume, remove, wait, kill the daemon and damage its cache. Three requests in eight carry a
+fault: a disk that is full before or just after the confirmation, or a kill after a given number of the daemon's disk
+jobs.
 
 After every step, five invariants must hold.
 
-1. **No file is lost.** No two files in the model have the same bytes, so every content that was once visible on the owner's disk
-   must still be somewhere on it. The only exception is a mirror's copy of a file that a running publisher has.
+1. **No file is lost.** No two files in the model have the same bytes, so every content that was once visible on the
+   owner's disk must still be somewhere on it. The only exception is a mirror's copy of a file that a running publisher
+   has.
 2. **No excluded file can be fetched.** This is checked after every disk job, and not only after every step.
-3. **Every link is served, or reported as broken.** If all of a link's files are there, a notice is no excuse for not serving it.
+3. **Every link is served, or reported as broken.** If all of a link's files are there, a notice is no excuse for not
+   serving it.
 4. **A refused request changed nothing** that the API shows.
-5. **A confirmed request survived:** the daemon's transfers, pauses, rules, selections and subscriptions are the model's.
+5. **A confirmed request survived:** the daemon's transfers, pauses, rules, selections and subscriptions are the
+   model's.
 
-It also checks that editions are never mixed, that `saved` and `intact` are true, and that a repair undoes no edit without asking.
+It also checks that editions are never mixed, that `saved` and `intact` are true, and that a repair undoes no edit
+without asking.
 
 ## 100,000 steps
 
     python -m tests.model --steps 100000 --seed 101 --processes 3 --keep-going
 
-At 7ff79d2 that made 101,848 steps in the first four scenes. They held 35,581 confirmed and 5,664 refused requests, 17,388 kills, 5,167 full disks,
-3,706 damaged caches, 267 damaged databases and 2,179 hostile editions. It reported two violations, and both were the model's own.
+At 7ff79d2 that made 101,848 steps in the first four scenes. They held 35,581 confirmed and 5,664 refused requests,
+17,388 kills, 5,167 full disks, 3,706 damaged caches, 267 damaged databases and 2,179 hostile editions. It reported two
+violations, and both were the model's own.
 
 | run | report | cause |
 |---|---|---|
 | `sharing`, seed 140 | A refused request changed something. | An earlier, confirmed request ended between the model's two looks. The model now waits for it. |
 | `reading`, seed 193 | A saved download lacks a file. | An update's swap fell into the 2 ms between the daemon's answer and the look at the folder. The model now asks again. The daemon had a window just after that one, until the earlier transfer's removal was committed, and that is closed too. |
 
-So the long run found almost nothing, in code in which [an attacker](attacking-the-store.md) had just found 40 defects. More steps do not make up for
-a step that the model lacks. The `nesting` scene was written afterwards. On 0fc3e6c it reported a leak for 7 of its first 17 seeds, and in 37,000 steps on
-the mended code it found two that nobody had seen. Both came from one request that listed a folder together with the folder above it,
-and both let a later rename release an excluded file.
+So the long run found almost nothing, in code in which [an attacker](attacking-the-store.md) had just found 40 defects.
+More steps do not make up for a step that the model lacks. The `nesting` scene was written afterwards. On 0fc3e6c it
+reported a leak for 7 of its first 17 seeds, and in 37,000 steps on the mended code it found two that nobody had seen.
+Both came from one request that listed a folder together with the folder above it, and both let a later rename release
+an excluded file.
 
-After the third attack's fixes, 15,037 steps in all five scenes at 03ddc99 (`--steps 15000 --seed 401`) reported nothing.
+After the third attack's fixes, 15,037 steps in all five scenes at 03ddc99 (`--steps 15000 --seed 401`) reported
+nothing.
 
 ## Does it find old defects?
 
-`tests/model/bugs.py` puts fourteen defects back as patches. CI replays a short run for each. This table is of a blind search from seed 1, at 8d4896f:
+`tests/model/bugs.py` puts fourteen defects back as patches. CI replays a short run for each. This table is of a blind
+search from seed 1, at 8d4896f:
 
     python -m tests.model --bug NAME --steps 15000
 

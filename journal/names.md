@@ -56,7 +56,8 @@ the first attempt turned `lanternfish directory` into `lanternfish authority`, a
 of `ResumeData`, of a `CatalogueEntry` and of the API's parameters are stored or sent by name, so they are still
 called `link`.
 
-**A second reader's test.** Somebody who had read none of it was given only the list of files, and asked for three places.
+**A second reader's test.** Somebody who had read none of it was given only the list of files, and asked for three
+places.
 
 | where | the guess | the truth | so |
 |---|---|---|---|
@@ -64,8 +65,8 @@ called `link`.
 | a cell is forwarded | `forwarder` in `relay` | That only kept the table of circuits. `transit` forwarded | they are now `circuit_table` and `forwarding` |
 | a piece is verified | `pieces` in `store` | A method of `Manifest`, called from `fetch` in `swarm/download` | it is now `manifest/verify.py` |
 
-So the first was nearly right, the second had only the folder right, and the third was wrong. The new names have not been tried on
-another reader.
+So the first was nearly right, the second had only the folder right, and the third was wrong. The new names have not
+been tried on another reader.
 
 **Left as it is.** The three roles of `directory` are layered and not independent, because an authority is also
 a cache and a cache is also a client. Likewise `swarm/download` imports `swarm/upload`, because a download seeds.

@@ -13,16 +13,17 @@ Relays are fair to circuits, so a download's share is its number of connections.
 
     7 × (its rate / 200 chunks a second)^0.75 × (its age / its remaining work, relative to 60 s for 22 MB)^0.55
 
-between 1 and 24. The last factor is the priority of "highest response ratio next" scheduling. It needs no message, so no
-relay or seeder learns a download's size or age. Relays' weights also became flatter ([path-weights](path-weights.md)).
+between 1 and 24. The last factor is the priority of "highest response ratio next" scheduling. It needs no message, so
+no relay or seeder learns a download's size or age. Relays' weights also became flatter
+([path-weights](path-weights.md)).
 
 ## The search
 
     python -m lab.experiments.flow_model --seeds 32 --workloads peak,duel-busy,steady-arrivals,slow-relays,random,real-85
 
-The flow model has no packets, and plays a workload in well under a second. Each cell shows how busy the relays were, and the
-p50 / p95 of time over ideal time, as means of 32 seeds. `random` is a different workload for each seed. `real-85` has
-collections of 200 MB to 20 GB, which arrive for an hour at 85% of the relays' capacity.
+The flow model has no packets, and plays a workload in well under a second. Each cell shows how busy the relays were,
+and the p50 / p95 of time over ideal time, as means of 32 seeds. `random` is a different workload for each seed.
+`real-85` has collections of 200 MB to 20 GB, which arrive for an hour at 85% of the relays' capacity.
 
 | design | peak | duel-busy | steady-arrivals | slow-relays | random | real-85 |
 |---|---|---|---|---|---|---|
@@ -49,12 +50,13 @@ collections of 200 MB to 20 GB, which arrive for an hour at 85% of the relays' c
 | `six-lanes`, `no-lanes` | More ways out of a hidden seeder | They gain about 10% on random workloads, and expose more guards. |
 | `perfect-balance`, `known-deadlines` | All relays are one, or relays know each download's ideal time | They are bounds, and not designs. |
 
-We also drew a hidden seeder's rendezvous points from both sides, or from the download side only, and favoured that side for
-readers' middles. The seed side is the fuller one in `slow-relays` (98% against 70%), but no such change gained more than 2%.
+We also drew a hidden seeder's rendezvous points from both sides, or from the download side only, and favoured that side
+for readers' middles. The seed side is the fuller one in `slow-relays` (98% against 70%), but no such change gained more
+than 2%.
 
-**What is left is the lanes.** A hidden seeder has three, and each is as slow as its slower relay. In `slow-relays` those relays are
-full while others are idle, and no choice by a downloader can move a seeder's traffic. The transport itself is within 4% of the
-max-min fair rates for the circuits that exist.
+**What is left is the lanes.** A hidden seeder has three, and each is as slow as its slower relay. In `slow-relays`
+those relays are full while others are idle, and no choice by a downloader can move a seeder's traffic. The transport
+itself is within 4% of the max-min fair rates for the circuits that exist.
 
 ### In the simulator
 
@@ -72,17 +74,19 @@ So on workloads drawn at random, the ordering wins back what lanes cost, and no 
 
 ## What it costs
 
-- **A long download waits.** In a lasting peak, one of 20 GB keeps 84% and 68% of its earlier rate, among downloads of `peak`'s sizes
-  and of four times those (`--workloads lasting-peak-1,lasting-peak-4 --seeds 8 --also last_mbit`). With `typical_size=9` the second is 52%.
-- **A modified client can take more.** There is no size or age to lie about, but a client can always keep 24 connections. If one
-  download in twenty does that, it finishes in 41-55% of the time, and the others' p95 rises by 2% (`"today liars=1" --also twentieth`).
-  Opening more circuits has always paid in this way. Only fairness between users would stop it, and a relay cannot tell whose circuits are whose.
+- **A long download waits.** In a lasting peak, one of 20 GB keeps 84% and 68% of its earlier rate, among downloads of
+  `peak`'s sizes and of four times those (`--workloads lasting-peak-1,lasting-peak-4 --seeds 8 --also last_mbit`). With
+  `typical_size=9` the second is 52%.
+- **A modified client can take more.** There is no size or age to lie about, but a client can always keep 24
+  connections. If one download in twenty does that, it finishes in 41-55% of the time, and the others' p95 rises by 2%
+  (`"today liars=1" --also twentieth`). Opening more circuits has always paid in this way. Only fairness between users
+  would stop it, and a relay cannot tell whose circuits are whose.
 
 ## Overload: taking turns
 
-In `overload`, 200 downloads have one connection each, at four chunks a second, so the number of connections can order nothing.
-`python -m lab.experiments.turns overload` lets a download with one slow connection rest for 30 s and then probe again, so that fewer are
-active at once.
+In `overload`, 200 downloads have one connection each, at four chunks a second, so the number of connections can order
+nothing. `python -m lab.experiments.turns overload` lets a download with one slow connection rest for 30 s and then
+probe again, so that fewer are active at once.
 
 | seed 1, in the simulator | p50 / p95 | relayed bytes |
 |---|---|---|
@@ -91,17 +95,18 @@ active at once.
 | 12 | 2.60 / 2.90 | 8.9 |
 | 20 | 2.56 / 3.02 | 8.9 |
 
-Uncoordinated probes cost what the turns save. A seeder could give out the turns instead, but that needs a new message, and would
-stall streams on purpose, which the third promise rules out. We did not build it.
+Uncoordinated probes cost what the turns save. A seeder could give out the turns instead, but that needs a new message,
+and would stall streams on purpose, which the third promise rules out. We did not build it.
 
-Where the time goes in that run: the first 30 s deliver almost nothing, while 200 clients that know nothing of each other start at
-once. After that, relays send 6.6 cells for each chunk, where five lossy hops need 5.5. The rest is acknowledgements, and cells that
-a later relay drops because they waited too long. With no waste at the start, p95 would be about 2.6.
+Where the time goes in that run: the first 30 s deliver almost nothing, while 200 clients that know nothing of each
+other start at once. After that, relays send 6.6 cells for each chunk, where five lossy hops need 5.5. The rest is
+acknowledgements, and cells that a later relay drops because they waited too long. With no waste at the start, p95 would
+be about 2.6.
 
 ## Waste that we removed on the way
 
-A ledger of cells by their purpose showed that 55% of `overload`'s first 100 s was not content. Together, these changes raised the
-chunks delivered by 150 s from 72,000 to 91,000.
+A ledger of cells by their purpose showed that 55% of `overload`'s first 100 s was not content. Together, these changes
+raised the chunks delivered by 150 s from 72,000 to 91,000.
 
 | what happened | the change |
 |---|---|
@@ -113,40 +118,48 @@ chunks delivered by 150 s from 72,000 to 91,000.
 
 ## Wrong guesses
 
-- **We tuned on small files, and made large ones worse.** `little-ageing` was the best on the judge's workloads. But its priority depends on
-  absolute size, so among collections of 200 MB to 20 GB it starved the large ones. One exponent for age and for work does not depend on the scale.
-  That costs 6% on `peak`.
-- **A lower threshold for adding connections** (150 chunks left for each, and not 400) looked harmless, and doubled the relayed bytes in `overload`.
-- **Slow start for every new connection** saved a little under overload, and slowed the recovery from a dead guard. We took it back.
-- **Tests that fail on one seed in twenty were not noise.** After a guard's death, 12 of 200 runs were still slow. In ten of them the hidden seeder had
-  halved its own uplink's rate. A cell was counted at the shaper but stamped after its lane's delay, so the uplink estimator misread its own drain.
-  In the other two, five of six connections crossed the dead relay, and new ones take three seconds.
-- **The slower search and the new endgame helped fake seeders.** Under a siege by fakes that answer and send nothing, a newcomer never finished on 2 seeds
-  of 12, and the test's one seed did not show it. The fakes held every request, so the real seeder was given no work. A peer that has delivered is now asked
-  for any parcel that has been through more than 32 connections. Sixteen seeds take 30-56 s, against 26-47 s on twelve at c5145e2.
-- **Seed 46 at c5145e2** was of that second kind. All seven connections crossed one of the two throttled relays, five at the reader's end and two at
-  the seeder's. For four seconds the replacements were built through the throttled guards too, and the first sound ones opened after seven.
-  In such runs the one sound guard had been penalised, because it was also a later hop of the failing connections. It no longer is.
-  A throttled guard still takes up to four seconds to be suspected.
-- **Recovery from a guard's death missed its limit on 6 seeds of 240,** because every suspect connection made the download give up its spare circuits
-  through that connection's later hops, just when it needed them. Spares are now given up only for a suspect guard, and silence is suspect a fifth
-  sooner. That leaves 2 of 240. A larger pool or more spares did not help (5 to 7 of 240). `test_trouble.py` now asserts its limits on 116 seeds
-  of 120, and a later limit on all of them.
+- **We tuned on small files, and made large ones worse.** `little-ageing` was the best on the judge's workloads. But its
+  priority depends on absolute size, so among collections of 200 MB to 20 GB it starved the large ones. One exponent for
+  age and for work does not depend on the scale. That costs 6% on `peak`.
+- **A lower threshold for adding connections** (150 chunks left for each, and not 400) looked harmless, and doubled the
+  relayed bytes in `overload`.
+- **Slow start for every new connection** saved a little under overload, and slowed the recovery from a dead guard. We
+  took it back.
+- **Tests that fail on one seed in twenty were not noise.** After a guard's death, 12 of 200 runs were still slow. In
+  ten of them the hidden seeder had halved its own uplink's rate. A cell was counted at the shaper but stamped after its
+  lane's delay, so the uplink estimator misread its own drain. In the other two, five of six connections crossed the
+  dead relay, and new ones take three seconds.
+- **The slower search and the new endgame helped fake seeders.** Under a siege by fakes that answer and send nothing, a
+  newcomer never finished on 2 seeds of 12, and the test's one seed did not show it. The fakes held every request, so
+  the real seeder was given no work. A peer that has delivered is now asked for any parcel that has been through more
+  than 32 connections. Sixteen seeds take 30-56 s, against 26-47 s on twelve at c5145e2.
+- **Seed 46 at c5145e2** was of that second kind. All seven connections crossed one of the two throttled relays, five at
+  the reader's end and two at the seeder's. For four seconds the replacements were built through the throttled guards
+  too, and the first sound ones opened after seven. In such runs the one sound guard had been penalised, because it was
+  also a later hop of the failing connections. It no longer is. A throttled guard still takes up to four seconds to be
+  suspected.
+- **Recovery from a guard's death missed its limit on 6 seeds of 240,** because every suspect connection made the
+  download give up its spare circuits through that connection's later hops, just when it needed them. Spares are now
+  given up only for a suspect guard, and silence is suspect a fifth sooner. That leaves 2 of 240. A larger pool or more
+  spares did not help (5 to 7 of 240). `test_trouble.py` now asserts its limits on 116 seeds of 120, and a later limit
+  on all of them.
 
 ## What is left
 
 [performance-history.md](performance-history.md) has the judge's figures. Most targets for full relays are still missed.
 
-- **Recovery is slower than it was.** A minute after half of 3,000 relays return, goodput is at 72% of the 232 Mbit/s before
-  (`python -m lab.benchmarks.population.recovery`, at 2c8f69c). It used to be 85%, and the target is 90. The uplinks are as full as before the outage,
-  but users build nearly twice as many circuits. Among 600 relays, `min_chunks_per_connection=800` raised the goodput after a minute from 34 to 40 Mbit/s
-  (four seeds, on a trial build). That is the next thing to try on the other workloads.
-- **Young downloads may have too few connections.** In `rekeyed`, the p95 depends on whether the first downloads finish before the relays die. A priority of
-  0.5 plus the age over the remaining work, with a few other changes, gave 3.7 and 4.2 in the simulator, against 5.1 and 4.6. The flow model found it no better overall.
-- **A slow seeder that never says that it is full** can keep a download of one connection from a fast seeder that has returned, for minutes. Only
-  resampling tries another peer then, and it waits for 1,800 chunks or two minutes.
-- **400 downloads** on `overload`'s ten relays were all saved in two runs, at 9.4 and 9.8 relayed bytes. The p95 was 1,003 and 1,124 s, against about 420 s for
-  200, so goodput is still 17-26% below its best. Their processes overloaded the machine. The run that crawled last time has
-  not recurred. The waste above is our best guess at its cause.
-- **The controller is simpler, but not shorter.** A connection has one state and one table of transitions, only the pool closes it, and the values are one `Tuning`.
-  With the trace, its modules have grown from about 1,100 lines to 1,300.
+- **Recovery is slower than it was.** A minute after half of 3,000 relays return, goodput is at 72% of the 232 Mbit/s
+  before (`python -m lab.benchmarks.population.recovery`, at 2c8f69c). It used to be 85%, and the target is 90. The
+  uplinks are as full as before the outage, but users build nearly twice as many circuits. Among 600 relays,
+  `min_chunks_per_connection=800` raised the goodput after a minute from 34 to 40 Mbit/s (four seeds, on a trial build).
+  That is the next thing to try on the other workloads.
+- **Young downloads may have too few connections.** In `rekeyed`, the p95 depends on whether the first downloads finish
+  before the relays die. A priority of 0.5 plus the age over the remaining work, with a few other changes, gave 3.7 and
+  4.2 in the simulator, against 5.1 and 4.6. The flow model found it no better overall.
+- **A slow seeder that never says that it is full** can keep a download of one connection from a fast seeder that has
+  returned, for minutes. Only resampling tries another peer then, and it waits for 1,800 chunks or two minutes.
+- **400 downloads** on `overload`'s ten relays were all saved in two runs, at 9.4 and 9.8 relayed bytes. The p95 was
+  1,003 and 1,124 s, against about 420 s for 200, so goodput is still 17-26% below its best. Their processes overloaded
+  the machine. The run that crawled last time has not recurred. The waste above is our best guess at its cause.
+- **The controller is simpler, but not shorter.** A connection has one state and one table of transitions, only the pool
+  closes it, and the values are one `Tuning`. With the trace, its modules have grown from about 1,100 lines to 1,300.

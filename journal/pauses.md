@@ -1,19 +1,20 @@
 # A relay's pauses
 
-**The problem.** In 3 of 17 runs of `yardstick/judge.py crowd`, a quiet circuit gained 69, 127 and 285 ms, against a bound of 50. The last was one
-pause that hit all probes in the same second. Nothing recorded whether the relay or its machine had caused it.
+**The problem.** In 3 of 17 runs of `yardstick/judge.py crowd`, a quiet circuit gained 69, 127 and 285 ms, against a
+bound of 50. The last was one pause that hit all probes in the same second. Nothing recorded whether the relay or its
+machine had caused it.
 
 ## The record
 
-`runtime/pauses.py` times each turn of the loop, from when the loop asked to be woken until it is ready to wait again. For a turn of 10 ms or more it
-compares the wall clock with the processor time of the loop's thread, of the other threads and of the garbage collector, and names the largest part.
-It also names the longest step of the turn, such as a timer's callback.
-Operators see the ten longest in `lanternfish status`, and counts by cause in the metrics.
+`runtime/pauses.py` times each turn of the loop, from when the loop asked to be woken until it is ready to wait again.
+For a turn of 10 ms or more it compares the wall clock with the processor time of the loop's thread, of the other
+threads and of the garbage collector, and names the largest part. It also names the longest step of the turn, such as a
+timer's callback. Operators see the ten longest in `lanternfish status`, and counts by cause in the metrics.
 
     python -m lab.benchmarks.pauses --seed 1
 
-runs the judge's crowd unchanged, with an idle process on each core that only sleeps and notes when it wakes late. A pause that an idle process saw
-too belongs to the machine.
+runs the judge's crowd unchanged, with an idle process on each core that only sleeps and notes when it wakes late. A
+pause that an idle process saw too belongs to the machine.
 
 ## What was ours
 
@@ -25,7 +26,8 @@ too belongs to the machine.
 
 ## What is left
 
-At 2c8f69c we ran the crowd 24 times, on virtual machines of 8 cores whose hosts stop them for about 100 ms every two minutes.
+At 2c8f69c we ran the crowd 24 times, on virtual machines of 8 cores whose hosts stop them for about 100 ms every two
+minutes.
 
 | seed | milliseconds added to a quiet circuit, p99 |
 |---|---|
@@ -33,23 +35,27 @@ At 2c8f69c we ran the crowd 24 times, on virtual machines of 8 cores whose hosts
 | 2 | 17, 20, 25, 31, 32, **64**, **248**, **1,046** |
 | 3 | 23, 25, 32, 33, 33, 35, **130**, **258** |
 
-Of the five longest pauses of the relays in each run, all but two (15 and 29 ms) were the host's. In each of the nine misses, an idle process saw a pause of 81 ms or more,
-at the same moment as a relay. The runs with 248 and 258 ms had over a thousand such pauses of 10 ms or more.
-**The run with 1,046 ms is not explained:** its machine stood still for only about a quarter of a second, so something of ours may have prolonged that.
-The uplink estimator is the first suspect, since it could take the backlog after a pause for a queue in the modem. We have not checked.
-Bystanders kept 1.12 to 1.30 of their rate, except for 1.08 in the run with 258 ms. The test has yet to be repeated on a machine that does not pause.
+Of the five longest pauses of the relays in each run, all but two (15 and 29 ms) were the host's. In each of the nine
+misses, an idle process saw a pause of 81 ms or more, at the same moment as a relay. The runs with 248 and 258 ms had
+over a thousand such pauses of 10 ms or more. **The run with 1,046 ms is not explained:** its machine stood still for
+only about a quarter of a second, so something of ours may have prolonged that. The uplink estimator is the first
+suspect, since it could take the backlog after a pause for a queue in the modem. We have not checked. Bystanders kept
+1.12 to 1.30 of their rate, except for 1.08 in the run with 258 ms. The test has yet to be repeated on a machine that
+does not pause.
 
 ## The bulk connection that got nothing for 12.5 s
 
-No connection was silent for that long. A healthy new connection fell short of the rate that the downloader had guessed for it, and was replaced as
-degraded. The test then dated its replacement's first gap from the start of the phase. A connection can now be degraded only against a rate that was
-measured, and the test counts replacements.
+No connection was silent for that long. A healthy new connection fell short of the rate that the downloader had guessed
+for it, and was replaced as degraded. The test then dated its replacement's first gap from the start of the phase. A
+connection can now be degraded only against a rate that was measured, and the test counts replacements.
 
-The expected failure among the crowd tests had a real cause. While a crowd arrived, round trips reached four or five seconds, and each connection was
-asked for 2.2 times that. A user then held up to 25 nearly whole pieces for a minute. Queues no longer multiply a connection's requests.
+The expected failure among the crowd tests had a real cause. While a crowd arrived, round trips reached four or five
+seconds, and each connection was asked for 2.2 times that. A user then held up to 25 nearly whole pieces for a minute.
+Queues no longer multiply a connection's requests.
 
 ## A seeder's memory
 
-At the peak, the largest client took 200 MiB. Most of a busy seeder's connections in memory were closed ones, held by a reference cycle with their
-unacknowledged chunks. Each live one also kept 256 rate samples, of which a slow one uses a dozen. Both are freed now, and the cache of parcels is
-12 MB and not 24. Telling the C library to use one arena, or to map every parcel separately, changed nothing that we could measure.
+At the peak, the largest client took 200 MiB. Most of a busy seeder's connections in memory were closed ones, held by a
+reference cycle with their unacknowledged chunks. Each live one also kept 256 rate samples, of which a slow one uses a
+dozen. Both are freed now, and the cache of parcels is 12 MB and not 24. Telling the C library to use one arena, or to
+map every parcel separately, changed nothing that we could measure.

@@ -1,8 +1,8 @@
 # Performance of earlier commits
 
-[docs/performance.md](../docs/performance.md) describes one commit. This entry keeps every figure that was published there
-before, from the first working version (79e9ced) up to 2c8f69c. Words such as "now" and "latest" refer to the commit that
-each section names.
+[docs/performance.md](../docs/performance.md) describes one commit. This entry keeps every figure that was published
+there before, from the first working version (79e9ced) up to 2c8f69c. Words such as "now" and "latest" refer to the
+commit that each section names.
 
 ## Against the yardstick
 
@@ -17,8 +17,9 @@ Seeds are 1, 2 and 3 in that order, as far as they go. **Bold figures miss their
 
 ### The latest figures, at 2c8f69c
 
-These ran on virtual machines of 8 cores, except where the row says 32. **A load above the number of cores spoils a timing**, so those rows
-show only roughly where we stand, and must be measured again. c5145e2 ran in turn on the same machines.
+These ran on virtual machines of 8 cores, except where the row says 32. **A load above the number of cores spoils a
+timing**, so those rows show only roughly where we stand, and must be measured again. c5145e2 ran in turn on the same
+machines.
 
 | workload | figure | target | 2c8f69c | c5145e2 | highest load |
 |---|---|---|---|---|---|
@@ -50,14 +51,16 @@ show only roughly where we stand, and must be measured again. c5145e2 ran in tur
 | | longest wait between pieces, seconds | | 18, 18, 17 | 11, 12, 9 | |
 | `brown-outs` | ratio, p95 | 12% lower | **2.58, 2.39, 2.57** | 2.65, 2.35, 2.43 | 12 |
 
-On full relays, [the new ordering](ordering.md) has won back what [lanes](lanes.md) cost, and little more. The first piece comes
-much sooner there: after 6-8 s at p95 in the last three workloads, against 14-27 s. [journal/pauses.md](pauses.md) has 24 runs of the crowd.
+On full relays, [the new ordering](ordering.md) has won back what [lanes](lanes.md) cost, and little more. The first
+piece comes much sooner there: after 6-8 s at p95 in the last three workloads, against 14-27 s.
+[journal/pauses.md](pauses.md) has 24 runs of the crowd.
 
 ### Earlier figures
 
-The sections below are from before lanes, the fast start and the ordering of downloads. The last changes were made while these ran. A dagger marks a trial build, which differed from 12f0cd7 in some of the small rules that
-[journal/multipath.md](multipath.md) and [journal/rules-off.md](rules-off.md) weigh: chunks asked ahead, the spacing of slow acknowledgements, copies of the first
-piece, try-outs and early reports of losses.
+The sections below are from before lanes, the fast start and the ordering of downloads. The last changes were made while
+these ran. A dagger marks a trial build, which differed from 12f0cd7 in some of the small rules that
+[journal/multipath.md](multipath.md) and [journal/rules-off.md](rules-off.md) weigh: chunks asked ahead, the spacing of
+slow acknowledgements, copies of the first piece, try-outs and early reports of losses.
 
 ### At the peak
 
@@ -82,8 +85,8 @@ The first run of 79e9ced lost processor time to its host. We have not looked int
 
 ### Overload
 
-On machines of 8 cores, which the start of 200 or 400 processes fills for a while. At 79e9ced, 2 of 200 downloads were saved, at 121 relayed
-bytes for each one verified.
+On machines of 8 cores, which the start of 200 or 400 processes fills for a while. At 79e9ced, 2 of 200 downloads were
+saved, at 121 relayed bytes for each one verified.
 
 | `overload` | target | 12f0cd7 | earlier† |
 |---|---|---|---|
@@ -119,9 +122,9 @@ Short downloads are slower than they were. They pay for padded handshakes, small
 
 ### Beside Tor and Tribler
 
-One 200 MB download. Every link has a 190 ms round trip and 3% loss each way, and uplinks are 20 Mbit/s. The peers' figures
-were taken once on the [yardstick](../yardstick/README.md)'s emulator, over the first 120 s, and are the lowest and highest of at
-least three seeds unless noted. They start with their circuits built; Lanternfish starts cold.
+One 200 MB download. Every link has a 190 ms round trip and 3% loss each way, and uplinks are 20 Mbit/s. The peers'
+figures were taken once on the [yardstick](../yardstick/README.md)'s emulator, over the first 120 s, and are the lowest
+and highest of at least three seeds unless noted. They start with their circuits built; Lanternfish starts cold.
 
 | Mbit/s | public seeder | hidden seeder |
 |---|---|---|
@@ -135,9 +138,9 @@ least three seeds unless noted. They start with their circuits built; Lanternfis
 | I2P, TCP on BBR, 32 streams, and still rising | not run | 11.8-12.5 |
 | Lanternfish | 14.4-14.5 | 13.3-13.5 |
 
-Counting the time to open 32 streams, Tor's best is about 16.6 and 14.1, or 14.0 and 12.7 with guards. Parallel streams are summed as if
-the file split perfectly. **So for a lone download, Tor at its best is level with Lanternfish or ahead.** The lead is over its
-defaults, and in the crowd:
+Counting the time to open 32 streams, Tor's best is about 16.6 and 14.1, or 14.0 and 12.7 with guards. Parallel streams
+are summed as if the file split perfectly. **So for a lone download, Tor at its best is level with Lanternfish or
+ahead.** The lead is over its defaults, and in the crowd:
 
 | 2,000 bulk circuits on three 50 Mbit/s relays | target | Lanternfish, at 4afbd0d | Tor on BBR |
 |---|---|---|---|
@@ -146,15 +149,17 @@ defaults, and in the crowd:
 | fairness | 0.9 | 0.99 | |
 | what bystanders keep when a quarter go bad | 1.1 | 1.13 and 1.13; **1.01**; **1.04**, **1.06** and 1.10 | |
 
-Those are six runs of seeds 1, 2 and 3, on virtual machines of 8 cores. **The bound needs relays whose processors keep up.** Of fourteen more runs
-of trial builds on such machines, six added 81-936 ms. Most of those were on the busiest machines, and we could not repeat the two worst while we watched for pauses.
-For bulk circuits (`python -m lab.benchmarks.crowd --circuits N`), the 99th percentile of the gap between cells was 27 ms among 50 circuits and 1.2 s among
-2,000, and no worse beside an impaired quarter.† [journal/crowd.md](crowd.md) has floods, and small fetches in a crowd.
+Those are six runs of seeds 1, 2 and 3, on virtual machines of 8 cores. **The bound needs relays whose processors keep
+up.** Of fourteen more runs of trial builds on such machines, six added 81-936 ms. Most of those were on the busiest
+machines, and we could not repeat the two worst while we watched for pauses. For bulk circuits
+(`python -m lab.benchmarks.crowd --circuits N`), the 99th percentile of the gap between cells was 27 ms among 50
+circuits and 1.2 s among 2,000, and no worse beside an impaired quarter.† [journal/crowd.md](crowd.md) has floods, and
+small fetches in a crowd.
 
 ### Workloads of our own
 
-Written to find what the yardstick's do not show. Each file says what it is about. Figures are `ratio_p95`: the first version's with five runs at a
-time on 32 cores, and today's on 8 cores each.
+Written to find what the yardstick's do not show. Each file says what it is about. Figures are `ratio_p95`: the first
+version's with five runs at a time on 32 cores, and today's on 8 cores each.
 
 | workload | 9eb2baa | now† | what the slowest wait for |
 |---|---|---|---|
@@ -170,14 +175,16 @@ time on 32 cores, and today's on 8 cores each.
 | scarce-relays | 4.32, 2.90, 3.58 | 3.40, 3.32, 4.02 | relays |
 | steady-arrivals, slow-relays, brown-outs | | 4.81, 4.04, 3.28 | relays, and processors: 8 cores are too few for these |
 
-Scarce relays are still the weak case. A hidden seeder's bytes cross five relays where the ideal charges three, and downloads that overlap
-then queue behind each other. `python -m lab.benchmarks.assorted` plays workloads drawn at random.
+Scarce relays are still the weak case. A hidden seeder's bytes cross five relays where the ideal charges three, and
+downloads that overlap then queue behind each other. `python -m lab.benchmarks.assorted` plays workloads drawn at
+random.
 
 ### Tor on the judge's workloads
 
-Tor 0.4.9 and c5145e2 ran the same workloads with the same seeds, on machines of eight cores. They ran in turn on the same
-machine, except for the row marked with an asterisk. Each figure is the ratio's p50 / p95, for seeds 1, 2 and 3.
-[The yardstick's README](../yardstick/README.md#comparing-with-tor) lists the ways in which the comparison favours each side.
+Tor 0.4.9 and c5145e2 ran the same workloads with the same seeds, on machines of eight cores. They ran in turn on the
+same machine, except for the row marked with an asterisk. Each figure is the ratio's p50 / p95, for seeds 1, 2 and 3.
+[The yardstick's README](../yardstick/README.md#comparing-with-tor) lists the ways in which the comparison favours each
+side.
 
     yardstick/peer_tor_workload.py yardstick/workloads/duel-busy.json --seed 1 --tcp bbr --tuned --streams 8 [--guards 3]
 
@@ -189,19 +196,22 @@ machine, except for the row marked with an asterisk. Each figure is the ratio's 
 | the same, with three guards; 16 and 8 circuits | 1.92 / 4.07, 2.23 / 5.31, 1.72 / 3.50 | 2.56 / 4.83, 2.03 / 3.78, 2.85 / 5.80 |
 | Tor's defaults, on CUBIC; 8 circuits | no download finishes in 390 s | no download finishes in 390 s |
 
-On `overload`, with seeds 71 and 72, **Tor was ahead**. On BBR with two circuits it took 2.27 / 2.54 and 2.33 / 2.61 (the second
-with guards), against our 2.57 / 3.17 and 2.51 / 2.90. The scripts that measured I2P and Tribler are not in this repository.
+On `overload`, with seeds 71 and 72, **Tor was ahead**. On BBR with two circuits it took 2.27 / 2.54 and 2.33 / 2.61
+(the second with guards), against our 2.57 / 3.17 and 2.51 / 2.90. The scripts that measured I2P and Tribler are not in
+this repository.
 
 ## The whole population, in simulation
 
-The table is from the first version. The relay list has since gained onion keys, and a new user now fetches about 275 KB.
+The table is from the first version. The relay list has since gained onion keys, and a new user now fetches about
+275 KB.
 
 These are production authorities, relays and users, datagram by datagram in virtual time, at a real network's periods.
 Relays have 5-150 Mbit/s with a heavy tail, links have 80-300 ms and 1-5% loss, and 5% of the relays vanish each hour
 without a word and are replaced. Users arrive cold at a steady rate, look up one collection of Zipf popularity, and stay
-online. Every collection has just one seeder, an archive that holds a thousand, so announcements are as stale as they get.
-A lookup succeeds if, within 30 s, it yields a descriptor with an introduction circuit that the seeder still keeps at a living relay. No
-content moves. The nodes of one process share the work of checking a list, so CPU is given only for authorities.
+online. Every collection has just one seeder, an archive that holds a thousand, so announcements are as stale as they
+get. A lookup succeeds if, within 30 s, it yields a descriptor with an introduction circuit that the seeder still keeps
+at a living relay. No content moves. The nodes of one process share the work of checking a list, so CPU is given only
+for authorities.
 
     python -m lab.benchmarks.population steady --relays 30     # at bb500d1
     python -m lab.benchmarks.population steady --relays 300    # at bb500d1
@@ -209,9 +219,10 @@ content moves. The nodes of one process share the work of checking a list, so CP
     python -m lab.benchmarks.population steady                 # at bb500d1
     python -m lab.benchmarks.population plot lab/benchmarks/population/results/steady-*.jsonl
 
-The columns are these runs, in order. The last takes two and a half hours of one core and 6.5 GB, and so predates the latest changes to
-authorities, the ring and the choice of relays. Their hourly output is in `lab/benchmarks/population/results/`. Figures are
-averages from the start, or from a user's arrival. Rates in kbit/s add both directions, except for authorities.
+The columns are these runs, in order. The last takes two and a half hours of one core and 6.5 GB, and so predates the
+latest changes to authorities, the ring and the choice of relays. Their hourly output is in
+`lab/benchmarks/population/results/`. Figures are averages from the start, or from a user's arrival. Rates in kbit/s add
+both directions, except for authorities.
 
 | relays | target | 30 | 300 | 3,000 | 3,000 |
 | --- | --- | --- | --- | --- | --- |
@@ -232,31 +243,33 @@ averages from the start, or from a user's arrival. Rates in kbit/s add both dire
 
 ![Each kind of node's cost at 30, 300 and 3,000 relays](../docs/images/population.png)
 
-The whole run met every target, at each hour's end too: the dearest idle user was at 49 KB an hour after two hours, when the founding relays become
-stable. **The run with seed 2 did not.** Its dearest idle user was at 50.4 KB at that point, and after three hours its busiest seeder of ten averaged 219 kbit/s. We did not
-find why, and it had later code, so a seeder of 1,000 collections cannot be said to have any slack.
+The whole run met every target, at each hour's end too: the dearest idle user was at 49 KB an hour after two hours, when
+the founding relays become stable. **The run with seed 2 did not.** Its dearest idle user was at 50.4 KB at that point,
+and after three hours its busiest seeder of ten averaged 219 kbit/s. We did not find why, and it had later code, so a
+seeder of 1,000 collections cannot be said to have any slack.
 
-**A flash crowd** (`python -m lab.benchmarks.population crowd`, at 9eb2baa). On 3,000 relays, 5,000 users asked for one new
-link within a minute. It had one hidden seeder, and a tenth of the users went on to offer it too. All 5,000 knew of a seeder
-within 1.5 s, and had a connection to one within 9.7 s (median 3.6 s). The fullest relay, ring relays and introduction points
-included, used 84% of its uplink in its busiest five seconds (42% at an earlier commit). Virtual time does not charge for CPU, and the users held
-the relay list already.
+**A flash crowd** (`python -m lab.benchmarks.population crowd`, at 9eb2baa). On 3,000 relays, 5,000 users asked for one
+new link within a minute. It had one hidden seeder, and a tenth of the users went on to offer it too. All 5,000 knew of
+a seeder within 1.5 s, and had a connection to one within 9.7 s (median 3.6 s). The fullest relay, ring relays and
+introduction points included, used 84% of its uplink in its busiest five seconds (42% at an earlier commit). Virtual
+time does not charge for CPU, and the users held the relay list already.
 
-**Overload**, with processors charged for handshakes and cells. [journal/overload-at-scale.md](overload-at-scale.md) has the
-commands, and says what was scaled down.
+**Overload**, with processors charged for handshakes and cells. [journal/overload-at-scale.md](overload-at-scale.md) has
+the commands, and says what was scaled down.
 
-- 40,000 users with no list, arriving in four minutes, all got one from three authorities of 100 Mbit/s and one core. The median waited
-  18 s, and the last 386 s. With 0.15 of a core each, that was 64 s and 541 s.
-- On 3,000 relays at a fiftieth of their speed, half of the capacity was gone for 30 s. Goodput fell to a twentieth, and was back at
-  69% half a minute after the relays were, and at 86% after a minute (74% and 85% in a second run, at bec2e35). Uplinks were only 58% full beforehand.
+- 40,000 users with no list, arriving in four minutes, all got one from three authorities of 100 Mbit/s and one core.
+  The median waited 18 s, and the last 386 s. With 0.15 of a core each, that was 64 s and 541 s.
+- On 3,000 relays at a fiftieth of their speed, half of the capacity was gone for 30 s. Goodput fell to a twentieth, and
+  was back at 69% half a minute after the relays were, and at 86% after a minute (74% and 85% in a second run, at
+  bec2e35). Uplinks were only 58% full beforehand.
 
 ## On many machines
 
 These runs are of the first version, and have not been repeated.
 
-Every node is a process with the production driver, a real UDP socket and a real disk, on virtual machines with
-a 1,500-byte MTU. Each has its own capped access link, and every pair has 80-300 ms and 1-5% loss, applied in user
-space ([lab.md](../docs/lab.md)). The machines' processors differed by up to a factor of two, and the tunnels between them
+Every node is a process with the production driver, a real UDP socket and a real disk, on virtual machines with a
+1,500-byte MTU. Each has its own capped access link, and every pair has 80-300 ms and 1-5% loss, applied in user space
+([lab.md](../docs/lab.md)). The machines' processors differed by up to a factor of two, and the tunnels between them
 took about one of each machine's cores. Each column is one run, with seed 1.
 
     lab population --speed 0.25 --downloads 900 --megabytes 199 --spread 60 > population.json    # the last column
@@ -300,22 +313,24 @@ with a recent relay list.
 **No single run has met every requirement.**
 
 - The last met all but one: it had 900 downloads at once, not 2,000. Its slowest took 1.67 times its ideal.
-- The second had 2,200, but 22 never finished, and count as infinitely slow. All had thin uplinks, which their own search for seeders had
-  filled. That was fixed in 01e8ebd. Its authorities also had to be given priority by hand, and downloaders waited up to 89 s (p95)
-  for a first list, where the last run's waited 2.7 s.
-- **An attempt at 2,020 downloads on the last run's 400 cores collapsed** before any fault, and was stopped (`--speed 0.18 --downloads 2020`).
-  The machines ran out of processor time, and refused circuits were then retried as fast as ever.
-  [journal/many-machines.md](many-machines.md) has the details. 2,000 downloads probably need 800 cores.
+- The second had 2,200, but 22 never finished, and count as infinitely slow. All had thin uplinks, which their own
+  search for seeders had filled. That was fixed in 01e8ebd. Its authorities also had to be given priority by hand, and
+  downloaders waited up to 89 s (p95) for a first list, where the last run's waited 2.7 s.
+- **An attempt at 2,020 downloads on the last run's 400 cores collapsed** before any fault, and was stopped
+  (`--speed 0.18 --downloads 2020`). The machines ran out of processor time, and refused circuits were then retried as
+  fast as ever. [journal/many-machines.md](many-machines.md) has the details. 2,000 downloads probably need 800 cores.
 
-In the last run the machines were about 85% busy, and a starved process rests up to 20 ms on purpose, which is most of its lateness. The lab gave
-authorities priority over their neighbours. A test network of this size signs a list every 30 s, and lists relays at the capacity that they claim
-until it has measured them. Each machine's record ends when its own downloads did, so the plots' last two minutes show only some machines.
-Memory figures include what each process inherits from the lab, about 55 MiB. In the 10-machine run the last download finished
-within a minute after the digest from which the other figures come, so its bytes were not compared.
+In the last run the machines were about 85% busy, and a starved process rests up to 20 ms on purpose, which is most of
+its lateness. The lab gave authorities priority over their neighbours. A test network of this size signs a list every
+30 s, and lists relays at the capacity that they claim until it has measured them. Each machine's record ends when its
+own downloads did, so the plots' last two minutes show only some machines. Memory figures include what each process
+inherits from the lab, about 55 MiB. In the 10-machine run the last download finished within a minute after the digest
+from which the other figures come, so its bytes were not compared.
 
 ### Extrapolated
 
-In these runs users' links were the limit, and relays were at most 30% used. Ratios fall below 1 because downloaders seed
-before they finish, which the ideal does not allow for. At the target's peak, with 10,000 downloads on links of full speed,
-the relays' 91 Gbit/s would be the limit instead. At the measured 6.9 relayed bytes for each one verified, where the ideal
-allows 3.5, that is 1.3 Mbit/s a download, and a ratio of about 2 if every relay were kept full. This was not measured.
+In these runs users' links were the limit, and relays were at most 30% used. Ratios fall below 1 because downloaders
+seed before they finish, which the ideal does not allow for. At the target's peak, with 10,000 downloads on links of
+full speed, the relays' 91 Gbit/s would be the limit instead. At the measured 6.9 relayed bytes for each one verified,
+where the ideal allows 3.5, that is 1.3 Mbit/s a download, and a ratio of about 2 if every relay were kept full. This
+was not measured.

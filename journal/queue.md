@@ -1,13 +1,13 @@
 # The order of cells on an uplink
 
-**The problem.** At 2,000 circuits a 50 Mbit/s relay needs 0.45 s to give each one cell. A quiet circuit must not wait for that, and a
-flood must hurt nobody but itself.
+**The problem.** At 2,000 circuits a 50 Mbit/s relay needs 0.45 s to give each one cell. A quiet circuit must not wait
+for that, and a flood must hurt nobody but itself.
 
     python -m lab.experiments.queues
 
-This runs four queues under the production shaper, in the simulator. Bulk circuits offer 1.1 times their share at random times, and
-ten quiet ones a cell a second. With floods, a tenth of the circuits offer twice the uplink. Each entry is the quiet cells' 99th
-percentile wait, and how much of its fair share an honest bulk circuit got (commit d9a5208).
+This runs four queues under the production shaper, in the simulator. Bulk circuits offer 1.1 times their share at random
+times, and ten quiet ones a cell a second. With floods, a tenth of the circuits offer twice the uplink. Each entry is
+the quiet cells' 99th percentile wait, and how much of its fair share an honest bulk circuit got (commit d9a5208).
 
 | queue | 50 circuits | 500 | 2,000 | 2,000 with floods |
 |---|---|---|---|---|
@@ -16,20 +16,22 @@ percentile wait, and how much of its fair share an honest bulk circuit got (comm
 | sparse first, as in FQ-CoDel | 6 ms, 100% | 165 ms, 100% | 873 ms, 100% | 1,052 ms, 100% |
 | **credit** | 2 ms, 100% | 2 ms, 100% | 2 ms, 100% | 2 ms, 100% |
 
-Credit it is. The senders here ignore feedback, so the FIFO is always full; it also lost 13-15% of the quiet cells, and 93% with floods.
+Credit it is. The senders here ignore feedback, so the FIFO is always full; it also lost 13-15% of the quiet cells, and
+93% with floods.
 
-Our first version of this experiment sent quiet cells at even intervals, and "sparse first" tied with credit at 2-3 ms. It fails only
-when two cells fall within one round, which real traffic does all the time.
+Our first version of this experiment sent quiet cells at even intervals, and "sparse first" tied with credit at 2-3 ms.
+It fails only when two cells fall within one round, which real traffic does all the time.
 
 ## Details that mattered
 
 - **Credit depends on habit,** from 8 cells to 16. [crowd](crowd.md) says why.
-- **Endpoints are pulled.** A seeder makes a cell when its turn comes, so nothing goes stale in its own queue, and the local uplink
-  never looks like a congested relay to its transport.
-- **Cells may wait 1.5 s,** and the last eight any time. We began with 0.5 s and four, but feedback takes longer than that, and a dropped
-  cell has already used the relays before this one.
-- **A link's pings go first.** In an ordinary flow queue they waited for seconds on a saturated uplink, and 4 runs in 160 gave up a live link.
-  Weight alone was not enough: 130 new flow queues, each spending its credit, still held them back. So answers to pings are rationed, or a
-  neighbour could live off that priority.
-- **Handshakes bypass the flow queues but not the shaper,** so `--upload` holds. Each kind has a fixed part of the uplink.
+- **Endpoints are pulled.** A seeder makes a cell when its turn comes, so nothing goes stale in its own queue, and the
+  local uplink never looks like a congested relay to its transport.
+- **Cells may wait 1.5 s,** and the last eight any time. We began with 0.5 s and four, but feedback takes longer than
+  that, and a dropped cell has already used the relays before this one.
+- **A link's pings go first.** In an ordinary flow queue they waited for seconds on a saturated uplink, and 4 runs in
+  160 gave up a live link. Weight alone was not enough: 130 new flow queues, each spending its credit, still held them
+  back. So answers to pings are rationed, or a neighbour could live off that priority.
+- **Handshakes bypass the flow queues but not the shaper,** so `--upload` holds. Each kind has a fixed part of the
+  uplink.
 - **Fairness is by circuit.** Whoever opens more circuits gets more, up to the relay's limits on one address.

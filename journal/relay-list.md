@@ -33,11 +33,13 @@ With more than three authorities, the contents are still safe from any minority,
 
 ## A user at rest
 
-Among 3,000 relays an idle user received 40 KB an hour on average, and the worst 68, against a budget of 50. Tracing one showed that 22 KB
-of that is not the list at all: every quarter of an hour the link to the guard has lapsed, and a handshake and its ping come first.
-An old list harms only someone who builds circuits. So a user who chooses no paths now asks half as often, and asks at once when it next
-does. In the first hour of `python -m lab.benchmarks.population steady`, which is the dearest because all the founding relays become stable
-then, the mean fell from 38 to 29 KB and the worst from 72 to 46. A daemon that keeps circuits ready is not at rest in this sense.
+Among 3,000 relays an idle user received 40 KB an hour on average, and the worst 68, against a budget of 50. Tracing one
+showed that 22 KB of that is not the list at all: every quarter of an hour the link to the guard has lapsed, and a
+handshake and its ping come first. An old list harms only someone who builds circuits. So a user who chooses no paths
+now asks half as often, and asks at once when it next does. In the first hour of
+`python -m lab.benchmarks.population steady`, which is the dearest because all the founding relays become stable then,
+the mean fell from 38 to 29 KB and the worst from 72 to 46. A daemon that keeps circuits ready is not at rest in this
+sense.
 
 ## A new user's first list
 
@@ -55,9 +57,10 @@ The second copy buys only the last percentile, for 17 KB. Three whole lists of 3
 ## Dead, or only busy
 
 A relay is dropped after 16 unanswered probes in a row. On the worst links a dead one left the list in 10.6 to 15.3 s
-under `--testing`, and no live one was dropped in an hour. With 4 probes it was 4.5 to 9.2 s, but in one of two such hours
-three lists lacked a live relay. Users route round a dead relay long before either, so we keep the patience. All this
-costs a relay 15.5 kbit/s under `--testing`; [performance-history.md](performance-history.md) has a real network's costs.
+under `--testing`, and no live one was dropped in an hour. With 4 probes it was 4.5 to 9.2 s, but in one of two such
+hours three lists lacked a live relay. Users route round a dead relay long before either, so we keep the patience. All
+this costs a relay 15.5 kbit/s under `--testing`; [performance-history.md](performance-history.md) has a real network's
+costs.
 
 ## Places on the ring
 

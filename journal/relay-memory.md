@@ -32,10 +32,11 @@ fell from 20,000 to 16,384, and cells held for links that are opening from 4,096
 the kind found three things, which no attack has yet been written for: outgoing links had no limit but the list's
 12,000, a mirror counted its documents and not their bytes, and a dict keeps its size when its entries go.
 
-**The relay weighs itself** twice a second (`operator/memory_usage.py`). From 208 MiB to 224, the limits on links, circuits,
-queued cells and announcements fall to an eighth. The largest holders lose circuits, idle links close, the longest flow queues
-are cut, and announcements stop growing. The siege never gets that far, so we ran it once with those marks lowered to 112 and 128.
-The process stopped at 123 MiB, where it would have reached 176, and still carried 1,536 circuits.
+**The relay weighs itself** twice a second (`operator/memory_usage.py`). From 208 MiB to 224, the limits on links,
+circuits, queued cells and announcements fall to an eighth. The largest holders lose circuits, idle links close, the
+longest flow queues are cut, and announcements stop growing. The siege never gets that far, so we ran it once with those
+marks lowered to 112 and 128. The process stopped at 123 MiB, where it would have reached 176, and still carried 1,536
+circuits.
 
 ## What we did not do
 

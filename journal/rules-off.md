@@ -2,21 +2,23 @@
 
 ## The problem
 
-The swarm's rules were added one at a time, each for a slow run that somebody had traced. Later changes may have made any of them useless, and
-few had a test: with eight switched off at once, 68 of 71 fast tests still passed. So we gave each rule a switch, and ran the simulator without it.
+The swarm's rules were added one at a time, each for a slow run that somebody had traced. Later changes may have made
+any of them useless, and few had a test: with eight switched off at once, 68 of 71 fast tests still passed. So we gave
+each rule a switch, and ran the simulator without it.
 
     python -m lab.experiments.rules_off youth dash --seed 1
     python -m pytest -p lab.experiments.rules_off --off youth tests/swarm
 
-The first plays a workload. The second shows the rule's test failing: every rule in `lab/experiments/switches.py` has one.
-The controller's rules have since become values of its `Tuning`, which `python -m lab.experiments.tuning` changes.
+The first plays a workload. The second shows the rule's test failing: every rule in `lab/experiments/switches.py` has
+one. The controller's rules have since become values of its `Tuning`, which `python -m lab.experiments.tuning` changes.
 
 ## Results
 
-Figures are means over the same seeds, with the rule and without. *Ratio* is time over the ideal, at p95 where there are several downloads.
-*Bytes* are relayed bytes for each one verified. `crush`, `flash` and `swarms` are `overload`, `flash-crowd` and `three-swarms`, cut down.
-*Trouble* is `tests/swarm/download/test_trouble.py`. One run of `lone` or `crush` varies by about 7% in ratio, and of the others by 3-5%. Bytes
-are steadier. So with three or four seeds, only differences of 5% in ratio or 2% in bytes mean much.
+Figures are means over the same seeds, with the rule and without. *Ratio* is time over the ideal, at p95 where there are
+several downloads. *Bytes* are relayed bytes for each one verified. `crush`, `flash` and `swarms` are `overload`,
+`flash-crowd` and `three-swarms`, cut down. *Trouble* is `tests/swarm/download/test_trouble.py`. One run of `lone` or
+`crush` varies by about 7% in ratio, and of the others by 3-5%. Bytes are steadier. So with three or four seeds, only
+differences of 5% in ratio or 2% in bytes mean much.
 
 **A clear gain.**
 
@@ -57,7 +59,8 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 | `ending`: no growth for the last seconds | `short`, bytes (12) | 7.46 | 7.56 |
 | `merits` at the seeder | `uneven-links`, ratio (8) | 1.078 | 1.090 |
 
-`late` and `crawling` were run off together, and each further failure was then traced to one of them. On `lone` neither gains (16 seeds).
+`late` and `crawling` were run off together, and each further failure was then traced to one of them. On `lone` neither
+gains (16 seeds).
 
 **No gain in these workloads, but another purpose.**
 
@@ -82,37 +85,44 @@ are steadier. So with three or four seeds, only differences of 5% in ratio or 2%
 | | 400 downloads of 150 KB (3) | 10.7, 16.6 | 10.1, 15.8 | |
 | `sparing-creates` | `overload`, ratio and bytes (3) | 3.10, 8.31 | 3.03, 8.35 | still there |
 
-**Both deletions were wrong.** Without `try-out`, fake seeders that answer and send nothing hold all the work, and a newcomer never gets the
-collection (`tests/attackers/test_rendezvous_floods.py`). Without `stragglers`, bystanders in the judge's `crowd` kept 0.99-1.08 in five runs,
-against a median of 1.09 with it, and relays sent 3% more. Neither was among the runs by which we had judged them.
+**Both deletions were wrong.** Without `try-out`, fake seeders that answer and send nothing hold all the work, and a
+newcomer never gets the collection (`tests/attackers/test_rendezvous_floods.py`). Without `stragglers`, bystanders in
+the judge's `crowd` kept 0.99-1.08 in five runs, against a median of 1.09 with it, and relays sent 3% more. Neither was
+among the runs by which we had judged them.
 
-`held-up` turned out to be harmful, and [is gone](ordering.md#waste-that-we-removed-on-the-way). `sparing-creates` should go next. It belongs to
-[the retry budget](retry-budget.md), so the run of 400 whole downloads and the recovery at 3,000 relays must be repeated without it.
+`held-up` turned out to be harmful, and [is gone](ordering.md#waste-that-we-removed-on-the-way). `sparing-creates`
+should go next. It belongs to [the retry budget](retry-budget.md), so the run of 400 whole downloads and the recovery at
+3,000 relays must be repeated without it.
 
 ## What surprised us
 
-- **Most rules earn something.** After a first round, ten looked useless. `help` was the first candidate, since `short-worst` is 3% *faster* without it.
-  Only a fast download showed what it is for.
+- **Most rules earn something.** After a first round, ten looked useless. `help` was the first candidate, since
+  `short-worst` is 3% *faster* without it. Only a fast download showed what it is for.
 - **Twenty seeds hide a rule that matters on one seed in ten.** `slow-fall` passed every test on the first dozen.
-- **Slow start costs a lone download 2%** on `short` (0.925, against 0.903). The bytes that it saves under overload are worth more.
-- **A rule may pass a test by the order in which connections open.** After `compare`, a liar that claims a long round trip could get all of a small
-  download first. Honest connections then had no work by which to prove themselves, and only proven ones could `help`. Now a new one may take work
-  from one that has stalled. Of twelve seeds, eleven finish in 14-17 s and one in 23, where two of eight had taken 30.
-- **A slow seeder could hold a download for good**, by claiming to be public and never saying FULL. The discount outweighed every peer that had
-  not been tried, so none ever was. It happened on three seeds of ten. Now the discount counts only while a hidden seeder has been invited in the
-  last minute (`compare`). With this and the changes below, `small-peak` stayed the same, and `swarms` went from 1.42 to 1.26.
-- **Sixteen peers of 0.6 Mbit/s were used nine at a time**, after a minute. A thin line takes long to find that it is full, and further
-  connections went to peers that already were. Now each full peer makes room for 1.3 connections, and promises only its part (`full-share`).
-  Thirteen are in use within 100 s. At 0.3 Mbit/s, which is near the least rate that an uplink's estimate may have, we saw only five before that
-  change, and did not measure again. Each full peer has since come to make room for two, and 15 or 16 are in use within 60 s.
-- **A seek waited behind the backlog,** and then for its last lost chunk. On 7 seeds of 30, 22 or more of a recording's 31 pieces had come before the
-  four that the player wanted. Now a seek takes back what is not yet in flight (`make-way`), and an awaited piece's last 16 chunks are asked of
-  three connections (`rush-tail`). The worst of 34 seeds is 19 pieces, and waste in that test rose from 1.5% to 5%.
+- **Slow start costs a lone download 2%** on `short` (0.925, against 0.903). The bytes that it saves under overload are
+  worth more.
+- **A rule may pass a test by the order in which connections open.** After `compare`, a liar that claims a long round
+  trip could get all of a small download first. Honest connections then had no work by which to prove themselves, and
+  only proven ones could `help`. Now a new one may take work from one that has stalled. Of twelve seeds, eleven finish
+  in 14-17 s and one in 23, where two of eight had taken 30.
+- **A slow seeder could hold a download for good**, by claiming to be public and never saying FULL. The discount
+  outweighed every peer that had not been tried, so none ever was. It happened on three seeds of ten. Now the discount
+  counts only while a hidden seeder has been invited in the last minute (`compare`). With this and the changes below,
+  `small-peak` stayed the same, and `swarms` went from 1.42 to 1.26.
+- **Sixteen peers of 0.6 Mbit/s were used nine at a time**, after a minute. A thin line takes long to find that it is
+  full, and further connections went to peers that already were. Now each full peer makes room for 1.3 connections, and
+  promises only its part (`full-share`). Thirteen are in use within 100 s. At 0.3 Mbit/s, which is near the least rate
+  that an uplink's estimate may have, we saw only five before that change, and did not measure again. Each full peer has
+  since come to make room for two, and 15 or 16 are in use within 60 s.
+- **A seek waited behind the backlog,** and then for its last lost chunk. On 7 seeds of 30, 22 or more of a recording's
+  31 pieces had come before the four that the player wanted. Now a seek takes back what is not yet in flight
+  (`make-way`), and an awaited piece's last 16 chunks are asked of three connections (`rush-tail`). The worst of 34
+  seeds is 19 pieces, and waste in that test rose from 1.5% to 5%.
 
 ## The first rules
 
-`python -m lab.experiments.first_rules WORKLOAD` sizes downloads by [the first rules](connection-count.md), with relays' exact load as an oracle. The rest
-is as today, so it does not collapse as 79e9ced did.
+`python -m lab.experiments.first_rules WORKLOAD` sizes downloads by [the first rules](connection-count.md), with relays'
+exact load as an oracle. The rest is as today, so it does not collapse as 79e9ced did.
 
 | ratio, and bytes (seeds) | first rules | multipath |
 |---|---|---|
@@ -126,6 +136,8 @@ The first rules still win on `swarms`, where relays have bytes to spare and more
 
 ## What is left
 
-- A seeder that appears while a download is under way on a slow one is used within 8 s on only 24 seeds of 30. The rest take up to 12 s.
-- On one seed of 128, a lone download runs at a tenth of its speed for its first 13 s, with six connections open. We have not found why.
+- A seeder that appears while a download is under way on a slow one is used within 8 s on only 24 seeds of 30. The rest
+  take up to 12 s.
+- On one seed of 128, a lone download runs at a tenth of its speed for its first 13 s, with six connections open. We
+  have not found why.
 - One download puts only about 1 Mbit/s on a new relay of 8 within 70 s, since it tries one path every 8 s.

@@ -31,8 +31,8 @@ Measured in the simulator with six seeding downloaders, a 25 MB collection (96 p
 | and the origin tells which pieces others have *asked for* (TAKEN) | 112 s | 1.68 copies |
 | and TAKEN counts a piece only once it is *being sent*; the origin's connections are not dropped as slow | between 86 and 92 s | 1.25 copies by 86 s |
 
-- New connections assumed 200 chunks a second and asked for four pieces each. With 24 connections, each downloader opened
-  80 of the 96 pieces, then cancelled most of each, and crept through all of them at once. Rarest-first was
+- New connections assumed 200 chunks a second and asked for four pieces each. With 24 connections, each downloader
+  opened 80 of the 96 pieces, then cancelled most of each, and crept through all of them at once. Rarest-first was
   thereby frozen at the moment when nothing was rare.
 - The connection pool was full of connections to the origin, so it never tried the other downloaders at all.
 - We guessed that TAKEN would remove the duplicates by itself. It did nothing, because the first, cancelled
@@ -43,7 +43,7 @@ Measured in the simulator with six seeding downloaders, a 25 MB collection (96 p
 ## Blame
 
 A parcel carries its own block hashes, so a wrong block is known at once. Slow connections share blocks, and then the
-sender of the wrong bytes is not. Keeping blocks to one sender would have made the smallest request 14 chunks,
-seven seconds at a crowded relay. Instead the suspect chunks are kept, the block is fetched again from a single
-connection, and the comparison names the liar. `tests/swarm/download/test_liars.py` checks that an honest seeder who shared
-those blocks is not dropped.
+sender of the wrong bytes is not. Keeping blocks to one sender would have made the smallest request 14 chunks, seven
+seconds at a crowded relay. Instead the suspect chunks are kept, the block is fetched again from a single connection,
+and the comparison names the liar. `tests/swarm/download/test_liars.py` checks that an honest seeder who shared those
+blocks is not dropped.

@@ -83,8 +83,9 @@ At first, what a run had written was never read again; then only if the download
 **saved wrong bytes** if its draft rotted, or if another program wrote over a small file. Now `publish` takes no piece
 that has not been read back, which is the store's rule and needs no timing to hold.
 
-Large files are read while the download ends, from the moment when a disk of 100 MB/s would just finish with it. Small files
-are read by `publish` itself. `yardstick/judge.py run yardstick/workloads/sprint.json --seed N`, in seconds, on a busy machine:
+Large files are read while the download ends, from the moment when a disk of 100 MB/s would just finish with it. Small
+files are read by `publish` itself. `yardstick/judge.py run yardstick/workloads/sprint.json --seed N`, in seconds, on a
+busy machine:
 
 | how | with | without | load, of 32 cores |
 |---|---|---|---|
@@ -93,38 +94,44 @@ are read by `publish` itself. `yardstick/judge.py run yardstick/workloads/sprint
 | a CRC for neighbouring pieces | 22.3, 24.1, 24.7, 22.4, 26.3, 27.8, 19.2 | 21.3, 22.6, 21.0, 22.2, 22.5, 21.8, 24.2 | 33-140 |
 | **the same, and one read for several** (kept) | 19.7, 19.6, 24.2, 22.9, 19.5, 21.6, 19.6 | 18.8, 19.8, 18.9 | 17-52 |
 
-Hashing is cheap, so our guess is that the first lost its time in handing the interpreter between threads, some twenty times for
-each piece. The later rows are too noisy to rank, though reading back is the slower in 12 of their 15 pairs. So the last four runs were also timed
-from inside: the slow ones were slow before reading began, and the last third of each went between 12% slower and 10% faster than the
-rest. We put the cost at 2 to 5%, where the processor is the limit. One run of the third row spent 1.1 s of it on a gigabyte.
-A CRC finds accidents; it is no defence against another program that means harm, which
-could as well write a moment after `saved`.
+Hashing is cheap, so our guess is that the first lost its time in handing the interpreter between threads, some twenty
+times for each piece. The later rows are too noisy to rank, though reading back is the slower in 12 of their 15 pairs.
+So the last four runs were also timed from inside: the slow ones were slow before reading began, and the last third of
+each went between 12% slower and 10% faster than the rest. We put the cost at 2 to 5%, where the processor is the limit.
+One run of the third row spent 1.1 s of it on a gigabyte. A CRC finds accidents; it is no defence against another
+program that means harm, which could as well write a moment after `saved`.
 
-Reading small files early, and noting each one's time to see later writers, made many-files 37.4 s against 33.7. Reading them last
-makes `publish` take 0.10 s instead of 0.01 for 520 files, and 2.7 s instead of 1.2 for 100,000 (`python -m lab.benchmarks.store`, under load).
+Reading small files early, and noting each one's time to see later writers, made many-files 37.4 s against 33.7. Reading
+them last makes `publish` take 0.10 s instead of 0.01 for 520 files, and 2.7 s instead of 1.2 for 100,000
+(`python -m lab.benchmarks.store`, under load).
 
-All of this may be answered from the page cache. Rot beneath it is caught when served, at the next start, or by `verify`.
+All of this may be answered from the page cache. Rot beneath it is caught when served, at the next start, or by
+`verify`.
 
 ## A path is not a disk
 
-Scenes played on real processes found four faults on the download's side, and reading the code for their kinds found more.
+Scenes played on real processes found four faults on the download's side, and reading the code for their kinds found
+more.
 
-**Files already in view were not read back.** A small file saved by `--only` could rot while the rest arrived, and `get` still said
-`saved`. `publish` now reads every chosen small file wherever it lies, and watches large files in view as it does drafts.
+**Files already in view were not read back.** A small file saved by `--only` could rot while the rest arrived, and `get`
+still said `saved`. `publish` now reads every chosen small file wherever it lies, and watches large files in view as it
+does drafts.
 
-**Mending wrote to the user's inode.** We kept a copy of a changed file and mended the original, so a hard link or an open editor lost
-whatever came later. Now the original is set aside and the copy is mended. That is two steps, and a crash between them must cost
-neither the edit nor the good pieces. Moving the original first leaves a moment with no file at all. Copying first leaves the file both in
-view and in the draft, which is what somebody else's file looks like. We copy first, under a marker that says which it is.
+**Mending wrote to the user's inode.** We kept a copy of a changed file and mended the original, so a hard link or an
+open editor lost whatever came later. Now the original is set aside and the copy is mended. That is two steps, and a
+crash between them must cost neither the edit nor the good pieces. Moving the original first leaves a moment with no
+file at all. Copying first leaves the file both in view and in the draft, which is what somebody else's file looks like.
+We copy first, under a marker that says which it is.
 
-**An empty folder is an absent disk or a cleared one.** The code guessed "cleared" at a restart, and fetched everything onto the disk under
-the mount point; while running it guessed "absent", and waited for ever. Device numbers cannot decide: a bind mount shares its parent's,
-and a USB disk's changes with each plugging. The mount point can rule out "cleared", but not show it, since another disk may be mounted in the
-same place. So the daemon always waits, and looks every 3 s. It begins afresh only if it is asked and the mount point is the one it
-recorded. A `get` without a daemon has no record of its last run, so each home also notes the mount points that it has saved to,
-and begins nothing under one that is now empty or gone.
+**An empty folder is an absent disk or a cleared one.** The code guessed "cleared" at a restart, and fetched everything
+onto the disk under the mount point; while running it guessed "absent", and waited for ever. Device numbers cannot
+decide: a bind mount shares its parent's, and a USB disk's changes with each plugging. The mount point can rule out
+"cleared", but not show it, since another disk may be mounted in the same place. So the daemon always waits, and looks
+every 3 s. It begins afresh only if it is asked and the mount point is the one it recorded. A `get` without a daemon has
+no record of its last run, so each home also notes the mount points that it has saved to, and begins nothing under one
+that is now empty or gone.
 
-**One read error dropped good pieces**, as suspected: EIO counted as damage. Counting it as passing would stall on a bad sector for ever.
-It is damage now once the same spot has failed three times while the manifest beside it could be read, and every piece is read a second
-time before it is forgotten. Three is a guess; no failing hardware was measured. SQLite can report a read error as corruption, for which we
-delete the ledger, so that verdict is also asked for twice.
+**One read error dropped good pieces**, as suspected: EIO counted as damage. Counting it as passing would stall on a bad
+sector for ever. It is damage now once the same spot has failed three times while the manifest beside it could be read,
+and every piece is read a second time before it is forgotten. Three is a guess; no failing hardware was measured. SQLite
+can report a read error as corruption, for which we delete the ledger, so that verdict is also asked for twice.

@@ -18,9 +18,9 @@ Reading unknown fields is the easy half. Authorities also have to *sign the same
 Tor numbers its consensus methods, and keeps the code of each. Here the merge ignores meaning: a value needs a majority,
 and without one it stays. So an old authority signs what two new ones want, and stands in when one of them fails.
 
-An old authority has to repeat what a relay says of itself, or a new field would wait for a majority to upgrade. But then
-a relay could give itself a flag that a later version takes for the authorities' judgement. So the types are divided:
-claims are repeated, and verdicts are never. Claims are capped, because every reader pays for them.
+An old authority has to repeat what a relay says of itself, or a new field would wait for a majority to upgrade. But
+then a relay could give itself a flag that a later version takes for the authorities' judgement. So the types are
+divided: claims are repeated, and verdicts are never. Claims are capped, because every reader pays for them.
 
 | a cold client's list of 3,000 IPv4 relays without families | bytes |
 |---|---|
@@ -29,15 +29,16 @@ claims are repeated, and verdicts are never. Claims are capped, because every re
 | with a claim of 32 bytes on each | 252,521 |
 | with all 76 bytes of claims used on each | 378,521 |
 
-These are `len(consensus_of(relays).document())`, with the helpers of `lab/rigs/directory.py`. Reading and decoding the third
-took 37 ms where the first took 19, on a busy machine.
+These are `len(consensus_of(relays).document())`, with the helpers of `lab/rigs/directory.py`. Reading and decoding the
+third took 37 ms where the first took 19, on a busy machine.
 
-The advice names releases and not protocols, since most security fixes change no protocol. Tor exits when a required protocol
-is missing. Our commands wait and say why, so a mistaken `--require` can be taken back. Users filter the list once, as it
-arrives, and not at each choice of a hop: that covers guards, the ring and a stranger's choice of rendezvous point by one rule.
+The advice names releases and not protocols, since most security fixes change no protocol. Tor exits when a required
+protocol is missing. Our commands wait and say why, so a mistaken `--require` can be taken back. Users filter the list
+once, as it arrives, and not at each choice of a hop: that covers guards, the ring and a stranger's choice of rendezvous
+point by one rule.
 
-A seeder's descriptor has only four bytes to spare, besides six flags. Four descriptors must fit the reply to a lookup, and with
-two more bytes each they would not.
+A seeder's descriptor has only four bytes to spare, besides six flags. Four descriptors must fit the reply to a lookup,
+and with two more bytes each they would not.
 
 ## On disk
 
@@ -46,12 +47,13 @@ two more bytes each they would not.
 | A version in each file | There are a dozen kinds, in SQLite, JSON, MessagePack and hexadecimal. A command could change three before meeting a fourth that it must refuse. A flipped bit in SQLite's `user_version` would pass for a later release. |
 | **One stamp for each folder** | Chosen: the home has one, and each staging folder, since those travel between homes. The network file travels alone, so it has a key of its own. |
 
-The stamp has a checksum, and a damaged one counts as none. Readers accept every earlier form of a file and write the current
-one, so no migration can be interrupted half way. The cached list needs no version: in another format it fails its signatures,
-and is fetched again. Guards are stored apart from it, by id.
+The stamp has a checksum, and a damaged one counts as none. Readers accept every earlier form of a file and write the
+current one, so no migration can be interrupted half way. The cached list needs no version: in another format it fails
+its signatures, and is fetched again. Guards are stored apart from it, by id.
 
-The price is that one file copied out of a newer home into an older one is taken for damaged. And a command that is already
-running does not notice a newer release stamping its home, so a release that raises the version must first see that `run/` is idle.
+The price is that one file copied out of a newer home into an older one is taken for damaged. And a command that is
+already running does not notice a newer release stamping its home, so a release that raises the version must first see
+that `run/` is idle.
 
-The first attempt stamped a home as soon as anything asked for its folder. That left a file behind a refused command, which
-`tests/cli/test_refusals.py` caught.
+The first attempt stamped a home as soon as anything asked for its folder. That left a file behind a refused command,
+which `tests/cli/test_refusals.py` caught.

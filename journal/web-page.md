@@ -3,7 +3,8 @@
 ## Plain files, and a token in a header
 
 The page is a few small scripts with no build step, so what is served is what is in the repository, and nothing comes
-from outside. [reading-room.md](reading-room.md) has its present design. [docs/api.md](../docs/api.md) lists the rules that keep others out.
+from outside. [reading-room.md](reading-room.md) has its present design. [docs/api.md](../docs/api.md) lists the rules
+that keep others out.
 
 A cookie is the obvious way to let an `<audio>` element prove who it is, but browsers send a cookie to every port
 of 127.0.0.1, including another user's server. So the API takes its token in a header, and content takes a ticket
