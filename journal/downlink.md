@@ -21,8 +21,8 @@ The second row passed in the model and failed in the whole system, where there a
 and stall more often. Holding a 50 ms queue through a 1.3 s loop needs the sum of the rates right to 4%, and
 every new connection is 8% or more.
 
-**What ships** (`transport/downlink.py`). The link layer measures the queue: it is the delay that all guard
-links have in common, against baselines older than any connection. While it stands, the arrival rate is the line's
+**What ships** (`transport/downlink.py`). The link layer measures the queue: it is the delay that all links
+to guards have in common, against baselines older than any connection. While it stands, the arrival rate is the line's
 rate. The user hands out slightly less than that, as an allowance in each acknowledgement, so the sum is right
 by construction, and the line stays 97-99% used. The budget then creeps up, and is dropped after six loops
 without a queue. A queue that outlasts our draining is someone else's, and we give way to it.

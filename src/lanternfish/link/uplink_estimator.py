@@ -7,8 +7,8 @@ the reports reveal that capacity. The estimator then drains the queue, sets the 
 and raises the rate ever faster until a queue forms again. The modem is thus nearly always busy, but its queue
 is often empty, which keeps the delay meters' base delays accurate.
 
-Rates are in bytes per second, and durations in seconds. journal/uplink-estimator.md has the measurements behind the
-constants.
+Rates are in bytes per second, and durations in seconds. journal/uplink-estimator.md has the measurements
+behind the constants.
 """
 
 import math
