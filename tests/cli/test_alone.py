@@ -132,3 +132,31 @@ def test_a_download_and_a_relay_load_nothing_that_only_people_or_the_page_need(n
     program = f"import sys, {modules}; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", program], env=newcomer.environment, text=True)
     assert not {"aiohttp", "asyncio", "bagit", "rich", "lanternfish.daemon.page"} & set(loaded.split())
+
+
+# Runs the command, and delivers a stop signal in the very call that prints the event named by STOP_AT.
+STOPPED_AT_AN_EVENT = """
+import os, runpy
+from lanternfish.cli import transfers
+from lanternfish.cli.process import NodeProcess
+
+def run(self, node, *, on_signal, real=NodeProcess.run):
+    handlers.append(on_signal)
+    real(self, node, on_signal=on_signal)
+
+def print_and_stop(event, now, real=transfers.print_event_json):
+    real(event, now)
+    if event["event"] == os.environ["STOP_AT"] and handlers:
+        handlers.pop()(now)
+
+handlers, NodeProcess.run, transfers.print_event_json = [], run, print_and_stop
+runpy.run_module("lanternfish", run_name="__main__")
+"""
+
+
+@pytest.mark.parametrize(("event", "status"), [("saved", 0), ("manifest", 1)])
+def test_a_stopped_download_exits_with_zero_only_once_it_has_said_saved(reader, link, event, status):
+    reader.command = [sys.executable, "-c", STOPPED_AT_AN_EVENT]
+    done = reader.run("get", link, "--to", reader.folder, "--json", STOP_AT=event)
+    assert done.returncode == status, done.stderr
+    assert ("Stopped before" in done.stderr) == bool(status)
