@@ -170,3 +170,25 @@ def test_a_seeding_download_obeys_an_exclusion_after_a_move_behind_a_symbolic_li
     reader.call("share", path=str(folder), exclude=["*.csv"])
     reader.sim.run(0.1)
     assert "names.csv" not in served(reader)
+
+
+def test_a_seeded_download_that_has_been_deleted_is_not_shown_as_saved(world, reader, get, folder):
+    id = reader.do("get", seed=True, **get)["id"]
+    shutil.rmtree(folder)
+    world.sim.run(30)
+    summary = reader.call("summary", id=id)
+    assert (summary["state"], summary["saved"]) == ("waiting", None)
+
+
+@pytest.mark.parametrize("deleted", ["", "voices", "voices/tape"])
+def test_a_mirror_fetches_again_what_has_been_deleted(world, owner, voices, reader, deleted):
+    link = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    reader.do("mirror", link=link, to=str(reader.folder / "mirror"))
+    [copy] = reader.folder.glob("mirror/*/voices")
+    if deleted == "voices/tape":  # A single file is missed only when the mirror is asked for again.
+        (copy / "tape").unlink()
+        reader.do("mirror", link=link, to=str(reader.folder / "mirror"))
+    else:
+        shutil.rmtree(copy.parent / deleted)
+        world.sim.run(90)
+    assert contents(copy) == VOICES

@@ -188,10 +188,10 @@ class TransferViews:
         if error := transfer.error:
             retry_s = max(1, round(transfer.failed_at + RETRY_AFTER - now)) if transfer.failure else None
             return {"state": "failed", "waiting": {"stage": "failed", "cause": error, "retry_s": retry_s}}
-        if transfer.running:
-            return transfer.activity(now)
         if isinstance(transfer, DownloadTask) and (absence := transfer.absence):
             return {"state": "waiting", "waiting": absence.described()}
+        if transfer.running:
+            return transfer.activity(now)
         if transfer.finished:
             return {"state": "saved"}
         if transfer.transfer.paused:

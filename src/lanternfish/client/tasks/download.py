@@ -243,36 +243,30 @@ class DownloadTask(TransferTask):
             self.host.run(self._queue, find, found, ignore)
 
     def check_saved_files(self, now: float) -> None:
-        """Looks whether a finished download is still in its place, or where a seeded one lies now."""
+        """Looks whether a saved download is still in its place, and where a seeded one really lies now."""
 
-        def look() -> bool:
-            return not (LOCAL.stat(self.staging / "saved") and LOCAL.stat(Path(saved)))
+        def look() -> tuple[bool, list[str]]:
+            is_away = bool(saved) and not (LOCAL.stat(self.staging / "saved") and LOCAL.stat(Path(saved)))
+            return is_away, list(dict.fromkeys([*first, *(str(LOCAL.resolve(Path(one))) for one in first)]))
 
-        def found(is_away: bool, now: float) -> None:
-            self._is_away = is_away and self.finished
+        def found(result: tuple[bool, list[str]], now: float) -> None:
+            self._is_away = result[0] and self.settled
             self._survey_at = now + SURVEY_INTERVAL + SURVEY_TIME_PER_TRANSFER * len(self.client.transfers)
-
-        def located(place: Path, now: float) -> None:
-            found(False, now)
-            if str(place) not in self._places:
-                self._places, self._excluded = [self._places[0], str(place)], (0, None)
+            if result[1][1:] and result[1] != self._places:
+                self._places, self._excluded = result[1], (0, None)
                 self.client.changed()
 
-        if self.request.seed and self._places and now >= self._survey_at:
-            self._survey_at = math.inf
-            resolve = partial(LOCAL.resolve, Path(self._places[0]))
+        if (self.settled or (self.request.seed and self._places)) and now >= self._survey_at:
+            saved = (self.settled and self.resume_data.saved) or ""
+            first, self._survey_at = self._places[:1], math.inf
             self.host.run(
-                f"survey {self.resume_data.mount}", resolve, located, lambda _, now: found(False, now)
+                f"survey {self.resume_data.mount}", look, found, lambda _, now: found((True, []), now)
             )
-        elif self.finished and now >= self._survey_at:
-            saved = self.resume_data.saved or ""
-            self._survey_at = math.inf
-            self.host.run(f"survey {self.resume_data.mount}", look, found, lambda _, now: found(True, now))
 
     @property
     def absence(self) -> events.Waiting | None:
         """Why a finished download must not be shown as saved."""
-        if not (self._is_away and self.finished):
+        if not (self._is_away and self.settled):
             return None
         cause = (
             f"it is no longer at {self.resume_data.saved}, or another edition has taken its place."

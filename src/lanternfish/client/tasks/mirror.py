@@ -38,6 +38,7 @@ if TYPE_CHECKING:
 AT_ONCE = 3
 STALL_TIMEOUT = 60.0  # a download that receives nothing for this long gives up its turn
 REVIEW_INTERVAL = 5.0
+PRESENCE_INTERVAL_S = 30.0  # How often the folder of each saved copy is looked for.
 MAX_TITLE = 200  # of a mirrored catalogue, which a stranger chose
 
 
@@ -158,7 +159,7 @@ class CatalogueMirror:
             await self._host.sleep(STALL_TIMEOUT if has_failed else REVIEW_INTERVAL)
 
     async def _fetch_and_seed(self, uri: ShareUri) -> bool:
-        """Returns True if the download has failed, and False if it has made way for another."""
+        """Returns True if the download has failed, and False if it has made way for another or has gone."""
 
         def must_make_way() -> bool:
             too_slow = turn.is_over(fetching.download.verified_bytes, host.now)
@@ -189,7 +190,11 @@ class CatalogueMirror:
                 self._news.notify()
                 # If this fails it costs only room, and the next start tries again.
                 host.run("editions", partial(self._editions.add, path), ignore, ignore)
-                await fetching.news.until(lambda: download.closed or not download.saved)
+                while not await fetching.news.until(
+                    lambda: download.closed or not download.saved, PRESENCE_INTERVAL_S
+                ):
+                    if not await host.job(CLAIMS, partial(self._disk.stat, path)):
+                        return False  # The copy has been deleted, or its disk has gone.
                 del self.saved[uri]
                 await fetching.news.until(lambda: download.closed or download.saved)
             return download.closed
