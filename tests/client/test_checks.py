@@ -1,6 +1,7 @@
 """What a check of one's own collection holds it to, and what it says."""
 
 import json
+import os
 import shutil
 from pathlib import Path
 
@@ -9,7 +10,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from tests.client.test_reconciling import VOICES, owner, voices, world  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, reader  # noqa: F401
-from tests.store.rig import edit, link, put, rot
+from tests.store.rig import contents, edit, link, put, rot
 
 # ruff: noqa: F811
 
@@ -128,3 +129,88 @@ def test_a_loss_that_returns_a_folder_to_its_first_link_is_missed_too(owner, voi
     Path(voices, "more").unlink()
     owner.do("share", path=voices)
     assert checked(owner, voices)["missing"] == ["more"]
+
+
+def test_files_that_are_published_from_a_download_are_checked(reader, get, folder):
+    reader.do("get", **get)
+    put(folder, {"rots": b"added", "goes": b"added too"})
+    reader.do("publish", paths=[str(folder)], title="Harbour")
+    rot(folder / "rots")
+    (folder / "goes").unlink()
+    entry = checked(reader, folder)
+    assert (entry["damaged"], entry["missing"]) == (["rots"], ["goes"])
+
+
+@pytest.mark.parametrize("redact", [edit, Path.unlink])
+def test_a_repair_does_not_undo_a_published_redaction_of_a_download(reader, get, folder, redact):
+    reader.do("get", **get)
+    redact(folder / "interviews/names.csv")
+    reader.do("publish", paths=[str(folder)], title="Harbour")
+    redacted = contents(folder)
+    (folder / "tape").unlink()
+    reader.stream("inspect", path=str(folder), insist=True)
+    assert contents(folder) == redacted
+
+
+def test_downloading_the_same_link_again_does_not_forget_accepted_files(reader, get, folder):
+    reader.do("get", **get)
+    put(folder, {"mine": b"added"})
+    checked(reader, folder, accept=True)
+    for record in (reader.home / "fixity").iterdir():  # The clock for files is coarse.
+        os.utime(record, (1, 1))
+    reader.do("get", **get)
+    rot(folder / "mine")
+    assert checked(reader, folder)["damaged"] == ["mine"]
+
+
+def test_a_stale_restore_is_not_called_intact_unless_it_is_accepted(owner, voices):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    put(Path(voices), {"tape": b"corrected"})
+    owner.do("share", path=voices)
+    put(Path(voices), VOICES)
+    assert checked(owner, voices)["changed"] == ["tape"]
+    checked(owner, voices, accept=True)
+    assert checked(owner, voices)["intact"]
+
+
+def test_a_file_that_rots_again_after_its_repair_is_repaired_again(world, owner, voices, tmp_path):
+    owner.do("share", path=voices)
+    friend = SimulatedDaemon(world, tmp_path / "friend")
+    friend.do("share", path=str(put(friend.folder / "voices", VOICES)))
+    for _ in range(2):
+        rot(Path(voices, "tape"))
+        owner.stream("inspect", path=voices)
+        assert contents(Path(voices)) == VOICES
+
+
+def test_an_interrupted_acceptance_is_not_repeated_after_a_restart(world, owner, voices):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    owner.machine.job_seconds = 1
+    owner.call("verify", id="voices", accept=True)
+    owner.kill()
+    Path(voices, "tape").unlink()
+    owner.machine.job_seconds = 0.001
+    owner.start()
+    world.sim.run(10)
+    assert owner.call("summary", id="voices")["fixity"]["state"] == "damaged"
+
+
+def test_a_catalogues_schedule_covers_the_collections_that_it_gains(world, owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    owner.call("verify", id="Harbour", every=100, repair=False)
+    maps = put(owner.folder / "maps", {"sheet": b"sheet"})
+    owner.do("publish", keep=True, paths=[str(maps)])
+    rot(maps / "sheet")
+    world.sim.run(200)
+    fixity = owner.call("summary", id="Harbour")["fixity"]
+    assert (fixity["state"], fixity["every_s"]) == ("damaged", 100)
+    owner.call("verify", paths=[str(maps)], every=0)
+    assert owner.call("summary", id="Harbour")["fixity"]["every_s"] is None
+
+
+def test_a_failed_check_of_a_path_that_is_not_shared_is_a_warning(world, owner):
+    owner.call("verify", paths=[str(owner.folder / "typo")], every=100)
+    world.sim.run(10)
+    assert "typo did not pass" in owner.call("list")["warnings"][0]

@@ -136,13 +136,18 @@ def test_files_of_one_size_and_date_that_swap_names_make_a_new_link(folder, home
     assert SharedPath.open(folder, home / "hashes").manifest.uri == SharedPath.open(folder).manifest.uri
 
 
-def test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link(folder, home, tmp_path):
-    SharedPath.open(folder, home / "hashes")
+def test_a_file_replaced_by_one_of_its_size_and_date_is_taken_for_a_bad_copy_until_it_is_touched(
+    folder, home, tmp_path
+):
+    before = SharedPath.open(folder, home / "hashes").manifest.uri
     (other := tmp_path / "other").write_bytes(b"FIRST")
     shutil.copystat(folder / "a", other)
     while LOCAL.identity(other)[1] == LOCAL.identity(folder / "a")[1]:  # the clock for files is coarse
         shutil.copystat(folder / "a", other)
     other.replace(folder / "a")
+    found = SharedPath.open(folder, home / "hashes")
+    assert (found.manifest.uri, found.corrupted) == (before, [("a",)])
+    os.utime(folder / "a", (1, 1))
     assert SharedPath.open(folder, home / "hashes").manifest.uri == SharedPath.open(folder).manifest.uri
 
 

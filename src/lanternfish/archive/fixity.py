@@ -10,7 +10,7 @@ import json
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from lanternfish import system
 from lanternfish.archive.downloads import as_spelled_on_disk, download_at, refuse_near_downloads
@@ -30,13 +30,9 @@ from lanternfish.store import (
     walk,
 )
 from lanternfish.store.dates import ModificationTimes
-from lanternfish.store.hashes import HashesByPath, load_cached_hashes, looks_untouched
+from lanternfish.store.hashes import HashesByPath, load, load_cached_hashes, save
 from lanternfish.store.selection import join_truncated
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_nothing
-
-MAX_LINK_LIST_BYTES = (
-    4096  # The most bytes read from the file that lists which of a path's links its baseline covers.
-)
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,46 +60,44 @@ def expected_collection(
 ) -> LocalCollection:
     """Returns the manifest and files against which a path should be verified.
 
-    A download is verified against its own manifest. Any other path is verified against a baseline manifest,
-    which is recorded at its first check. The baseline is the manifest under which the path was last `shared`,
-    or else describes the present contents. Later links only add new files to the baseline, so sharing a
-    folder again does not hide a change to an existing file. `earlier` has the manifests of the previous
-    links, most recent first.
+    A download is verified against its own manifest, until its owner accepts changes to it or shares more
+    files from it. Any other path is verified against a baseline manifest, recorded at its first check. The
+    baseline is the manifest under which the path was last `shared`, or else describes the present contents.
+    Later links only add new files to the baseline, so sharing a folder again does not hide a change to an
+    existing file. `earlier` has the manifests of the previous links, most recent first.
 
     With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
     the `rules` exclude are not added to it.
     """
     record, path = _baseline(path, baselines), as_spelled_on_disk(path)
-    baseline, vetted = LOCAL.stat(record), record.with_suffix(".own")
-    if not accept and (download := download_at(path, since=baseline.modified if baseline else 0)):
-        return download
-    if not system.native(path).exists():
-        raise StoreError("this path is not there; check its spelling, and that its disk is connected")
-    # Early releases recorded baselines for downloads that they failed to recognise, so a path with such a
-    # baseline is also checked for being a download.
-    if not (accept or (baseline and (LOCAL.stat(vetted) or saved_at(path)))):
-        refuse_near_downloads(as_spelled_on_disk(LOCAL.resolve(path)))
-    old = _expected_before_accepting(path, record, cache, rules) if accept else None
-    # The `.own` file lists the links whose files the baseline already includes. Earlier releases left it
-    # empty.
-    noted = read_or_nothing(LOCAL, vetted, 0, MAX_LINK_LIST_BYTES)
-    links = {staging_name(one.uri).encode(): one for one in [shared, *earlier] if one}
-    note = b" ".join([b"links", *links])
-    if accept or not baseline:
-        manifest = shared if shared and not accept else SharedPath.open(path, cache, rules=rules).manifest
-        if old and rules:
-            manifest = _extended(manifest, _left_out_as_they_are(old, rules))
-        _save_baseline(record, manifest)
+    baseline, notes = LOCAL.stat(record), _load_notes(record)
+    links = {staging_name(one.uri): one for one in [shared, *earlier] if one}
+    # An earlier release's baseline has no notes, and covers all the links but the latest.
+    seen = notes.links if notes else [*links][1:] if baseline else []
+    new_files = [file for name in reversed(links) if name not in seen for file in links[name].files]
+    download = None if accept else download_at(path, since=baseline.modified if baseline else 0)
+    saved_files = [download.manifest.files[file] for file in download.files] if download else []
+    if download and notes and notes.download == staging_name(download.manifest.uri):
+        new_files, download = saved_files + new_files, None  # The same link was merely downloaded again.
+    if not download:
+        stored = _own_baseline(path, record, cache, accept=accept, shared=shared, rules=rules)
+    elif download.manifest.is_folder and {file.path for file in new_files} - {
+        file.path for file in saved_files
+    }:
+        stored = Manifest.build(download.manifest.name, saved_files)
     else:
-        manifest = _load_baseline(record)
-        unseen = [one for name, one in links.items() if name not in noted and (noted or one is shared)]
-        if (
-            larger := _extended(manifest, (f for one in reversed(unseen) for f in one.files))
-        ) is not manifest:
-            _save_baseline(record, manifest := larger)
-    if note != noted:
-        LOCAL.write(vetted, 0, note, len(note))
-        LOCAL.sync(vetted)
+        return download
+    manifest = _extended(stored, new_files) if download or (baseline and not accept) else stored
+    if accept or not baseline or manifest is not stored:
+        _save_baseline(record, manifest)
+    saved = saved_at(path)
+    new_notes = _Notes(
+        tuple(links),
+        staging_name(saved.manifest.uri) if saved else None,
+        notes.settled if notes and not accept else next(iter(links), None),
+    )
+    if new_notes != notes:
+        save(LOCAL, record.with_suffix(".own"), new_notes)
     if (real := _key(LOCAL.resolve(path), baselines)) != record and not LOCAL.stat(
         real.with_suffix(".alias")
     ):
@@ -114,6 +108,59 @@ def expected_collection(
     if not any(LOCAL.stat(collection.path_of(file)) for file in collection.files):
         raise StoreError("none of the collection's files is there; check that its disk is connected")
     return collection
+
+
+def _own_baseline(
+    path: Path,
+    record: Path,
+    cache: Path,
+    *,
+    accept: bool,
+    shared: Manifest | None,
+    rules: SelectionRules | None,
+) -> Manifest:
+    """Returns the stored baseline of a path that is not held to a download, or the one to store for it."""
+    if not system.native(path).exists():
+        raise StoreError("this path is not there; check its spelling, and that its disk is connected")
+    if accept:
+        old = _expected_before_accepting(path, record, cache, rules)
+        manifest = SharedPath.open(path, cache, rules=rules).manifest
+        return _extended(manifest, _left_out_as_they_are(old, rules) if old and rules else ())
+    # Early releases recorded baselines for downloads that they failed to recognise, so a baseline without
+    # notes is also checked for being a download.
+    if not (LOCAL.stat(record) and (LOCAL.stat(record.with_suffix(".own")) or saved_at(path))):
+        refuse_near_downloads(as_spelled_on_disk(LOCAL.resolve(path)))
+    if LOCAL.stat(record):
+        return _load_baseline(record)
+    return shared or SharedPath.open(path, cache, rules=rules).manifest
+
+
+def superseded_files(
+    path: Path, baselines: Path, expected: LocalCollection, shared: Manifest | None
+) -> list[int]:
+    """Returns the baseline's files of which another version has been shared since the baseline was accepted.
+
+    A file that matches such a baseline is not intact, since readers of the latest link cannot fetch it.
+    """
+    notes = _load_notes(_baseline(path, baselines))
+    if expected.downloaded or not (shared and notes) or notes.settled == staging_name(shared.uri):
+        return []
+    versions = {file.path: file for file in shared.files}
+    return [
+        index for index, file in enumerate(expected.manifest.files) if versions.get(file.path, file) != file
+    ]
+
+
+class _Notes(NamedTuple):
+    """What a baseline takes account of. Each link is given by its staging name."""
+
+    links: tuple[str, ...]  # The owner's links whose files the baseline includes.
+    download: str | None  # The download that the baseline takes the place of.
+    settled: str | None  # The link that was the latest when the baseline was made or accepted.
+
+
+def _load_notes(record: Path) -> _Notes | None:
+    return load(LOCAL, record.with_suffix(".own"), _Notes) if LOCAL.stat(record) else None
 
 
 def _save_baseline(record: Path, manifest: Manifest) -> None:
@@ -163,7 +210,8 @@ def _expected_before_accepting(
     baseline, old, suspects = LOCAL.stat(record), None, []
     # Ignore a damaged record, because `--accept` is how the user replaces one.
     with contextlib.suppress(StoreError):
-        if old := download_at(path, since=baseline.modified if baseline else 0):
+        old = download_at(path, since=baseline.modified if baseline else 0)
+        if old and not ((notes := _load_notes(record)) and notes.download == staging_name(old.manifest.uri)):
             dates = ModificationTimes(
                 LOCAL, path.parent / STAGING_FOLDER / staging_name(old.manifest.uri), old.manifest
             )
@@ -188,22 +236,10 @@ def _expected_before_accepting(
 
 
 def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:
-    """Yields the baseline's files that look unedited, but that the hash cache cannot vouch for.
-
-    These files are either missing from the cache, or cached under another inode.
-    """
+    """Yields the baseline's files that look unedited, but are missing from the hash cache."""
     for index, file in enumerate(old.manifest.files):
-        entry = LOCAL.stat(path := old.path_of(index))
-        hashed = known.get("/".join(file.path) if old.manifest.is_folder else "")
-        if not entry or entry.size != file.size:
-            continue
-        if hashed is None:
-            if entry.modified < made_at:
-                yield index
-        elif (hashed.modified, Tree(hashed.piece_hashes).root) == (
-            entry.modified,
-            file.root,
-        ) and not looks_untouched(LOCAL, path, hashed):
+        entry, key = LOCAL.stat(old.path_of(index)), "/".join(file.path) if old.manifest.is_folder else ""
+        if entry and entry.size == file.size and entry.modified < made_at and key not in known:
             yield index
 
 

@@ -130,6 +130,8 @@ def list_(common: CommonOptions, links: bool) -> None:
         ):
             if note:
                 print_result(f"{'':8}{note}")
+    for warning in overview.get("warnings", ()):
+        print_result(warning)
     month = overview["month"]
     limit = f" of {show_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
     print_notice(f"Traffic this month: {show_size(month['used_bytes'])}{limit}.")

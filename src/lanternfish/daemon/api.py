@@ -270,12 +270,16 @@ class Api:
     async def _verify(self, request: requests.Verify) -> None:
         if request.accept and request.every is not None:
             raise Refused("Edits can be accepted only in a single check, and not on a schedule.")
-        paths = [*map(absolute_path, request.paths), *(self._find(request.id).places if request.id else ())]
+        task = self._find(request.id) if request.id else None
+        paths = [*map(absolute_path, request.paths), *(task.places if task else ())]
         if not paths:
             raise Refused(
                 "There is nothing to check yet. Give paths, or a collection that is saved or shared."
             )
-        request, library = replace(with_absolute_log(request), paths=paths), self._client.library
+        request, library = (
+            replace(with_absolute_log(request), paths=paths, id=task and task.id),
+            self._client.library,
+        )
         if request.every != 0:
             try:
                 await self._host.job("validating", partial(open_log, library.home, request))
@@ -297,12 +301,13 @@ class Api:
         if query.at_risk:
             found = [task for task in found if self._risk_status(task)["at_risk"]]
         shown = found if query.limit is None else found[::-1][: query.limit]
-        overview = self._views.overview(self._host.now) | {
+        overview: dict[str, Any] = self._views.overview(self._host.now) | {
             "transfers": [self._describe(task) for task in shown],
             "matches": len(found),
             "total": len(everything),
             **self._setup.overview(),
         }
+        overview["warnings"] += self._checks.warnings()
         await self._client.save_resume_data()
         return overview
 

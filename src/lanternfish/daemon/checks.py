@@ -41,23 +41,26 @@ class FixityScheduler:
         # The Unix time at which each path was last checked, for paths checked since the daemon started.
         self._checked_at: dict[str, float] = {}
         self._paths: dict[OneShotTask, str] = {}  # The path that each waiting or running check is for.
-        # Paths whose next one-off check has the user's permission to undo edits.
-        self._may_undo_edits: set[str] = set()
+        # The options of the next one-off check of a path, if they permit it to undo or accept edits.
+        self._permitted: dict[str, VerifyOptions] = {}
         client.listeners.append(self._on_event)
         client.host.spawn(self._run())
 
     async def schedule(self, request: Verify) -> None:
         """Stores a request to check some paths, either once or on a schedule.
 
-        A one-off permission to undo edits is kept only in memory. If it were stored, a check that is repeated
-        after a restart could undo newer edits.
+        A one-off permission to undo or accept edits is kept only in memory. If it were stored, a check that
+        is repeated after a restart would apply it to changes that its owner has never seen.
         """
-        is_single = request.every is None
-        stored = replace(request, insist=False) if is_single else request
-        await self._host.job("library", partial(self._client.library.schedule, stored))
-        self._may_undo_edits.difference_update(request.paths)
-        if is_single and request.insist:
-            self._may_undo_edits.update(request.paths)
+        is_single, paths = request.every is None, {*request.paths}
+        stored = replace(request, insist=False, accept=False, repair=request.repair and not request.accept)
+        holders = [id for id, task in self._client.transfers.items() if not paths.isdisjoint(task.places)]
+        commit = partial(self._client.library.schedule, stored if is_single else request, holders)
+        await self._host.job("library", commit)
+        for path in request.paths:
+            self._permitted.pop(path, None)
+            if is_single and (request.insist or request.accept):
+                self._permitted[path] = request.options
         self._client.reconcile(self._host.now)
 
     def begin(self, path: str, options: VerifyOptions) -> OneShotTask:
@@ -85,12 +88,36 @@ class FixityScheduler:
             if (subject := result.pop("download", None)) and download and subject != download:
                 result.update(_result(result["path"], "unchecked"))
         schedules = list(filter(None, map(self._client.choices.schedules.get, paths)))
+        is_covered = any(one.transfer == task.id for one in schedules) or (
+            len(schedules) == len(paths) and all(one.every for one in schedules)
+        )
         running = any(one_shot.running and path in paths for one_shot, path in self._paths.items())
         worst = min(results, key=lambda one: (STATES_WORST_FIRST.index(one["state"]), one["time"] or ""))
         return worst | {
             "checking": running or any(schedule.at_once for schedule in schedules),
-            "every_s": next((schedule.every for schedule in schedules if schedule.every), None),
+            "every_s": max(one.every or 0 for one in schedules) if is_covered else None,
         }
+
+    def warnings(self) -> list[str]:
+        """Describes the failed checks of scheduled paths that no transfer's summary would show."""
+        failed = [
+            (path, result)
+            for path in self._client.choices.schedules
+            if (result := self._results.get(path)) and result["state"] in ("damaged", "failed")
+        ]
+        listed = {path for task in self._client.transfers.values() for path in task.places} if failed else ()
+        return [
+            f"{path} did not pass its check: {one['message']}" for path, one in failed if path not in listed
+        ]
+
+    def _schedules(self) -> dict[str, CheckSchedule]:
+        """Returns the stored schedules, and one for each collection that a scheduled transfer has gained."""
+        schedules = dict(self._client.choices.schedules)
+        for id, model in {one.transfer: one for one in schedules.values() if one.transfer}.items():
+            for path in task.places if (task := self._client.transfers.get(id)) else ():
+                if not (own := schedules.get(path, CheckSchedule())).every:
+                    schedules[path] = replace(own, options=model.options, every=model.every)
+        return schedules
 
     async def _run(self) -> None:
         client, host = self._client, self._host
@@ -98,20 +125,21 @@ class FixityScheduler:
         logs = [client.library.home.path / LOG, *map(Path, sorted(others))]
         self._results = await host.job(QUEUE, partial(_read_logs, logs)) | self._results
         while True:
-            schedules, unix_time = client.choices.schedules, host.unix_time(host.now)
+            stored, schedules, unix_time = (
+                client.choices.schedules,
+                self._schedules(),
+                host.unix_time(host.now),
+            )
             due = {path: self._due(path, schedule, unix_time) for path, schedule in schedules.items()}
             if (wait := min(due.values(), default=math.inf) - unix_time) > 0:
-                changed = partial(lambda seen: client.choices.schedules != seen, schedules)
+                changed = partial(lambda seen: client.choices.schedules != seen, stored)
                 await client.news.until(changed, min(wait, MAX_SLEEP_S))
             else:
                 path = min(due, key=due.__getitem__)
                 await self._check(path, schedules[path])
 
     async def _check(self, path: str, schedule: CheckSchedule) -> None:
-        options = schedule.at_once or schedule.options
-        if schedule.at_once and path in self._may_undo_edits:
-            self._may_undo_edits.remove(path)
-            options = replace(options, insist=True)
+        options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
         client, one_shot = self._client, self.begin(path, options)
         await client.news.until(lambda: one_shot.finished or one_shot.error)
         client.end(one_shot, self._host.now)

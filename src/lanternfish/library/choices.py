@@ -181,6 +181,7 @@ class CheckSchedule(StoredRecord, frozen=True):
 
     options: VerifyOptions = VerifyOptions()
     every: float | None = None
+    transfer: str | None = None  # The transfer whose later collections are to be checked in the same way.
     # The options of a one-off check that is due now, in addition to the regular checks.
     at_once: VerifyOptions | None = None
     # Counts the requests for a one-off check, so that a request made while a check is running is not lost.

@@ -207,15 +207,24 @@ class Library:
             is_asked_again = isinstance(transfer.request, Get) and not isinstance(request, Pause)
             draft.transfers[request.id] = replace(transfer, refusal=None) if is_asked_again else transfer
 
-    def schedule(self, request: Verify) -> None:
-        """Stores a schedule of fixity checks. Without `every`, it adds one check and keeps the schedule."""
+    def schedule(self, request: Verify, holders: Collection[str] = ()) -> None:
+        """Stores a schedule of fixity checks. Without `every`, it adds one check and keeps the schedule.
+
+        `holders` are the transfers that have any of the paths.
+        """
         with errors_as_refusals(), self.database.transaction(transfers_only=True) as draft:
+            # A path whose checks are ended must not take on the schedule of its transfer again.
+            for path, schedule in draft.schedules.items() if request.every == 0 else ():
+                if schedule.transfer in holders:
+                    draft.schedules[path] = replace(schedule, transfer=None)
             for path in request.paths:
                 old = draft.schedules.pop(path, CheckSchedule())
                 if request.every is None:
                     draft.schedules[path] = replace(old, at_once=request.options, asked=old.asked + 1)
                 elif request.every:
-                    draft.schedules[path] = replace(old, options=request.options, every=request.every)
+                    draft.schedules[path] = replace(
+                        old, options=request.options, every=request.every, transfer=request.id
+                    )
 
     def follow(self, request: Subscribe | Unsubscribe) -> None:
         link = catalogue_link(request.link)
@@ -457,7 +466,7 @@ class Library:
             case (Share(), Share()) | (Publish(), Publish()):
                 return replace(new, round=old.round + 1, answered=old.answered)
             case Mirror() as before, Mirror() as again if before.to == again.to:
-                return old if before == again else replace(new, round=old.round + 1)
+                return replace(new, round=old.round + 1)  # A new round checks every copy again.
             case Get() as before, Get() as again if before.to == again.to:
                 # The new request asks only for the file list, which the existing download already covers.
                 if again.files == [] and not again.only:

@@ -45,8 +45,9 @@ def hash_files(
 ) -> tuple[HashesByPath, list[tuple[str, ...]]]:
     """Hashes the files that are new, edited or replaced, and updates the cache.
 
-    Returns the hashes of all files, and the paths of files found to be corrupted. A corrupted file keeps its
-    earlier hashes.
+    Returns the hashes of all files, and the paths of files found to be corrupted. A file counts as corrupted
+    if its contents have changed while its size and date have not, as after a bad copy to another disk, unless
+    it has merely swapped names with another. A corrupted file keeps its earlier hashes.
     """
     known = load_cached_hashes(disk, cache, root) if cache else {}
     familiar = {old.piece_hashes for old in known.values()}
@@ -60,7 +61,7 @@ def hash_files(
             hashes[key] = old
             continue
         hashes[key] = new = HashedFile(entry.size, entry.modified, _hash(disk, path, entry), identity)
-        if old and looks_alike and new.piece_hashes not in familiar and not _is_another_file(old, identity):
+        if old and looks_alike and new.piece_hashes not in familiar:
             hashes[key] = old
             corrupted.append(parts)
     # Keep the hashes of files that are now excluded. If such a file is shared again, only its old hashes can
@@ -73,6 +74,24 @@ def hash_files(
     if cache and hashes | left_out != known:
         save(disk, cache_file_for(cache, root, ".files"), hashes | left_out)
     return hashes, corrupted
+
+
+def refresh_cached_dates(disk: Disk, root: Path, cache: Path) -> None:
+    """Records the present date of each file that still has its cached contents, as after a repair.
+
+    Otherwise later corruption of that file would be taken for an edit.
+    """
+    known, refreshed = load_cached_hashes(disk, cache, root), {}
+    for key, old in known.items():
+        path = below(root, *filter(None, key.split("/")))
+        with contextlib.suppress(OSError, StoreError):
+            entry = disk.stat(path)
+            if entry and entry[:2] == (EntryKind.FILE, old.size) and not looks_untouched(disk, path, old):
+                identity = disk.identity(path)
+                if _hash(disk, path, entry) == old.piece_hashes:
+                    refreshed[key] = old._replace(modified=entry.modified, identity=identity)
+    if refreshed:
+        save(disk, cache_file_for(cache, root, ".files"), load_cached_hashes(disk, cache, root) | refreshed)
 
 
 def looks_untouched(disk: Disk, path: Path, old: HashedFile) -> bool:

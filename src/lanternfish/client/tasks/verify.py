@@ -8,7 +8,13 @@ from typing import Any
 
 from lanternfish import system
 from lanternfish.archive.downloads import as_spelled_on_disk
-from lanternfish.archive.fixity import FixityLog, check, expected_collection, has_fixity_record
+from lanternfish.archive.fixity import (
+    FixityLog,
+    check,
+    expected_collection,
+    has_fixity_record,
+    superseded_files,
+)
 from lanternfish.archive.repair import Repair, deliberate_changes
 from lanternfish.client.events import Fixity, Waiting
 from lanternfish.client.task import OneShotTask, message_of
@@ -32,6 +38,7 @@ from lanternfish.store import (
     saved_at,
     staging_name,
 )
+from lanternfish.store.hashes import refresh_cached_dates
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import store_queue
 
@@ -108,6 +115,7 @@ class Inspection:
         self._rules: SelectionRules | None = None
         self._left_alone: list[int] = []
         self._unlinked: list[int] = []  # unsound, and not part of that link
+        self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
         self._subject = {} if (root := LOCAL.resolve(path)) == path else {"root": str(root)}
 
     def check(self) -> Entry:
@@ -127,6 +135,8 @@ class Inspection:
         if self.holding.downloaded:  # the result must not be shown for another edition at the same path
             self._subject["download"] = staging_name(self.holding.manifest.uri)
         findings = check(self.holding)
+        superseded = superseded_files(path, baselines, self.holding, shared)
+        self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing))
         if options.accept:
             self._left_alone = findings.damaged_or_missing
         elif options.repair and findings.damaged_or_missing:
@@ -137,11 +147,11 @@ class Inspection:
         manifest, files = self.holding.manifest, self.holding.files
         return self._record(
             "checked",
-            intact=False if findings.damaged_or_missing else compared or None,
+            intact=False if findings.damaged_or_missing or self._superseded else compared or None,
             first=first,
             file_count=len(files),
             bytes=sum(manifest.files[file].size for file in files),
-            damaged=self._names(findings.damaged),
+            damaged=self._names(findings.damaged + self._superseded),
             missing=self._names(findings.missing),
             added=own,
             left_out=len(findings.added) - len(own),
@@ -152,7 +162,6 @@ class Inspection:
         """Decides which files are repaired, and by which link they are fetched."""
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
-        shared = None if holding.downloaded else shared
         self._left_alone = deliberate_changes(holding, unsound, self._cache)
         if self.options.insist:  # a change that has been published is its owner's choice, even then
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
@@ -163,7 +172,12 @@ class Inspection:
         self.source = replace(holding, files=self.to_repair)
         issued = self._library.database.choices.links_of(str(holding.path))
         linked = [file for file in self.to_repair if files[file] in latest]
-        if shared and linked and all(one.link != str(holding.manifest.uri) for one in issued):
+        if (
+            shared
+            and linked
+            and not holding.downloaded
+            and all(one.link != str(holding.manifest.uri) for one in issued)
+        ):
             self._unlinked, self.to_repair = sorted(set(self.to_repair) - set(linked)), linked
             self.source = LocalCollection(holding.path, shared, [latest[files[file]] for file in linked])
 
@@ -186,6 +200,13 @@ class Inspection:
 
     def conclude(self) -> Entry | None:
         """Says which unsound files were left as they are, if any."""
+        refresh_cached_dates(LOCAL, self.holding.path, self._cache)
+        if names := self._names(self._superseded):
+            message = (
+                f"you have shared another version of {join_truncated(names, 3)}, and the earlier one is back;"
+                " restore the later one, or share the folder again"
+            )
+            return self._record("failed", message=message, changed=names + self._names(self._left_alone))
         if names := self._names(self._unlinked):
             listed = join_truncated(names, 3)
             message = f"{listed} is not part of its latest link, so it must be restored from a backup"
@@ -194,8 +215,8 @@ class Inspection:
             return None
         if self.options.accept:
             message = (
-                "those files changed while their sizes and dates did not, as with rot, so they were left"
-                " alone; `touch` them and accept again, or mend them by verifying without --accept"
+                f"{join_truncated(names, 3)} changed while the size and date did not, which usually means"
+                " corruption; repair that by verifying without --accept, or `touch` the file and accept again"
             )
             return self._record("failed", message=message)
         if self.options.insist:
