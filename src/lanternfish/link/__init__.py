@@ -1,7 +1,7 @@
-"""Encrypted links between neighbours, and the one uplink that they all share.
+"""Encrypted links between neighbouring nodes, and the one uplink that all of a node's links share.
 
-A link neither reorders nor retransmits, so one circuit's loss is never another's delay. This package knows
-circuits only by their numbers.
+A link neither reorders nor retransmits cells, so loss on one circuit never delays another circuit. This
+package knows circuits only by their ids.
 """
 
 from lanternfish.link.cell import DATA, MAX_MESSAGE, WIRE_BYTES, Kind

@@ -1,8 +1,9 @@
-"""Answers datagrams that belong to no link: lets neighbours in, and keeps floods out.
+"""Answers datagrams that belong to no link: accepts new links, and defends against handshake floods.
 
-No answer is longer than the datagram that caused it, so we amplify no flood. Under load a HELLO must first
-return a cookie, which proves its address and lets us limit each address's rate. A handshake becomes a link
-only when a cell under its keys arrives; until then it is one entry in a small table.
+No answer is longer than the datagram that caused it, so the node cannot be used to amplify a flood. Under
+load, the sender of a HELLO must first echo a cookie, which proves its address and allows a rate limit per
+address. A handshake becomes a link only when a cell encrypted with its keys arrives. Until then it occupies
+one entry in a small table.
 """
 
 import hmac
@@ -18,33 +19,38 @@ from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, Malformed
 
-# A handshake takes about 0.2 ms.
-UNPROVEN_HANDSHAKES_PER_S = 50  # beyond it cookies are required
+# The rate limits on handshakes, each of which takes about 0.2 ms of processor time. An address is "proven"
+# once it has echoed a cookie.
+UNPROVEN_HANDSHAKES_PER_S = 50  # Above this rate of handshakes, initiators must first echo a cookie.
 PROVEN_HANDSHAKES_PER_S = 500
 HANDSHAKES_PER_NETBLOCK_PER_S = 4
 HANDSHAKE_BURST = 256
 NETBLOCK_BURST = 16
 REQUIRE_COOKIES_ABOVE_CPU_LOAD = 0.95
 
-# The most of the uplink that each kind of answer may take.
-REPLY_UPLINK_FRACTION = 0.1  # for proven addresses, and as much again for the rest
+# The largest fraction of the uplink that each kind of answer may use.
+# Handshake replies may use this fraction for proven addresses, and the same again for unproven addresses.
+REPLY_UPLINK_FRACTION = 0.1
 COOKIE_UPLINK_FRACTION = 0.2
 RESET_UPLINK_FRACTION = 0.02
 IDLE_PONG_UPLINK_FRACTION = 0.05
 
 COOKIE_PERIOD_S = 120
 
-# Anybody can collect reset tokens, so they expire. A link that was opened before the change learns of a
-# restart only by silence, until it next changes keys.
+# Stateless-reset tokens change at this interval, because anybody can collect them. Until it next rekeys, a
+# link that was opened before the change can detect a restart of its neighbour only by a timeout.
 RESET_TOKEN_PERIOD_S = 86_400
 
-# When either table is full, its oldest entry is dropped.
+# When the table of half-open links or of netblocks is full, its oldest entry is dropped.
 MAX_HALF_OPEN = budget.HALF_OPEN_LINKS.entries
 MAX_NETBLOCKS = 2 * MAX_HALF_OPEN
 
 
 def netblock_of(address: Address, testing: bool = False) -> str:
-    """The addresses that one stranger may hold: an IPv4 address, an IPv6 /64, or under test one port."""
+    """Returns the block of addresses that one party is assumed to control, for rate limits.
+
+    That is an IPv4 address, an IPv6 /64, or a single port on a testing network.
+    """
     if testing:
         return f"{address[0]} {address[1]}"
     if ":" not in address[0]:
@@ -55,6 +61,8 @@ def netblock_of(address: Address, testing: bool = False) -> str:
 
 @dataclass(frozen=True, slots=True, repr=False)
 class HalfOpenLink:
+    """A handshake that has been answered, but whose initiator has not yet sent a cell with the new keys."""
+
     session: Session
     address: Address
     hello_mac: bytes
@@ -63,6 +71,8 @@ class HalfOpenLink:
 
 
 class LinkAcceptor:
+    """Performs the responder's side of link handshakes, with cookies, rate limits and stateless resets."""
+
     def __init__(
         self,
         host: Host,
@@ -74,8 +84,10 @@ class LinkAcceptor:
         testing: bool,
     ) -> None:
         self.identity = identity
-        self.half_open: dict[bytes, HalfOpenLink] = {}  # by our index
-        # Recognises an authority's call, which gets its RESET even when a flood has used up the ration.
+        # The answered handshakes that are not yet links, by the local session index.
+        self.half_open: dict[bytes, HalfOpenLink] = {}
+        # A callback that recognises an authority's reachability call. A call is answered with a RESET even
+        # when a flood has exhausted the rate limit on RESETs.
         self.admits_call: Callable[[bytes, float], bool] = lambda datagram, now: False
         self._host = host
         self._uplink = uplink
@@ -83,13 +95,16 @@ class LinkAcceptor:
         self._is_relay = is_relay
         self._is_busy = is_busy
         self._testing = testing
-        # With the address in the key, a HELLO replayed from elsewhere cannot collect this one's reply.
+        # Half-open links by HELLO and source address. Including the address stops a HELLO that is replayed
+        # from elsewhere from obtaining the original's reply.
         self._by_hello: dict[tuple[bytes, Address], HalfOpenLink] = {}
-        self._reset_key = derive(identity.secret, b"lanternfish reset")  # must outlive a restart
+        # The key for reset tokens is derived from the node's identity, so that the tokens stay valid after a
+        # restart.
+        self._reset_key = derive(identity.secret, b"lanternfish reset")
         self._cookie_key = host.random.randbytes(32)
         self._netblocks: dict[str, TokenBucket] = {}
         self._unproven, self._proven = TokenBucket(HANDSHAKE_BURST), TokenBucket(HANDSHAKE_BURST)
-        # Rate limits for each kind of answer. Bursts are in cells.
+        # The token buckets for each kind of answer. Their burst sizes are in cells.
         self._unproven_replies, self._proven_replies = TokenBucket(128), TokenBucket(64)
         self._cookies, self._resets, self._idle_pongs = TokenBucket(32), TokenBucket(32), TokenBucket(128)
 
@@ -122,26 +137,26 @@ class LinkAcceptor:
         self._answer(index + known.reply, source, now)
 
     def answer_probe(self, datagram: bytes, source: Address, now: float) -> bool:
-        """Answers the datagram if it is a PROBE, and says whether it was one."""
+        """Answers a datagram if it is a path-MTU PROBE. Returns whether it was one."""
         answer = probe.answer(self.identity.public, datagram)
         if answer and self._within_rate_limit(self._resets, RESET_UPLINK_FRACTION, now):
             self._uplink.send_handshake(answer, source, now)
         return bool(answer)
 
     def respond(self, prologue: bytes, message: bytes, now: float) -> tuple[Session, bytes]:
-        """Performs the responder's half of a handshake. Raises `Malformed`."""
+        """Performs the responder's half of a handshake. Raises `Malformed` if the message is invalid."""
         index = self._new_index()
         payload = index + self._token(index, now)
         keys, reply = hybrid.respond(self.identity, prologue, message, payload, self._host.random)
         return Session(keys, index, message[:INDEX_SIZE]), reply
 
     def challenge(self, cell: bytes, address: Address, now: float) -> None:
-        """Sends a cell to an address that a link may have moved to."""
+        """Sends a path challenge to an address that a link's neighbour may have moved to."""
         if self._within_rate_limit(self._proven_replies, REPLY_UPLINK_FRACTION, now):
             self._uplink.send_handshake(cell, address, now)
 
     def may_answer_idle_ping(self, address: Address, now: float) -> bool:
-        """Whether a link that carries no circuit may have an answer to its ping."""
+        """Whether the rate limit allows answering a ping on a link that carries no circuits."""
         return self._is_relay(address) or self._within_rate_limit(
             self._idle_pongs, IDLE_PONG_UPLINK_FRACTION, now
         )

@@ -2,7 +2,7 @@
 
     index (4) | counter (4) | sealed: kind (1), circuit (3), delay report (4), body | tag (16)
 
-Kind and circuit travel together as one integer, the head.
+The cell's kind and circuit id are packed into one 32-bit integer, called the head.
 """
 
 import struct
@@ -13,24 +13,30 @@ from lanternfish.wire import sizes
 INDEX_SIZE = 4
 KIND_SHIFT = 24
 CIRCUIT_MASK = (1 << KIND_SHIFT) - 1
-TIMESTAMP_FLAG = 1 << 31  # in the head: the stamp in the delay report is the time when this cell left
-LOSS_SHIFT, LOSS_MASK = 28, 7  # in a stamped head: how many of the other side's cells go missing
+# This flag in a cell's head means that the timestamp in the delay report is this cell's own send time.
+TIMESTAMP_FLAG = 1 << 31
+# In the head of a timestamped cell, these bits report the loss rate of the cells received from the neighbour.
+LOSS_SHIFT, LOSS_MASK = 28, 7
 KIND_AND_CIRCUIT_MASK = (1 << LOSS_SHIFT) - 1
 
-HEADER = struct.Struct(">II")  # the head and the report
+# A cell's header: the head (kind and circuit id), followed by the delay report.
+HEADER = struct.Struct(">II")
 
 MAX_MESSAGE = sizes.BODY - 3
 
-# What a cell costs on an IPv4 uplink. IPv6 adds 1.6%, which fits in the shaper's margin.
+# The size of a cell on the wire, with IPv4 and UDP headers. IPv6 adds 1.6%, which the traffic shaper's margin
+# covers.
 WIRE_BYTES = sizes.CELL + 28
 
 
 class Kind(IntEnum):
+    """The type of a link cell. The first four types belong to circuits."""
+
     CREATE = 0
     CREATED = 1
     DATA = 2
     DESTROY = 3
-    # The rest go no further than the link.
+    # The remaining cell types are handled by the link itself, and are never forwarded along a circuit.
     MESSAGE = 4
     PING = 5
     PONG = 6
@@ -41,5 +47,6 @@ class Kind(IntEnum):
     CLOSE = 11
 
 
-DATA = Kind.DATA  # an alias for the hot path: looking up an enum member costs a fifth of sealing a cell
+# An alias for the hot path, because looking up an enum member costs a fifth as much as encrypting a cell.
+DATA = Kind.DATA
 CIRCUIT_KINDS = (Kind.CREATE, Kind.CREATED, Kind.DATA, Kind.DESTROY)

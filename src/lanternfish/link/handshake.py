@@ -1,13 +1,13 @@
-"""The four datagrams that travel outside a session. Each is a cell long, and none has a constant byte.
+"""The four datagrams that are sent outside a session. Each is as long as a cell, and has no fixed bytes.
 
     HELLO    Noise message | mac | cookie
     REPLY    the HELLO's index | Noise reply
     COOKIE   the HELLO's index | cookie | mac
     RESET    an index that we do not know | its token | mac
 
-Anybody can compute these macs. They tell the kinds apart, and save us a key exchange on corrupt or random
-datagrams. The Noise message nearly fills a HELLO, so its first bytes, which are random, serve as the
-initiator's index.
+Anybody can compute these macs. They only distinguish the kinds of datagram, and spare the receiver a key
+exchange for a corrupt or random one. The Noise message nearly fills a HELLO, so its first bytes, which are
+random, serve as the initiator's index.
 """
 
 from hashlib import blake2s
@@ -24,15 +24,17 @@ REKEY_PROLOGUE = b"lanternfish rekey 1"
 MAC_SIZE = COOKIE_SIZE = 8
 RESET_TOKEN_SIZE = 16
 NOISE_MESSAGE_SIZE = hybrid.MESSAGE_SIZE
-NOISE_REPLY_SIZE = (
-    hybrid.REPLY_OVERHEAD + INDEX_SIZE + RESET_TOKEN_SIZE
-)  # the responder's index, and the token that resets it
+# A handshake reply carries the responder's session index and its stateless-reset token.
+NOISE_REPLY_SIZE = hybrid.REPLY_OVERHEAD + INDEX_SIZE + RESET_TOKEN_SIZE
 
 
 class Hello(NamedTuple):
+    """A parsed HELLO, the first datagram of a link handshake."""
+
     message: bytes
-    mac: bytes  # kept in place of the message, to recognise its copies
-    cookie: bytes  # just padding if the sender had none
+    # The responder stores this short mac instead of the whole message, to recognise retransmitted HELLOs.
+    mac: bytes
+    cookie: bytes  # The cookie that proves the sender's address, or random padding if the sender has none.
 
 
 def mac(key: bytes, label: bytes, data: bytes, size: int = MAC_SIZE) -> bytes:
@@ -74,12 +76,15 @@ def read_reset(datagram: bytes) -> bytes | None:
 
 
 def rekey_bodies(message: bytes) -> tuple[bytes, bytes]:
-    """Splits a Noise message, which is longer than a cell's body, into one REKEY for each of its two keys."""
+    """Splits a Noise message, which is too long for one cell, into two REKEY cells with one key each."""
     return b"\0" + message[:KEY_SIZE], b"\1" + message[:INDEX_SIZE] + message[KEY_SIZE:]
 
 
 class RekeyReader:
-    """Puts a Noise message together again. If its REKEYs come out of order, their repeats complete it."""
+    """Reassembles a Noise message from its two REKEY cells.
+
+    If the cells arrive out of order, their retransmissions complete the message.
+    """
 
     __slots__ = ("_first",)
 

@@ -1,4 +1,4 @@
-"""The end of a link that a neighbour opened to us. It follows the neighbour to new keys and new addresses."""
+"""The responder's end of a link, which follows the initiator to new keys and new addresses."""
 
 import hmac
 import math
@@ -11,12 +11,15 @@ from lanternfish.link.session import Session
 from lanternfish.link.uplink import FlowQueue, Held
 from lanternfish.wire import Address, Malformed
 
-IDLE_TIMEOUT_S = 360  # longer than the other end waits, so that it is the one to close
+# Longer than the initiator's idle timeout, so that the initiator is normally the one to close an idle link.
+IDLE_TIMEOUT_S = 360
 PATH_CHALLENGE_INTERVAL_S = 0.1
 MIN_REKEY_INTERVAL_S = 30
 
 
 class IncomingLink(SealedLink):
+    """A link that a neighbour opened to this node."""
+
     __slots__ = (
         "_acceptor",
         "_challenge",
@@ -34,21 +37,22 @@ class IncomingLink(SealedLink):
         self._challenge: tuple[Address, bytes] | None = None
         self._challenged_at = self._rekeyed_at = -math.inf
         self._rekey_reader = handshake.RekeyReader()
-        # new keys that we have agreed, and that the neighbour has yet to use
+        # The keys from a rekey that this node has answered, until the neighbour first uses them.
         self._pending_session: Session | None = None
         self._add_session(opened.session)
         self._use(opened.session, now)
         self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT_S)
 
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
-        """Drops the cell, since an incoming link that is not open never will be."""
+        """Drops the cell, because an incoming link that is not open has been closed for good."""
 
     def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
         if session is self._pending_session:
             self._pending_session = None
             self._use(session, now)
         if source != self.address and now - self._challenged_at >= PATH_CHALLENGE_INTERVAL_S:
-            # The source may be forged, to aim our traffic at somebody. It has to prove itself first.
+            # The new source address may be forged, to direct our traffic at a victim. The link migrates only
+            # after that address has answered a challenge.
             if not self._challenge or self._challenge[0] != source:
                 self._challenge = source, self._host.random.randbytes(handshake.RESET_TOKEN_SIZE)
             self._challenged_at = now
@@ -57,7 +61,8 @@ class IncomingLink(SealedLink):
             )
 
     def _answer_ping(self, now: float) -> None:
-        # Each link has a flow queue, so without a rate limit many idle links could crowd out the circuits.
+        # Answers to pings on idle links are rate-limited. Each link has its own queue in the uplink, so many
+        # idle links could otherwise crowd out the circuits.
         if self.circuits or self._acceptor.may_answer_idle_ping(self.address, now):
             super()._answer_ping(now)
 
@@ -75,9 +80,9 @@ class IncomingLink(SealedLink):
             self._host.drops["unexpected link cell"] += 1
 
     def _rekey(self, message: bytes, now: float) -> None:
-        """Answers a REKEY.
+        """Answers a REKEY with the responder's half of a new handshake.
 
-        The reply is too large to keep, so if it is lost, a later repeat gets a new one.
+        The reply is too large to store, so if it is lost, a retransmitted REKEY gets a new handshake.
         """
         self._rekeyed_at = now
         try:

@@ -1,4 +1,4 @@
-"""A link as the layers above see it: circuits, flow queues and messages, whatever carries its cells."""
+"""The interface that links offer to higher layers: circuits, flow queues and messages."""
 
 import math
 from abc import ABC, abstractmethod
@@ -13,7 +13,7 @@ from lanternfish.wire.reader import sized
 
 
 class CircuitEndpoint(Protocol):
-    """A circuit's end of a link, which receives that circuit's cells."""
+    """Receives the cells of one circuit on one link, and is told if the link is lost."""
 
     def on_cell(self, kind: Kind, body: bytes, now: float) -> None: ...
 
@@ -21,7 +21,7 @@ class CircuitEndpoint(Protocol):
 
 
 class LinkDispatcher(Protocol):
-    """Where a link delivers messages, and cells for circuits that it does not know."""
+    """Receives a link's messages, and the cells whose circuit the link does not know."""
 
     host: Host
     on_unknown_circuit: Callable[["Link", Kind, int, bytes, float], None]
@@ -29,6 +29,8 @@ class LinkDispatcher(Protocol):
 
 
 class Link(ABC):
+    """An association with one neighbouring node, which carries the cells of many circuits."""
+
     __slots__ = (
         "_common_flow_queue",
         "_dispatcher",
@@ -51,24 +53,33 @@ class Link(ABC):
     ) -> None:
         self.address = address
         self.outgoing = (
-            outgoing  # only the side that opened a link creates circuits on it, unless it is standing
+            # Whether this node opened the link. Only the opener may create circuits on a link, unless it is a
+            # standing link.
+            outgoing
         )
-        self.standing = False  # we opened it, and keep it open so that the neighbour can create circuits too
-        self.neighbour_key = b""  # of a neighbour that opened the link, and has since proved who it is
+        # Whether this node opened the link and keeps it open, so that the neighbour can create circuits on it
+        # too.
+        self.standing = False
+        # The public key of the neighbour that opened this link, once the neighbour has proved its identity.
+        self.neighbour_key = b""
         self.is_open = False
         self.closed = False
         self.rtt = 0.0
         self.heard_at = now
-        self.healthy_at = -math.inf  # when the neighbour last reported little loss and delay for our cells
+        # The last time that the neighbour reported low loss and low queueing delay for the cells that this
+        # node sends.
+        self.healthy_at = -math.inf
         self.circuits: dict[int, CircuitEndpoint] = {}
         self._dispatcher = dispatcher
         self._host = dispatcher.host
         self._uplink = uplink
-        self._common_flow_queue: FlowQueue | None = None  # most links never need one
+        # The queue for cells that belong to no circuit. It is created on demand, because most links never
+        # need one.
+        self._common_flow_queue: FlowQueue | None = None
 
     @property
     def is_neighbour_busy(self) -> bool:
-        """Whether the neighbour sent a COOKIE but no REPLY, which means that it is alive and busy."""
+        """Whether the neighbour answered the handshake with only a cookie, so it is alive but overloaded."""
         return False
 
     @property
@@ -76,13 +87,17 @@ class Link(ABC):
         return self._common_flow_queue.waiting if self._common_flow_queue else 0
 
     def flow_queue(self, circuit_id: int, through: Transmitter | None = None) -> FlowQueue:
-        """A circuit's queue in the uplink. `through` stands between that queue and this link."""
+        """Creates a circuit's queue in the uplink.
+
+        If `through` is given, the queue's cells go to it instead of directly to this link.
+        """
         return FlowQueue(self._uplink, through or self, circuit_id)
 
     def send(self, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
-        """Sends a cell that has no flow queue of its own, such as a message.
+        """Sends a cell that has no flow queue of its own, such as a directory message.
 
-        All such cells share one flow queue, so provoking many of them gains no priority.
+        All such cells on a link share one flow queue, so provoking many of them gains an attacker no extra
+        bandwidth.
         """
         self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
         self._common_flow_queue.push(kind, body, now, circuit_id)
@@ -91,24 +106,24 @@ class Link(ABC):
         self.send(Kind.MESSAGE, 0, bytes([message_type]) + sized(body), now)
 
     def set_message_weight(self, weight: float) -> None:
-        """Gives this link's messages as many turns in the uplink as `weight` other flow queues."""
+        """Gives this link's messages `weight` times an ordinary flow queue's share of the uplink."""
         self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
         self._common_flow_queue.weight = weight
 
     def renew(self, now: float) -> None:  # noqa: B027
-        """Keeps a link that we opened from ending as idle, for nearly a whole timeout from now."""
+        """Postpones the idle timeout of an outgoing link to nearly a whole timeout from now."""
 
     @abstractmethod
     def close(self, now: float) -> None:
-        """Closes the link, and tells its circuits that it is lost."""
+        """Closes the link, and notifies each of its circuits."""
 
     @abstractmethod
     def transmit(self, head: int, body: bytes, now: float) -> None:
-        """Sends a cell whose turn in the uplink has come."""
+        """Sends a cell immediately. The uplink's scheduler calls this when the cell's turn has come."""
 
     @abstractmethod
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
-        """Called when a flow queue is given a cell, or is woken, while the link is not open."""
+        """Handles a flow queue that receives a cell, or is woken, while the link is not open."""
 
     def _deliver(self, head: int, body: bytes, now: float) -> None:
         kind, circuit_id = head >> KIND_SHIFT, head & CIRCUIT_MASK
@@ -134,12 +149,12 @@ class Link(ABC):
                 endpoint.on_link_lost(now)
 
     def _lose_all_soon(self, now: float) -> None:
-        # This is deferred, because the caller of `close` may be one of those circuits.
+        # The circuits are notified from a timer, because the caller of `close` may be one of those circuits.
         self._host.timer(lambda now: self._lose(list(self.circuits), now), now)
 
 
 class LoopbackLink(Link):
-    """One end of a relay's link to itself. Its cells never leave the process."""
+    """One end of a relay's link to itself, whose cells never leave the process."""
 
     def __init__(
         self,
@@ -152,7 +167,9 @@ class LoopbackLink(Link):
         super().__init__(dispatcher, uplink, address, other is None, now)
         self.is_open = True
         self._other = other or LoopbackLink(dispatcher, uplink, address, now, self)
-        self._arrived: list[tuple[int, bytes]] = []  # emptied in every turn
+        # The cells from the other end that await delivery. The list is emptied in every iteration of the
+        # event loop.
+        self._arrived: list[tuple[int, bytes]] = []
         self._timer = self._host.timer(self._deliver_arrived)
 
     def close(self, now: float) -> None:
@@ -165,7 +182,7 @@ class LoopbackLink(Link):
         self._other._timer.set_by(now)
 
     def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
-        """Drops the cell, since a loop that is not open never will be."""
+        """Drops the cell, because a loopback link that is not open has been closed for good."""
 
     def _deliver_arrived(self, now: float) -> None:
         arrived, self._arrived = self._arrived, []

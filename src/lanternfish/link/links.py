@@ -1,4 +1,4 @@
-"""A node's table of links, which receives every datagram and finds its link."""
+"""A node's table of links, which receives every datagram and passes it to the right link."""
 
 import itertools
 import math
@@ -20,17 +20,20 @@ from lanternfish.link.uplink import Uplink
 from lanternfish.link.uplink_estimator import MIN_QUEUE, UplinkEstimator
 from lanternfish.wire import Address, sizes
 
-# At either limit an old link without circuits is closed. If there is none, the new link is refused.
+# Limits on incoming links. At either limit, an old link without circuits is closed to make room. If there is
+# no such link, the new link is refused.
 MAX_INCOMING_LINKS = budget.INCOMING_LINKS.entries
-MAX_INCOMING_LINKS_PER_NETBLOCK = 128  # many users may share an address
+# The limit is generous because many users may share one address behind NAT.
+MAX_INCOMING_LINKS_PER_NETBLOCK = 128
 MAX_EVICTION_CANDIDATES = 128
-# Listed relays' standing links are spared up to this part of the table. The rest is for everybody else, such
-# as an authority's colleagues.
+# The standing links of listed outbound-only relays are protected from eviction, up to this fraction of the
+# link table. The rest of the table stays available to other nodes, such as other authorities.
 MAX_PROTECTED_LINKS_FRACTION = 0.75
 
-# The rate limit for repeated HELLOs, over all links that are opening. Beyond it, repeats are not sent.
-HELLO_RETRY_UPLINK_FRACTION = 0.05  # of the uplink
-HELLO_RETRY_BURST = 48  # the repeats for two neighbours that never answer
+# The rate limit on HELLO retransmissions, across all links that are opening. Retransmissions beyond it are
+# skipped.
+HELLO_RETRY_UPLINK_FRACTION = 0.05
+HELLO_RETRY_BURST = 48  # Enough for all the HELLO retransmissions to two neighbours that never answer.
 
 NEIGHBOURS_PINGED_FOR_DELAY = 3
 DELAY_SAMPLE_LIFETIME_S = 0.5
@@ -40,9 +43,10 @@ LOOPBACK_BYTES_PER_S = 1e9
 
 
 class Links:
-    """All of a node's links.
+    """Opens, accepts and evicts all of one node's links.
 
-    Without an `identity` it accepts none. Without a `ceiling` it discovers its uplink's rate.
+    Without an `identity`, the node accepts no incoming links. Without a `ceiling`, the node estimates its
+    uplink's rate by itself.
     """
 
     def __init__(
@@ -54,9 +58,9 @@ class Links:
         testing: bool = False,
         max_outgoing: float = math.inf,
     ) -> None:
-        """Beyond `max_outgoing`, the oldest link without circuits is closed. Those with circuits stay."""
+        """Beyond `max_outgoing` outgoing links, the oldest link that carries no circuits is closed."""
         self.host = host
-        self.testing = testing  # many nodes may share an address
+        self.testing = testing  # On a testing network many nodes share one address, so limits apply per port.
         self.uplink = Uplink(
             host, UplinkEstimator(ceiling, self._ping_other_neighbours), at_relay=identity is not None
         )
@@ -64,19 +68,25 @@ class Links:
         self.message_handlers: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
         self.is_outbound_relay: Callable[[bytes], bool] = lambda key: False
-        self.is_busy: Callable[[], bool] = lambda: False  # while it is, only relays get new links
-        self.on_opened: Callable[[Link, bytes, float], None] = ignore  # told an outgoing link, and its key
+        # A callback that says whether the node is overloaded. While it is, only relays may open new links.
+        self.is_busy: Callable[[], bool] = lambda: False
+        # A callback that receives each outgoing link as it opens, with the neighbour's public key.
+        self.on_opened: Callable[[Link, bytes, float], None] = ignore
         self.is_user = identity is None
         self.behind_nat = self.is_user
-        self.standing: dict[bytes, Link] = {}  # the links that neighbours keep open to us, by their keys
+        # The links that outbound-only relays keep open to this node, by the relay's public key.
+        self.standing: dict[bytes, Link] = {}
         self.by_index: dict[bytes, tuple[SealedLink, Session]] = {}
-        self.dialling: dict[bytes, OutgoingLink] = {}  # by the index of the session to come
+        # The outgoing links that have a handshake in progress, by the index of the future session.
+        self.dialling: dict[bytes, OutgoingLink] = {}
         self.by_token: dict[bytes, OutgoingLink] = {}
-        self.held = 0  # cells waiting for links to open
+        self.held = 0  # The number of cells that are waiting for their links to open.
         self._outgoing: dict[tuple[Address, bytes] | DummyLink, OutgoingLink] = {}
-        self._incoming: dict[SealedLink, None] = {}  # ordered sets
+        # The incoming links, oldest first. Dictionaries serve as ordered sets here.
+        self._incoming: dict[SealedLink, None] = {}
         self._by_netblock: dict[str, dict[SealedLink, None]] = {}
-        self._protected: set[SealedLink] = set()  # the standing links that are not closed to make room
+        # The standing links that are protected from eviction when the link table is full.
+        self._protected: set[SealedLink] = set()
         self._max_outgoing = max_outgoing
         self._hello_retries = TokenBucket(HELLO_RETRY_BURST)
         self._next_cross_check_at = 0.0
@@ -114,9 +124,11 @@ class Links:
             self.host.drops["unknown link"] += 1
 
     def connect(self, address: Address, key: bytes, now: float, *, low_retry: bool = False) -> Link:
-        """Returns the link to that neighbour, which may not be open yet.
+        """Returns the link to a neighbour, starting a handshake if there is none.
 
-        A `low_retry` dialled one retries less.
+        The link may not be open yet.
+
+        With `low_retry`, the link retransmits its handshake and pings less often.
         """
         if self._acceptor and key == self._acceptor.identity.public:
             if not self._loop or self._loop.closed:
@@ -133,21 +145,21 @@ class Links:
         return self._outgoing[address, key]
 
     def expect_calls(self, admits_call: Callable[[bytes, float], bool]) -> None:
-        """Answers the datagrams that pass this test even when the ration of RESETs is used up."""
+        """Answers the reachability calls that `admits_call` accepts, even beyond the RESET rate limit."""
         assert self._acceptor, "only a node that accepts links can be called"
         self._acceptor.admits_call = admits_call
 
     def hang_up(self, address: Address, key: bytes, now: float) -> None:
-        """Closes the link to that neighbour, unless a circuit is using it."""
+        """Closes the link to a neighbour, unless a circuit is using that link."""
         if (link := self._outgoing.get((address, key))) and not link.circuits:
             link.close(now)
 
     def handshake(
         self, address: Address, key: bytes, now: float, done: Callable[[float | None, float], object]
     ) -> None:
-        """Opens the link, or makes a dummy handshake if it exists.
+        """Opens a link to a neighbour, or performs a dummy handshake if the link already exists.
 
-        `done` is told its round trip, or None if it failed.
+        `done` receives the handshake's round-trip time, or None if the handshake failed.
         """
         link: Link
         if (address, key) in self._outgoing:
@@ -159,17 +171,18 @@ class Links:
         if isinstance(link, OutgoingLink):
             link.on_handshake = done
         else:
-            self.host.timer(lambda now: done(0.0, now), now)  # with ourselves
+            # A relay's link to itself needs no handshake, so it is reported as instantaneous.
+            self.host.timer(lambda now: done(0.0, now), now)
 
     def downlink_delay(self, now: float) -> float:
-        """The queueing delay in a user's own downlink, in seconds: what all its links have in common."""
+        """Estimates the queueing delay in a user's own downlink, as the least delay on any of its links."""
         links = [link for link in self._outgoing.values() if link.is_open]
         delay = min(
             (link.meter.inward_s for link in links if now - link.heard_at < DELAY_SAMPLE_LIFETIME_S),
             default=0.0,
         )
-        # The queue may instead be at the one or two relays that we hear from, so we ping another. If the
-        # queue is not ours, that link will show none.
+        # The queue may instead be at the one or two relays that are currently sending to us, so another relay
+        # is pinged. If the queue is not in our own downlink, that relay's link will show no delay.
         quiet = [link for link in links if link.circuits and now - link.heard_at >= DELAY_SAMPLE_LIFETIME_S]
         if quiet and delay > MIN_QUEUE:
             other = max(quiet, key=lambda link: link.heard_at)
@@ -181,11 +194,11 @@ class Links:
         return max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
 
     def heard_since(self, then: float) -> bool:
-        """Whether a cell has come after that time, on any link that we opened and still have."""
+        """Whether any open outgoing link has received a cell since the given time."""
         return any(link.is_open and link.heard_at > then for link in self._outgoing.values())
 
     def messages_waiting(self, address: Address) -> int:
-        """How many messages wait in the uplink for all the incoming links from that address's netblock."""
+        """Counts the messages queued in the uplink for all incoming links from an address's netblock."""
         return sum(
             link.messages_waiting for link in self._by_netblock.get(netblock_of(address, self.testing), ())
         )
@@ -202,7 +215,7 @@ class Links:
         }
 
     def fit(self, now: float) -> None:
-        """Shrinks the tables to the host's `room`. Links that carry circuits stay."""
+        """Closes idle links until the link tables fit the host's memory `room`."""
         self._close_idle(self._incoming, MAX_INCOMING_LINKS * self.host.room, now)
         self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room, now)
         self.uplink.fit()
@@ -249,11 +262,14 @@ class Links:
         link.receive(opened.session, cell, source, now)
 
     def _is_idle(self, link: SealedLink) -> bool:
-        """Whether the link may be closed to make room."""
+        """Whether a link may be closed to make room for another."""
         return not (link.circuits or link.standing or self._protect_from_eviction(link))
 
     def _protect_from_eviction(self, link: SealedLink) -> bool:
-        """Spares a listed relay's standing link, if there is a place for it. Returns whether it is spared."""
+        """Protects a listed relay's standing link from eviction, if the quota allows.
+
+        Returns whether the link is protected.
+        """
         self._protected.discard(link)
         key = link.neighbour_key
         has_place = len(self._protected) < MAX_PROTECTED_LINKS_FRACTION * MAX_INCOMING_LINKS * self.host.room
@@ -262,7 +278,7 @@ class Links:
         return link in self._protected
 
     def _close_idle(self, links: Collection[SealedLink], limit: float, now: float) -> None:
-        """Closes the oldest idle links, until no more than `limit` links are left."""
+        """Closes the oldest idle links until no more than `limit` links remain."""
         idle = filter(self._is_idle, links)
         for link in list(itertools.islice(idle, math.ceil(max(0, len(links) - limit)))):
             link.close(now)
@@ -274,7 +290,8 @@ class Links:
             if self._is_idle(link):
                 link.close(now)
                 return True
-            links[link] = links.pop(link)  # to the back, so that the next search looks at others
+            # A link that is in use moves to the back, so that the next eviction search examines other links.
+            links[link] = links.pop(link)
         return False
 
     def _ping_other_neighbours(self, neighbours: Container[str], now: float) -> bool:

@@ -1,6 +1,7 @@
-"""The end of a link that we opened.
+"""The initiator's end of a link.
 
-It does all the retrying: of the handshake, of new keys, and after the neighbour has reset the link.
+The initiator does all retransmission: of the handshake, of rekeying, and after the neighbour has reset the
+link.
 """
 
 from collections.abc import Callable
@@ -17,32 +18,41 @@ from lanternfish.link.session import Session
 from lanternfish.link.uplink import FlowQueue, Held
 from lanternfish.wire import Address, Malformed
 
-# Copies of the HELLO in each round, and the wait after it.
+# The retransmission schedule for a handshake: the number of HELLO copies in each round, and the seconds to
+# wait after that round.
 HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5, 0.5), (5, 2.0))
-# Later rounds are rate-limited. HELLOs go ahead of every circuit, and when many neighbours die at once their
-# copies would fill the uplink.
+# HELLO retransmissions after this many rounds are rate-limited. HELLOs have priority over every circuit, so
+# if many neighbours died at once, the retransmissions would fill the uplink.
 UNLIMITED_HELLO_ROUNDS = 2
-# For an authority, which everybody dials. Its silence more often means overload than loss, and more copies
-# would add to the overload.
+# The slower handshake schedule for links to an authority, which every node contacts. An authority's silence
+# more often means overload than packet loss, and more retransmissions would add to the overload.
 LOW_RETRY_HELLO_ROUNDS = ((1, 0.5), (1, 1.5), (1, 3.0))
 LOW_RETRY_PING_ROUNDS, LOW_RETRY_PING_ROUND_S = (0, 1, 1), 1.5
 
-# Cells kept while links open. Beyond either limit new ones are dropped.
+# Limits on the cells that are buffered while their links open. Beyond either limit, new cells are dropped.
 MAX_HELD_CELLS_PER_LINK = 256
 MAX_HELD_CELLS = budget.HELD_CELLS.entries
 
 INITIAL_RTT_S = 0.3
-IDLE_TIMEOUT_S = 300  # an open link saves the next circuit a round trip, and costs nothing on the wire
-KEEPALIVE_INTERVAL_S = 25  # a NAT may forget a mapping after 30 s
-# A user opens its links in a burst, which queues in a slow modem, and the delay meter would take that delay
-# for its baseline. So a quiet link pings again after these times. A lower delay counts once it is seen twice.
+# An unused link stays open for this long, because it saves the next circuit a round trip and costs no
+# traffic.
+IDLE_TIMEOUT_S = 300
+# Keepalives are sent this often, because a NAT may forget a mapping after 30 seconds.
+KEEPALIVE_INTERVAL_S = 25
+# A new link that is quiet sends extra pings at these times, to calibrate its baseline delay. A user opens its
+# links in a burst that queues in a slow modem, and the delay meter would otherwise take that queueing delay
+# for the baseline. A lower baseline is accepted once it has been seen twice.
 CALIBRATION_PING_DELAYS_S = 0.8, 1.6, 2.4, 4.0
 REKEY_AFTER_S = 600
 REKEY_RETRY_AFTER_S = 4
-DUMMY_LINK_LINGER_S = 1.0  # to absorb further copies of the REPLY, which would each get a RESET
+# A dummy link is kept this long after its handshake, so that duplicate replies are absorbed instead of each
+# triggering a RESET.
+DUMMY_LINK_LINGER_S = 1.0
 
 
 class OutgoingLinkTable(LinkTable, Protocol):
+    """The parts of a node's link table that an outgoing link uses."""
+
     by_token: dict[bytes, "OutgoingLink"]
     dialling: dict[bytes, "OutgoingLink"]
     held: int
@@ -56,6 +66,8 @@ class OutgoingLinkTable(LinkTable, Protocol):
 
 
 class OutgoingLink(SealedLink):
+    """A link that this node opened to a relay or an authority."""
+
     __slots__ = (
         "_cookie",
         "_creating_since",
@@ -79,13 +91,14 @@ class OutgoingLink(SealedLink):
     ) -> None:
         super().__init__(table, address, True, now)
         self.key = key
-        # Told the first handshake's round trip, or None if it failed.
+        # A callback that receives the first handshake's round-trip time, or None if the handshake failed.
         self.on_handshake: Callable[[float | None, float], object] = ignore
         self._first_answer_after: float | None = None
         self.rtt = INITIAL_RTT_S
         self._outgoing_table = table
         self._initiator: Initiator | None = None
-        self._index = self._token = self._cookie = b""  # `_index` is for the session to come
+        # `_index` is the local index of the session that the handshake in progress will create.
+        self._index = self._token = self._cookie = b""
         self._held: list[tuple[FlowQueue, Held | None]] = []
         self._unanswered_creates: set[int] = set()
         self._creating_since = now
@@ -105,10 +118,11 @@ class OutgoingLink(SealedLink):
         return LOW_RETRY_HELLO_ROUNDS if self._low_retry else HELLO_ROUNDS
 
     def answered(self, datagram: bytes, now: float) -> None:
-        """Handles a datagram that may be a REPLY or a COOKIE."""
+        """Handles a datagram that may be the REPLY or the COOKIE for this link's handshake."""
         assert self._initiator
         if self.is_open:
-            return  # the index is for new keys, whose handshake travels inside the link
+            # The datagram's index belongs to a rekey, whose reply is accepted only inside the encrypted link.
+            return
         if cookie := handshake.read_cookie(self._initiator.message, datagram):
             self._note_answer(now)
             if cookie != self._cookie:
@@ -116,9 +130,9 @@ class OutgoingLink(SealedLink):
                 self._send_hello(self._hello_rounds[0][0] * first, now)
         elif self._finish(datagram[INDEX_SIZE : INDEX_SIZE + handshake.NOISE_REPLY_SIZE], now):
             if not isinstance(self, DummyLink):
-                self._outgoing_table.on_opened(
-                    self, self.key, now
-                )  # first, so that its cells lead any CREATE
+                # The callback runs before buffered cells are released, so that any IDENTITY message precedes
+                # the first CREATE.
+                self._outgoing_table.on_opened(self, self.key, now)
             self._report_handshake(self._first_answer_after, now)
             self._opened(now)
 
@@ -133,19 +147,22 @@ class OutgoingLink(SealedLink):
 
     def renew(self, now: float) -> None:
         if self.is_open and now > self._sent_at + IDLE_TIMEOUT_S / 10:
-            self.ping(now)  # a cell, so that the neighbour keeps its end too
+            self.ping(now)  # The ping also resets the idle timeout at the neighbour's end.
 
     def reset(self, now: float) -> None:
-        """Handles a RESET: the neighbour has restarted or dropped the link, and its circuits are gone.
+        """Handles a RESET, which means that the neighbour has restarted or dropped the link and its circuits.
 
-        Circuits that were only being built lose nothing but a CREATE, which their originators will repeat.
+        A circuit that was still being built has lost only a CREATE, which its originator will retransmit. The
+        link is reopened for such circuits.
         """
         building = self._unanswered_creates if self.heard_at <= self._creating_since else set()
         if building.isdisjoint(self.circuits):
             self._end(now)
             return
         self._suspend()
-        self.meter = DelayMeter(self._host.random)  # the neighbour's next link will have another clock
+        # The delay meter starts again, because the neighbour's end of the new link will use a different clock
+        # offset.
+        self.meter = DelayMeter(self._host.random)
         self._hello_round = 0
         self._timer.set(now)
         self._lose([circuit_id for circuit_id in self.circuits if circuit_id not in building], now)
@@ -178,7 +195,8 @@ class OutgoingLink(SealedLink):
             elif self.circuits:
                 self.ping(now)
             else:
-                # A PONG gets no answer, so it costs half as much. A neighbour without the link sends a RESET.
+                # The keepalive is a PONG, which is not answered and so costs half as much as a PING. A
+                # neighbour that has lost the link still answers with a RESET.
                 self._control.push(Kind.PONG, b"", now)
 
     def _dial(self, now: float) -> None:
@@ -192,7 +210,9 @@ class OutgoingLink(SealedLink):
         copies, wait = self._hello_rounds[self._hello_round]
         self._hello_round += 1
         if self._low_retry and self._cookie:
-            copies = 0  # an authority that is silent after a COOKIE is too busy for us
+            # An authority that sends a cookie and then stays silent is overloaded, so the HELLO is not
+            # retransmitted.
+            copies = 0
         elif self._hello_round > UNLIMITED_HELLO_ROUNDS:
             copies = sum(self._outgoing_table.may_retry_hello(now) for _ in range(copies))
         self._send_hello(copies, now)
@@ -241,7 +261,8 @@ class OutgoingLink(SealedLink):
                 flow_queue.push(kind, body, now, circuit_id)
             else:
                 flow_queue.wake(now)
-        # The neighbour has no link until a cell arrives, and our delay meter no baseline until one returns.
+        # A ping is sent at once, because the neighbour does not create its end of the link until a cell
+        # arrives, and the delay meter needs an answer for its baseline.
         self.ping(now)
         for delay in (
             CALIBRATION_PING_DELAYS_S if self._outgoing_table.is_user and not self._low_retry else ()
@@ -249,7 +270,10 @@ class OutgoingLink(SealedLink):
             self._host.timer(self._calibrate, now + delay)
 
     def _note_answer(self, now: float) -> None:
-        """A COOKIE ends the round trip too. Anybody can make a relay send them, and so double a handshake."""
+        """Records the handshake's round-trip time at the first answer, even if that answer is a COOKIE.
+
+        Otherwise an attacker could double the measured time by loading a relay until it demands cookies.
+        """
         if self._first_answer_after is None:
             self._first_answer_after = now - self._keyed_at
 
@@ -267,7 +291,7 @@ class OutgoingLink(SealedLink):
         return held
 
     def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
-        """Does nothing: relays do not change address, and we are the first to use new keys."""
+        """Does nothing, because relays keep their addresses, and the initiator uses new keys first."""
 
     def _on_control(self, kind: int, body: bytes, now: float) -> None:
         if kind == Kind.CHALLENGE:
@@ -297,7 +321,10 @@ class OutgoingLink(SealedLink):
 
 
 class DummyLink(OutgoingLink):
-    """A handshake that opens no link. We send nothing under its keys, so the neighbour soon forgets it."""
+    """A handshake that is performed only to take the same time as a real one, and that opens no link.
+
+    No cell is sent with its keys, so the neighbour soon forgets it.
+    """
 
     __slots__ = ()
 

@@ -1,10 +1,10 @@
-"""Tells a path that is too narrow for cells from one that carries no UDP at all.
+"""Distinguishes a path whose MTU is too small for cells from a path that blocks UDP entirely.
 
     PROBE    nonce | mac         answered by the nonce alone
 
-It is the only datagram that is shorter than a cell, and only `doctor` sends it. Each goes with a cell of
-noise, which is answered by a RESET. A responder applies one rate limit to both answers, so being busy does
-not make its path look narrow.
+A PROBE is the only datagram that is shorter than a cell, and only the `doctor` command sends it. Each PROBE
+is sent together with a full-size cell of random bytes, which is answered by a RESET. The responder applies
+one rate limit to both answers, so a busy responder is not mistaken for a small MTU.
 """
 
 from collections.abc import Sequence
@@ -16,7 +16,9 @@ from lanternfish.wire import Address
 
 NONCE_SIZE = 24
 PROBE_INTERVAL_S = 0.25
-ANSWERS_TO_PROVE_SMALL_MTU = 8  # to PROBEs. At 5% loss, as many cells go unanswered once in 100 million times
+# The path's MTU is judged too small once this many short probes are answered and no full-size cell is. At 5%
+# loss, that happens by chance once in 100 million times.
+ANSWERS_TO_PROVE_SMALL_MTU = 8
 
 
 def question(responder: bytes, nonce: bytes) -> bytes:
@@ -28,7 +30,7 @@ def answer(responder: bytes, datagram: bytes) -> bytes | None:
 
 
 class PathProbe:
-    """After `start`, probes the responders, given by address and key, until it has a verdict."""
+    """Tests whether full-size cells can reach the given nodes, by sending short and full-size probes."""
 
     def __init__(self, host: Host, responders: Sequence[tuple[Address, bytes]]) -> None:
         self._host = host

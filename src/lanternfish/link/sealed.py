@@ -1,7 +1,8 @@
-"""What both ends of a link over the network do: seal and open cells, time them, and notice silence.
+"""The code shared by both ends of an encrypted link: encryption, delay reports and failure detection.
 
-Any cell from the neighbour shows that it is alive, and circuits carry cells both ways, so a link in use needs
-no keepalives. It pings only when its own cells have gone unanswered for longer than is usual for it.
+Any cell from the neighbour shows that the neighbour is alive, and circuits carry cells in both directions, so
+a busy link needs no keepalives. A link sends pings only when its own cells have gone unanswered for unusually
+long.
 """
 
 import math
@@ -29,33 +30,42 @@ from lanternfish.link.uplink_estimator import DEEP_QUEUE, HEAVY_LOSS, DelaySampl
 from lanternfish.wire import Address
 from lanternfish.wire.sizes import BODY
 
-# How long cells may go unanswered before a ping. A false alarm doubles it, and steady traffic from the
-# neighbour halves it.
+# The range of the time for which cells may go unanswered before the link sends a ping. A false alarm doubles
+# that time, and steady traffic from the neighbour halves it.
 MIN_PING_TIMEOUT_S = 0.5
 MAX_PING_TIMEOUT_S = 32.0
+# A neighbour that has sent this many cells since the last false alarm counts as sending steadily.
 STEADY_TRAFFIC_CELLS = 128
 
-# Pings in each round before the link is given up. Loss comes in runs of packets, so it takes many: with
-# runs averaging three, 24 in a row are lost once in 10,000 runs.
+# The number of pings in each round before a silent link is declared dead. Many are needed because loss comes
+# in bursts: with a mean burst of three packets, one burst in 10,000 loses 24 in a row.
 PING_ROUNDS = (1, 2, 2, 3, 3, 4, 4, 5)
 PING_ROUND_S = 0.25
 
-# The weight of a link's own cells. Among thousands of flow queues, an equal weight would not carry pings and
-# their answers in time.
+# The fair-queueing weight of a link's control cells. With an ordinary weight, pings and their answers would
+# be too late when thousands of flows are queued.
 CONTROL_QUEUE_WEIGHT = 16
-PONGS_PER_S = 12  # so that a neighbour gains little by that weight
+# Answers to pings are rate-limited, so that a neighbour cannot exploit their high priority in the uplink.
+PONGS_PER_S = 12
 
-# After this many cells and this long without hearing anything, we ping to get a delay report.
+# A link that has sent this many cells and heard nothing for this long sends a ping, to get a delay report.
 PING_AFTER_UNANSWERED_CELLS = 64
 PING_AFTER_SILENCE_S = 0.1
 
-HOUSEKEEPING_INTERVAL_S = 0.02  # also the least time between stamps, which keeps their tags apart
-MAX_TIMESTAMP_INTERVAL_S = 0.1  # shorter if the uplink estimator wants more reports
+# A link does its periodic work at most this often. This is also the least time between timestamps, which
+# keeps their tags distinct.
+HOUSEKEEPING_INTERVAL_S = 0.02
+# A busy link timestamps a cell at least this often, and more often if the uplink estimator needs more delay
+# reports.
+MAX_TIMESTAMP_INTERVAL_S = 0.1
+# The round-trip estimate may rise by this factor and this amount with each sample, so that it can follow a
+# change to a longer route.
 RTT_GROWTH_FACTOR, RTT_GROWTH_S = (
     1.01,
     1e-4,
-)  # the estimate rises by this at each echo, to follow a longer route
-OLD_SESSION_GRACE_S = 10  # cells under the previous keys may still be on their way
+)
+# The old keys are kept for this long after a rekey, because cells encrypted with them may still be in flight.
+OLD_SESSION_GRACE_S = 10
 
 _read_header, _write_header = HEADER.unpack_from, HEADER.pack
 _BODY_AT = HEADER.size
@@ -65,7 +75,7 @@ _CREATED = Kind.CREATED << KIND_SHIFT
 
 
 class LinkTable(LinkDispatcher, Protocol):
-    """What a sealed link needs of the node's table of links."""
+    """The parts of a node's link table that an encrypted link uses."""
 
     uplink: Uplink
     by_index: dict[bytes, tuple["SealedLink", Session]]
@@ -75,6 +85,8 @@ class LinkTable(LinkDispatcher, Protocol):
 
 
 class SealedLink(Link):
+    """A link over the network, which encrypts its cells, measures delay and loss, and detects a dead peer."""
+
     __slots__ = (
         "_control",
         "_heard",
@@ -102,34 +114,38 @@ class SealedLink(Link):
         "netblock",
     )
 
-    _session: Session  # set only while the link is open
+    # The session whose keys encrypt outgoing cells. The attribute exists only while the link is open.
+    _session: Session
 
     def __init__(self, table: LinkTable, address: Address, outgoing: bool, now: float) -> None:
         super().__init__(table, table.uplink, address, outgoing, now)
         self.netblock = netblock_of(address, table.testing)
         self._table = table
-        self._sessions: list[Session] = []  # the one in use, and at most one other
+        # The sessions whose cells are accepted: the current one, and at most one other during a rekey.
+        self._sessions: list[Session] = []
         self._control = self.flow_queue(0)
         self._control.weight, self._control.head_start = CONTROL_QUEUE_WEIGHT, CREDIT
         self._pongs = TokenBucket(sum(PING_ROUNDS))
         self.meter = DelayMeter(self._host.random)
         self._their_report = 0
         self._housekeeping_at = self._stamped_at = self._pinged_at = -math.inf
-        self._sent_at = now  # give or take HOUSEKEEPING_INTERVAL_S
-        self._unanswered = 0  # cells sent since one was heard
+        self._sent_at = now  # The time at which a cell was last sent, accurate to `HOUSEKEEPING_INTERVAL_S`.
+        self._unanswered = 0  # The number of cells sent since the last cell was received.
         self._unanswered_since = now
-        self._heard = self._heard_at_false_alarm = 0  # cells received: in all, and by the last false alarm
+        # The number of cells received in total, and that total at the last false alarm of a dead neighbour.
+        self._heard = self._heard_at_false_alarm = 0
         self._losses = LossMeter()
         self._ping_timeout = MIN_PING_TIMEOUT_S
         self._ping_rounds: tuple[int, ...] = PING_ROUNDS
         self._round_time = PING_ROUND_S
-        self._round = 0  # of pings; zero unless we suspect that the neighbour is gone
+        # The current round of liveness pings, or zero if the neighbour is not suspected to be dead.
+        self._round = 0
         self._suspected_dead_at = now
         self._liveness_timer = self._host.timer(self._check_liveness)
         self._retire = self._host.timer(self._retire_old_session)
 
     def receive(self, session: Session, cell: bytes, source: Address, now: float) -> None:
-        """Handles a cell that `session` has decrypted."""
+        """Handles a received cell that `session` has decrypted."""
         self.heard_at = now
         self._unanswered = 0
         self._heard += 1
@@ -165,7 +181,7 @@ class SealedLink(Link):
         self._host.outbox.append((self._seal(head, body), self.address))
 
     def ping(self, now: float) -> None:
-        """Asks for a delay report, unless one was asked for just now."""
+        """Sends a ping to obtain a delay report, unless one was sent very recently."""
         if now - self._pinged_at >= PING_AFTER_SILENCE_S:
             self._pinged_at = now
             self._host.timer(lambda now: self._control.push(Kind.PING, b"", now), now)
@@ -177,13 +193,16 @@ class SealedLink(Link):
 
     @abstractmethod
     def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
-        """Called for an authentic cell from another address, or under other keys, than those we send with."""
+        """Handles an authentic cell whose source address or session differs from the one used for sending."""
 
     @abstractmethod
     def _on_control(self, kind: int, body: bytes, now: float) -> None: ...
 
     def _creating(self, circuit_id: int, now: float) -> None:
-        """Called as a CREATE leaves. Its originator is waiting, so a dead link must be noticed quickly."""
+        """Shortens the ping timeout when a CREATE is sent.
+
+        A user is waiting for that circuit, so a dead link must be detected quickly.
+        """
         self._ping_timeout = MIN_PING_TIMEOUT_S
 
     def _answer_ping(self, now: float) -> None:
@@ -197,7 +216,10 @@ class SealedLink(Link):
         )
 
     def _do_housekeeping(self, head: int, now: float) -> int:
-        """Does the work that need not be done for every cell. Returns the flags for the cell's head."""
+        """Does the periodic work that is too costly for every cell.
+
+        Returns flags to set in the cell's head.
+        """
         self._sent_at = now
         if head < _CREATED:
             self._creating(head & CIRCUIT_MASK, now)
@@ -228,7 +250,8 @@ class SealedLink(Link):
             self._losses.count(self._session.opener.number, self._heard)
         if echo := self.meter.read(report, stamped, now):
             sent_at, sent_cells, queued_s = echo
-            # An echo waits for a cell to carry it, so it gives only an upper bound on the round trip.
+            # The echoed timestamp had to wait for a cell to carry it, so the sample is only an upper bound on
+            # the round-trip time.
             self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH_FACTOR + RTT_GROWTH_S)
             if queued_s is not None:
                 queued_s = max(0.0, queued_s - LAGS_IN_A_DELAY * self._host.lag)
@@ -260,9 +283,8 @@ class SealedLink(Link):
     def _silence_deadline(self) -> float:
         if not (self.circuits or self.outgoing):
             return math.inf
-        if (
-            self._heard - self._heard_at_false_alarm >= STEADY_TRAFFIC_CELLS
-        ):  # it has sent steadily, so even a short silence is suspect
+        # The neighbour has been sending steadily, so even a short silence is suspicious.
+        if self._heard - self._heard_at_false_alarm >= STEADY_TRAFFIC_CELLS:
             self._ping_timeout = max(self._ping_timeout / 2, MIN_PING_TIMEOUT_S)
             return self.heard_at + self._ping_timeout + self.rtt
         return self._unanswered_since + self._ping_timeout + self.rtt if self._unanswered else math.inf
@@ -281,13 +303,14 @@ class SealedLink(Link):
             self._retire.set(now + OLD_SESSION_GRACE_S)
 
     def _free_idle_memory(self) -> None:
-        """Frees memory that the link needed when it was busier."""
-        self.circuits = dict(self.circuits)  # a dict does not shrink when its entries are deleted
+        """Frees the memory that the link needed when it was busier."""
+        # The dictionary is copied because Python does not shrink one when its entries are deleted.
+        self.circuits = dict(self.circuits)
         if self.is_open and not self.circuits:
             self._session.rest()
 
     def _retire_old_session(self, now: float = 0) -> None:
-        """Forgets every session but the one in use."""
+        """Discards the keys of every session except the current one."""
         self._retire.cancel()
         for session in list(self._sessions):
             if not self.is_open or session is not self._session:
@@ -296,7 +319,8 @@ class SealedLink(Link):
 
     def _suspend(self) -> None:
         if self.is_open:
-            del self._session  # cancelled timers keep a dead link in memory for a while, but not its keys
+            # The keys are deleted now, because cancelled timers keep a dead link in memory for a while.
+            del self._session
         self.is_open = False
         self._round = self._unanswered = 0
         self._liveness_timer.cancel()
@@ -308,7 +332,8 @@ class SealedLink(Link):
             self._suspend()
             self._table.remove(self)
             self._lose_all_soon(now)
-            # Reference cycles would keep the link until a full garbage collection, which stops every circuit.
+            # The link's reference cycles are broken here. Otherwise only a full garbage collection could free
+            # the link, and that pauses every circuit.
             self._liveness_timer.close()
             self._retire.close()
             self._control.forget_link()

@@ -1,13 +1,16 @@
-"""The keys and indices that one handshake leaves. A link goes through many sessions."""
+"""The keys and indexes that one handshake produces. A link starts a new session each time it rekeys."""
 
 from lanternfish.crypto import Keys, Opener, Sealer
 
 
 class Session:
+    """The encryption state of a link between two rekeys, with the indexes that identify its cells."""
+
     __slots__ = ("index", "opener", "sealer", "their_index")
 
     def __init__(self, keys: Keys, index: bytes, their_index: bytes) -> None:
-        self.index = index  # starts the cells that we receive
+        # The local session index, which is the first field of every cell that this node receives.
+        self.index = index
         self.their_index = their_index
         self.sealer = Sealer(keys.send)
         self.opener = Opener(keys.receive)
