@@ -1,6 +1,6 @@
-"""A relay's part in circuits: admitting them, forwarding their cells, and ending them.
+"""A relay's part in circuits: admitting them, forwarding their cells, and closing them.
 
-A relay never retransmits, acknowledges or reorders. Its queues belong to `link`.
+A relay never retransmits, acknowledges or reorders cells. Its queues are in the `link` package.
 """
 
 from lanternfish.relay.circuit_table import DRAIN_TIME_S, CircuitTable

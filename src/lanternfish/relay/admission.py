@@ -1,11 +1,12 @@
-"""Which new circuits a relay takes on, so that its uplink, processor and memory suffice for those it has.
+"""Admission control: a relay accepts a new circuit only if its uplink, processor and memory have room.
 
-A circuit that comes from another relay has been admitted there, and refusing it would waste that work. So a
-busy relay turns away its own users first, and finishes what the network has begun.
+A circuit that arrives from another relay has already been admitted there, and refusing it would waste that
+work. A busy relay therefore refuses its own users first, and completes the circuits that other relays have
+begun.
 
-Limits apply to each source, which is a listed relay or a user's netblock. When the table is full, the source
-that holds most gives way, so that a few addresses cannot lock everyone else out. Relays are told apart for
-that only if one holds a large part of the table.
+Limits apply to each source, which is a listed relay or a user's netblock. When the circuit table is full, the
+source with the most circuits loses one, so that a few addresses cannot lock everybody else out. A relay is
+singled out for this only if it holds a large fraction of the table.
 """
 
 import math
@@ -18,27 +19,36 @@ from lanternfish.link.acceptor import netblock_of
 from lanternfish.relay.hop import Hop
 from lanternfish.wire import Address
 
-MAX_HOPS = budget.HOPS.entries  # lab/benchmarks/circuit_flood.py measures what they weigh
-MAX_CPU_LOAD = 0.9  # beyond this, cells would wait for the processor, where nothing is fair
+# The most circuits that one relay carries. lab/benchmarks/circuit_flood.py measures the memory that they use.
+MAX_HOPS = budget.HOPS.entries
+# New circuits are refused above this processor load, because cells would then queue for the processor, where
+# there is no fair scheduling.
+MAX_CPU_LOAD = 0.9
 
-# A source is forgotten once it has no hops and its whole burst of handshakes is available again. Beyond this
-# many sources, new ones are refused.
+# A source of circuits is forgotten once it has no circuits and its handshake allowance has fully refilled.
+# When this many sources are tracked, new sources are refused.
 MAX_SOURCES = 2 * MAX_HOPS
 
 
 @dataclass(frozen=True, slots=True)
 class SourceLimits:
+    """The limits on circuits and handshakes for one kind of source: a user or another relay."""
+
     hops: int
-    handshakes_per_second: float  # each costs about a quarter of a millisecond
+    # The highest rate of circuit handshakes from one source. Each takes about 0.25 ms of processor time.
+    handshakes_per_second: float
     handshake_burst: float
-    # A handshake costs the uplink three to six cells, which go ahead of bulk traffic. So all active sources
-    # of one kind together get this many handshakes for each cell that the uplink can send.
+    # All active sources of one kind together may make this many handshakes per cell of uplink capacity. The
+    # limit exists because a handshake costs three to six cells, which have priority over bulk traffic.
     handshakes_per_cell: float = 0.02
-    min_fair_rate: float = 1.2  # cells a second. Below this fair rate the relay refuses
-    max_sharing_sources: float = math.inf  # into which the active sources divide their handshakes
+    # New circuits are refused when one more bulk circuit would get fewer cells per second than this.
+    min_fair_rate: float = 1.2
+    # The handshake allowance is divided among at most this many active sources.
+    max_sharing_sources: float = math.inf
 
 
-# A download uses up to 64 circuits, and a public seeder has one for each circuit of each downloader.
+# A user may hold many circuits, because one download uses up to 64, and a public seeder has one for each
+# circuit of each downloader.
 USER_LIMITS = SourceLimits(hops=1024, handshakes_per_second=40, handshake_burst=256)
 RELAY_LIMITS = SourceLimits(
     hops=MAX_HOPS,
@@ -49,31 +59,37 @@ RELAY_LIMITS = SourceLimits(
     max_sharing_sources=4,
 )
 
-# Anybody can send a circuit through any relay, and see whether we refuse it. If a relay's part were small, a
-# refusal would show who else had just come that way, and so give away a hidden seeder's guards. So the parts
-# stay large, and one more limit refuses all relays alike. It leaves room beside one relay that floods.
+# One further handshake limit applies to all other relays together, and leaves room for honest relays beside
+# one that floods. Anybody can send a circuit through any relay and see whether it is refused here. If each
+# relay had only a small allowance of its own, a refusal would show that another user had just come through
+# that relay, which would reveal a hidden seeder's guards.
 ALL_RELAYS_HANDSHAKES_PER_CELL = 0.09
 ALL_RELAYS_HANDSHAKE_BURST = 500
 
-# For the same reason, a full table treats all relays alike, unless one holds more than this part of it.
-# Otherwise a stranger could fill a seeder's middle, and see through which guard it was refused.
+# A full circuit table treats all other relays alike, unless one relay holds more than this fraction of the
+# table. Otherwise an attacker could fill the table of a seeder's middle relay, and identify the seeder's
+# guard by which circuits are refused.
 DOMINANT_RELAY_TABLE_FRACTION = 1 / 4
-GUARANTEED_HOPS_PER_USER = 64  # a user with fewer hops gets a place even in a table that relays have filled
+# A user with fewer circuits than this is admitted even when other relays have filled the circuit table.
+GUARANTEED_HOPS_PER_USER = 64
 
 MIN_UPLINK_CELLS_PER_S = (
-    500.0  # cells a second. A slower relay allows as many handshakes as one of this speed
+    500.0  # A relay with a slower uplink than this still allows as many handshakes as a relay of this speed.
 )
 
-# A source that has used this many seconds of its rate counts as active at once. Otherwise a flood would go
-# unchecked until the next sweep.
+# A source that has used this many seconds' worth of its handshake allowance immediately counts as active.
+# Otherwise a flood would not be limited until the next sweep.
 ACTIVE_SOURCE_THRESHOLD_S = 0.5
 
-# Acting on a repeated CREATE costs the uplink as much as a handshake. All sources share one limit on repeats.
+# The rate limit on retransmitted CREATE cells, which all sources share. Answering a retransmission uses as
+# much of the uplink as a handshake.
 CREATE_REPEATS_PER_CELL = 0.12
 CREATE_REPEAT_BURST_S = 2.0
 
 
 class Refusal(Enum):
+    """The reason why a relay refused a new circuit. The values appear in the relay's status and metrics."""
+
     LEAVING = "leaving"
     UPLINK = "uplink crowded"
     PROCESSOR = "processor busy"
@@ -83,17 +99,21 @@ class Refusal(Enum):
     RELAYS_RATE = "too fast from all relays"
 
 
-Hops = dict[Hop, None]  # oldest first
+Hops = dict[Hop, None]  # An ordered set of a relay's circuits, oldest first.
 
 
 @dataclass(slots=True, repr=False, eq=False)
 class CircuitSource:
+    """A neighbour that creates circuits at this relay: another relay, or the users in one netblock."""
+
     limits: SourceLimits
-    refilled_at: float  # when its whole burst of handshakes is available again
+    refilled_at: float  # The time at which this source's handshake allowance will be full again.
     hops: Hops = field(default_factory=dict)
 
 
 class Admission:
+    """Decides whether a relay accepts each new circuit, and which circuit to evict when the table is full."""
+
     def __init__(self, host: Host, links: Links) -> None:
         self.hops: dict[Hop, CircuitSource] = {}
         self.leaving = False
@@ -102,14 +122,16 @@ class Admission:
         self._sources: dict[Address | bytes | str, CircuitSource] = {}
         self._repeats_refilled_at = -math.inf
         self._from_relays = TokenBucket(ALL_RELAYS_HANDSHAKE_BURST)
-        # The active sources of each kind: those that had lately made handshakes at the last sweep, or have
+        # The active sources of each kind: those that had made recent handshakes at the last sweep, or have
         # made many since.
         self._active_sources: dict[SourceLimits, set[CircuitSource]] = {
             USER_LIMITS: set(),
             RELAY_LIMITS: set(),
         }
-        self._relayed: Hops = {}  # from all relays
-        # The source of each kind that holds most: exact after a sweep, and kept up as sources grow.
+        # The circuits that came from other relays, as opposed to directly from users.
+        self._relayed: Hops = {}
+        # The user and the relay that hold the most circuits. This is exact after a sweep, and is updated
+        # between sweeps only when a source grows.
         self._largest = {kind: CircuitSource(kind, 0) for kind in (USER_LIMITS, RELAY_LIMITS)}
 
     @property
@@ -154,7 +176,8 @@ class Admission:
 
     def add(self, hop: Hop, source: CircuitSource, now: float) -> None:
         if self._is_full and (candidates := self._eviction_candidates(source)):
-            # We evict the newest, so that a flood through an honest relay does not push out its users.
+            # The newest circuit is evicted, so that a flood sent through an honest relay does not displace
+            # that relay's established users.
             next(reversed(candidates)).destroy(now)
             self._host.drops["circuit evicted"] += 1
         self.hops[hop] = source
@@ -169,7 +192,10 @@ class Admission:
         self._relayed.pop(hop, None)
 
     def fit(self, now: float) -> None:
-        """Shrinks the table to the host's `room`. The sources that hold most lose their newest hops first."""
+        """Evicts circuits until the table fits the host's memory `room`.
+
+        The sources with the most circuits lose their newest circuits first.
+        """
         ranked = [entry for source in self._sources.values() for entry in enumerate(source.hops)]
         ranked.sort(key=lambda entry: entry[0])
         while len(self.hops) > MAX_HOPS * self._host.room:
@@ -179,7 +205,8 @@ class Admission:
     def sweep(self, now: float) -> None:
         self._sources = {key: s for key, s in self._sources.items() if s.hops or s.refilled_at > now}
         for source in self._sources.values():
-            source.hops = dict(source.hops)  # a dict does not shrink when its entries are deleted
+            # The dictionary is copied because Python does not shrink one when its entries are deleted.
+            source.hops = dict(source.hops)
         active = [source for source in self._sources.values() if source.refilled_at > now]
         self._active_sources = {
             kind: {each for each in active if each.limits is kind} for kind in (USER_LIMITS, RELAY_LIMITS)
@@ -194,7 +221,10 @@ class Admission:
         return max(MIN_UPLINK_CELLS_PER_S, self._links.uplink.rate / WIRE_BYTES)
 
     def _eviction_candidates(self, source: CircuitSource) -> Hops | None:
-        """The hops of which the newest must end, if a full table is to take one more from this source."""
+        """Returns the circuits whose newest must be evicted for a full table to admit one more from `source`.
+
+        Returns None if the new circuit should be refused instead.
+        """
         held, size = len(source.hops), len(self.hops)
         relay, user = self._largest[RELAY_LIMITS].hops, self._largest[USER_LIMITS].hops
         if len(relay) > max(DOMINANT_RELAY_TABLE_FRACTION * size, 2 * held + 1):

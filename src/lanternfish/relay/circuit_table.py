@@ -1,4 +1,4 @@
-"""A relay's table of circuits: it turns CREATEs into hops, and ends those that are abandoned."""
+"""A relay's circuit table, which creates a hop for each CREATE cell and removes abandoned circuits."""
 
 import math
 from collections import Counter
@@ -26,12 +26,15 @@ from lanternfish.wire import Address, Malformed
 
 SWEEP_INTERVAL_S = 3.0
 
-# A leaving relay closes its circuits a few at a time, so that each user replaces one while the others work.
+# A relay that is shutting down closes its circuits gradually over this time, so that each user can replace
+# one circuit while the others still work.
 DRAIN_TIME_S = 20.0
 DRAIN_STEP_S = 0.25
 
 
 class CircuitTable:
+    """Holds all the circuits through one relay, and handles the cells that belong to no known circuit."""
+
     def __init__(
         self,
         host: Host,
@@ -51,7 +54,9 @@ class CircuitTable:
         self._next_hops = NextHops(links)
         self._delay_line = DelayLine(host)
         self._unknown_circuits = UnknownCircuits(links)
-        self._refusals = UnknownCircuits(links)  # limited apart, as they make users ask less
+        # BUSY answers have their own rate limit, because they make users reduce their load and must not be
+        # crowded out.
+        self._refusals = UnknownCircuits(links)
         self._admitted = 0
         self._refused: Counter[str] = Counter()
         self._sweeper = host.timer(self._sweep)
@@ -64,7 +69,7 @@ class CircuitTable:
         return len(self._admission.hops)
 
     def drain(self, now: float) -> None:
-        """Takes no new circuits, and ends the others within `DRAIN_TIME_S`."""
+        """Stops admitting circuits, and closes the existing circuits within `DRAIN_TIME_S`."""
         if not self._admission.leaving:
             self._admission.leaving = True
             self._drained_by = now + DRAIN_TIME_S
@@ -89,10 +94,11 @@ class CircuitTable:
         return self._admission.allows_repeat(now)
 
     def answers_unknown_circuits(self, link: Link) -> bool:
-        """Whether a cell for a forgotten circuit gets a DESTROY on this link. A user's never does.
+        """Whether a cell for an unknown circuit is answered with DESTROY. On a user's link it never is.
 
-        A peer can make a user's cells arrive at its guard as strays. If they spent the guard's ration of
-        answers, the peer could count what was left of each candidate's.
+        A peer can cause a user to send cells on a circuit that the user's guard has already closed. If those
+        cells used up the guard's rate limit on answers, the peer could find the guard by measuring each
+        candidate's remaining allowance.
         """
         return self.links.is_relay(link.address)
 
@@ -140,9 +146,10 @@ class CircuitTable:
             last.serve(service, proposed.inner[1:], now)
 
     def _open(self, create: bytes) -> Proposed | None:
-        """Tries each onion key.
+        """Decrypts a CREATE cell by trying each of the relay's onion keys.
 
-        A CREATE names none, or the hop before could tell the age of the user's list.
+        A CREATE does not say which key it uses, because that would show the previous hop how old the user's
+        consensus is.
         """
         for key in self._onion_keys:
             with suppress(Malformed):
@@ -150,7 +157,11 @@ class CircuitTable:
         return None
 
     def _extend(self, transit: ForwardingHop, relay_id: bytes, user: Address | None, now: float) -> None:
-        """Extends to a listed relay. Its address comes from the list, so no user can aim us at another."""
+        """Extends a circuit to a listed relay.
+
+        The address comes from the consensus, so a user cannot direct this relay's traffic at an arbitrary
+        host.
+        """
         listed = self._directory_client.current
         relay = listed.find(relay_id) if listed is not None else None
         if relay is None:
@@ -158,7 +169,9 @@ class CircuitTable:
         elif not relay.outbound_only:
             transit.extend(*self._next_hops.reach(relay, user, now), now)
         elif user and (link := self.links.standing.get(relay.key)):
-            transit.extend(link, Handshake(now, link.rtt), now)  # this link is open whoever uses it
+            # No dummy handshake is needed, because a standing link is always open and so reveals nothing
+            # about other users.
+            transit.extend(link, Handshake(now, link.rtt), now)
         else:
             transit.give_up(Verdict.NEXT_UNREACHABLE, now)
 

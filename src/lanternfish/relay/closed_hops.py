@@ -1,7 +1,8 @@
-"""Repeats a middle's DESTROY, if the guard goes on sending on a circuit that the middle has lately ended.
+"""Retransmits a middle relay's DESTROY if the guard keeps sending on a recently closed circuit.
 
-Each hop has a few repeats of its own. If they came from the ration in `UnknownCircuits`, a last hop could
-watch that ration to see for how long a guard's cells kept coming, and so time the guard's link to the middle.
+Each closed circuit has its own small allowance of retransmissions. If they used the shared rate limit in
+`UnknownCircuits`, a last hop could observe that limit to see how long the guard kept sending, and so measure
+the round trip between the guard and the middle relay.
 """
 
 import math
@@ -10,7 +11,8 @@ from dataclasses import dataclass
 from lanternfish.host import budget, trim
 from lanternfish.link import Kind, Link
 
-MAX_CLOSED_HOPS = budget.CLOSED_HOPS.entries  # then the oldest is forgotten
+# When more closed circuits than this are remembered, the oldest is forgotten.
+MAX_CLOSED_HOPS = budget.CLOSED_HOPS.entries
 MAX_DESTROY_REPEATS = 4
 MIN_DESTROY_INTERVAL_S = 0.25
 
@@ -22,8 +24,12 @@ class _Repeats:
 
 
 class ClosedHops:
+    """Remembers the circuits that a middle relay closed recently, so that it can repeat their DESTROY."""
+
     def __init__(self) -> None:
-        self._repeats: dict[int, _Repeats] = {}  # by a hash, which is smaller than the address
+        # Keyed by a hash of the link's address and the circuit id, which takes less memory than the pair
+        # itself.
+        self._repeats: dict[int, _Repeats] = {}
 
     def add(self, link: Link, circuit_id: int) -> None:
         self._repeats[hash((link.address, circuit_id))] = _Repeats()

@@ -1,4 +1,4 @@
-"""Forwards cells at a guard or a middle, once it has extended the circuit to the next relay."""
+"""Extends a circuit from a guard or middle relay to the next relay, and then forwards its cells."""
 
 from lanternfish.link import DATA, FlowQueue, Kind, Link
 from lanternfish.onion.handshake import DEEPEST, Progress, Proposed, Verdict
@@ -7,18 +7,22 @@ from lanternfish.relay.hop import Hop, HopTable
 from lanternfish.relay.next_hops import Handshake
 from lanternfish.wire import sizes
 
-# The next hop is called unreachable once it has ignored this many copies for this long: enough for a link
-# handshake and a round trip, each with a loss.
+# The next relay is reported unreachable once it has ignored this many CREATE cells for this long. That allows
+# for a link handshake and a round trip, each with one packet loss.
 COPIES_BEFORE_GIVING_UP = 4
 SILENT_HOP_TIMEOUT_S = 1.9
-# If its link shows life, we wait this long, by our depth. A guard waits longer than a middle, so that the hop
-# nearest a failure is the one to name it.
+# The longer timeout for extending a circuit when the link to the next relay is alive, keyed by the number of
+# hops that follow. A guard waits longer than a middle relay, so that the relay nearest to a failure is the
+# one that reports it.
 LIVE_HOP_TIMEOUT_S = {1: 3.5, 2: 6.0}
-# Until this long after the first CREATE, a repeat is only the originator's second copy.
+# A repeated CREATE is answered with WAITING only after this long. An earlier repeat is just the second copy
+# that every originator sends.
 WAITING_NOTICE_AFTER_S = 0.3
 
 
 class ForwardingHop(Hop):
+    """A circuit's state at a guard or middle relay, which forwards cells between two links."""
+
     __slots__ = ("_copies", "_extending", "_handshake", "_next_flow_queue", "_next_id", "_next_link")
 
     _handshake: Handshake
@@ -29,7 +33,9 @@ class ForwardingHop(Hop):
         super().__init__(table, link, circuit_id, proposed, now)
         self._next_flow_queue: FlowQueue | None = None
         self._copies = 0
-        self._extending = False  # the handshake has been answered, so CREATEs are passed on
+        # True once the link handshake with the next relay has finished, so that CREATE cells can be
+        # forwarded.
+        self._extending = False
 
     def extend(self, next_link: Link, handshake: Handshake, now: float) -> None:
         self._next_link, self._handshake = next_link, handshake
@@ -60,7 +66,8 @@ class ForwardingHop(Hop):
             self.give_up(Verdict.NEXT_UNREACHABLE, now)
             return
         self._copies += 1
-        # Until the link opens, copies only pile up behind the first two.
+        # While the link is still opening, only two copies of the CREATE are queued, because more would be
+        # useless.
         if self._extending and (self._next_link.is_open or self._copies <= 2):
             self._next_flow_queue.push(Kind.CREATE, self._proposed.inner, now)
         if waited > WAITING_NOTICE_AFTER_S:
@@ -85,12 +92,16 @@ class ForwardingHop(Hop):
             if self._proposed is not None:
                 self._conclude(Verdict.ACCEPTED, self._rtt(), body[1:], now)
             else:
-                self._repeat(now)  # the next hop repeated its answer, so we repeat ours
+                # The next relay retransmitted its CREATED, so this relay retransmits its own.
+                self._repeat(now)
         elif body[0] == Progress.BUSY and self._proposed is not None:
             self.give_up(Verdict.NEXT_BUSY, now)
 
     def _rtt(self) -> float:
-        """The time that this caller's handshake took. The link's own estimate would show if others use it."""
+        """Returns the round-trip time of the link handshake made for this circuit's user.
+
+        The link's running estimate is not used, because it would reveal whether other users share the link.
+        """
         return self._handshake.rtt or 0.0
 
     def _lose_next(self, now: float) -> None:

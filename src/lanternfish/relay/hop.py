@@ -1,6 +1,7 @@
-"""A circuit's place at one relay: what is common to every position in a path.
+"""The state of one circuit at one relay, in the part that is common to every path position.
 
-A hop has no timer. It acts on the originator's repeats, and `CircuitTable` sweeps away the abandoned.
+A hop has no timer. It retransmits only in response to the originator's retransmissions, and `CircuitTable`
+periodically removes abandoned hops.
 """
 
 from typing import Protocol
@@ -14,11 +15,14 @@ from lanternfish.onion.layers import KEEPALIVE, layer_size
 from lanternfish.onion.outbound import SILENT, SILENT_DESTROYS
 from lanternfish.relay.closed_hops import ClosedHops
 
-CREATED_RETENTION_S = 12.0  # longer than any originator repeats its CREATE
+# A relay keeps its CREATED answer for this long, which is longer than any originator retransmits its CREATE.
+CREATED_RETENTION_S = 12.0
 CIRCUIT_IDLE_TIMEOUT_S = 3 * KEEPALIVE
 
 
 class HopTable(Protocol):
+    """The parts of a relay's circuit table that a hop uses."""
+
     host: Host
     links: Links
     closed_hops: ClosedHops
@@ -31,7 +35,10 @@ class HopTable(Protocol):
 
 
 class Hop:
-    """A hop's side towards the originator. Subclasses say what lies beyond it."""
+    """One circuit's state at a relay, facing the circuit's originator.
+
+    Subclasses either forward the cells or end the circuit.
+    """
 
     __slots__ = (
         "_answer",
@@ -49,7 +56,9 @@ class Hop:
     )
 
     def __init__(self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
-        self.heard_at = now  # only the originator's cells keep a circuit alive
+        # The time of the last cell from the originator. Cells in the other direction do not keep a circuit
+        # alive.
+        self.heard_at = now
         self.closed = False
         self._table = table
         self._link = link
@@ -57,9 +66,12 @@ class Hop:
         self._flow_queue = link.flow_queue(circuit_id)
         self._repeated = False
         self._size = layer_size(proposed.depth)
-        self._proposed: Proposed | None = proposed  # until answered
-        self._answer: bytes | None = None  # our CREATED, while it may have to be repeated
-        self._opener: Opener | None = None  # set, like the sealer, only while the circuit is open
+        # The decrypted CREATE request, kept until this relay has answered it.
+        self._proposed: Proposed | None = proposed
+        # This relay's CREATED answer, kept while it may need to be retransmitted.
+        self._answer: bytes | None = None
+        # The ciphers for this relay's onion layer, which exist only while the circuit is open.
+        self._opener: Opener | None = None
         self._sealer: Sealer | None = None
         link.circuits[circuit_id] = self
 
@@ -73,7 +85,7 @@ class Hop:
             self._answer = None
             self._forward(inner, now)
         elif kind is Kind.CREATE:
-            # Every originator sends two copies, so the first repeat is exempt from the rate limit.
+            # Every originator sends its CREATE twice, so the first duplicate is exempt from the rate limit.
             if not self._repeated or self._table.allows_repeat(now):
                 self._repeated = True
                 self._repeat(now)
@@ -110,7 +122,10 @@ class Hop:
         self._release(now)
 
     def _conclude(self, verdict: Verdict, rtt: float, inner: bytes, now: float) -> None:
-        """Sends CREATED. After a refusal the hop stays without keys, only to repeat that answer."""
+        """Answers the CREATE with a CREATED cell.
+
+        After a refusal, the hop remains without keys, only so that it can retransmit that answer.
+        """
         assert self._proposed is not None
         keys, self._answer = self._proposed.answer(verdict, rtt, inner, self._table.host.random)
         self._proposed = None
@@ -126,5 +141,5 @@ class Hop:
         raise NotImplementedError
 
     def _release(self, now: float) -> None:
-        """Lets go of whatever lies beyond this hop."""
+        """Closes the onward part of the circuit: the next link, the service, or the spliced circuit."""
         raise NotImplementedError

@@ -1,4 +1,4 @@
-"""Where a circuit ends: at a service, or spliced to another circuit at a rendezvous point."""
+"""The last hop of a circuit, which is a service or, at a rendezvous point, a splice to another circuit."""
 
 from collections.abc import Callable
 
@@ -11,15 +11,22 @@ from lanternfish.relay.hop import Hop, HopTable
 
 
 class LastHop(Hop):
-    """Answers pings, and gives everything else to its service or to the circuit it is spliced with."""
+    """A circuit's state at its final relay.
+
+    The hop answers pings, and passes all other cells to its service or to the circuit that it is spliced
+    with.
+    """
 
     __slots__ = ("_pong", "end", "partner")
 
     def __init__(self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
-        self.end: ServiceEnd | None = None  # None once the service has closed it
+        # The service's handle on this circuit, or None once the service has closed it.
+        self.end: ServiceEnd | None = None
         self.partner: LastHop | None = None
-        self._pong = b""  # the outcome of a request that waited for the originator's first cell
+        # The result of a request that was deferred until the originator's first cell. It is returned in each
+        # PONG.
+        self._pong = b""
 
     def serve(self, service: Service | None, request: bytes, now: float) -> None:
         self.end = ServiceEnd(self)
@@ -39,7 +46,8 @@ class LastHop(Hop):
         if self._proposed is None:
             self.destroy(now)
         else:
-            self._release(now)  # the service is still answering, and its reply has yet to get through
+            # The circuit stays open for now, because the service's reply to the CREATE has not been sent yet.
+            self._release(now)
 
     def _forward(self, inner: bytes, now: float) -> None:
         if self.end is not None and self.end.on_confirmed is not None:
@@ -65,7 +73,7 @@ class LastHop(Hop):
 
 
 class ServiceEnd:
-    """The `CircuitEnd` that a service holds."""
+    """The handle through which a service at the last hop, such as a rendezvous point, uses a circuit."""
 
     __slots__ = ("_hop", "on_cell", "on_close", "on_confirmed")
 
@@ -87,6 +95,9 @@ class ServiceEnd:
         self._hop.hang_up(now)
 
     def forget_service(self) -> None:
-        """Drops the service's callbacks, whose reference cycle would keep the hop until a full collection."""
+        """Drops the service's callbacks.
+
+        Their reference cycle would otherwise keep the hop in memory until a full garbage collection.
+        """
         self.on_cell = self.on_close = ignore
         self.on_confirmed = None

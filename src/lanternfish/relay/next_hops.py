@@ -1,9 +1,10 @@
-"""Opens the way to a circuit's next hop, in a time that shows nothing of other users' circuits.
+"""Opens the link to a circuit's next relay, in a time that reveals nothing about other users' circuits.
 
-Anybody can time an extension. If an open link made it quicker, a stranger could ask every guard whether it
-has links to a hidden seeder's middles. So a guard makes a link handshake for each user and next hop, whether
-or not it has the link already. Middles cannot tell users apart, and make one for all of them.
-journal/side-channels.md compares this with keeping every link open.
+Anybody can time the extension of a circuit. If an already open link made it faster, an attacker could test
+every guard for a link to a hidden seeder's middle relays. A guard therefore performs a link handshake for
+each pair of user and next relay, even if the link is already open. A middle relay cannot distinguish users,
+and performs one handshake for all of them. journal/side-channels.md compares this with keeping every link
+open.
 """
 
 from collections.abc import Callable
@@ -14,31 +15,37 @@ from lanternfish.host import budget, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address
 
-# This is shorter than a link's idle timeout. Otherwise a user would find the link open only if somebody else
-# had kept it so.
+# A user's handshake with the next relay is remembered for less than a link's idle timeout. Otherwise a user
+# could find the link still open without a handshake, and learn that another user had kept it open.
 HANDSHAKE_LIFETIME_S = 240.0
-MAX_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.entries  # then the least recently used is forgotten
+# When more handshakes than this are remembered, the least recently used is forgotten.
+MAX_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.entries
 
 
 class Handshake:
-    """A link handshake that was made for one user, or for all the circuits on which we are the middle."""
+    """A link handshake with the next relay, made for one user at a guard, or for all users at a middle."""
 
     __slots__ = ("began_at", "expires_at", "rtt", "waiting")
 
     def __init__(self, now: float, rtt: float | None = None) -> None:
         self.began_at = now
         self.expires_at = now + HANDSHAKE_LIFETIME_S
-        self.rtt = rtt  # once it is answered
-        self.waiting: tuple[Callable[[float], None], ...] = ()  # called once it is answered
+        self.rtt = rtt  # The handshake's round-trip time, or None until the next relay has answered.
+        # The callbacks to run when the next relay answers the handshake.
+        self.waiting: tuple[Callable[[float], None], ...] = ()
 
 
 class NextHops:
+    """Remembers which users have recently waited for a link handshake with which next relay."""
+
     def __init__(self, links: Links) -> None:
         self._links = links
-        self._handshakes: dict[int, Handshake] = {}  # by a hash, which is smaller than the address
+        # Keyed by a hash of the next relay's id and the user's address, which takes less memory than the pair
+        # itself.
+        self._handshakes: dict[int, Handshake] = {}
 
     def reach(self, relay: Relay, user: Address | None, now: float) -> tuple[Link, Handshake]:
-        """The link, and the handshake that must be answered before this user's circuit may use it."""
+        """Returns the link to `relay`, and the handshake that this user's circuit must wait for."""
         key = hash((relay.id, user))
         handshake = self._handshakes.get(key)
         if handshake is None or now > handshake.expires_at:
@@ -47,12 +54,13 @@ class NextHops:
             trim(self._handshakes, MAX_HANDSHAKES)
             self._links.handshake(relay.address, relay.key, now, partial(self._ended, key, handshake))
         elif user is not None:
-            # A user's handshake lasts while the user keeps coming, so that a seeder can keep its lanes warm.
+            # Each use extends the lifetime of a user's handshake, so that a seeder can avoid new handshakes
+            # by using its lanes regularly.
             handshake.expires_at = now + HANDSHAKE_LIFETIME_S
             self._handshakes[key] = self._handshakes.pop(key)
         link = self._links.connect(relay.address, relay.key, now)
-        # The circuit may end before it has sent a cell. The link must outlast the handshake all the same, or
-        # the moment at which it closed would show when somebody else had last used it.
+        # The link's idle timeout is renewed even if this circuit never sends a cell. The link must outlive
+        # the remembered handshake, or its closing time would reveal when another user last used it.
         link.renew(now)
         return link, handshake
 

@@ -1,8 +1,9 @@
-"""A guard makes the round trip to the middle the same for every circuit that asks for it.
+"""Delay padding: on request, a guard pads its round trip to the middle relay to a fixed value.
 
-A stranger at a circuit's last hop sees the middle, and can time the user. The round trips through a few
-middles are enough to pick their guard out of all the relays, as a few distances fix a position. So the guard
-holds each cell, in each direction, for half of what its link falls short of `PADDED_RTT_S`.
+An attacker at a circuit's last hop sees the middle relay, and can measure the round trip to the user. Round
+trips through a few different middle relays are enough to identify the guard by triangulation. The guard
+therefore delays each cell, in each direction, by half of the difference between `PADDED_RTT_S` and the link's
+real round-trip time.
 """
 
 import heapq
@@ -15,14 +16,17 @@ from lanternfish.onion.handshake import Proposed
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import HopTable
 
-PADDED_RTT_S = 0.3  # the longest link that we design for. A longer one shows by how much it is longer
-MAX_DELAYED_CELLS = budget.DELAYED_CELLS.entries  # beyond it, the cell that is due next leaves early
+# A guard pads its round trip to the middle relay up to this value, the longest that the network is designed
+# for. A longer round trip is not hidden.
+PADDED_RTT_S = 0.3
+# When a relay is delaying more cells than this, the cell that is due next is sent early.
+MAX_DELAYED_CELLS = budget.DELAYED_CELLS.entries
 
 Deliver = Callable[[Kind, bytes, float], None]
 
 
 class DelayLine:
-    """The cells that one relay is holding back."""
+    """The queue of cells that a guard is delaying to pad their circuits' round-trip times."""
 
     def __init__(self, host: Host) -> None:
         self._heap: list[tuple[float, int, Deliver, Kind, bytes]] = []
@@ -49,6 +53,8 @@ class DelayLine:
 
 
 class PaddedForwardingHop(ForwardingHop):
+    """A circuit's state at a guard that delays its cells, to hide the distance to the middle relay."""
+
     __slots__ = ("_delay", "_line")
 
     def __init__(
@@ -56,7 +62,9 @@ class PaddedForwardingHop(ForwardingHop):
     ) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
         self._line = line
-        self._delay = 0.0  # set by the handshake, before which nothing is passed on
+        # The delay added to each cell. It is set when the link handshake finishes, before any cell is
+        # forwarded.
+        self._delay = 0.0
 
     def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
         self._line.hold(now + self._delay, super().on_cell, kind, body, now)
@@ -65,14 +73,15 @@ class PaddedForwardingHop(ForwardingHop):
         self._line.hold(now + self._delay, super()._backward, kind, body, now)
 
     def _rtt(self) -> float:
-        """The padded round trip. The originator's peer is told a figure that is based on this."""
+        """Returns the padded round-trip time, because the user's peer is told a figure based on it."""
         return max(super()._rtt(), PADDED_RTT_S)
 
     def _proceed(self, now: float) -> None:
-        # This uses the user's own handshake. The link's estimate improves when others use it, and would show
-        # that they do.
+        # The delay is computed from this user's own handshake. The link's running estimate improves when
+        # other users share the link, and would reveal their presence.
         assert self._handshake.rtt is not None
         self._delay = max(0.0, PADDED_RTT_S - self._handshake.rtt) / 2
-        # The wait for that handshake can be timed too.
+        # The handshake's duration is padded too, because the time taken to extend a circuit can also be
+        # measured.
         due = max(now, self._handshake.began_at + PADDED_RTT_S) + self._delay
         self._table.host.timer(super()._proceed, due)

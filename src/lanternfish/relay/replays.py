@@ -1,20 +1,23 @@
-"""The CREATEs that a relay has lately acted on.
+"""Detects replayed CREATE cells.
 
-A first message can be replayed. Without this, the hop before could make us extend to the same relay, or
-serve the same request, again and again in a pattern that an accomplice might recognise.
+The first message of a handshake can be replayed. Without this check, the previous hop could make a relay
+repeat the same extension or request many times, in a pattern that an accomplice could recognise.
 """
 
 from lanternfish.host import budget
 
-ENTRIES_PER_GENERATION = (
-    budget.REPLAY_MARKS.entries // 2
-)  # marks. Two generations are kept, and replaced in turn
+# The replay cache keeps two generations of this many entries. When the newer is full, the older is discarded.
+ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.entries // 2
 _FINGERPRINT_BYTES = (
-    8  # bytes of the ephemeral key. Nobody can aim to collide with a key that it has not seen
+    # A CREATE is remembered by this many bytes of its ephemeral key. An attacker cannot aim for a collision
+    # with a key that it has not seen.
+    8
 )
 
 
 class ReplayCache:
+    """A bounded set of the CREATE cells that a relay has recently accepted."""
+
     def __init__(self) -> None:
         self._newer: set[int] = set()
         self._older: set[int] = set()
