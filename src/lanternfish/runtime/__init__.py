@@ -1,7 +1,7 @@
-"""Runs a node on a real machine: sockets, clock, threads, and the home folder.
+"""Runs a node on a real machine, with real sockets, a clock, threads and a home folder.
 
-What is exported here is all that a relay needs, and is cheap to import. The parts that only some commands
-use are imported from their own modules, by those commands.
+The names exported here are all that a relay needs, and are cheap to import. Commands that need more import it
+from the individual modules.
 """
 
 from lanternfish.runtime.control_socket import ControlServer, ask, running_commands

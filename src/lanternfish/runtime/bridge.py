@@ -1,4 +1,4 @@
-"""Lets other threads run coroutines on a driver's loop."""
+"""Lets other threads run coroutines on the node's event loop."""
 
 import contextlib
 import threading
@@ -11,11 +11,16 @@ from lanternfish.runtime.errors import Refused
 
 T = TypeVar("T")
 
-POLL_INTERVAL_S = 0.25  # a waiting thread wakes this often, so that Ctrl-C reaches it on every system
+# A thread that waits for a result wakes this often, so that Ctrl-C can interrupt it on every operating
+# system.
+POLL_INTERVAL_S = 0.25
 
 
 class ThreadBridge:
-    """Any thread but the loop's may use it. Once it is closed, every call raises Refused."""
+    """Runs coroutines on the event loop for other threads, and returns their results as futures.
+
+    The loop's own thread must not use it. After `close`, every call raises Refused.
+    """
 
     def __init__(self, driver: Driver, closed_message: str) -> None:
         self.post = driver.post
@@ -25,7 +30,7 @@ class ThreadBridge:
         self._lock = threading.Lock()
 
     def submit(self, coroutine: Coroutine[Any, Any, T]) -> Future[T]:
-        """Cancelling the future cancels the coroutine."""
+        """Starts a coroutine on the event loop. Cancelling the returned future cancels the coroutine."""
         future: Future[T] = Future()
 
         def start(now: float) -> None:
@@ -51,7 +56,7 @@ class ThreadBridge:
             future.cancel()
 
     def close(self) -> None:
-        """Call it after the loop has ended."""
+        """Fails all pending and future calls. Call this after the event loop has ended."""
         with self._lock:
             pending, self._pending = self._pending or set(), None
         for future in pending:
@@ -64,5 +69,5 @@ class ThreadBridge:
 
     @staticmethod
     def _settle(future: Future[Any], result: object, error: Exception | None) -> None:
-        with contextlib.suppress(InvalidStateError):  # it has been cancelled
+        with contextlib.suppress(InvalidStateError):  # The caller may already have cancelled the future.
             future.set_exception(error) if error else future.set_result(result)

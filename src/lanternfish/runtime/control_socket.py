@@ -1,7 +1,7 @@
-"""The private socket on which a running command answers questions (docs/api.md).
+"""The private local socket on which a running command serves API requests (docs/api.md).
 
-A connection carries one line of JSON each way, or a stream of events back. The sockets are in the home's
-`run` folder, and the system's permissions are the whole of the access control.
+A connection carries one line of JSON as the request, and one line or a stream of events as the reply. The
+sockets are in the home's `run` folder, and file permissions are the only access control.
 """
 
 import contextlib
@@ -18,12 +18,15 @@ from lanternfish.runtime.errors import Refused, describe_bug, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.system.sockets import Channel, Listener, connect
 
-RequestHandler = Callable[[str, dict[str, Any]], Any]  # (method, parameters) -> result; raises Refused
+# A function that takes an API method's name and parameters, and returns the result or raises Refused.
+RequestHandler = Callable[[str, dict[str, Any]], Any]
 
-MAX_REQUEST_BYTES = 16 << 20  # room to choose among 100,000 files
-MAX_FIXED_CIRCUITS = 64  # that a download may be told to use
-MAX_CONTROL_CONNECTIONS = 64  # any more wait in the socket's backlog
-MAX_STREAMS = 32  # beside those; any more are cut at their first pause, and their commands reconnect
+MAX_REQUEST_BYTES = 16 << 20  # Large enough for a request that selects among 100,000 files.
+MAX_FIXED_CIRCUITS = 64  # The largest fixed number of circuits that a user may request for one download.
+MAX_CONTROL_CONNECTIONS = 64  # Further connections to the control socket wait in its listen backlog.
+# Event streams have this many connection slots of their own. Further streams are closed the first time that
+# they are idle, and their clients reconnect.
+MAX_STREAMS = 32
 ACCEPT_RETRY_AFTER_S = 0.1
 REQUEST_TIMEOUT_S = 30
 STATUS_TIMEOUT_S = 5
@@ -34,7 +37,10 @@ def daemon_socket(home: Home) -> Path:
 
 
 class ControlServer:
-    """Each connection gets a thread, on which `answer` is called."""
+    """Serves API requests on a command's control socket.
+
+    Each connection has a thread, which calls `answer`.
+    """
 
     def __init__(self, home: Home, name: str, answer: RequestHandler) -> None:
         self._answer = answer
@@ -42,8 +48,8 @@ class ControlServer:
         self._streams = threading.Semaphore(MAX_STREAMS)
         self._closed = False
         self._path = home.folder("run") / f"{name}.sock"
-        # `running_commands` deletes sockets that refuse connections, so this one gets its name once it
-        # accepts them.
+        # `running_commands` deletes sockets that refuse connections, so the socket gets its final name only
+        # after it is listening.
         draft = self._path.with_suffix(".new")
         draft.unlink(missing_ok=True)
         self._listener = Listener(draft)
@@ -60,7 +66,7 @@ class ControlServer:
             try:
                 channel = self._listener.accept(REQUEST_TIMEOUT_S)
                 threading.Thread(target=self._serve_connection, args=(channel,), daemon=True).start()
-            except (OSError, RuntimeError):  # out of descriptors or threads, for the moment
+            except (OSError, RuntimeError):  # The process is temporarily out of file descriptors or threads.
                 self._connection_slots.release()
                 time.sleep(ACCEPT_RETRY_AFTER_S)
 
@@ -101,7 +107,10 @@ def _refusal(error: Exception) -> dict[str, Any]:
 
 
 def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause: bool) -> None:
-    """Sends a stream's events. It yields None when it has nothing to say, which is sent as an empty line."""
+    """Sends a stream of events to a client.
+
+    The stream yields None when idle, which is sent as an empty line.
+    """
     with contextlib.closing(stream):
         try:
             for item in stream:
@@ -115,7 +124,7 @@ def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause
 
 
 def listen(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[str, Any], None, None]:
-    """Like `ask`, for a method that answers with a stream. It ends when the other side closes."""
+    """Calls an API method that replies with a stream, and yields its events until the server closes it."""
     with contextlib.closing(connect(path, REQUEST_TIMEOUT_S)) as channel:
         channel.send(_line({"method": method, "params": params}))
         while (line := channel.receive(sys.maxsize)).endswith(b"\n"):
@@ -128,7 +137,10 @@ def listen(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[st
 def ask(
     path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = REQUEST_TIMEOUT_S
 ) -> Any:
-    """Calls a method. Raises Refused if it is refused, and OSError if there is no answer."""
+    """Calls an API method.
+
+    Raises Refused if the server refuses, and OSError if the server does not answer.
+    """
     with contextlib.closing(connect(path, timeout)) as channel:
         channel.send(_line({"method": method, "params": params or {}}))
         line = channel.receive(sys.maxsize)
@@ -141,17 +153,17 @@ def ask(
 
 
 def running_commands(home: Home) -> list[dict[str, Any]]:
-    """The status of every command that is running in a home."""
+    """Returns the status of every Lanternfish command that is running with the given home folder."""
     found = []
     for path in sorted((home.path / "run").glob("*.sock")):
         try:
             found.append(ask(path, "status", timeout=STATUS_TIMEOUT_S))
         except ConnectionRefusedError:
-            path.unlink(missing_ok=True)  # left by a process that was killed
+            path.unlink(missing_ok=True)  # The socket file was left behind by a process that was killed.
         except (TimeoutError, BlockingIOError):
             found.append({"command": path.stem.partition("-")[0], "answering": False})
         except (FileNotFoundError, ConnectionError):
-            pass  # it has just ended
+            pass  # The command exited while it was being queried.
     return found
 
 

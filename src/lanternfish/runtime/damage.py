@@ -1,4 +1,4 @@
-"""What becomes of a damaged file in the home: it is kept under another name, and its owner is told."""
+"""Handles a damaged file in the home folder, by renaming it and warning the user."""
 
 import contextlib
 import itertools
@@ -11,10 +11,11 @@ from lanternfish import system
 
 log = logging.getLogger(__name__)
 
-# SQLite may quote the damage in its complaint, which Python then fails to decode.
+# SQLite may quote corrupt bytes in its error message, which Python then fails to decode.
 DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
 
-# These errors are the machine's, and may be transient. Any other is damage, which has too many forms to list.
+# These SQLite errors are caused by the machine, and may be temporary. Any other error is treated as
+# corruption, which has too many forms to list.
 _TRANSIENT_ERROR_CODES = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_LOCKED,
@@ -27,7 +28,7 @@ _TRANSIENT_ERROR_CODES = (
 
 
 def is_damage(error: Exception) -> bool:
-    """Whether the fault is in a database's own bytes."""
+    """Whether an error means that a database file is corrupt, as opposed to temporarily unavailable."""
     return (
         not isinstance(error, OSError)
         and getattr(error, "sqlite_errorcode", 0) & 0xFF not in _TRANSIENT_ERROR_CODES
@@ -35,10 +36,14 @@ def is_damage(error: Exception) -> bool:
 
 
 def set_aside(path: Path, consequence: str, *, in_place: bool = False) -> None:
-    """Renames a damaged file. With `in_place` it is copied, so a crash before the rewrite loses nothing."""
+    """Renames a damaged file, and logs a warning.
+
+    With `in_place` the file is copied instead, so that a crash before it is rewritten loses nothing.
+    """
     names = (path.with_name(f"{path.name}.damaged-{number}") for number in itertools.count(1))
     aside = next(name for name in names if not os.path.lexists(name))
-    with contextlib.suppress(FileNotFoundError):  # another command in this home got there first
+    # Another command that uses this home may have renamed the file first.
+    with contextlib.suppress(FileNotFoundError):
         if in_place:
             system.touch_private(aside)
             aside.write_bytes(path.read_bytes())

@@ -1,6 +1,7 @@
-"""The mount points that this home has saved to, so that no download begins on a bare mount point.
+"""Remembers the mount points that downloads were saved to, to detect a disk that is no longer mounted.
 
-A command that works alone keeps no list of its downloads, so this is all that it knows of an earlier run.
+Without this, a download could start writing into the empty mount point. A command that runs without the
+daemon keeps no list of downloads, so these markers are its only record of earlier runs.
 """
 
 import contextlib
@@ -15,7 +16,10 @@ from lanternfish.store import LocalDisk, mount_point
 
 
 class MountCheckingDisk(LocalDisk):
-    """Makes no folder where a disk is missing. It is for programs that begin downloads by themselves."""
+    """A local disk that refuses to create folders under the mount point of a disconnected disk.
+
+    It is used by programs that start downloads without a user present.
+    """
 
     def __init__(self, home: Home) -> None:
         self._home = home
@@ -28,13 +32,14 @@ class MountCheckingDisk(LocalDisk):
 
 def remember_disk(home: Home, folder: Path) -> None:
     point = Path(mount_point(folder))
-    with contextlib.suppress(OSError, Refused):  # a full home must not stop a download
+    # A download must still start if the home folder's disk is full.
+    with contextlib.suppress(OSError, Refused):
         if point != point.parent and not (home.path / _marker(point)).exists():
             home.write(_marker(point), "")
 
 
 def missing_disk_message(home: Home, folder: Path) -> str | None:
-    """What to tell somebody whose folder is under a mount point that is now bare, or has gone."""
+    """Returns an error message if a folder is on a previously used disk that is not mounted, or else None."""
     folder, mounted = Path(os.path.realpath(folder)), Path(mount_point(folder))
     for point in folder, *folder.parents:
         if point == mounted:

@@ -1,7 +1,7 @@
-"""The loop that gives one node a real clock, real sockets and a real disk.
+"""The event loop that runs one node with a real clock, real sockets and a real disk.
 
-The node is only ever touched from this loop. Other threads reach it through `post` and `call`.
-It is a plain `poll` loop: asyncio would add nothing here, and its import alone delays every download.
+Only this loop's thread accesses the node. Other threads go through `post` and `call`. The loop calls `poll`
+directly, because asyncio would add nothing here, and merely importing it would delay every download.
 """
 
 import contextlib
@@ -31,20 +31,23 @@ T = TypeVar("T")
 
 SAVE_RETRY_AFTER_S = 30
 
-# How long a worker thread may keep the GIL from the loop. The default, 5 ms, is paid again after each system
-# call, and so for each datagram.
+# How long a worker thread may hold the GIL while the event loop is waiting for it. The loop would otherwise
+# wait for Python's default of 5 ms after every system call, and so for every datagram.
 GIL_SWITCH_INTERVAL_S = 0.0002
 
-# The two young generations are collected by the time that the number of objects has grown by about 8,000, and
-# everything once it has grown by about 250,000. Relays have more rules, in operator/memory_usage.py.
+# With these thresholds, the garbage collector's two young generations are collected after about 8,000 new
+# objects, and all generations after about 250,000. Relays adjust them in operator/memory_usage.py.
 GC_THRESHOLDS = (2000, 2, 30)
 
 
 class Driver:
+    """The event loop that feeds a node datagrams and timers, and performs the I/O that the node requests."""
+
     def __init__(self, udp: Udp, saved_state: SavedState) -> None:
         self.udp = udp
         self.host = Host(SystemRandom(), time() - monotonic(), saved_state.load())
-        self.listeners: list[Callable[[Event, float], object]] = []  # each hears all that the node reports
+        # Callbacks that each receive every event that the node reports.
+        self.listeners: list[Callable[[Event, float], object]] = []
         self.pauses = PauseLog(self.host)
         self._saved_state = saved_state
         self._saving = False
@@ -63,13 +66,14 @@ class Driver:
         return monotonic()
 
     def post(self, callback: Callback) -> None:
-        """Has the loop call `callback(now)` soon. Safe in any thread, and in a signal handler."""
+        """Schedules `callback(now)` on the event loop. This is safe from any thread or signal handler."""
         self._posted.append(callback)
-        with contextlib.suppress(OSError):  # a wake-up is pending already, or the loop has ended
+        # The write fails harmlessly if a wake-up is already pending or the event loop has ended.
+        with contextlib.suppress(OSError):
             self._wakeup_writer.send(b"\0")
 
     def call(self, function: Callable[[float], T]) -> T:
-        """From another thread: runs `function(now)` on the loop, and returns or raises what it does."""
+        """Runs `function(now)` on the event loop from another thread, and returns or raises its outcome."""
         outcome: SimpleQueue[tuple[T] | Exception] = SimpleQueue()
 
         def run(now: float) -> None:
@@ -85,14 +89,19 @@ class Driver:
         return result[0]
 
     def stop(self, when: float) -> None:
-        """On the loop: makes `run` return at that time, unless it is already due to return sooner."""
+        """Makes `run` return no later than `when`. Only the event loop's thread may call this."""
         self._stop_timer.set_by(when)
 
     def run(self, node: Node, *, embedded: bool = False) -> None:
-        """As a guest in somebody else's program, it leaves the interpreter's settings alone."""
+        """Runs the event loop until it is stopped.
+
+        If it is `embedded` in another program, the interpreter's garbage collector and thread settings are
+        left unchanged.
+        """
         if not embedded:
             sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
-            gc.freeze()  # what was imported lives for ever, and need not be searched again
+            # Imported objects are never freed, so the garbage collector need not scan them again.
+            gc.freeze()
             gc.set_threshold(*GC_THRESHOLDS)
             gc.enable()
         try:
@@ -140,7 +149,9 @@ class Driver:
 
             if began >= pacer.review_at:
                 pacer.review(udp.sent + udp.received, began)
-                host.unix_offset = time() - monotonic()  # the clock may be set, or the machine may have slept
+                # The offset to Unix time is refreshed, because the system clock may have been set or the
+                # machine may have slept.
+                host.unix_offset = time() - monotonic()
 
             for descriptor, _ in ready:
                 if descriptor == wakeup_fd:
@@ -149,8 +160,8 @@ class Driver:
                 batch = udp.receive(descriptor)
                 if len(batch) >= MAX_RECEIVE_BATCH:
                     sleep_until = 0
-                # Read the clock after the socket. Were the process stopped between the two in the other
-                # order, cells would seem to arrive before they were sent, and spoil every delay estimate.
+                # The clock is read after the socket. In the other order, a pause between the two reads would
+                # make cells seem to arrive before they were sent, which would corrupt the delay estimates.
                 now = monotonic()
                 for datagram, source in batch:
                     receive(datagram, source, now)
@@ -169,11 +180,12 @@ class Driver:
             with open(path, "a", encoding="utf-8") as file:
                 print(json.dumps(event), file=file)
 
-        self.host.run("trace", append, ignore, ignore)  # a trace that cannot be written must not end the node
+        # Errors are ignored, because a trace file that cannot be written must not stop the node.
+        self.host.run("trace", append, ignore, ignore)
 
     def _flush_host(self, now: float) -> None:
         host = self.host
-        while host.events:  # a listener may cause more events, datagrams or jobs
+        while host.events:  # The loop repeats because a listener may produce more events, datagrams or jobs.
             events = host.events.copy()
             host.events.clear()
             for event in events:

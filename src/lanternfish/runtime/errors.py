@@ -1,16 +1,19 @@
-"""Errors that are meant for people."""
+"""Errors whose messages are shown to users."""
 
 
 class Refused(Exception):
-    """A request that cannot be met and has changed nothing. The message is one line that says what to do."""
+    """A request was refused, and nothing was changed.
+
+    The message is one line that tells the user what to do.
+    """
 
 
 def describe_bug(error: Exception) -> str:
-    """The message for an unexpected error, which must fail only the work that met it."""
+    """Returns the user's message for an unexpected exception, which fails only the task that raised it."""
     return f"something unexpected went wrong ({type(error).__name__}: {str(error)[:200]}); please report it"
 
 
 def describe_os_error(error: OSError) -> str:
-    """The operating system's complaint, without Python's decoration."""
+    """Returns the operating system's error message and the file name, without Python's errno prefix."""
     reason = error.strerror or str(error) or type(error).__name__
     return f"{error.filename}: {reason}" if error.filename else reason

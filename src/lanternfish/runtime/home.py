@@ -1,4 +1,4 @@
-"""A node's state folder, which only its owner may read.
+"""The home folder, which holds a node's state and which only its owner may read.
 
 format                      the version of everything below
 directory.key, relay.key    secrets, in hexadecimal
@@ -30,14 +30,16 @@ from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, UNSTAMPED, read_stamp, write_stamp
 
-FORMAT = 2  # of a home that has library.db
+FORMAT = 2  # The format version of a home folder that contains library.db.
 FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32
 
 
 class Home:
+    """A node's private state folder: its keys, saved state, locks and format version."""
+
     def __init__(self, path: Path | None = None) -> None:
-        """Creates nothing yet, so that a command that is refused leaves no trace."""
+        """Does not create the folder, so that a command that is refused leaves nothing on disk."""
         if path is None:
             import platformdirs
 
@@ -46,7 +48,7 @@ class Home:
         self._stamped = False
 
     def check_format(self) -> int:
-        """The version of what is stored. Raises Refused if only a later release can read that."""
+        """Returns the home folder's format version. Raises Refused if only a newer release can read it."""
         try:
             with open(self.path / STAMP_FILE, "rb") as file:
                 version = read_stamp(file.read(MAX_STAMP))
@@ -60,19 +62,23 @@ class Home:
         return version
 
     def stamp(self) -> None:
-        """Marks the home's format, to keep earlier releases out. Called once a command cannot be refused."""
+        """Writes the home folder's format version, so that older releases refuse to use the folder.
+
+        Call this only once the command can no longer be refused.
+        """
         outdated, self._stamped = self.check_format() < FORMAT_WITHOUT_LIBRARY, True
         if outdated:
-            # No release misreads this version for want of a stamp, so a full disk need not stop us.
+            # A failure is ignored, for example on a full disk, because no release misreads this format when
+            # the version file is missing.
             with contextlib.suppress(OSError):
                 self.write(STAMP_FILE, write_stamp(FORMAT_WITHOUT_LIBRARY).decode())
 
     def require_format(self) -> None:
-        """Marks the home as one that has library.db. Raises OSError if that cannot be done."""
+        """Marks the home folder as containing library.db. Raises OSError if the mark cannot be written."""
         self.write(STAMP_FILE, write_stamp(FORMAT).decode())
 
     def folder(self, name: str = "") -> Path:
-        """The home itself or a folder in it, made if missing."""
+        """Returns the home folder or one of its subfolders, creating it if necessary."""
         if not self._stamped:
             self.check_format()
         try:
@@ -85,7 +91,7 @@ class Home:
         return self.path / name
 
     def refuse_to_share(self, path: Path) -> None:
-        """Raises Refused if the path holds this home, or is in it."""
+        """Raises Refused if `path` contains the home folder or is inside it."""
         path, home = Path(os.path.realpath(path)), self.path.resolve()
         if home.is_relative_to(path) or path.is_relative_to(home):
             raise Refused(f"{path} holds this node's keys and history. Share only folders that do not.")
@@ -94,16 +100,18 @@ class Home:
         return SavedState(self.folder() / f"{role}.db")
 
     def secret(self, role: str) -> bytes:
-        """The role's secret key, which is made on first use and never replaced."""
+        """Returns the secret key for a role, which is generated on first use and never replaced."""
         path = self.path / f"{role}.key"
         if not path.exists():
-            # Making the hard link fails if another process got there first, and then both use that one's key.
+            # If another process created the key first, the hard link fails, and both processes use that
+            # process's key.
             with (
                 self._draft(os.urandom(SECRET_BYTES).hex() + "\n") as draft,
                 contextlib.suppress(FileExistsError),
             ):
                 system.link(draft, path)
-        with contextlib.suppress(OSError):  # a key that was restored from a backup may have lost its mode
+        # A key file that was restored from a backup may have lost its private permissions.
+        with contextlib.suppress(OSError):
             if not system.is_private(path):
                 system.make_private(path)
         with contextlib.suppress(ValueError):
@@ -113,19 +121,19 @@ class Home:
         raise Refused(f"{path} is damaged. Restore it from a backup, or delete it to become a new {role}.")
 
     def write(self, name: str, text: str) -> None:
-        """Replaces a file in the home, durably and all at once."""
+        """Replaces a file in the home folder atomically, and syncs it to disk."""
         with self._draft(text) as draft:
             system.replace(draft, self.path / name)
 
     def forget(self, name: str) -> None:
-        """Takes back a `write`."""
+        """Deletes a file that `write` created in the home folder."""
         (self.path / name).unlink(missing_ok=True)
 
     @contextlib.contextmanager
     def exclusive(self, role: str) -> Iterator[None]:
-        """Locks a role that one home can play only once.
+        """Locks a role, such as relay, so that only one process runs it in this home folder.
 
-        The system frees the lock however the process ends.
+        The operating system releases the lock however the process ends.
         """
         try:
             unlock = system.lock(self.folder("run") / f"{role}.lock")
@@ -140,7 +148,7 @@ class Home:
 
     @contextlib.contextmanager
     def _draft(self, text: str) -> Iterator[Path]:
-        """A synced, private file, for the caller to give its real name."""
+        """Yields a private temporary file that holds `text` and is synced, for the caller to rename."""
         draft = self.folder() / f".draft-{os.urandom(8).hex()}"
         try:
             content = text.encode()

@@ -1,33 +1,38 @@
-"""How long the loop rests between turns.
+"""Decides how long the event loop sleeps between iterations, which are called turns here.
 
-Waking up costs as much as handling several cells, so a node with steady traffic lets some gather. On a
-machine that is short of processor time it lets more gather: a wait that it chooses is short and even, and
-leaves time for the others, while one that the scheduler imposes is neither. journal/cell-cost.md has figures.
+Waking up costs as much processor time as handling several cells, so a node with steady traffic lets a few
+cells accumulate. On an overloaded machine it lets more accumulate. A deliberate sleep is short and regular
+and leaves time for other processes, whereas a delay imposed by the operating system's scheduler is neither.
+journal/cell-cost.md has the figures.
 """
 
 from lanternfish.host import Host
 
 REVIEW_INTERVAL_S = 0.25
 
-# Each pair has the value for an idle machine, and that for a starved one.
+# Each of these pairs gives the value for an idle machine, and the value for an overloaded machine.
 CELLS_PER_TURN = (8, 48)
 MAX_TURN_S = (0.005, 0.02)
-WAKEUP_LATENESS_RANGE_S = (0.0004, 0.002)  # of the average wake-up
+# The average lateness of the loop's wake-ups on an idle machine and on an overloaded machine.
+WAKEUP_LATENESS_RANGE_S = (0.0004, 0.002)
 
 MIN_TURN_S = 0.002
-HEAVY_LOAD_CELLS_PER_S = 15_000  # above this, saving processor time is worth two more milliseconds
+# Above this rate of cells, the loop sleeps two milliseconds longer to save processor time.
+HEAVY_LOAD_CELLS_PER_S = 15_000
 
-MAX_LATENESS_S = 0.01  # one long pause says little about the next wake-up
-LATENESS_WINDOW_WAKEUPS = 128  # wake-ups
+# A wake-up counts as at most this late, because one long pause says little about the machine's load.
+MAX_LATENESS_S = 0.01
+# The lateness of the loop's wake-ups is averaged over about this many wake-ups.
+LATENESS_WINDOW_WAKEUPS = 128
 
 
 class LoopPacer:
-    """Sets the length of the loop's turns, and keeps the host's `load`, `turn` and `lag` up to date."""
+    """Sets the length of each event-loop iteration, and updates the host's `load`, `turn` and `lag`."""
 
     def __init__(self, host: Host, now: float) -> None:
-        self.turn = 0.0  # the least time from the start of one turn to the start of the next
+        self.turn = 0.0  # The minimum seconds from the start of one loop iteration to the start of the next.
         self.review_at = now + REVIEW_INTERVAL_S
-        self.busy = 0.0  # seconds, since the last review
+        self.busy = 0.0  # The seconds that the loop has spent working since the last review.
         self._host = host
         self._reviewed_at = now
         self._moved = 0
@@ -37,7 +42,10 @@ class LoopPacer:
         self._lateness += (min(late, MAX_LATENESS_S) - self._lateness) / LATENESS_WINDOW_WAKEUPS
 
     def review(self, moved: int, now: float) -> None:
-        """`moved` counts all the datagrams ever sent and received."""
+        """Recomputes the iteration length and the load.
+
+        `moved` is the total of datagrams sent and received.
+        """
         elapsed = now - self._reviewed_at
         cells_per_s = (moved - self._moved) / 2 / elapsed
         shortage = min(
@@ -58,6 +66,6 @@ class LoopPacer:
 def _turn_length(cells_per_s: float, shortage: float) -> float:
     cells, longest = (idle + (starved - idle) * shortage for idle, starved in (CELLS_PER_TURN, MAX_TURN_S))
     if cells_per_s * longest < 0.5:
-        return 0  # waiting would gather nothing
+        return 0  # Traffic is so light that sleeping would not batch any cells.
     shortest = MIN_TURN_S * (2 if cells_per_s > HEAVY_LOAD_CELLS_PER_S else 1)
     return min(max(cells / cells_per_s, shortest), longest)

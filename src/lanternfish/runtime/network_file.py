@@ -1,4 +1,4 @@
-"""Which network a node is to join."""
+"""Finds and reads the network file, which says which network a node joins."""
 
 import sys
 from pathlib import Path
@@ -9,7 +9,8 @@ from lanternfish.runtime.home import Home
 from lanternfish.runtime.udp import has_route
 
 NETWORK_FILE = "network.toml"
-BUNDLED_NETWORK = Path(sys.prefix, NETWORK_FILE)  # for a home that knows no network yet
+# The network file shipped with an installer, used when the home folder has none.
+BUNDLED_NETWORK = Path(sys.prefix, NETWORK_FILE)
 MAX_NETWORK_FILE_BYTES = 1 << 16
 
 
@@ -22,7 +23,7 @@ def read_network(home: Home, named: Path | None) -> Network:
 
 
 def known_network(home: Home, named: Path | None = None) -> Network | None:
-    """From the named file, or else the one that the home remembers, or else the bundled one."""
+    """Reads the named network file, or else the home folder's copy, or else the one from the installer."""
     path = named or home.path / NETWORK_FILE
     if named is None and not path.exists() and not (path := BUNDLED_NETWORK).exists():
         return None
@@ -38,7 +39,11 @@ def known_network(home: Home, named: Path | None = None) -> Network | None:
 
 
 def reaches_by_ipv4(network: Network) -> bool:
-    """Whether to use IPv4. With no route of either kind we are offline, and IPv4 is likelier to return."""
+    """Whether the node should use IPv4.
+
+    If neither IP version has a route, the machine is offline, and IPv4 is assumed because it is more likely
+    to return.
+    """
     return not any(
         member.address6 and has_route(member.address6) and not has_route(member.address)
         for member in network.authorities

@@ -1,8 +1,8 @@
-"""Records the times when the loop could not attend to its sockets, and works out why.
+"""Records the times when the event loop could not serve its sockets, and determines the cause.
 
-Every circuit through a relay waits for as long as the relay's loop does, so an operator needs to know whether
-a long delay came from this program or from the machine. The record is shown only to the operator, in `status`
-and in the metrics. journal/pauses.md has the pauses that it found.
+Every circuit through a relay is delayed while the relay's event loop is paused, so an operator needs to know
+whether this program or the machine caused a long delay. The record is shown only to the operator, in `status`
+and in the metrics. journal/pauses.md describes the pauses found so far.
 """
 
 import gc
@@ -17,13 +17,14 @@ from lanternfish import system
 from lanternfish.host import Host
 from lanternfish.system.sockets import monotonic
 
-# A shorter delay is not recorded. An echo crosses each relay twice, and may be delayed by 50 ms in all.
+# Shorter pauses of the event loop are not recorded. An echo crosses each relay twice, and its total delay may
+# be at most 50 ms.
 MIN_PAUSE_S = 0.01
 
-MAX_PAUSES_KEPT = 10  # beyond this the shortest is forgotten
+MAX_PAUSES_KEPT = 10  # When more pauses than this are recorded, the shortest is forgotten.
 PAUSE_RETENTION_S = 24 * 3600
 
-# The steps of a turn that are not callbacks.
+# The names of the steps in an event-loop iteration that are not callbacks.
 WAKING = "waking up"
 RECEIVING = "handling datagrams"
 REPORTING = "writing events"
@@ -31,18 +32,20 @@ SENDING = "sending datagrams"
 
 
 class PauseCause(Enum):
-    """What took the largest part of a pause."""
+    """The cause that accounts for the largest part of an event-loop pause."""
 
     COLLECTOR = "garbage collector"
-    OWN_WORK = "own work"  # the loop was computing, for example going through a large table
-    THREADS = "other threads"  # they were computing, and so probably held the interpreter's lock
-    DISK = "disk"  # the loop waited for its output to be written, or for memory to be read back from the disk
-    HOST = "host"  # the operating system or the hypervisor did not run this process
+    OWN_WORK = "own work"  # The event loop itself was computing, for example scanning a large table.
+    # Other threads were computing, and so probably held Python's global interpreter lock.
+    THREADS = "other threads"
+    # The event loop waited for its output to be written, or for swapped-out memory to be read back.
+    DISK = "disk"
+    HOST = "host"  # The operating system or the hypervisor did not run this process.
 
 
 @dataclass(frozen=True, slots=True)
 class Pause:
-    """One late or long turn of the loop."""
+    """One iteration of the event loop that started late or ran for too long."""
 
     ended_at: float
     seconds: float
@@ -51,25 +54,28 @@ class Pause:
 
 
 class PauseLog:
-    """Times each turn of the loop, and keeps the longest pauses.
+    """Times each iteration of the event loop, and keeps the longest pauses.
 
-    The loop calls `woke` when a turn begins, `finished` after each step, and `end_turn` before it waits.
+    The loop calls `woke` when an iteration begins, `finished` after each step, and `end_turn` before it
+    waits.
     """
 
     def __init__(self, host: Host) -> None:
         self._host = host
         self._longest: list[Pause] = []
-        self._counts: Counter[str] = Counter()  # by cause
+        self._counts: Counter[str] = Counter()  # The number of event-loop pauses so far, by cause.
         self._due_at = self._step_began = monotonic()
         self._longest_step: object = WAKING
         self._longest_step_time = 0.0
         self._collection_began = 0.0
-        self._collector_time = 0.0  # in this turn
-        self._loop_cpu_time = self._process_cpu_time = 0.0  # when the last turn ended
-        self._page_faults = 0  # likewise
+        # The seconds spent in the garbage collector during the current loop iteration.
+        self._collector_time = 0.0
+        # The processor time of the loop's thread and of the whole process, when the last iteration ended.
+        self._loop_cpu_time = self._process_cpu_time = 0.0
+        self._page_faults = 0  # The process's count of major page faults when the last iteration ended.
 
     def __enter__(self) -> None:
-        """Starts to watch the garbage collector. The loop's own thread must call this."""
+        """Starts timing the garbage collector. This must be called on the event loop's thread."""
         gc.callbacks.append(self._time_collection)
         self._read_clocks()
 
@@ -77,14 +83,17 @@ class PauseLog:
         gc.callbacks.remove(self._time_collection)
 
     def woke(self, late: float, now: float) -> None:
-        """Begins a turn, `late` seconds after the loop asked to be woken."""
+        """Begins timing an iteration that started `late` seconds after the loop asked to be woken."""
         self._due_at = now - late
         self._step_began = now
         self._longest_step = WAKING
         self._longest_step_time = late
 
     def finished(self, step: object) -> None:
-        """Notes that a step of this turn has ended. `step` is its name, or the callback that ran."""
+        """Records the end of one step of the iteration.
+
+        `step` is the step's name, or the callback that ran.
+        """
         now = monotonic()
         if now - self._step_began > self._longest_step_time:
             self._longest_step = step
@@ -119,7 +128,8 @@ class PauseLog:
         waiting_time = max(0, seconds - loop_time)
         threads_time = min(threads_time, waiting_time)
         waited_for_disk = self._longest_step == REPORTING or system.major_page_faults() > self._page_faults
-        # The collector may have run in any thread, and its time must not count twice.
+        # The garbage collector may have run in any thread, so its time is subtracted to avoid counting it
+        # twice.
         shares = {
             PauseCause.COLLECTOR: self._collector_time,
             PauseCause.OWN_WORK: loop_time - self._collector_time,
@@ -150,7 +160,7 @@ class PauseLog:
 
 
 def _name_of(step: object) -> str:
-    """A step's name. A callback has its name in the source code; its arguments may be secret."""
+    """Returns the name of a loop step. A callback's arguments are omitted, because they may be secret."""
     while isinstance(step, partial):
         step = step.func
     return step if isinstance(step, str) else getattr(step, "__qualname__", type(step).__name__)

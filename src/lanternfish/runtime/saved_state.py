@@ -1,4 +1,4 @@
-"""What a node remembers across restarts, in SQLite. Several processes may share one file."""
+"""The key-value state that a node keeps across restarts, in a SQLite file that processes may share."""
 
 import contextlib
 import logging
@@ -14,25 +14,30 @@ log = logging.getLogger(__name__)
 
 SQLITE_BUSY_TIMEOUT_S = 10
 
-# As the first release made it. The column of checksums is added at the next save.
+# The table as the first release created it. The checksum column is added at the next save.
 _FIRST_TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
 _TABLE = "memory (key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INTEGER)"
 
 
 class SavedState:
-    """The saved values. A failing disk must not stop a node, so errors are logged, and saves are retried."""
+    """A node's persistent key-value store.
+
+    A failing disk must not stop the node, so write errors are logged and the writes are retried.
+    """
 
     def __init__(self, path: Path) -> None:
         self._path = path
         self._unsaved: dict[str, bytes] = {}
-        self._noting = threading.Lock()  # never held while waiting for the disk
+        # Protects the unsaved values. This lock is never held during disk I/O.
+        self._noting = threading.Lock()
         self._saving = threading.Lock()
         self._failing = False
 
     def load(self) -> dict[str, bytes]:
-        """Loads all that is sound, even from a damaged file.
+        """Loads every intact value, even from a damaged file.
 
-        Each new guard would be a chance for an attacker.
+        Recovering as much as possible matters because a lost guard must be replaced, and each new guard may
+        belong to an attacker.
         """
         if not self._path.exists():
             return {}
@@ -52,14 +57,16 @@ class SavedState:
         return values
 
     def _read(self, values: dict[str, bytes]) -> bool:
-        """Adds each sound row to `values`, and says whether that was all."""
+        """Adds each intact row to `values`. Returns False if any part of the file was damaged."""
         with open(self._path, "rb") as file:
-            intact = file.read(19)[18:] <= b"\2"  # SQLite would read a later format, but never write to it
+            # Byte 18 is SQLite's write-format version. With a higher value, SQLite would read the file but
+            # refuse to write to it.
+            intact = file.read(19)[18:] <= b"\2"
         with contextlib.closing(system.open_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)) as database:
             database.text_factory = bytes
             tables = database.execute("SELECT sql FROM sqlite_master WHERE type = 'table'").fetchall()
             if not database.execute("SELECT 1 FROM sqlite_master").fetchall():
-                return intact  # it has only just been made
+                return intact  # The database has no tables yet, because it has only just been created.
             intact &= tables in ([(f"CREATE TABLE {table}".encode(),)] for table in (_FIRST_TABLE, _TABLE))
             query = f"SELECT key, value, {'crc' if _has_checksums(database) else 'NULL'} FROM memory"
             for key, value, crc in database.execute(query):
@@ -71,9 +78,9 @@ class SavedState:
             return intact and database.execute("PRAGMA integrity_check").fetchall() == [(b"ok",)]
 
     def note(self, values: dict[str, bytes]) -> None:
-        """Queues values for `save`, without blocking.
+        """Queues values for the next `save`, without blocking.
 
-        A newer value replaces one that waits, so the queue is bounded.
+        A new value replaces any queued value with the same key, so the queue is bounded.
         """
         with self._noting:
             self._unsaved.update(values)
@@ -83,7 +90,7 @@ class SavedState:
         return bool(self._unsaved)
 
     def save(self) -> bool:
-        """Writes all that was noted, in one transaction, and says whether that worked. Blocks."""
+        """Writes all queued values in one blocking transaction. Returns whether the write succeeded."""
         with self._saving:
             with self._noting:
                 values, self._unsaved = self._unsaved, {}
@@ -106,13 +113,18 @@ class SavedState:
 
     def _connect(self) -> sqlite3.Connection:
         if not self._path.exists():
-            system.touch_private(self._path)  # private, because it names the guards
+            # The file is readable only by its owner, because it lists the user's guards.
+            system.touch_private(self._path)
         database = system.open_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)
         try:
-            database.execute("PRAGMA secure_delete = ON")  # or old onion keys would linger in free pages
+            # Deleted values are overwritten, so that old onion keys do not remain in the database's free
+            # pages.
+            database.execute("PRAGMA secure_delete = ON")
             if not _has_checksums(database):
                 with database:
-                    database.execute("BEGIN IMMEDIATE")  # another process may be doing the same
+                    # The write lock is taken first, because another process may be upgrading the table at the
+                    # same time.
+                    database.execute("BEGIN IMMEDIATE")
                     database.execute(f"CREATE TABLE IF NOT EXISTS {_FIRST_TABLE}")
                     if not _has_checksums(database):
                         database.execute("ALTER TABLE memory ADD COLUMN crc INTEGER")
@@ -129,5 +141,9 @@ def _has_checksums(database: sqlite3.Connection) -> bool:
 
 
 def _crc(key: bytes, value: bytes) -> int:
-    """A row's checksum. SQLite misses damage inside a value, where one bit could stop an authority voting."""
+    """Returns a row's checksum.
+
+    SQLite does not detect corruption inside a value, where one flipped bit could stop an authority from
+    voting.
+    """
     return zlib.crc32(value, zlib.crc32(key))

@@ -1,6 +1,6 @@
-"""Counts what a home sends and receives in each calendar month (UTC), for people whose line has a cap.
+"""Counts the bytes sent and received in each calendar month (UTC), for users who have a data cap.
 
-Commands that run side by side each add their own bytes to one total, so they share one limit.
+Commands that run at the same time in one home folder add to one total, so they share one limit.
 """
 
 import calendar
@@ -21,24 +21,29 @@ from lanternfish.wire import sizes
 
 log = logging.getLogger(__name__)
 
-DATAGRAM_BYTES = sizes.CELL + 48  # with IPv6's headers, so as never to count less than a provider does
+# The size of a cell with IPv6 and UDP headers, so that the count is never lower than the internet provider's.
+DATAGRAM_BYTES = sizes.CELL + 48
 CHECK_INTERVAL_S = 0.5
-SAVE_INTERVAL_S = 10  # a crash forgets no more traffic than this
+# The traffic count is saved this often, so a crash loses at most this many seconds of it.
+SAVE_INTERVAL_S = 10
 
 
 class TrafficMeter:
+    """Tracks this month's traffic against an optional limit, and says when the limit is reached."""
+
     def __init__(
         self, driver: Driver, home: Home, role: str, limit: int | None, on_change: Callable[[float], object]
     ) -> None:
-        """`on_change` is called when `spent` changes. It may be true from the start."""
+        """`on_change` is called whenever `spent` changes, but not if `spent` is already true at the start."""
         self.limit = limit
         self._driver = driver
         self._on_change = on_change
         self._path = home.folder() / f"{role}-usage.db"
         now = driver.now()
         self._month = self._month_at(now)
-        self._recorded = _add(self._path, self._month, 0) or 0  # by every process
-        self._counted = 0  # our own datagrams that are in `_recorded`
+        # This month's bytes in the database, which is the total of all processes that use this home folder.
+        self._recorded = _add(self._path, self._month, 0) or 0
+        self._counted = 0  # The number of this process's datagrams that are already included in `_recorded`.
         self._saving = False
         self._save_at = now + SAVE_INTERVAL_S
         self.spent = limit is not None and self.used >= limit
@@ -50,7 +55,7 @@ class TrafficMeter:
 
     @property
     def sent(self) -> int:
-        """By this process, like `received`."""
+        """The bytes sent by this process alone, since it started."""
         return self._driver.udp.sent * DATAGRAM_BYTES
 
     @property
@@ -62,14 +67,14 @@ class TrafficMeter:
         return calendar.timegm((year, month + 1, 1, 0, 0, 0)) - self._driver.host.unix_time(now)
 
     def wait(self, now: float) -> dict[str, Any] | None:
-        """What to tell a user whose limit is reached."""
+        """Returns the status to show once the monthly limit is reached, or None until then."""
         if not self.spent:
             return None
         cause = f"all of this month's {show_size(self.limit or 0)} is used; --monthly-limit raises it"
         return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.renews_in(now))}
 
     def close(self) -> None:
-        """Saves the count. Call it after the loop has ended."""
+        """Saves the traffic count. Call this after the event loop has ended."""
         _add(self._path, self._month, self._uncounted() * DATAGRAM_BYTES)
 
     def _uncounted(self) -> int:
@@ -110,7 +115,7 @@ class TrafficMeter:
 
 
 def _add(path: Path, month: int, size: int) -> int | None:
-    """Returns the month's new total, or None if the disk failed."""
+    """Adds `size` bytes to a month's saved total. Returns the new total, or None if the disk failed."""
     try:
         system.touch_private(path)
         with contextlib.closing(system.open_database(path)) as database, database:

@@ -1,9 +1,10 @@
-"""The node's UDP sockets: the only code that touches the network that carries circuits.
+"""The node's UDP sockets. No other code sends or receives circuit traffic.
 
-There is one socket for each address family. A single dual-stack socket would spell IPv4 addresses as
-`::ffff:a.b.c.d`, and translating them would cost every cell some time.
+There is one socket for each IP version. A single dual-stack socket would write IPv4 addresses as
+`::ffff:a.b.c.d`, and translating them would slow down every cell.
 
-Where `_batches.c` could be built, it moves a turn's IPv4 datagrams in one system call each way.
+Where `_batches.c` could be compiled, all the IPv4 datagrams of one loop iteration are sent in one system
+call, and received in another.
 """
 
 import contextlib
@@ -20,26 +21,32 @@ from lanternfish.wire import Address, sizes
 
 try:
     from lanternfish.runtime import _batches
-except ImportError:  # installed without a compiler, or not on Linux
+except ImportError:
+    # The C module is absent if there was no compiler at installation, or if the system is not Linux.
     _batches = None  # type: ignore[assignment]
 
-# Carries a node over a pause of about 200 ms at 150 Mbit/s. The kernel may grant less.
+# The socket buffers are large enough to survive a pause of about 200 ms at 150 Mbit/s. The kernel may grant
+# less.
 BUFFER_BYTES = budget.SOCKET_BUFFERS.entries
 
-# The most that is read from a socket before timers get their turn: a few milliseconds of work.
+# At most this many datagrams, a few milliseconds of work, are read from a socket before timers run.
 MAX_RECEIVE_BATCH = 192
 
-# One byte more than a cell, so that a longer datagram is not mistaken for one.
+# Reads ask for one byte more than a cell, so that a longer datagram is not truncated and mistaken for a cell.
 _READ_BYTES = sizes.CELL + 1
 
-# Linux cuts a buffer of up to 64 KB into datagrams of one size (UDP_SEGMENT, which Python does not name).
+# The socket option for UDP segmentation offload, with which Linux splits a buffer of up to 64 KB into equal
+# datagrams. Python has no name for UDP_SEGMENT, which is 103.
 _SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if CAN_SEGMENT else []
 MAX_SEGMENTS = 44
 
-# A fresh port is replaced after this long. Answers that are on their way to the old one are then lost.
+# The temporary port for an authority's reachability calls is replaced after this long. Answers still in
+# flight to the old port are lost.
 FRESH_PORT_LIFETIME_S = 10.0
 
-_NO_ROUTE = (errno.ENETUNREACH, errno.EINVAL, errno.EADDRNOTAVAIL)  # which of these depends on the system
+# The errors that mean that there is no route to an address. Which one is raised depends on the operating
+# system.
+_NO_ROUTE = (errno.ENETUNREACH, errno.EINVAL, errno.EADDRNOTAVAIL)
 
 _ADVICE = {
     errno.EADDRINUSE: "Stop the program that uses it, or choose another port.",
@@ -49,22 +56,24 @@ _ADVICE = {
 
 
 class Udp:
-    """A node's sockets. Whenever one opens or closes, `sockets` becomes a new dictionary."""
+    """A node's UDP sockets. The `sockets` dictionary is replaced whenever a socket opens or closes."""
 
     def __init__(self, listen: Address | None = None, listen6: Address | None = None) -> None:
-        """Without `listen`, and in the family that it is not in, the system picks the port."""
+        """Opens an IPv4 and an IPv6 socket. The operating system picks the port where no address is given."""
         if listen6 and (":" not in listen6[0] or not listen or ":" in listen[0]):
             raise Refused(
                 "To listen in both families, give --listen an IPv4 address and --listen6 an IPv6 one."
             )
-        self.sent = 0  # datagrams
+        self.sent = 0  # The numbers of datagrams sent and received.
         self.received = 0
         self._v4 = _open(socket.AF_INET, listen)
         self._v6 = _open(socket.AF_INET6, listen6 or listen)
-        # Linux gives segmented datagrams wrong checksums if its own NAT rewrites them on the way to a tunnel.
-        # Nothing tells the sender. So only a node that is known to be reachable should allow segmenting.
+        # Whether UDP segmentation offload is allowed. Linux silently gives segmented datagrams wrong
+        # checksums if its own NAT rewrites them on the way into a tunnel, so only a node that is known to be
+        # reachable should allow it.
         self.may_segment = True
-        # If set, and the machine loses the IPv4 address that we listen on, we listen on all its addresses.
+        # If this is set and the machine loses the IPv4 address being listened on, the socket is rebound to
+        # all addresses.
         self.rebinds_on_address_loss = False
         self._fresh: list[socket.socket] = []
         self._fresh_until = -math.inf
@@ -73,7 +82,7 @@ class Udp:
             raise Refused("Cannot open a UDP socket. Check that this program may use the network.")
 
     def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
-        """Up to BATCH datagrams that are waiting in one of `sockets`."""
+        """Returns up to `MAX_RECEIVE_BATCH` datagrams that are waiting on one socket."""
         sock = self.sockets[descriptor]
         if _batches and sock is self._v4:
             batch = _batches.receive(descriptor, MAX_RECEIVE_BATCH, _READ_BYTES)
@@ -86,7 +95,8 @@ class Udp:
                 batch.append(read(_READ_BYTES))
             except BlockingIOError:
                 break
-            except OSError:  # a datagram that was too long, or an ICMP error for an earlier one
+            except OSError:
+                # Skip a datagram that was too long, or an ICMP error caused by an earlier datagram.
                 continue
         self.received += len(batch)
         if sock.family == socket.AF_INET6:
@@ -94,7 +104,11 @@ class Udp:
         return batch
 
     def send(self, outbox: list[tuple[bytes, Address]], drops: Counter[str]) -> None:
-        """Sends the datagrams. One that the system refuses counts as lost, since networks come and go."""
+        """Sends datagrams.
+
+        A datagram that the operating system rejects is counted as dropped instead of raising an error,
+        because network outages are often temporary.
+        """
         if _batches and self._v4:
             self.sent += len(outbox)
             outbox = _batches.send(self._v4.fileno(), outbox, sizes.CELL if self.may_segment else 0)
@@ -136,7 +150,7 @@ class Udp:
     def send_from_fresh_port(
         self, outbox: list[tuple[bytes, Address]], drops: Counter[str], now: float
     ) -> None:
-        """Sends the datagrams from a port that was opened just now, or a few seconds ago."""
+        """Sends datagrams from a temporary port that was opened within the last few seconds."""
         if now >= self._fresh_until:
             self._replace_fresh_ports()
             self._fresh_until = now + FRESH_PORT_LIFETIME_S
@@ -149,7 +163,8 @@ class Udp:
                 drops["send: no fresh port"] += 1
 
     def _replace_fresh_ports(self) -> None:
-        # The old ports close last, or the system might hand out the same ones again.
+        # The old sockets are closed after the new ones open, so that the operating system cannot reuse the
+        # same ports.
         old, self._fresh = self._fresh, []
         for sock in filter(None, (self._v4, self._v6)):
             with contextlib.suppress(OSError):
@@ -162,10 +177,15 @@ class Udp:
         self.sockets = {sock.fileno(): sock for sock in (self._v4, self._v6, *self._fresh) if sock}
 
     def _send_segmented(self, sock: socket.socket, datagrams: list[bytes], address: Address) -> int:
-        """Hands the system many cells in one call, where it can take them. Returns how many it took."""
+        """Sends many cells per system call with UDP segmentation offload.
+
+        Returns how many cells were sent.
+        """
         done = 0
         if _SEGMENTING and self.may_segment and set(map(len, datagrams)) == {sizes.CELL}:
-            with contextlib.suppress(OSError):  # an old kernel, or a device that cannot: one by one will do
+            # An old kernel or an unsupported network device raises an error, and the caller then sends the
+            # cells one by one.
+            with contextlib.suppress(OSError):
                 while run := datagrams[done : done + MAX_SEGMENTS]:
                     sock.sendmsg(run, _SEGMENTING, 0, address)
                     done += len(run)
@@ -178,7 +198,7 @@ class Udp:
 
 
 def has_route(address: Address) -> bool:
-    """Whether this machine has a route to that address. Nothing is sent."""
+    """Whether this machine has a route to an address. No packet is sent."""
     try:
         with socket.socket(
             socket.AF_INET6 if ":" in address[0] else socket.AF_INET, socket.SOCK_DGRAM
@@ -194,7 +214,7 @@ def _open(family: socket.AddressFamily, listen: Address | None) -> socket.socket
         try:
             return _bound(family, ("", 0))
         except OSError:
-            return None  # this machine lacks the family
+            return None  # This machine does not support that IP version.
     try:
         return _bound(family, listen)
     except OSError as error:

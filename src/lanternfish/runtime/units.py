@@ -1,9 +1,10 @@
-"""Rates, sizes and durations as people write them. The parsers raise ValueError with a plain message."""
+"""Parses and formats rates, sizes and durations. The parsers raise ValueError with a message for users."""
 
 import re
 
-# Larger amounts are refused. These fit a float exactly and a database's integer, so no arithmetic overflows.
-MAX_SIZE = 1 << 53  # bytes, or bytes a second
+# Larger sizes and durations are refused. These limits fit exactly in a float and in a database integer, so
+# arithmetic cannot overflow.
+MAX_SIZE = 1 << 53  # In bytes for a size, or bytes per second for a rate.
 MAX_DURATION_S = 100 * 365 * 86400
 
 _SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
@@ -11,7 +12,7 @@ _QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|b
 
 
 def parse_rate(text: str) -> float:
-    """Returns bytes a second. A unit is required, because bits and bytes are so easily confused."""
+    """Parses a rate into bytes per second. A unit is required, because bits and bytes are easily confused."""
     found = _QUANTITY.fullmatch(text.strip())
     if not found or not 0 < (rate := _bytes(found)) <= MAX_SIZE:
         raise ValueError(f"{text!r} is not a rate. Write one such as 20Mbit or 2.5MB/s.")

@@ -1,4 +1,4 @@
-"""Threads for blocking jobs: one for each queue that has work, so a slow disk holds up only its own queue."""
+"""Runs blocking jobs on threads. Each job queue has its own thread, so a slow disk delays only one queue."""
 
 import threading
 from collections.abc import Callable
@@ -7,14 +7,16 @@ from queue import Empty, SimpleQueue
 
 from lanternfish.host import Job
 
-IDLE_TIMEOUT_S = 10  # a thread with nothing to do for this long ends
+IDLE_TIMEOUT_S = 10  # A worker thread exits after it has been idle for this long.
 
 Callback = Callable[[float], object]
 
 
 class Workers:
+    """Runs each named queue of blocking jobs on its own thread, and posts the results to the event loop."""
+
     def __init__(self, post: Callable[[Callback], None]) -> None:
-        """`post` must arrange for its argument to be called on the loop."""
+        """`post` must schedule the callback that it is given on the event loop."""
         self._post = post
         self._queues: dict[str, SimpleQueue[Job]] = {}
         self._lock = threading.Lock()
@@ -24,8 +26,8 @@ class Workers:
             queue = self._queues.get(job.queue)
             if queue is None:
                 queue = self._queues[job.queue] = SimpleQueue()
-                # Every job is safe to interrupt, as a power cut might. So these threads need not delay an
-                # exit.
+                # Workers are daemon threads, which do not delay the program's exit. Every job is safe to
+                # interrupt, because it must also survive a power cut.
                 threading.Thread(target=self._serve, args=(job.queue, queue), daemon=True).start()
             queue.put(job)
 
@@ -41,7 +43,7 @@ class Workers:
 
 
 def _perform(job: Job) -> Callback:
-    """Does the work, and returns what the loop must do about the outcome."""
+    """Runs a job, and returns the callback that delivers its result or exception on the event loop."""
     try:
         result = job.work()
     except Exception as caught:
