@@ -1,1 +1,4 @@
-"""The roles that a machine can play. Each is imported from its own module, so a relay loads only its own."""
+"""The roles of a node: authority, relay and user.
+
+Each is a separate module, so a relay loads only its own.
+"""

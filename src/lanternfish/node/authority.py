@@ -1,4 +1,4 @@
-"""An authority, put together from its parts. It carries nobody else's circuits."""
+"""Assembles a directory authority from its components. An authority does not relay circuits."""
 
 from typing import Any
 
@@ -15,6 +15,8 @@ DEFAULT_BANDWIDTH_BYTES_PER_S = 100e6 / 8
 
 
 class AuthorityNode:
+    """A complete directory authority, with its links, its voting and its bandwidth scanner."""
+
     def __init__(
         self,
         host: Host,
@@ -24,7 +26,7 @@ class AuthorityNode:
         bandwidth: float = DEFAULT_BANDWIDTH_BYTES_PER_S,
         advice: UpgradeAdvice = NO_ADVICE,
     ) -> None:
-        """`bandwidth` is that of this machine's link, in the slower direction."""
+        """`bandwidth` is this machine's speed in its slower direction, in bytes per second."""
         self.host = host
         host.is_reachable = True
         keys = AuthoritySecret(secret)

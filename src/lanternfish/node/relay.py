@@ -1,4 +1,4 @@
-"""A volunteer's relay, put together from its parts."""
+"""Assembles a volunteer's relay from its components."""
 
 from typing import Any
 
@@ -14,12 +14,13 @@ from lanternfish.relay import CircuitTable
 from lanternfish.rendezvous.relay import services
 from lanternfish.wire import Address
 
-MAX_OUTGOING_LINKS = (
-    budget.OUTGOING_LINKS.entries
-)  # links: strangers can make it open one to every listed relay
+# Outgoing links are limited because any user can make a relay open a link to every other listed relay.
+MAX_OUTGOING_LINKS = budget.OUTGOING_LINKS.entries
 
 
 class RelayNode:
+    """A complete relay, with its links, its circuit table, its consensus cache and its registration."""
+
     def __init__(
         self,
         host: Host,
@@ -52,7 +53,7 @@ class RelayNode:
         )
 
     def leave(self, now: float) -> None:
-        """Asks to be delisted, refuses new circuits, and closes the others a few at a time."""
+        """Begins a shutdown: asks to be delisted, refuses new circuits, and gradually closes the rest."""
         self.publisher.withdraw(now)
         self.circuit_table.drain(now)
 
@@ -61,10 +62,11 @@ class RelayNode:
         self.circuit_table.resume()
 
     def on_memory_measured(self, resident: int, now: float) -> None:
-        """Takes the process's size in bytes, and as a last resort sheds load to stay within the budget."""
+        """Sheds circuits and links as a last resort, if `resident` bytes is too near the memory budget."""
         if (room := budget.room(resident)) != self.host.room:
             self.host.room = room
-            self.circuit_table.fit(now)  # first, because closing circuits leaves links idle
+            # Circuits are closed first, because that leaves their links idle and so able to be closed.
+            self.circuit_table.fit(now)
             self.links.fit(now)
 
     def status(self, now: float) -> dict[str, Any]:

@@ -1,4 +1,4 @@
-"""A user: downloads through guards of one side, and seeds through those of the other."""
+"""Assembles a user's node, which downloads through one set of guards and seeds through another."""
 
 from collections.abc import Callable, Collection
 from functools import partial
@@ -33,6 +33,8 @@ SAVED_SEEDER_SECRET_KEY = "seeder secret"
 
 
 class UserNode:
+    """A user's complete node, which starts downloads and seedings and owns the circuits that they share."""
+
     def __init__(self, host: Host, network: Network, now: float) -> None:
         self.host = host
         self.links = Links(host, testing=network.testing)
@@ -40,7 +42,8 @@ class UserNode:
         self._circuits: dict[Side, Circuits] = {}
         self._seed_guards = SeedGuards(host)
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
-        self._listeners: dict[tuple[bool, int], Listener] = {}  # by whether it is public, and by slot
+        # The seeder's listeners, keyed by whether the listener is public and by its key slot.
+        self._listeners: dict[tuple[bool, int], Listener] = {}
         self._sides: list[Side] | None = None
         self._seeder = Seeder(host, self.links.uplink)
         self._downlink = Downlink(host, self.links.downlink_delay)
@@ -52,7 +55,10 @@ class UserNode:
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
 
     def circuits(self, side: Side) -> Circuits:
-        """One side's circuits, made on first use: a mere downloader must never contact the other side."""
+        """Returns the circuit builder for downloading or for seeding.
+
+        It is created on first use, because a user who only downloads must never contact a seed-side guard.
+        """
         if side not in self._circuits:
             paths = PathSelector(self.host, self.directory_client, side)
             circuits = self._circuits[side] = Circuits(self.host, self.links, paths, self._seed_guards)
@@ -61,9 +67,9 @@ class UserNode:
         return self._circuits[side]
 
     def use_sides(self, sides: list[Side], now: float) -> None:
-        """Fetches the consensus only from these sides' guards, and closes idle links to the others.
+        """Fetches the consensus only from the guards of `sides`, and closes idle links to the other guards.
 
-        A guard could keep such a link open for ever, by pinging it.
+        Without this, an unused guard could keep its link to the user open for ever by pinging it.
         """
         self._sides = sides
         for side in Side:
@@ -92,7 +98,9 @@ class UserNode:
         tuning: Tuning = DEFAULT_TUNING,
     ) -> Download:
         if seed:
-            self.circuits(Side.SEED)  # so that its guards are known before any rendezvous point is chosen
+            # The seeding guards are chosen now, so that the download can take them into account when it picks
+            # rendezvous points.
+            self.circuits(Side.SEED)
         download = Download(
             self.host,
             uri,
@@ -127,7 +135,7 @@ class UserNode:
         )
 
     def keep_circuits_ready(self, wanted: bool, now: float) -> None:
-        """Keeps circuits and the connections of finished downloads ready for the next one, or stops."""
+        """Turns on or off the keeping of spare circuits and finished connections for the next download."""
         if wanted and self._preemptive_circuits is None:
             self._preemptive_circuits = PreemptiveCircuits(self.host, self.circuits(Side.DOWNLOAD), now)
         elif not wanted and self._preemptive_circuits is not None:
@@ -184,7 +192,7 @@ class UserNode:
         return self.host.secret(f"{SAVED_SEEDER_SECRET_KEY} {slot}" if slot else SAVED_SEEDER_SECRET_KEY)
 
     def _is_own_key(self, uri: ShareUri, key: bytes) -> bool:
-        """Whether a seeder is this node, or another process that uses the same home."""
+        """Whether a seeder's key belongs to this node, or to another process with the same home folder."""
         slots = [0, *(slot for _, slot in self._listeners)]
         return any(key in seeder_keys_of(self._seeder_secret(slot), uri) for slot in slots)
 
@@ -196,8 +204,8 @@ class UserNode:
         on_damage: Callable[[int, float], None] | None = None,
         public: bool = False,
     ) -> Seeding:
-        # A listener offers a collection only once. A second copy, such as a mirror's, is seeded under other
-        # keys.
+        # One listener can offer a collection only once. A second copy, such as a mirror's, takes the next key
+        # slot, and so is seeded under different keys.
         uri, slot = source.manifest.uri, 0
         while (other := self._seedings.get((uri, slot))) and not other.closed:
             slot += 1
