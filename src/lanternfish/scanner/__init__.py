@@ -1,4 +1,4 @@
-"""An authority's bandwidth scanner: it finds out what each relay sustains for ordinary circuits."""
+"""An authority's bandwidth scanner, which measures the rate that each relay sustains for real circuits."""
 
 from lanternfish.scanner.scanner import Scanner
 

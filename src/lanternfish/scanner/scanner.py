@@ -1,11 +1,12 @@
-"""Limits each relay's weight by what it sustains for circuits that it cannot tell from users'.
+"""Limits each relay's weight by the rate that it sustains on test circuits that look like users'.
 
-A trial asks for about half of the relay's weight. On a busy network no relay gives one circuit that much, so
-a shortfall is compared with a control: the same path with another middle. That also clears a relay of the
-faults of the other hops, and of our own line. The weight may then be multiplied by twice the ratio.
+A trial is a test download at about half of the relay's listed capacity. On a busy network no relay gives one
+circuit that much, so a shortfall is compared with a control: the same path with a different middle relay. The
+control also stops the relay from being blamed for the other hops or for the authority's own connection. The
+relay's capacity is then capped at its current value times twice the ratio of the two rates.
 
-A control counts only if it did about as well as most recent trials. Slow relays could otherwise cover for
-each other.
+A control counts only if it was about as fast as most recent trials. Otherwise slow relays could excuse each
+other.
 """
 
 import math
@@ -24,22 +25,31 @@ from lanternfish.host import Host, trim
 from lanternfish.link import Links
 from lanternfish.scanner.trial import RAMP_UP_S, TRIAL_DURATION_RANGE_S, BandwidthTrial
 
+# A test download runs at a random fraction of the relay's capacity in this range, so that the relay cannot
+# recognise the test by its rate.
 TRIAL_RATE_FRACTION_RANGE = (
     0.4,
     0.6,
-)  # of the weight. It varies, so that a relay cannot recognise a trial by its rate
-PASSING_RATE_FRACTION = 0.5  # of the pace, or of the control's rate: with this much a relay keeps its weight
-MAX_TRIAL_ATTEMPTS = 3  # the best counts, so that a hostile guard or a bad moment harms nobody
+)
+# A relay keeps its weight if a test achieves this fraction of the target rate, or of the control circuit's
+# rate.
+PASSING_RATE_FRACTION = 0.5
+# The best of this many test downloads counts, so that a hostile guard or a bad moment does not lower a
+# relay's weight.
+MAX_TRIAL_ATTEMPTS = 3
 RETRY_DELAY_RANGE_S = (2 * MINUTE, 30 * MINUTE)
+# One round of tests lowers a relay's weight to no less than this fraction of its previous value.
 MIN_WEIGHT_FACTOR = 1 / 32
-RECENT_TRIALS_KEPT = 31  # whose latest trials set the usual rate; then the oldest is forgotten
-# candidates for the other hops, so that a few relays with false weights are not the only ones
+RECENT_TRIALS_KEPT = 31  # The typical test rate is the median of the latest tests of this many relays.
+# The other hops of a test circuit are drawn from at least this many relays, so that a few relays with false
+# weights cannot supply them all.
 MIN_HELPER_RELAYS = 12
 
-MAX_TRIAL_LINK_FRACTION = 1 / 3  # of our own link
-MEAN_SCAN_LINK_FRACTION = (
-    1 / 10
-)  # of our own link, on average. When more trials are due than that allows, they wait
+# One test download uses at most this fraction of the authority's own bandwidth.
+MAX_TRIAL_LINK_FRACTION = 1 / 3
+# On average, tests use at most this fraction of the authority's bandwidth. Tests that would exceed it are
+# postponed.
+MEAN_SCAN_LINK_FRACTION = 1 / 10
 IDLE_POLL_INTERVAL_S = MINUTE
 
 
@@ -47,10 +57,13 @@ IDLE_POLL_INTERVAL_S = MINUTE
 class _Scan:
     due: float
     attempts: int = 0
-    best: float = 0.0  # the best ratio so far
+    # The best ratio of achieved rate to expected rate in this relay's current round of tests.
+    best: float = 0.0
 
 
 class Scanner:
+    """Schedules test downloads through every listed relay, and records the rate that each one sustains."""
+
     def __init__(
         self,
         host: Host,
@@ -60,11 +73,12 @@ class Scanner:
         bandwidth: float,
         now: float,
     ) -> None:
-        """`bandwidth` is that of our own link."""
+        """`bandwidth` is the speed of the authority's own connection, in bytes per second."""
         self._host, self._links, self._directory_client = host, links, directory_client
         self._history, self._bandwidth = history, bandwidth
-        self._scans: dict[bytes, _Scan] = {}  # by key, for the listed relays only
-        self._recent: dict[bytes, float] = {}  # the rate of a relay's last trial, by key
+        self._scans: dict[bytes, _Scan] = {}  # The test schedule of each listed relay, by relay key.
+        # The rate of the latest test of each recently tested relay, by relay key.
+        self._recent: dict[bytes, float] = {}
         self._free_at = now
         self._timer = host.timer(self._start_next, now + IDLE_POLL_INTERVAL_S)
 
@@ -110,7 +124,7 @@ class Scanner:
         BandwidthTrial(self._host, self._links, path, pace, now, on_done)
 
     def _helpers(self, relay: Relay, listed: RelayList, pace: float) -> list[Relay] | None:
-        """A guard, a control and a rendezvous point, of which none shares a subnet or family with another."""
+        """Chooses a test's guard, control relay and rendezvous point, with no shared subnet or family."""
         testing = self._directory_client.network.testing
         taken, helpers = set(ownership_groups(relay, testing)), []
         guards = [other for other in listed.relays if other.side is Side.DOWNLOAD]
@@ -120,7 +134,8 @@ class Scanner:
             free = [other for other in candidates if taken.isdisjoint(ownership_groups(other, testing))]
             if not free:
                 return None
-            # We prefer fast relays, since through slow ones every relay would pass.
+            # Fast relays are preferred, because slow ones would also slow the control circuit, and every
+            # tested relay would pass.
             free.sort(key=lambda other: -other.capacity)
             del free[max(MIN_HELPER_RELAYS, sum(other.capacity >= pace for other in free)) :]
             helpers += self._host.random.choices(free, [min(other.capacity, 2 * pace) for other in free])
@@ -128,7 +143,7 @@ class Scanner:
         return helpers
 
     def _record_result(self, relay: Relay, ratio: float | None, now: float) -> None:
-        """Records a trial's result. Without a ratio, the trial said nothing about this relay."""
+        """Records a test's result. `ratio` is None if the test showed nothing about this relay."""
         self._timer.set(max(now, self._free_at))
         scan = self._scans[relay.key]
         if ratio is not None:
@@ -141,6 +156,6 @@ class Scanner:
         self._scans[relay.key] = self._next_scan(now, min(factor, 1))
 
     def _next_scan(self, now: float, kept: float = 1) -> _Scan:
-        """Schedules a relay's next trial. The less of its weight it has kept, the sooner that comes."""
+        """Schedules a relay's next test, which comes sooner if the last test lowered the relay's weight."""
         periods = self._directory_client.periods
         return _Scan(now + max(periods.scan * kept, periods.remeasure) * self._host.random.uniform(0.5, 1.5))

@@ -1,9 +1,10 @@
-"""One download that an authority makes from itself, to time the relay in the middle.
+"""A test download from an authority to itself, which measures the throughput of the middle relay.
 
     authority - guard - MIDDLE - rendezvous point - authority
 
 The authority plays a downloader at one end and a public seeder at the other, with the usual requests and the
-usual transport. So the middle sees what it sees of any download: two relays, and cells that it cannot read.
+usual transport. The middle relay therefore sees the same as in any download: two neighbouring relays, and
+cells that it cannot read.
 """
 
 from collections.abc import Callable, Sequence
@@ -19,8 +20,11 @@ from lanternfish.transport import Downlink, Receiver, Sender
 from lanternfish.transport.downlink import Member
 from lanternfish.wire.reader import sized
 
-RAMP_UP_S = 6.0  # for the sender to find the path's rate. Only what arrives after this counts
-TRIAL_DURATION_RANGE_S = (8.0, 20.0)  # the range of a trial's length, after the ramp
+# A test download's sender gets this long to find the path's rate. Only cells that arrive afterwards are
+# counted.
+RAMP_UP_S = 6.0
+# After the ramp-up, a test download lasts for a random time in this range.
+TRIAL_DURATION_RANGE_S = (8.0, 20.0)
 
 
 class _FixedRateDownlink(Downlink):
@@ -33,6 +37,8 @@ class _FixedRateDownlink(Downlink):
 
 
 class BandwidthTrial:
+    """One test download through a given path, at a given target rate."""
+
     def __init__(
         self,
         host: Host,
@@ -42,9 +48,9 @@ class BandwidthTrial:
         now: float,
         on_done: Callable[[float, float], object],
     ) -> None:
-        """`on_done` gets the rate that arrived, which is `pace` at best.
+        """`on_done` receives the achieved rate in bytes per second, which is at most `pace`.
 
-        After a break, the rate counts as zero.
+        If a circuit breaks, the remaining time counts as having delivered nothing.
         """
         self._host, self._links, self._on_done = host, links, on_done
         self._pace = pace / WIRE_BYTES
@@ -58,7 +64,10 @@ class BandwidthTrial:
         self._build(path, bytes([Request.WAIT]) + self._cookie, self._join, now)
 
     def opened(self, circuit: Circuit, *_: object) -> None:
-        """Does nothing. A user learns from its circuits which relays to avoid, but a scanner must not."""
+        """Ignores circuit events.
+
+        A user avoids relays on which circuits fail, but a scanner must test them all.
+        """
 
     ended = measured = opened
 
