@@ -1,4 +1,4 @@
-"""All that differs between Linux, macOS and Windows. No other package asks which one it is on.
+"""All the code that differs between Linux, macOS and Windows. No other package checks the platform.
 
 posix.py, windows.py    files and processes: the same functions twice, described in posix.py
 sockets.py, pipes.py    waiting for datagrams, and the control channel
@@ -54,5 +54,6 @@ def touch_private(path: Path) -> None:
 
 def open_database(path: Path, **options: Any) -> sqlite3.Connection:
     database: sqlite3.Connection = sqlite3.connect(database_uri(path), uri=True, **options)
-    database.execute("PRAGMA fullfsync = ON")  # which only macOS needs, or heeds
+    # This makes commits durable on macOS. Other systems ignore the setting.
+    database.execute("PRAGMA fullfsync = ON")
     return database

@@ -1,6 +1,6 @@
-"""The user's desktop: its browser, what it runs for a clicked link, and what it runs at login.
+"""Desktop integration: opening the browser, handling `lanternfish:` links, and starting at login.
 
-Everything is registered for this user alone. A command of None takes a registration back.
+Everything is registered for the current user only. Passing None as the command removes a registration.
 """
 
 import contextlib
@@ -23,10 +23,14 @@ Command = list[str] | None
 
 
 def browse(url: str, private_folder: Path) -> bool:
-    """Opens the URL without showing it, and so its key, to other users. False if no browser started."""
+    """Opens a URL in the browser without exposing its token to other local users.
+
+    Returns False if no browser could be started.
+    """
     if sys.platform in ("win32", "darwin"):
         return webbrowser.open(url)
-    # Here anybody can read a browser's arguments, so it is sent to a file that only we can read.
+    # On Linux any user can read a process's arguments, so the browser is given a private file that redirects
+    # to the URL.
     redirect_page = private_folder / "open.html"
     system.touch_private(redirect_page)
     redirect_page.write_text(f'<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n', "utf-8")
@@ -69,7 +73,7 @@ elif sys.platform == "darwin":
     _LSREGISTER += "/Support/lsregister"
 
     def handle_links(command: Command) -> None:
-        """Registers a minimal application, because macOS delivers links only to applications, as events."""
+        """Registers a minimal application, because macOS delivers clicked links only to applications."""
         application = Path.home() / "Applications/Lanternfish Links.app"
         shutil.rmtree(application, ignore_errors=True)
         if not command:
@@ -112,7 +116,7 @@ else:
         return os.fsencode("\n".join(lines) + "\n")
 
     def _line(command: list[str]) -> str:
-        """A command line as the Desktop Entry Specification wants it: quoted, and then escaped as a value."""
+        """Formats a command line as the Desktop Entry Specification requires: quoted, and then escaped."""
         words = (
             word if re.fullmatch(r"[\w/.-]+", word) else '"' + re.sub(r'(["`$\\])', r"\\\1", word) + '"'
             for word in command

@@ -1,11 +1,12 @@
-"""Names that Windows cannot hold, and what is saved in their place.
+"""Escapes file names that Windows does not allow, in a reversible way.
 
-Each forbidden character has a twin 0xF000 further on, in Unicode's private area. WSL and Cygwin use the same
-twins, so they show the true name. A twin that is meant as itself is quoted by a mark, and marks before
-either are doubled. That pairs all names with all names that Windows can hold, one to one, so nothing needs
-remembering: any copy of a folder can be verified, or shared under the link that it came from.
+Each forbidden character is replaced by the code point 0xF000 higher, in Unicode's private use area. WSL and
+Cygwin use the same substitutes, so they display the original name. A substitute character that really occurs
+in a name is quoted by a mark character, and real marks before either kind of character are doubled. The
+mapping is one-to-one, so no table needs to be stored: any copy of a folder can be verified, or shared again
+under its original link.
 
-The manifest has already refused devices, control characters, and names that differ only in case.
+The manifest has already refused device names, control characters, and names that differ only in case.
 """
 
 import re

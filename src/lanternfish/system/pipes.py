@@ -1,7 +1,8 @@
-"""The control channel on Windows, whose Python has no Unix sockets: a named pipe for its owner alone.
+"""The control channel on Windows, where Python has no Unix sockets: a named pipe for its owner only.
 
-The file that would be the socket holds the pipe's name. Anybody can list such names, and take one over when
-its process has died, so a caller checks whose pipe it has reached before it says a word.
+The file that would be the socket contains the pipe's name instead. Any local user can list pipe names, and
+can take a name over after its process has died. A client therefore checks who owns the pipe before sending
+anything.
 """
 
 import _winapi
@@ -21,11 +22,15 @@ assert sys.platform == "win32"
 _PREFIX = "\\\\.\\pipe\\lanternfish-"
 _BUFFER = 1 << 16
 _REJECT_REMOTE_CLIENTS = 8
-_NO_IMPERSONATION = 0x00100000  # SECURITY_SQOS_PRESENT, with SECURITY_ANONYMOUS
+# The flags SECURITY_SQOS_PRESENT and SECURITY_ANONYMOUS, which stop a pipe's server from impersonating the
+# client.
+_NO_IMPERSONATION = 0x00100000
 _BUSY_RETRY_AFTER_S = 0.01
 
 
 class Channel:
+    """One connection over a Windows named pipe, which sends and receives lines with a timeout."""
+
     def __init__(self, handle: int, timeout: float) -> None:
         self._handle = handle
         self._timeout = timeout
@@ -57,6 +62,8 @@ class Channel:
 
 
 class Listener:
+    """Accepts connections on a private named pipe, whose name it writes to a file."""
+
     def __init__(self, path: Path) -> None:
         self._name = _PREFIX + os.urandom(16).hex()
         self._lock = threading.Lock()
@@ -70,21 +77,23 @@ class Listener:
                 raise ConnectionAbortedError("closed")
             try:
                 connecting = _winapi.ConnectNamedPipe(handle, overlapped=True)
-            except BrokenPipeError:  # the caller has come and gone
+            except BrokenPipeError:  # The client connected and has already disconnected.
                 connecting = None
         if connecting:
             connecting.GetOverlappedResult(True)
         with self._lock:
             if self._waiting is None:
                 raise ConnectionAbortedError("closed")
-            # The name lasts only while some instance is open, so the next comes before this one can go.
+            # A pipe's name exists only while an instance is open, so the next instance is created before this
+            # one can be closed.
             self._waiting = self._instance()
         return Channel(handle, timeout)
 
     def close(self) -> None:
         with self._lock:
             if self._waiting is not None:
-                with contextlib.suppress(OSError):  # nobody may be in `accept`
+                # Cancelling fails harmlessly if no thread is waiting in `accept`.
+                with contextlib.suppress(OSError):
                     win32.CancelIoEx(self._waiting, None)
                 _winapi.CloseHandle(self._waiting)
                 self._waiting = None
@@ -128,7 +137,7 @@ def _open(name: str, deadline: float) -> int:
 
 
 def _cancel(operation: Any) -> None:
-    """Cancels an operation and waits for it, since the system may write to its buffer until it has ended."""
+    """Cancels a pipe operation and waits for its end, because Windows may write to its buffer until then."""
     operation.cancel()
     with contextlib.suppress(OSError):
         operation.GetOverlappedResult(True)

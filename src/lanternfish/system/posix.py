@@ -1,4 +1,4 @@
-"""Files and processes on Linux and macOS."""
+"""File and process operations on Linux and macOS."""
 
 import contextlib
 import ctypes
@@ -15,31 +15,34 @@ from typing import Any
 
 assert sys.platform != "win32"
 
-# Python does not offer the calls that we take from it. Where one is missing, we do without.
+# The C library provides a few system calls that Python lacks. Each use has a fallback in case the call is
+# missing.
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _AT_FDCWD = -100
-_RENAME_NOREPLACE = 1  # Linux
-_RENAME_EXCL = 4  # macOS
+_RENAME_NOREPLACE = 1  # The flag that stops a rename from overwriting its target, on Linux.
+_RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on macOS.
 _SYNC_FILE_RANGE_WRITE = 2
 
-MIN_DESCRIPTORS = 1024  # as Linux allows a process at first; macOS allows 256
+# The limit on open files is raised to this, which is Linux's default. The default on macOS is only 256.
+MIN_DESCRIPTORS = 1024
 
 STOP_SIGNALS = signal.SIGINT, signal.SIGTERM
-DETACHED: dict[str, Any] = {"start_new_session": True}  # for a child that must outlive its terminal
+# The arguments to `subprocess.Popen` for a child process that must outlive its terminal.
+DETACHED: dict[str, Any] = {"start_new_session": True}
 
 
 def to_disk(name: str) -> str:
-    """What a file or folder of a collection is called here."""
+    """Returns the name under which a collection's file or folder is stored on this operating system."""
     return name
 
 
 def from_disk(name: str) -> str:
-    """Undoes `to_disk`."""
+    """Returns the collection's own name for a stored file or folder. This is the inverse of `to_disk`."""
     return name
 
 
 def native(path: Path) -> Path:
-    """The form to give to Python's own functions, when a path may be long."""
+    """Returns a path in the form that Python's file functions need if the path may be very long."""
     return path
 
 
@@ -53,7 +56,10 @@ def read(path: Path, offset: int, size: int) -> bytes:
 
 
 def write(path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
-    """Makes the file if need be. A write that ends at `length` cuts off whatever lies beyond."""
+    """Writes to a file, creating it if necessary.
+
+    A write that ends at `length` also truncates the file there.
+    """
     with _opened(path, os.O_WRONLY | os.O_CREAT) as file:
         written = 0
         while written < len(content):
@@ -61,15 +67,17 @@ def write(path: Path, offset: int, content: bytes | memoryview, length: int) -> 
         if offset + written == length:
             os.ftruncate(file, length)
         if hasattr(_LIBC, "sync_file_range"):
-            # With a whole batch on its way to the disk, the syncs that follow wait once, not each.
+            # Writeback starts now, so that the syncs of a whole batch of files overlap instead of each
+            # waiting in turn.
             start, size = ctypes.c_int64(offset), ctypes.c_int64(written)
             _LIBC.sync_file_range(file, start, size, _SYNC_FILE_RANGE_WRITE)
 
 
 def sync(path: Path) -> None:
-    """Returns once a file's bytes, or the names in a folder, would survive a power cut."""
+    """Blocks until a file's contents, or a folder's entries, would survive a power cut."""
     with _opened(path, os.O_RDONLY) as file:
-        # The `fsync` of macOS stops at the drive's own cache. Some network disks offer nothing better.
+        # On macOS, `fsync` does not flush the drive's own cache, so F_FULLFSYNC is tried first. Some network
+        # disks support only `fsync`.
         if hasattr(fcntl, "F_FULLFSYNC"):
             try:
                 fcntl.fcntl(file, fcntl.F_FULLFSYNC)
@@ -81,13 +89,14 @@ def sync(path: Path) -> None:
 
 
 def rename(old: Path, new: Path) -> None:
-    """Renames atomically, and raises FileExistsError rather than replace anything."""
+    """Renames a file atomically. Raises FileExistsError instead of replacing an existing file."""
     if hasattr(_LIBC, "renameat2"):
         if not _LIBC.renameat2(_AT_FDCWD, bytes(old), _AT_FDCWD, bytes(new), _RENAME_NOREPLACE):
             return
     elif hasattr(_LIBC, "renamex_np") and not _LIBC.renamex_np(bytes(old), bytes(new), _RENAME_EXCL):
         return
-    # Either this file system lacks the call, or the plain way fails too and tells why.
+    # The non-replacing rename failed or is unsupported. The ordinary rename below either works or raises the
+    # real error.
     if os.path.lexists(new):
         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), str(new))
     os.rename(old, new)
@@ -99,7 +108,10 @@ def replace(old: Path, new: Path) -> None:
 
 
 def link(draft: Path, path: Path) -> None:
-    """Like `rename`, but of several racers only one wins on any disk. The draft may keep its name too."""
+    """Like `rename`, but on any file system only one of several racing processes succeeds.
+
+    The file `draft` may continue to exist too.
+    """
     os.link(draft, path)
 
 
@@ -109,7 +121,10 @@ def remove(path: Path) -> None:
 
 
 def lock(path: Path) -> Callable[[], None]:
-    """Takes a lock until the result is called, or the process ends. Raises BlockingIOError if it is held."""
+    """Locks a file until the returned function is called or the process ends.
+
+    Raises BlockingIOError if another process holds the lock.
+    """
     with contextlib.ExitStack() as held:
         file = held.enter_context(open(path, "ab"))
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -119,22 +134,22 @@ def lock(path: Path) -> Callable[[], None]:
 
 
 def drives() -> list[str]:
-    """The top folder of each drive, on a system where no one folder holds them all."""
+    """Returns the root folder of each drive on Windows. Other systems have one root, and return no drives."""
     return []
 
 
 def database_uri(path: Path) -> str:
-    """The URI of a database, for SQLite. More parameters may follow an `&`."""
+    """Returns the SQLite URI for a database file. The caller may append more parameters after an `&`."""
     return f"{path.absolute().as_uri()}?vfs=unix"
 
 
 def create_private(path: Path) -> None:
-    """Creates an empty file that nobody else could ever open. Raises FileExistsError if there is one."""
+    """Creates an empty file that only its owner can open. Raises FileExistsError if the file exists."""
     os.close(os.open(path, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600))
 
 
 def make_private_folder(path: Path) -> None:
-    """Creates a folder that only we can enter. One that is there already is left as it is."""
+    """Creates a folder that only its owner can access. An existing folder is left unchanged."""
     path.mkdir(0o700, parents=True, exist_ok=True)
 
 
@@ -151,13 +166,14 @@ def how_to_make_private(folder: Path) -> str:
 
 
 def alert(message: str) -> None:
-    """Shows an error in a window, if the process was started without any standard error to write to."""
+    """Shows an error in a dialog if the process has no standard error. Only Windows needs this."""
 
 
 def prepare_process() -> None:
-    """Sets up the process. It is called before a command does anything else."""
+    """Configures the process's encoding and limits. Every command calls this first."""
     if sys.getfilesystemencoding() != "utf-8":
-        # Names are UTF-8 everywhere, or the same files would get another link in another locale.
+        # The process restarts in UTF-8 mode. Otherwise the same files would get a different share link in a
+        # different locale.
         os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
     if sys.platform == "darwin":
         soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -165,7 +181,7 @@ def prepare_process() -> None:
 
 
 def resident_bytes() -> int:
-    """The process's resident size, or its peak where the system tells only that."""
+    """Returns the process's resident memory, or its peak resident memory where only that is available."""
     try:
         return int(Path("/proc/self/statm").read_bytes().split()[1]) * resource.getpagesize()
     except OSError:
@@ -173,13 +189,13 @@ def resident_bytes() -> int:
 
 
 def major_page_faults() -> int:
-    """How often the process has waited for its memory to be read from the disk, where that is known."""
+    """Returns how often the process has waited for memory to be paged in from disk, where that is known."""
     return resource.getrusage(resource.RUSAGE_SELF).ru_majflt
 
 
 @contextlib.contextmanager
 def _opened(path: Path, flags: int) -> Iterator[int]:
-    # Without O_NONBLOCK, a pipe put in a file's place would hang the thread.
+    # O_NONBLOCK stops the thread from hanging if a named pipe has been put in the file's place.
     file = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o666)
     try:
         yield file

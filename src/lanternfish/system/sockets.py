@@ -1,4 +1,4 @@
-"""The loop's clock and its waiting, and the channel on which commands talk to each other."""
+"""The platform's clock, socket polling, and the local channel between Lanternfish commands."""
 
 import contextlib
 import os
@@ -9,16 +9,18 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-MAX_SOCKET_PATH = 100  # `sun_path` holds 108 bytes on Linux, and 104 on macOS
+MAX_SOCKET_PATH = 100  # A Unix socket's path is limited to 108 bytes on Linux, and to 104 on macOS.
 
-CAN_SEGMENT = sys.platform == "linux"  # cut one buffer into many datagrams
+# Whether the kernel can split one buffer into many datagrams (UDP segmentation offload).
+CAN_SEGMENT = sys.platform == "linux"
 
-# Before Python 3.13, `time.monotonic` on Windows moves in steps of 16 ms, which would hide a queue's growth.
+# Before Python 3.13, `time.monotonic` on Windows has a resolution of 16 ms, which is too coarse to measure
+# queueing delay.
 monotonic = time.perf_counter if sys.platform == "win32" else time.monotonic
 
 
 def make_poller(descriptors: Sequence[int]) -> Callable[[int], list[tuple[int, int]]]:
-    """Returns a function that waits so many milliseconds for a socket to be readable, like `poll`."""
+    """Returns a function that waits up to a number of milliseconds for a readable socket, like `poll`."""
     if sys.platform != "linux":
         return lambda wait_ms: [(one, 0) for one in select.select(descriptors, (), (), wait_ms / 1000)[0]]
     poller = select.poll()
@@ -28,7 +30,10 @@ def make_poller(descriptors: Sequence[int]) -> Callable[[int], list[tuple[int, i
 
 
 def enlarge_buffers(sock: socket.socket, size: int) -> None:
-    """Asks for buffers of this size. macOS refuses one that Linux would just cap, so it is asked for less."""
+    """Requests socket buffers of `size` bytes.
+
+    Linux caps a size that is too large but macOS rejects it, so the request is halved until it succeeds.
+    """
     for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
         for halvings in range(8):
             with contextlib.suppress(OSError):
@@ -43,7 +48,7 @@ if sys.platform == "win32":
 else:
 
     class Channel:
-        """Carries lines."""
+        """One connection over a Unix socket, which sends and receives lines with a timeout."""
 
         def __init__(self, sock: socket.socket, timeout: float) -> None:
             self._socket = sock
@@ -61,7 +66,10 @@ else:
             self._socket.close()
 
     class Listener:
-        """Makes a file by which only its owner can reach it. The file may be renamed."""
+        """Accepts connections on a Unix socket that only its owner can use.
+
+        The socket file may be renamed.
+        """
 
         def __init__(self, path: Path) -> None:
             self._socket = socket.socket(socket.AF_UNIX)
@@ -75,11 +83,12 @@ else:
 
         def close(self) -> None:
             with contextlib.suppress(OSError):
-                self._socket.shutdown(socket.SHUT_RDWR)  # wakes the thread in `accept`
+                # The shutdown wakes any thread that is blocked in `accept`.
+                self._socket.shutdown(socket.SHUT_RDWR)
             self._socket.close()
 
     def connect(path: Path, timeout: float) -> Channel:
-        """Raises ConnectionRefusedError if the file has outlived its listener."""
+        """Connects to a control socket. Raises ConnectionRefusedError if its process has exited."""
         with contextlib.ExitStack() as undo, _short_socket_path(path) as address:
             sock = undo.enter_context(socket.socket(socket.AF_UNIX))
             channel = undo.enter_context(contextlib.closing(Channel(sock, timeout)))
@@ -89,7 +98,7 @@ else:
 
     @contextlib.contextmanager
     def _short_socket_path(path: Path) -> Iterator[str]:
-        """A name for the socket that fits in an address, however deep the home lies."""
+        """Yields a path to the socket that fits in a socket address, using a symbolic link if necessary."""
         if len(os.fsencode(path)) <= MAX_SOCKET_PATH:
             yield str(path)
             return

@@ -1,4 +1,4 @@
-"""The calls of Windows that Python does not offer, under their own names. One that fails raises OSError."""
+"""Bindings for the Windows API functions that Python lacks. A function that fails raises OSError."""
 
 import contextlib
 import ctypes
@@ -17,7 +17,8 @@ _THIS_PROCESS = HANDLE(-1)
 _TOKEN_QUERY, _TOKEN_USER = 8, 1
 _SDDL_REVISION = 1
 _OWNER, _DACL, _PROTECTED_DACL = 1, 4, 0x80000000
-_MAX_DESCRIPTOR = 1 << 17  # a list of permissions cannot pass 64 KiB
+# Large enough for any security descriptor, because an access control list is limited to 64 KiB.
+_MAX_DESCRIPTOR = 1 << 17
 
 _kernel = ctypes.WinDLL("kernel32", use_last_error=True)
 _security = ctypes.WinDLL("advapi32", use_last_error=True)
@@ -62,6 +63,8 @@ _DescriptorToText = _bind(
 
 
 class SecurityAttributes(ctypes.Structure):
+    """The SECURITY_ATTRIBUTES structure of the Windows API."""
+
     _fields_ = (("length", DWORD), ("descriptor", LPVOID), ("inherit_handle", BOOL))
 
 
@@ -91,7 +94,7 @@ def working_set() -> int:
 
 @functools.cache
 def owner_only_attributes() -> SecurityAttributes:
-    """Permissions for us alone, whatever the folder above allows. What is made inside inherits them."""
+    """Returns permissions that give only the current user access, and that a folder's contents inherit."""
     token, user, sid, descriptor = HANDLE(), (LPVOID * 32)(), LPWSTR(), LPVOID()
     _OpenProcessToken(_THIS_PROCESS, _TOKEN_QUERY, byref(token))
     with closing(token):
@@ -107,12 +110,15 @@ def close_to_others(path: str) -> None:
 
 
 def is_closed_to_others(path: str) -> bool:
-    """Whether only we have access. The system and its administrators do not count: nothing stops them."""
+    """Whether only the current user can access a path.
+
+    The system account and administrators are not counted, because they can access anything.
+    """
     descriptor = ctypes.create_string_buffer(_MAX_DESCRIPTOR)
     _GetFileSecurity(path, _DACL, descriptor, len(descriptor), byref(DWORD()))
     admitted = set(re.findall(r"\(A;[^)]*;([^;)]+)\)", _text(descriptor, _DACL)))
     us = _text(owner_only_attributes().descriptor, _OWNER).removeprefix("O:")
-    # A disk that keeps no permissions lists nobody, and admits all.
+    # An empty list of users means that the file system has no permissions, so everybody has access.
     return bool(admitted) and admitted <= {us, "SY", "BA", "CO", "OW"}
 
 

@@ -1,7 +1,8 @@
-"""Files and processes on Windows. posix.py says what each function promises.
+"""File and process operations on Windows. posix.py documents each function.
 
-Python's own `open` keeps others from renaming a file, cannot sync a folder, and calls a bad sector, a file
-in use and a missing permission by one name. So files are reached through the system's own calls.
+Python's own `open` stops other programs from renaming the file, cannot sync a folder, and raises the same
+error for a bad sector, a file in use and a missing permission. This module therefore calls the Windows API
+directly.
 """
 
 import contextlib
@@ -26,32 +27,37 @@ assert sys.platform == "win32"
 
 T = TypeVar("T")
 
-# Virus scanners and indexers hold each new file for a moment. Whoever holds it for longer is reported.
+# Virus scanners and indexers briefly lock each new file, so an operation is retried after each of these
+# delays. A file that is still locked is reported as an error.
 FILE_IN_USE_RETRY_DELAYS_S = (0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.1, 0.2, 0.2, 0.3)
 
 _READ, _WRITE, _APPEND = 0x80000000, 0x40000000, 4
-_SHARE_ALL = 7  # others may read, write, rename and delete, as on other systems
+# The sharing mode that lets other programs read, write, rename and delete an open file, as on other systems.
+_SHARE_ALL = 7
 _CREATE_NEW, _OPEN_EXISTING, _OPEN_ALWAYS = 1, 3, 4
-_MAY_BE_A_FOLDER = 0x02000000  # FILE_FLAG_BACKUP_SEMANTICS
+_MAY_BE_A_FOLDER = 0x02000000  # FILE_FLAG_BACKUP_SEMANTICS, which Windows requires for opening a folder.
 _REPLACE_EXISTING, _WRITE_THROUGH = 1, 8
 _SET_SPARSE = 0x900C4
 
 _ACCESS_DENIED, _SHARING_VIOLATION, _LOCK_VIOLATION, _USER_MAPPED_FILE = 5, 32, 33, 1224
 _IN_USE = _SHARING_VIOLATION, _LOCK_VIOLATION, _USER_MAPPED_FILE
-_UNSUPPORTED = 1, 50, 87  # invalid function, not supported, invalid parameter
+# The Windows error codes for "invalid function", "not supported" and "invalid parameter".
+_UNSUPPORTED = 1, 50, 87
 _ERRNOS = {
-    21: errno.ENODEV,  # not ready
-    23: errno.EIO,  # a failed checksum
-    27: errno.EIO,  # sector not found
-    30: errno.EIO,  # read fault
+    21: errno.ENODEV,  # The Windows error "the device is not ready".
+    23: errno.EIO,  # The Windows error for a failed checksum on the disk.
+    27: errno.EIO,  # The Windows error "sector not found".
+    30: errno.EIO,  # The Windows error for a read fault.
     39: errno.ENOSPC,
     223: errno.EFBIG,
-    1117: errno.EIO,  # device error
-    1392: errno.EIO,  # corrupt file
+    1117: errno.EIO,  # The Windows error for a device's I/O failure.
+    1392: errno.EIO,  # The Windows error for a corrupt file.
 }
 
 STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGBREAK
-DETACHED: dict[str, Any] = {"creationflags": 0x08000200}  # CREATE_NO_WINDOW, CREATE_NEW_PROCESS_GROUP
+# The process creation flags CREATE_NO_WINDOW and CREATE_NEW_PROCESS_GROUP, for a child that must outlive its
+# terminal.
+DETACHED: dict[str, Any] = {"creationflags": 0x08000200}
 
 to_disk = names.escape
 from_disk = names.unescape
@@ -59,7 +65,7 @@ resident_bytes = win32.working_set
 
 
 def native(path: Path) -> Path:
-    """Adds the prefix without which a path is limited to 260 characters."""
+    """Adds the long-path prefix, without which Windows limits a path to 260 characters."""
     whole = os.path.abspath(path)
     if whole.startswith(("\\\\?\\", "\\\\.\\")):
         return Path(whole)
@@ -67,7 +73,10 @@ def native(path: Path) -> Path:
 
 
 def is_link(path: Path, found: os.stat_result) -> bool:
-    """Whether it is a symbolic link or a junction. A mounted disk has a junction's tag, but is a folder."""
+    """Whether a path is a symbolic link or a junction.
+
+    A disk's mount point has the same reparse tag as a junction, but is treated as a folder.
+    """
     is_junction = found.st_reparse_tag == stat.IO_REPARSE_TAG_MOUNT_POINT
     return stat.S_ISLNK(found.st_mode) or (is_junction and "\\Volume{" not in os.readlink(native(path)))
 
@@ -92,7 +101,9 @@ def write(path: Path, offset: int, content: bytes | memoryview, length: int) -> 
             size = 0
         written, count = 0, DWORD()
         with win32.closing(_open(path, _WRITE, _OPEN_ALWAYS)) as file:
-            if offset > size:  # NTFS would first fill the gap with zeros, however many gigabytes
+            # A write beyond the end makes the file sparse. Otherwise NTFS would first fill the gap with
+            # zeros, which may take gigabytes.
+            if offset > size:
                 with contextlib.suppress(OSError):
                     win32.DeviceIoControl(file, _SET_SPARSE, None, 0, None, 0, byref(count), None)
             win32.SetFilePointerEx(file, offset, None, os.SEEK_SET)
@@ -109,11 +120,15 @@ def sync(path: Path) -> None:
     def attempt() -> None:
         mode = os.lstat(native(path)).st_mode
         if stat.S_ISREG(mode) and not mode & stat.S_IWRITE:
-            return  # only a writer may flush, and we never write to a file that is marked read-only
+            # A read-only file is skipped. Flushing needs write access, and Lanternfish never writes to such a
+            # file.
+            return
         with win32.closing(_open(path, _APPEND, flags=_MAY_BE_A_FOLDER)) as file:
             try:
                 win32.FlushFileBuffers(file)
-            except OSError as error:  # network disks look after their folders themselves
+            except OSError as error:
+                # Network disks do not support flushing a folder, and keep their folders durable by
+                # themselves.
                 if not (stat.S_ISDIR(mode) and error.winerror in _UNSUPPORTED):
                     raise
 
@@ -132,7 +147,8 @@ def replace(old: Path, new: Path) -> None:
 
 
 def _move(old: Path, new: Path, flags: int) -> None:
-    # Access is also denied to a folder with an open file in it, and to replacing a file that is open.
+    # "Access denied" is retried too, because Windows also returns it for moving a folder that contains an
+    # open file, and for replacing an open file.
     busy = (*_IN_USE, _ACCESS_DENIED)
     _retry_while_in_use(old, lambda: win32.MoveFileEx(str(native(old)), str(native(new)), flags), busy)
 
@@ -153,7 +169,8 @@ def lock(path: Path) -> Callable[[], None]:
             win32.closing(_retry_while_in_use(path, lambda: _open(path, _WRITE, _OPEN_ALWAYS)))
         )
         try:
-            # Beyond the file's end, since these locks also stop a program that merely copies the folder.
+            # The locked byte is beyond the end of the file, because a Windows lock would otherwise block a
+            # program that is merely copying the folder.
             win32.LockFile(file, 0, 1, 1, 0)
         except OSError as error:
             if error.winerror == _LOCK_VIOLATION:
@@ -203,22 +220,27 @@ def how_to_make_private(folder: Path) -> str:
 
 
 def major_page_faults() -> int:
-    return 0  # Windows counts them together with the faults that need no disk
+    return 0  # Windows does not count major page faults separately from the faults that need no disk access.
 
 
 def alert(message: str) -> None:
-    if sys.__stderr__ is None:  # as from the Start menu, or by a click on a link
-        ctypes.windll.user32.MessageBoxW(None, message, "Lanternfish", 0x10)  # MB_ICONERROR
+    # There is no standard error when the program is started from the Start menu or by clicking a link.
+    if sys.__stderr__ is None:
+        # The flag 0x10 is MB_ICONERROR, which shows the error icon.
+        ctypes.windll.user32.MessageBoxW(None, message, "Lanternfish", 0x10)
 
 
 def prepare_process() -> None:
     for name in "stdout", "stderr":
         stream = getattr(sys, name)
-        if stream is None:  # started without a console
+        if stream is None:  # The stream is None if the program was started without a console.
             setattr(sys, name, open(os.devnull, "w", encoding="utf-8"))  # noqa: SIM115
-        elif isinstance(stream, io.TextIOWrapper):  # a pipe would get a code page that lacks most letters
+        elif isinstance(stream, io.TextIOWrapper):
+            # Output to a pipe would otherwise use a legacy code page that lacks most characters.
             stream.reconfigure(encoding="utf-8")
-    ctypes.WinDLL("winmm").timeBeginPeriod(1)  # or every wait lasts 16 ms, and pacing comes in bursts
+    # The timer resolution is raised to 1 ms. Otherwise every wait would last 16 ms, and paced cells would
+    # leave in bursts.
+    ctypes.WinDLL("winmm").timeBeginPeriod(1)
 
 
 def _open(path: Path, access: int, how: int = _OPEN_EXISTING, flags: int = 0, security: object = None) -> int:
@@ -226,7 +248,11 @@ def _open(path: Path, access: int, how: int = _OPEN_EXISTING, flags: int = 0, se
 
 
 def _plain_size(path: Path) -> int:
-    """A file's size, refusing links. The flag that would do so also bypasses cloud and deduplicated files."""
+    """Returns a file's size, and raises OSError for a link or a folder.
+
+    The Windows flag for not following links is not used, because it also bypasses cloud and deduplicated
+    files.
+    """
     found = os.lstat(native(path))
     if is_link(path, found):
         raise OSError(errno.ELOOP, "it is a link", str(path))
@@ -236,7 +262,10 @@ def _plain_size(path: Path) -> int:
 
 
 def _retry_while_in_use(path: Path, attempt: Callable[[], T], busy: tuple[int, ...] = _IN_USE) -> T:
-    """Waits out a brief hold on the file, and gives each error the number that it has on other systems."""
+    """Retries an operation while another program has the file open.
+
+    Windows errors are mapped to the errno values that other systems use.
+    """
     pauses = iter(FILE_IN_USE_RETRY_DELAYS_S)
     while True:
         try:
