@@ -1,1 +1,1 @@
-"""What a relay's operator controls: its monthly quota, port mapping and metrics."""
+"""The controls for a relay's operator: the monthly quota, port mapping and metrics."""

@@ -1,4 +1,4 @@
-"""Measures a relay's memory use, so that it can shed load before it breaks its memory budget."""
+"""Measures a relay's memory use, so that the relay can shed load before it exceeds its memory budget."""
 
 import gc
 import logging
@@ -13,11 +13,12 @@ log = logging.getLogger(__name__)
 
 MEMORY_CHECK_INTERVAL_S = 0.25
 
-# A full garbage collection stops every circuit, for up to 200 ms. Closed circuits and links are freed without
-# one, so a relay smaller than this has none. Above it they resume, in case an attacker has found a way to
-# make reference cycles. That leaves ample room below the size at which the relay would shed load.
+# A relay that uses less memory than this runs no full garbage collections, because each pauses every circuit
+# for up to 200 ms, and closed circuits and links are freed without one. Above this size, full collections
+# resume, in case an attacker has found a way to create reference cycles. The size is well below that at which
+# the relay sheds load.
 FULL_GC_ABOVE_BYTES = 128 * budget.MIB
-UNREACHABLE_GC_THRESHOLD = 2**31 - 1  # as a threshold of the collector
+UNREACHABLE_GC_THRESHOLD = 2**31 - 1  # A garbage collector threshold so high that it is never reached.
 
 
 def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resident_bytes) -> None:
@@ -32,7 +33,8 @@ def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resid
                 resident // budget.MIB,
                 budget.BUDGET // budget.MIB,
             )
-            node.host.timer(lambda now: gc.collect(), now)  # garbage may be what has made it grow
+            # A full collection is scheduled, because uncollected garbage may be what made the relay grow.
+            node.host.timer(lambda now: gc.collect(), now)
 
     timer = node.host.timer(look, now)
 
@@ -42,6 +44,7 @@ def _keep_collections_short(resident: int) -> None:
         gc.set_threshold(*GC_THRESHOLDS)
         return
     gc.set_threshold(*GC_THRESHOLDS[:2], UNREACHABLE_GC_THRESHOLD)
-    # The collector's own trigger counts allocations less deallocations. In a steady relay those cancel, so by
-    # the time that it fires, every queued cell and every recent circuit is still young and must be examined.
+    # The young generations are collected on a timer. Python's own trigger counts allocations minus
+    # deallocations, which cancel out in a steady relay. By the time that it fired, the collector would have
+    # to scan every queued cell and recent circuit at once.
     gc.collect(1)

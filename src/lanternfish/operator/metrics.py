@@ -1,7 +1,7 @@
-"""A relay's figures for Prometheus, on loopback only.
+"""Serves a relay's metrics to Prometheus, on the loopback interface only.
 
-They are totals for the whole relay. The only labels are our own fixed words for refusals, drops and pauses,
-so nothing here names a user, a neighbour or a circuit.
+The metrics are totals for the whole relay. The only labels are fixed names for the causes of refusals, drops
+and pauses, so nothing identifies a user, a neighbour or a circuit.
 """
 
 import contextlib
@@ -19,7 +19,7 @@ from lanternfish.runtime.errors import Refused, describe_os_error
 
 SCRAPE_TIMEOUT_S = 5
 
-# Each name's place in the relay's status, and its meaning.
+# For each metric: the path of its value in the relay's status, and its help text.
 GAUGES = {
     "circuits": ("circuits", "Circuits that pass through or end here."),
     "draining": ("draining", "1 while leaving, or resting until the quota renews."),
@@ -51,7 +51,7 @@ COUNTERS_BY_REASON = {
 
 
 class _Server(WSGIServer):
-    """Serves one connection at a time, so that other users of this machine cannot burden the relay."""
+    """Serves one connection at a time, so that other users of this machine cannot overload the relay."""
 
     def handle_error(self, *_: object) -> None:
         pass
@@ -59,7 +59,7 @@ class _Server(WSGIServer):
 
 class _Handler(WSGIRequestHandler):
     def handle(self) -> None:
-        """Handles a scrape. One timeout covers all of it, or a slow client could hold the port for ever."""
+        """Handles one scrape under a single overall timeout, so that a slow client cannot block the port."""
         deadline = threading.Timer(SCRAPE_TIMEOUT_S, self._hang_up)
         deadline.daemon = True
         deadline.start()
@@ -77,8 +77,10 @@ class _Handler(WSGIRequestHandler):
 
 
 class Metrics(Collector):
+    """Runs the HTTP server that exports a relay's status as Prometheus metrics."""
+
     def __init__(self, port: int, status: Callable[[], dict[str, Any]]) -> None:
-        """`status` is called off the loop, once for each scrape."""
+        """`status` is called once for each scrape, on the server's thread and not on the event loop."""
         self._status = status
         registry = CollectorRegistry()
         registry.register(self)
@@ -104,9 +106,10 @@ class Metrics(Collector):
             yield counter
 
     def close(self) -> None:
-        """Stops the server.
+        """Stops the metrics server.
 
-        It does not wait, since a scrape may itself be waiting for a loop that has ended.
+        This does not wait for the server, because a scrape may be blocked on an event loop that has already
+        ended.
         """
         threading.Thread(target=self._server.shutdown, daemon=True).start()
 

@@ -1,4 +1,4 @@
-"""Asks a home router to forward a relay's port, when the volunteer says so. Every method blocks."""
+"""Uses UPnP to ask a home router to forward a relay's port. Every method blocks."""
 
 import contextlib
 import ipaddress
@@ -8,8 +8,10 @@ from lanternfish.runtime.errors import Refused
 from lanternfish.wire import Address
 
 DISCOVERY_MS = 2000
-LEASE_TIME_S = 3600  # so that a killed relay's port is not left open for long
-LEASE_RENEWAL_INTERVAL_S = 600  # also how long a router that restarts goes without the mapping
+# The port mapping expires after this long, so that a killed relay's port does not stay open.
+LEASE_TIME_S = 3600
+# The port mapping is renewed this often, which also restores it after the router restarts.
+LEASE_RENEWAL_INTERVAL_S = 600
 
 _MANUAL_FORWARDING_ADVICE = (
     "Forward the UDP port in the router's settings, and give its public address with --announce."
@@ -17,8 +19,10 @@ _MANUAL_FORWARDING_ADVICE = (
 
 
 class PortMapping:
+    """A UPnP mapping of a relay's UDP port on the local router."""
+
     def __init__(self, listen: Address, *, allow_private: bool, router: str | None = None) -> None:
-        """`router` is the URL of the router's description; by default it is looked for on the network."""
+        """`router` is the URL of the router's UPnP description. By default the router is discovered."""
         try:
             import miniupnpc  # type: ignore[import-not-found]
         except ImportError:
@@ -34,7 +38,7 @@ class PortMapping:
                 self._upnp.discover()
                 self._upnp.selectigd()
             outside = ipaddress.ip_address(self._upnp.externalipaddress())
-        except Exception:  # the library raises nothing more specific
+        except Exception:  # The miniupnpc library raises only the generic Exception.
             raise Refused(
                 f"No router here answers UPnP with a public address. {_MANUAL_FORWARDING_ADVICE}"
             ) from None
@@ -46,7 +50,7 @@ class PortMapping:
         self.address = self.renew()
 
     def renew(self) -> Address:
-        """Renews the mapping, and returns our public address."""
+        """Renews the port mapping, and returns the relay's public address."""
         inside = self._inside or self._upnp.lanaddr
         try:
             self._upnp.addportmapping(
@@ -59,5 +63,6 @@ class PortMapping:
             ) from None
 
     def close(self) -> None:
-        with contextlib.suppress(Exception):  # the lease runs out anyway
+        # A failure to delete the mapping is ignored, because its lease expires anyway.
+        with contextlib.suppress(Exception):
             self._upnp.deleteportmapping(self._port, "UDP")

@@ -1,4 +1,4 @@
-"""Runs a relay on its owner's terms: within a monthly quota, behind a router, and with a gentle end."""
+"""Runs a relay within its operator's monthly quota, renews its port mapping, and stops it gracefully."""
 
 import logging
 from collections.abc import Callable
@@ -15,16 +15,18 @@ from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
 
-# Part of the quota is held back, because a resting relay still follows the relay list, and cannot stop
-# strangers from sending to it.
+# This fraction of the monthly quota is reserved, because a hibernating relay still fetches the consensus, and
+# cannot stop others from sending to it.
 HIBERNATION_QUOTA_FRACTION = 0.02
 MAX_QUOTA_RESERVE_FRACTION = 0.5
 
-LEAVING_CHECK_INTERVAL_S = 0.2  # also time for the withdrawal to leave
+# A relay that is shutting down checks this often whether its circuits are gone. The first wait also lets its
+# request to be delisted go out.
+LEAVING_CHECK_INTERVAL_S = 0.2
 
 
 class ManagedRelay:
-    """Wraps a relay as a `Node`, whose status includes the month's traffic."""
+    """Wraps a relay with a monthly traffic quota, port mapping and graceful shutdown."""
 
     def __init__(self, driver: Driver, home: Home, node: RelayNode, quota: int | None) -> None:
         self.host = node.host
@@ -51,7 +53,7 @@ class ManagedRelay:
         timer = self.host.timer(renew, now + LEASE_RENEWAL_INTERVAL_S)
 
     def stop(self, then: Callable[[float], object], now: float) -> None:
-        """Calls `then` once every circuit has been told to move."""
+        """Shuts the relay down gracefully, and calls `then` once all its circuits have been closed."""
 
         def check(now: float) -> None:
             if self._node.circuit_table.circuit_count:
@@ -81,7 +83,7 @@ class ManagedRelay:
 
 
 def _threshold(quota: int | None, upload: float) -> int | None:
-    """The traffic at which to start leaving, so that closing circuits stay within the quota."""
+    """Returns the traffic at which to start hibernating, so that draining the circuits fits in the quota."""
     if quota is None:
         return None
     reserve = 2 * upload * DRAIN_TIME_S + HIBERNATION_QUOTA_FRACTION * quota
