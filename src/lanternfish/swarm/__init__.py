@@ -1,7 +1,8 @@
 """Downloading and seeding: pieces, peers, and the connections between them.
 
-`upload` reads pieces and cuts them into chunks. `download` asks for chunks, puts them together again, and
-verifies and commits each piece. The modules here are what both share.
+A parcel is a piece together with the hashes that prove it, and a chunk is the part of a parcel that fits in
+one cell. `upload` reads parcels and splits them into chunks. `download` requests chunks, reassembles them,
+and verifies and stores each piece. The modules at this level are shared by both.
 """
 
 from lanternfish.swarm.disk_queue import DiskQueue

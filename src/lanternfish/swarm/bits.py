@@ -1,16 +1,17 @@
-"""Sets of small numbers as the bits of an int: one operation then covers every piece of a collection."""
+"""Bitsets stored in Python integers, so that one operation covers every piece of a collection."""
 
 from collections.abc import Iterable, Iterator
 from random import Random
 
 
 def first(count: int) -> int:
-    """The set {0, ..., count - 1}."""
+    """Returns the bitset that contains the numbers from 0 to `count` - 1."""
     return (1 << count) - 1
 
 
 def of(numbers: Iterable[int]) -> int:
-    # Or-ing bit by bit would copy the whole int for each of 80,000 pieces.
+    # The bits are packed into bytes first. Setting them one at a time would copy the whole integer for each
+    # of up to 80,000 pieces.
     packed = bytearray()
     for number in numbers:
         packed.extend(bytes(max(0, number // 8 + 1 - len(packed))))
@@ -23,7 +24,7 @@ def lowest(bits: int) -> int:
 
 
 def runs(bits: int) -> Iterator[tuple[int, int]]:
-    """Each run of consecutive members, as (first, count)."""
+    """Yields each run of consecutive numbers in a bitset, as its first number and its length."""
     while bits:
         start = lowest(bits)
         count = lowest(~(bits >> start))
@@ -37,7 +38,7 @@ def members(bits: int) -> Iterator[int]:
 
 
 def nth(bits: int, rank: int) -> int:
-    """The member that has `rank` smaller ones."""
+    """Returns the number in a bitset that has exactly `rank` smaller numbers in the set."""
     number = 0
     while (width := bits.bit_length()) > 1:
         half = width // 2
@@ -50,12 +51,12 @@ def nth(bits: int, rank: int) -> int:
 
 
 def head(bits: int, count: int) -> int:
-    """The `count` smallest members."""
+    """Returns the bitset of the `count` smallest numbers in a bitset."""
     return bits if count >= bits.bit_count() else bits & first(nth(bits, count))
 
 
 def tail(bits: int, count: int) -> int:
-    """The `count` largest members."""
+    """Returns the bitset of the `count` largest numbers in a bitset."""
     return bits ^ head(bits, max(0, bits.bit_count() - count))
 
 

@@ -1,4 +1,4 @@
-"""Runs jobs that must get done, although the disk may be full or away for a while."""
+"""Runs a download's disk jobs, and retries them while the disk is full or disconnected."""
 
 import errno
 from collections.abc import Callable
@@ -20,7 +20,7 @@ _ADVICE = {
 
 
 class DiskQueue:
-    """Runs one job after another on a store, repeating any that the disk refuses."""
+    """Runs disk jobs one at a time, and retries any job that fails with an operating system error."""
 
     def __init__(self, host: Host, queue: str, on_refused: Callable[[str, float], None]) -> None:
         self.busy = False
@@ -41,7 +41,8 @@ class DiskQueue:
                 return
             if isinstance(error, StoreError):
                 self._on_refused(str(error), now)
-            elif not isinstance(error, OSError):  # a bug of ours, which must fail only this download
+            elif not isinstance(error, OSError):
+                # Any other exception is a bug in this program, and must fail only this download.
                 self._on_refused(f"Storing this collection failed unexpectedly: {error!r:.200}", now)
             else:
                 advice = _ADVICE.get(error.errno or 0, "make room or reconnect the disk")

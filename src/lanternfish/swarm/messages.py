@@ -1,8 +1,8 @@
-"""What a downloader and a seeder say over a connection (docs/protocol.md, section 8).
+"""The messages between a downloader and a seeder on a connection (docs/protocol.md, section 8).
 
-Everything that can be fetched is a numbered parcel: first the parts of the manifest, then the pieces.
-So a manifest travels like any content, over many connections at once. A parcel's parity chunks travel as a
-parcel of their own, whose number is `PARITY_PARCEL_OFFSET` higher.
+Everything that can be fetched is a numbered parcel: first the parts of the manifest, and then the pieces. A
+manifest is therefore transferred like any other content, over many connections at once. A parcel's parity
+chunks are requested as a separate parcel, whose number is higher by `PARITY_PARCEL_OFFSET`.
 """
 
 from collections.abc import Iterable, Iterator
@@ -17,36 +17,42 @@ from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 
 CHUNKS_IN_PARCEL = MAX_PARCEL // CHUNK
 PARITY_PARCEL_OFFSET = 1 << 23
-# In a downloader's sets of chunks, the parcel's parity chunks follow its own. These are all of them.
+# The bitset of all of a parcel's parity chunks. In a downloader's bitsets, the parity chunks follow the data
+# chunks.
 PARITY_SET = bits.first(PARITY_CHUNKS) << CHUNKS_IN_PARCEL
 SPANS_IN_MESSAGE = 150
 WORDS_IN_MESSAGE = 110
 WORDS_IN_GREETING = 50
 GREETING_SIZE = 2 + 10 * WORDS_IN_GREETING
 DOWNLOAD_TOKEN_SIZE = 8
-FIRST_PIECE_SHARES = 6  # of a first piece
-EXTRA_PARITY_CHUNKS_PER_SHARE = 2  # in each share, beyond its number of chunks. A tiny piece depends on these
+# A download's first piece is divided into this many shares, each requested in one connection's handshake.
+FIRST_PIECE_SHARES = 6
+# Each share of the first piece has this many more parity chunks than data chunks. A very small piece relies
+# on these to survive loss.
+EXTRA_PARITY_CHUNKS_PER_SHARE = 2
 MAX_SHARE_CHUNKS = 2 * -(-CHUNKS_IN_PARCEL // FIRST_PIECE_SHARES) + EXTRA_PARITY_CHUNKS_PER_SHARE
 FAIR_RATE_STEPS = (2, 4, 8, 16, 32, 64, 128, 256, 512)
 
 
 class DownloaderMessage(IntEnum):
-    """From downloader to seeder, in order."""
+    """The types of message that a downloader sends to a seeder. They are delivered in order."""
 
     WANT = 1
     CANCEL = 2
-    WATCH = 3  # tell me, on this connection, whenever your holdings change
-    INTRODUCE = 5  # earlier releases also send 4, which is ignored
+    WATCH = 3  # Asks the seeder to report, on this connection, every change in the pieces that it has.
+    # Asks the seeder to open another connection. Earlier releases also send type 4, which is ignored.
+    INTRODUCE = 5
 
 
 class SeederMessage(IntEnum):
-    """From seeder to downloader, in any order."""
+    """The types of message that a seeder sends to a downloader. They may be delivered in any order."""
 
     CHUNK = 1
     HAVE = 2
     LACK = 3
-    TAKEN = 4  # I am sending these to downloaders who seed, so they will soon be in the swarm
-    FULL = 5  # my uplink is the limit, so more connections would bring you nothing
+    # The seeder is sending these parcels to other downloaders who seed, so the swarm will soon have them.
+    TAKEN = 4
+    FULL = 5  # The seeder's uplink is the bottleneck, so more connections to it would not be faster.
 
 
 def manifest_parts(uri: ShareUri) -> int:
@@ -63,13 +69,13 @@ def chunk_messages(number: int, parcel: bytes, chunks: int) -> list[bytes]:
 
 
 def split_parity(number: int, chunks: int) -> list[tuple[int, int]]:
-    """Turns a set that may include parity chunks into the parcels and chunks that name it on the wire."""
+    """Splits a bitset of data and parity chunks into the separate parcel numbers used on the wire."""
     halves = (number, chunks & ~PARITY_SET), (number + PARITY_PARCEL_OFFSET, chunks >> CHUNKS_IN_PARCEL)
     return [half for half in halves if half[1]]
 
 
 def span_messages(kind: DownloaderMessage, chunks: Iterable[tuple[int, int]]) -> Iterator[bytes]:
-    """WANT or CANCEL, for pairs of a parcel's number and a set of its chunks."""
+    """Encodes WANT or CANCEL messages, from pairs of a parcel number and a bitset of its chunks."""
     spans = [
         number.to_bytes(3) + bytes([start, count - 1])
         for each in chunks
@@ -91,7 +97,7 @@ def read_spans(reader: Reader) -> list[tuple[int, int]]:
 
 
 def write_set(numbers: int, most_words: int) -> tuple[bytes, int]:
-    """As many of the numbers as fit in that many 64-bit words, and the numbers left over."""
+    """Encodes as much of a bitset as fits in `most_words` 64-bit words. Also returns the bits left over."""
     words: list[bytes] = []
     while numbers and len(words) < most_words:
         index = bits.lowest(numbers) // 64
@@ -102,7 +108,10 @@ def write_set(numbers: int, most_words: int) -> tuple[bytes, int]:
 
 
 def read_set(reader: Reader) -> int:
-    """An index has two bytes, so no peer can make us hold more than 512 KiB of bits."""
+    """Decodes a bitset.
+
+    A word's index has two bytes, so a peer cannot make this allocate more than 512 KiB.
+    """
     words = [(reader.uint(2), reader.take(8)) for _ in range(reader.uint(1))]
     packed = bytearray(8 * max((index + 1 for index, _ in words), default=0))
     for index, word in words:
@@ -111,19 +120,19 @@ def read_set(reader: Reader) -> int:
 
 
 def round_up_rate(fair_rate: float) -> int:
-    """Rounded up to a power of two, so that it tells the seeder little about our other connections."""
+    """Rounds a rate up to a power of two, so that it reveals little about a user's other connections."""
     return min((step for step in FAIR_RATE_STEPS if step >= fair_rate), default=FAIR_RATE_STEPS[-1])
 
 
 @dataclass(frozen=True, slots=True)
 class FirstPieceShare:
-    """A request for one part of a piece, which can be made without knowing the manifest."""
+    """A request for one share of a download's first piece, which can be made before the manifest is known."""
 
-    piece: int  # modulo the number of pieces
-    part: int  # from 1 to SHARES
+    piece: int  # The piece number, which the seeder reduces modulo the number of pieces.
+    part: int  # Which share of the piece is requested, from 1 to FIRST_PIECE_SHARES.
 
     def resolve(self, manifest: Manifest) -> tuple[int, int]:
-        """The parcel's number, and the set of its chunks and parity chunks. The set may be empty."""
+        """Returns the parcel number, and the possibly empty bitset of this share's chunks."""
         if not manifest.piece_count:
             return 0, 0
         piece = self.piece % manifest.piece_count
@@ -137,20 +146,23 @@ class FirstPieceShare:
 
 @dataclass(frozen=True, slots=True)
 class Hello:
-    """Sent in the introduction, so that the seeder can start without waiting a round trip."""
+    """The downloader's first message, sent in the handshake so that the seeder can start sending at once."""
 
-    token: bytes  # the same on one download's connections to one seeder, and unrelated to any other
-    fair_rate: int  # the most that the downloader expects of this connection, in cells a second
-    rtt: float  # of the downloader's circuit
+    # Identifies the connections of one download to one seeder. It cannot be linked to any other download or
+    # seeder.
+    token: bytes
+    fair_rate: int  # The highest rate that the downloader expects from this connection, in cells per second.
+    rtt: float  # The round-trip time of the downloader's own circuit.
     watch: bool
     wants_manifest: bool
-    seeds: bool  # it will pass on what it gets
-    share: FirstPieceShare | None = None  # the first request
+    seeds: bool  # Whether the downloader will seed the pieces that it receives.
+    # An optional first request, which the seeder serves without waiting for a WANT.
+    share: FirstPieceShare | None = None
 
     def encode(self) -> bytes:
         flags = self.watch | self.wants_manifest << 1 | self.seeds << 2
         hints = (min(value, 0xFFFF).to_bytes(2) for value in (self.fair_rate, round(self.rtt * 10)))
-        # Every hello has one length, since the introduction point sees that.
+        # Every hello has the same length, because the introduction point can see the length.
         share = self.share or FirstPieceShare(0, 0)
         return (
             self.token + b"".join(hints) + flags.to_bytes() + share.piece.to_bytes(3) + share.part.to_bytes()
@@ -170,13 +182,14 @@ class Hello:
         return cls(token, fair_rate, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4), share)
 
 
-EVERYTHING = -1  # the set of all numbers
+EVERYTHING = -1  # The bitset that contains every number.
 
 
 def write_greeting(held: int, manifest: bytes = b"") -> bytes:
-    """Encodes a greeting.
+    """Encodes the seeder's greeting, which lists the parcels that it has.
 
-    It always has one length, since the rendezvous point sees that. A tiny manifest replaces the padding.
+    Every greeting has the same length, because the rendezvous point can see the length. A very small manifest
+    is sent in place of the padding.
     """
     enclosure = manifest if len(manifest) < GREETING_SIZE else b""
     greeting = b"\1" + enclosure if held == EVERYTHING else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
@@ -184,7 +197,10 @@ def write_greeting(held: int, manifest: bytes = b"") -> bytes:
 
 
 def read_enclosure(greeting: bytes, uri: ShareUri) -> bytes:
-    """The bytes of a greeting that may be the manifest. Only the info hash can tell whether they are."""
+    """Returns the bytes of a greeting that may be the manifest.
+
+    Only the info hash can confirm that they are.
+    """
     return greeting[1 : 1 + uri.manifest_size]
 
 

@@ -1,12 +1,16 @@
-"""Why nothing is arriving, in words for people."""
+"""The reason why a transfer is waiting, in words for the user."""
 
 from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True, slots=True)
 class Wait:
-    """The reason for a wait. Two are equal if they give the same reason, which is then reported once."""
+    """The reason why a transfer is waiting.
+
+    Instances with the same reason compare equal, so that each reason is reported only once.
+    """
 
     stage: str
     cause: str
-    retry_s: float | None = field(default=None, compare=False)  # about how long until the next attempt
+    # The approximate number of seconds until the next attempt.
+    retry_s: float | None = field(default=None, compare=False)

@@ -1,7 +1,7 @@
-"""Downloading: which peers, which pieces, and on which connection.
+"""Downloading: chooses which peers to connect to, which pieces to request, and on which connection.
 
-`scheduler` asks for chunks, `request_table` puts them together, `fetch` has the piece verified, and
-`piece_writer` commits it.
+`scheduler` requests chunks, `request_table` reassembles them into pieces, `fetch` has each piece verified,
+and `piece_writer` commits it to disk.
 """
 
 from lanternfish.swarm.download.availability_check import AvailabilityCheck

@@ -1,7 +1,8 @@
-"""Finds out whether one other seeder has a whole collection, by fetching every piece and storing none.
+"""Checks that another seeder has a whole collection, by fetching every piece without storing any.
 
-Anybody with the share URI can forge descriptors and greetings, but not pieces. A sample would not do: an
-honest seeder claims a piece until it fails to read it, and one lost file may be a single piece in thousands.
+Anybody with the share URI can forge descriptors and claims to have pieces, but not the pieces themselves.
+Checking a sample would not be enough: an honest seeder advertises a piece until it fails to read it, and one
+lost file may be a single piece among thousands.
 """
 
 from collections.abc import Callable
@@ -15,16 +16,20 @@ from lanternfish.swarm.download.fetch import Fetch
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.messages import manifest_parts
 
-# A seeder fails once it is PATIENCE behind MIN_SEEDER_BYTES_PER_S, so one that trickles cannot drag the proof
-# out.
+# A seeder fails the check once it falls this many seconds behind the minimum rate, so that a very slow seeder
+# cannot prolong the check indefinitely.
 SEEDER_TIMEOUT_S = 120.0
 MIN_SEEDER_BYTES_PER_S = 20_000
-MAX_SEEDERS_TRIED = 4  # when this many have failed, the verdict is that nobody has the collection
+# After this many seeders have failed, the check concludes that no other seeder has the collection.
+MAX_SEEDERS_TRIED = 4
 REVIEW_INTERVAL_S = 0.5
 
 
 class AvailabilityCheck:
-    """Calls `on_verdict` once: with True if a single seeder, not one of our own, has served every piece."""
+    """Verifies that one seeder other than this node can serve every piece of a collection.
+
+    It calls `on_verdict` once, with the result.
+    """
 
     def __init__(
         self,
@@ -43,7 +48,7 @@ class AvailabilityCheck:
         self._is_own_key = is_own_key
         self._on_verdict = on_verdict
         self._everything = bits.first(manifest_parts(manifest.uri) + manifest.piece_count)
-        self._tried: list[bytes] = []  # seeders' keys
+        self._tried: list[bytes] = []  # The keys of the seeders that have been tried.
         self._begin_attempt(now)
         self._timer = host.timer(self._review, now)
 
@@ -52,7 +57,7 @@ class AvailabilityCheck:
         self._fetch.close(now)
 
     def _begin_attempt(self, now: float) -> None:
-        """Starts afresh, so that nothing which one seeder sent is credited to the next."""
+        """Starts a new fetch, so that pieces from one seeder are not credited to the next seeder."""
         self._seeder: PeerState | None = None
         self._missing = bits.first(self._manifest.piece_count)
         self._deadline = now + SEEDER_TIMEOUT_S

@@ -1,4 +1,4 @@
-"""The downloader's end of one connection: what it has been asked for, and how well it delivers."""
+"""The downloader's end of one connection to a seeder: its outstanding requests, its rate and its health."""
 
 import math
 from collections.abc import Callable
@@ -15,87 +15,112 @@ from lanternfish.transport import Downlink, Receiver
 from lanternfish.wire import parity
 from lanternfish.wire.sizes import CHUNK
 
-# The rate is averaged over this long, or over this many chunks if that takes longer.
+# A connection's rate is averaged over this many seconds, or over this many chunks if that takes longer.
 RATE_WINDOW_S = 1.0
 RATE_WINDOW_CHUNKS = 16
 MIN_CHUNKS_PER_S = 0.25
 
-# About what arrives while a request waits for an acknowledgement to carry it.
+# About this many chunks arrive while a new request waits for an acknowledgement to carry it to the seeder.
 CHUNKS_PER_ACK = 16
 
-# What a new connection is expected to deliver at most.
+# The highest initial estimate of a new connection's rate.
 MAX_INITIAL_CHUNKS_PER_S = 100.0
-INITIAL_ESTIMATE_WEIGHT_S = 0.5  # it weighs as much as this much measuring
+# The initial rate estimate carries as much weight as this many seconds of measurement.
+INITIAL_ESTIMATE_WEIGHT_S = 0.5
 
-# Slow start. Until a download has measured any connection, a new one may be on relays that give it a cell a
-# second. So it is asked for one flight, and for more only when more have come than relays let a new circuit
-# send out of turn. By then it has shown its pace.
+# Slow start. Until a download has measured any connection, a new connection may be on relays that give it
+# only one cell per second. It is therefore asked for one small window of chunks. It is asked for more only
+# after delivering more chunks than relays send with priority for a new circuit, which shows its sustained
+# rate.
 INITIAL_WINDOW_CHUNKS = 40
 SLOW_START_EXIT_CHUNKS = 24
-SLOW_START_CHUNKS_PER_S = 4.0  # what its silences are judged by meanwhile
+# The rate assumed for a connection in slow start, when judging whether it has been silent for too long.
+SLOW_START_CHUNKS_PER_S = 4.0
 
-# Measuring starts a round trip after the first request. That figure is the seeder's word, so it has a limit.
+# Rate measurement starts one round trip after the first request, but after no more than this long, because
+# the seeder can exaggerate the round-trip time.
 MAX_MEASUREMENT_DELAY_S = 5.0
 
-# A first guess at a connection's round trip, as a multiple of that of our own half.
+# The initial estimate of a connection's round-trip time, as a multiple of that of the downloader's own
+# circuit.
 PUBLIC_SEEDER_RTT_FACTOR, HIDDEN_SEEDER_RTT_FACTOR = 1.4, 2
-PIPELINE_RTTS, PIPELINE_SLACK_S = 2.2, 0.3  # see `DownloadConnection.horizon`
-# The pause that loss alone may explain, beyond a round trip: these seconds, and the time of these chunks.
+# A connection is given enough requests for this many round trips plus this many seconds.
+PIPELINE_RTTS, PIPELINE_SLACK_S = 2.2, 0.3
+# Packet loss alone can explain a silence of one round trip, plus these seconds, plus the time to send this
+# many chunks.
 SILENCE_SLACK_S, MAX_LOSS_BURST_CHUNKS = 0.6, 12
-# An idle connection carries a keepalive every ten seconds, and loses one in three on a bad path.
+# An idle connection is dead after this much silence. It carries a keepalive every ten seconds, and a bad path
+# loses one in three.
 IDLE_SILENCE_TIMEOUT_S = 45.0
-# The answers to those keepalives show that the circuit works, so it is pinged only when two are missing.
+# The connection's keepalives already show that its circuit works, so the circuit itself is pinged only after
+# two keepalives go unanswered.
 CIRCUIT_PING_AFTER_S = 25.0
 
-# A relay whose line has slowed lets a trickle through, so its connections are never silent. They lose more
-# than any sound path does, and fall to a part of their usual rate.
+# A connection is degraded if its loss exceeds the first fraction while its rate is below the second fraction
+# of its usual rate. This detects a relay whose link has slowed down, which still lets some cells through and
+# so never looks silent.
 DEGRADED_LOSS_FRACTION = 0.5
 DEGRADED_USUAL_RATE_FRACTION = 0.4
-USUAL_RATE_DECAY_S = 8.0  # a past rate fades by a factor of e in this time
-# In the unit of `DownloadConnection.silence`. A false suspicion costs only one extra connection for a while.
+USUAL_RATE_DECAY_S = 8.0  # A connection's remembered peak rate decays by a factor of e in this time.
+# A connection becomes suspect or dead when its silence reaches these multiples of the longest pause that loss
+# could explain. The first is low because a false suspicion only opens one extra connection for a while.
 SUSPECT_SILENCE_RATIO = 0.4
 DEAD_SILENCE_RATIO = 2.0
 
-RESPONSIVE_WITHIN_S = 0.7  # a connection that was heard this recently may carry an invitation
-IDLE_AFTER_S = 1.0  # seconds for which its peer has had no piece that we need
+# A connection that received a cell this recently may be used to invite its seeder to open another connection.
+RESPONSIVE_WITHIN_S = 0.7
+# A connection counts as idle once its peer has had no piece that the download needs for this long.
+IDLE_AFTER_S = 1.0
 
-# In our own uplink, so that our seeding does not hold up our downloading.
+# The fair-queueing weight of a download's acknowledgements in the user's own uplink, so that seeding does not
+# delay downloading.
 ACKNOWLEDGEMENT_WEIGHT = 16
 
-# After failing to answer, a peer is left alone for twice as long each time, and only briefly if we have
-# nobody else.
+# The backoff before inviting a peer again doubles with each unanswered invitation, up to the first limit. The
+# second limit applies while the download has no connections at all.
 MAX_PEER_BACKOFF_S = 60.0
 MAX_BACKOFF_WITHOUT_CONNECTIONS_S = 2.0
-MAX_COUNTED_FAILURES = 6  # more are not counted, since the rest is then at its longest
-ALIVE_SILENCE_RATIO = 1.0  # a peer that delivered this recently is alive
+# Further failures of a peer are not counted, because its backoff has already reached the maximum.
+MAX_COUNTED_FAILURES = 6
+# A peer counts as alive if one of its connections has been silent for less than this multiple of the longest
+# pause that loss could explain.
+ALIVE_SILENCE_RATIO = 1.0
 IDLE_PEER_BACKOFF_S = 15.0
-PEER_UPLINK_FULL_TIMEOUT_S = 10.0  # how long a peer's uplink is taken to be full, after the last sign of it
+# A peer's uplink is assumed to be full for this long after the peer last said so.
+PEER_UPLINK_FULL_TIMEOUT_S = 10.0
 
 
 @dataclass(eq=False, slots=True)
 class PeerState:
-    """What one download knows about one peer. Others read the fields, and only these methods change them."""
+    """What one download knows about one peer.
+
+    Other classes read the fields, but only these methods change them.
+    """
 
     descriptor: SeederDescriptor
-    has: int = 0  # parcels
-    taken: int = 0  # parcels that it is sending to others who seed
+    has: int = 0  # The bitset of parcels that the peer has.
+    taken: int = 0  # The bitset of parcels that the peer is sending to other downloaders who will seed them.
     connections: list["DownloadConnection"] = field(default_factory=list)
     invitations: int = 0
     invited_at: float = -math.inf
-    late_invitations: int = 0  # those of them that are too late to count on
-    failures: int = 0  # since it last answered
+    # The number of pending invitations to this peer that are too overdue to be relied on.
+    late_invitations: int = 0
+    failures: int = 0  # The number of failed invitations since the peer last answered.
     backoff_until: float = 0
     tried_at: float = -math.inf
-    idle_at: float = -math.inf  # when it last turned out to have nothing that we need
-    last_rate: float | None = None  # of the last connection to it that closed; zero if that brought nothing
+    # The last time that the peer turned out to have no piece that the download needs.
+    idle_at: float = -math.inf
+    # The rate of the peer's most recently closed connection, or zero if that connection delivered nothing.
+    last_rate: float | None = None
     has_served: bool = False
     banned: bool = False
-    irreplaceable: bool = False  # it has pieces that the rest of the swarm lacks
-    full_until: float = 0  # its own uplink is what holds our connections back
+    irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
+    # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
+    full_until: float = 0
 
     @property
     def connections_counted_on(self) -> int:
-        """Open, or soon to be."""
+        """The number of connections to this peer that are healthy or are expected to open soon."""
         sound = sum(connection.state in (State.ACTIVE, State.IDLE) for connection in self.connections)
         return sound + self.invitations - self.late_invitations
 
@@ -103,22 +128,26 @@ class PeerState:
         return now < self.full_until
 
     def is_available(self, stranded: bool, now: float) -> bool:
-        """Whether it may be sent an invitation. A `stranded` download has no connection to anybody."""
+        """Whether the peer may be invited now.
+
+        `stranded` means that the download has no connections at all.
+        """
         forgiven = max(0, self._backoff - MAX_BACKOFF_WITHOUT_CONNECTIONS_S) if stranded else 0
         if self.banned or now < self.backoff_until - forgiven:
             return False
         if self.failures and self.invitations > self.late_invitations:
-            return False  # one at a time, until it answers again
+            return False  # A peer that has failed gets only one invitation at a time, until it answers again.
         return not any(connection.state is State.IDLE for connection in self.connections)
 
     def announced(self, descriptor: SeederDescriptor) -> None:
         if descriptor != self.descriptor:
             self.descriptor, self.backoff_until = descriptor, 0
-            if self.has_served:  # it is evidently back
+            # A peer that has served data and publishes a new descriptor has evidently come back online.
+            if self.has_served:
                 self.failures = 0
 
     def tried(self, now: float) -> None:
-        """A stalled download's search has come to it."""
+        """Records that a stalled download is trying this peer."""
         self.tried_at = now
 
     def invited(self, now: float) -> None:
@@ -126,14 +155,17 @@ class PeerState:
         self.invited_at = now
 
     def count_late(self, invitations: int) -> None:
-        """Lateness is put down to the path only if the peer has answered before."""
+        """Records how many invitations are overdue.
+
+        They are blamed on the path, and so replaced, only if the peer has answered before.
+        """
         self.late_invitations = invitations if self.connections or self.last_rate is not None else 0
 
     def unanswered(self, now: float) -> None:
         self.invitations -= 1
         self.late_invitations = 0
-        # Invitations that went out together count as one failure. If the peer still delivers, the path failed
-        # and not the peer.
+        # Invitations that were sent together count as one failure. If the peer is still delivering on another
+        # connection, the path failed and not the peer.
         alive = any(connection.silence(now) < ALIVE_SILENCE_RATIO for connection in self.connections)
         if now >= self.backoff_until and not alive:
             self.failures = min(self.failures + 1, MAX_COUNTED_FAILURES)
@@ -182,7 +214,7 @@ class PeerState:
         self.idle_at = now
 
     def evicted_as_idle(self, now: float) -> None:
-        """It had nothing for us, and its place went to another peer."""
+        """Starts a backoff for a peer that had no needed pieces and was replaced by another peer."""
         self.backoff_until = now + IDLE_PEER_BACKOFF_S
 
     def ban(self) -> None:
@@ -194,7 +226,7 @@ class PeerState:
 
 
 class DownloadConnection:
-    """One connection to a seeder, with its requests, its measured rate and its `State`."""
+    """One connection to a seeder, with its outstanding requests, its measured rate and its `State`."""
 
     def __init__(
         self,
@@ -214,24 +246,33 @@ class DownloadConnection:
         hello = messages.Hello.decode(established.hello)
         self.watching = hello.watch
         self.share = hello.share
-        self.urgent = False  # the next requests leave at once, in two copies
+        self.urgent = False  # If set, the next requests are sent immediately and in duplicate.
         self.has_parity = peer.descriptor.has_parity and parity.AVAILABLE
-        self.asked: dict[int, int] = {}  # chunks by parcel, oldest request first
+        # The bitset of outstanding chunks for each requested parcel, oldest request first.
+        self.asked: dict[int, int] = {}
         self.asked_at: dict[int, float] = {}
-        self.due_at: dict[int, float] = {}  # when its turn should come
-        self.served_up_to = now  # seeders work in order, so whatever was asked before this was sent and lost
+        # For each requested parcel, the time at which the seeder is expected to start sending it.
+        self.due_at: dict[int, float] = {}
+        # The request time of the newest parcel of which a chunk has arrived. Seeders serve requests in order,
+        # so any outstanding chunk that was requested earlier was sent and lost.
+        self.served_up_to = now
         self.outstanding = 0
         self.delivered = 0
         initial_rate = min(hello.fair_rate / 2, MAX_INITIAL_CHUNKS_PER_S)
-        self.rate: float = max(MIN_CHUNKS_PER_S, initial_rate)  # chunks a second, while it has work
-        self.usual_rate = 0.0  # the same, but slow to fall, and only once it has been measured
+        # The connection's estimated rate in chunks per second, while it has outstanding requests.
+        self.rate: float = max(MIN_CHUNKS_PER_S, initial_rate)
+        # The connection's recent peak rate, which decays slowly. It is zero until the rate has been measured.
+        self.usual_rate = 0.0
         self.measured_for: float = 0
         self.state = State.ACTIVE
-        self.had_work_at = now  # when its peer last had a piece that we need
+        # The last time that this connection's peer had a piece that the download needs.
+        self.had_work_at = now
         self._drain_deadline = math.inf
         self._counted, self._counted_at = 0, now
         self._slow_start = slow_start
-        self.rate_when_heard = self.rate  # unspoilt by a silence, which says nothing of the relays' load
+        # The rate estimate when a chunk last arrived. It ignores silences, which indicate a fault and not the
+        # relays' load.
+        self.rate_when_heard = self.rate
         self._expected_since = now
         self._wants: list[tuple[int, int]] = []
         self._cancels: list[tuple[int, int]] = []
@@ -252,10 +293,10 @@ class DownloadConnection:
 
     @property
     def pipeline_time(self) -> float:
-        """How many seconds of work keep the seeder busy.
+        """The seconds of requests that must be outstanding to keep the seeder busy.
 
-        One round trip is in flight, a third of one is being repaired, and a request waits for the next
-        acknowledgement, which may be lost. The rest lets the rate grow.
+        One round trip of data is in flight, a third of a round trip is being retransmitted, and a new request
+        waits for the next acknowledgement, which may be lost. The remainder lets the rate grow.
         """
         return PIPELINE_RTTS * self.receiver.rtt + PIPELINE_SLACK_S + CHUNKS_PER_ACK / self.rate
 
@@ -273,7 +314,7 @@ class DownloadConnection:
 
     @property
     def is_irreplaceable(self) -> bool:
-        """It is our last connection to a peer that has what nobody else has."""
+        """Whether this is the download's last connection to a peer that has pieces no other peer has."""
         others = (other for other in self.peer.connections if other is not self and other.takes_requests)
         return self.peer.irreplaceable and not any(others)
 
@@ -282,7 +323,10 @@ class DownloadConnection:
         return self.state is not State.DRAINING
 
     def observe(self, min_rate: float, now: float) -> Signal:
-        """Judges the connection's health. Below `min_rate` a connection that has work counts as degraded."""
+        """Classifies the connection's health.
+
+        A connection with outstanding requests is degraded if it is slower than `min_rate`.
+        """
         silence = self.silence(now)
         if silence > DEAD_SILENCE_RATIO or now > self._drain_deadline:
             return Signal.DEAD
@@ -297,7 +341,7 @@ class DownloadConnection:
         return Signal.NO_WORK if drained or now > self.had_work_at + IDLE_AFTER_S else Signal.HEALTHY
 
     def advance(self, signal: Signal, now: float) -> bool:
-        """Follows the table of transitions, and returns whether the state changed."""
+        """Applies a signal to the connection's state machine. Returns whether the state changed."""
         state = TRANSITIONS.get((self.state, signal))
         if state is State.DRAINING:
             self._drain_deadline = now + (2 * self.pipeline_time if self.delivered else 0)
@@ -308,11 +352,11 @@ class DownloadConnection:
         self.rate = max(MIN_CHUNKS_PER_S, self.rate / 2)
 
     def finish_time(self, more: int = 0) -> float:
-        """Seconds until what it has been asked for, and `more` chunks asked for now, should be here."""
+        """Estimates the seconds until the outstanding chunks, plus `more` new chunks, will have arrived."""
         return max((self.outstanding + more) / self.rate, self.receiver.rtt + more / self.rate if more else 0)
 
     def silence(self, now: float) -> float:
-        """How long it has been silent, as a multiple of the longest pause that loss alone would explain."""
+        """Returns the current silence, as a multiple of the longest pause that loss alone could explain."""
         if not self.outstanding:
             return 2 * (now - max(self.receiver.heard_at, self.opened_at)) / IDLE_SILENCE_TIMEOUT_S
         silent = now - max(self.receiver.heard_at, self._expected_since)
@@ -323,7 +367,11 @@ class DownloadConnection:
         return now < self.receiver.heard_at + RESPONSIVE_WITHIN_S and self.takes_requests
 
     def inherit(self, rate: float) -> None:
-        """A sibling has failed, and its part of the peer's uplink will come here."""
+        """Adds a failed connection's rate to this one's estimate.
+
+        Both lead to the same peer, so the failed connection's share of that peer's uplink will move to this
+        one.
+        """
         self.rate += rate
 
     def measure(self, now: float) -> None:
@@ -332,7 +380,8 @@ class DownloadConnection:
         if elapsed <= 0:
             return
         if not self.outstanding or now < self._expected_since:
-            # It lacked work for some of the time, so it is at least this fast, and may be faster.
+            # The connection had no requests for part of the interval, so the measured rate is only a lower
+            # bound.
             self.rate = max(self.rate, arrived / elapsed)
             return
         self.measured_for += elapsed
@@ -360,13 +409,13 @@ class DownloadConnection:
         self._wants.append((number, chunks))
 
     def asked_in_hello(self, number: int, unwanted: int) -> None:
-        """Notes that the seeder already has our request for this parcel, of which we no longer want some."""
+        """Records that the handshake already requested this parcel, and cancels the `unwanted` chunks."""
         self._wants = [want for want in self._wants if want[0] != number]
         if unwanted:
             self._cancels.append((number, unwanted))
 
     def settle(self, number: int, chunks: int) -> int:
-        """No longer waits for these chunks. Returns those that it was waiting for."""
+        """Removes chunks from the outstanding requests. Returns those that were outstanding."""
         asked = self.asked.get(number, 0)
         if chunks := chunks & asked:
             self.outstanding -= chunks.bit_count()
@@ -381,7 +430,7 @@ class DownloadConnection:
             self._cancels.append((number, chunks))
 
     def flush(self, now: float) -> None:
-        """Sends what `ask` and `cancel` have gathered."""
+        """Sends the requests and cancellations that `ask` and `cancel` have queued."""
         if not (self._cancels or self._wants):
             return
         cancels: dict[int, int] = {}
@@ -396,7 +445,10 @@ class DownloadConnection:
         self.urgent = False
 
     def watch(self, now: float) -> None:
-        """Asks for the peer's holdings, and for news of them. One connection to each peer carries those."""
+        """Subscribes to the peer's list of pieces and its changes.
+
+        Only one connection per peer subscribes.
+        """
         self.watching = True
         self.tell(DownloaderMessage.WATCH, now)
 

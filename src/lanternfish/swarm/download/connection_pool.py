@@ -1,6 +1,7 @@
-"""The connections of one download: this module opens them, and is the only one that closes them.
+"""The connections of one download. This module opens them, and is the only module that closes them.
 
-`multipath` says how many there should be, and `peer_ranking` to whom. `connection_state` has their states.
+`multipath` decides how many connections there should be, and `peer_ranking` decides to which peers.
+`connection_state` defines their states.
 """
 
 from collections import Counter
@@ -35,37 +36,45 @@ from lanternfish.wire import Malformed, Reader
 
 MAX_INVITATIONS = 16
 
-# Idle connections cost next to nothing, so this many may be kept on top of the pool's size.
+# Up to this many idle connections may be kept in addition to the pool's size, because they cost almost
+# nothing.
 MAX_IDLE_CONNECTIONS = 8
 
 FAILURES_BEFORE_DESCRIPTOR_REFRESH = (
-    4  # then any record of the peer's is as likely to work as the one we have
+    # After this many failed invitations, a peer's descriptor is presumed outdated, and any other descriptor
+    # of that peer is accepted.
+    4
 )
 
-# Messages about holdings can overtake each other, and leave us believing for good that a peer lacks a piece.
-# So while every connection is idle, peers are asked for their holdings again at this interval.
+# While every connection is idle, peers are asked for their lists of pieces again at this interval. HAVE and
+# LACK messages can be reordered, which could otherwise leave the download believing for ever that a peer
+# lacks a piece.
 HOLDINGS_REFRESH_INTERVAL_S = 15.0
 
-_CHUNK = int(SeederMessage.CHUNK)  # looked up once, not for every chunk
+# The enum member is converted once here, because looking it up for every chunk would be slow.
+_CHUNK = int(SeederMessage.CHUNK)
 
 
 class PoolOwner(Protocol):
-    """What a connection pool works for."""
+    """The user of a connection pool, such as a download, which receives its chunks and events."""
 
     def wants_manifest(self) -> bool: ...
 
     def first_piece_request(self, peer: PeerState, now: float) -> FirstPieceShare | None:
-        """What to ask of that peer in the hello."""
+        """Returns the part of the first piece to request from a peer in the handshake, if any."""
 
     def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
-        """`enclosure` came with the greeting, and may be the whole manifest."""
+        """Called when a connection opens.
+
+        `enclosure` came in the seeder's greeting, and may be the manifest.
+        """
 
     def on_chunk(
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
     ) -> None: ...
 
     def on_holdings(self, connection: DownloadConnection, now: float) -> None:
-        """The connection is new, or its peer's holdings have changed."""
+        """Called when a connection opens, and whenever its peer's list of pieces changes."""
 
     def on_lost(self, connection: DownloadConnection, now: float) -> None: ...
 
@@ -86,11 +95,12 @@ class ConnectionPool:
         size: int | None = None,
         tuning: Tuning = DEFAULT_TUNING,
     ) -> None:
-        """With a `size`, it keeps exactly that many connections."""
+        """If `size` is given, the pool keeps exactly that many connections."""
         self.connections: list[DownloadConnection] = []
         self.multipath = Multipath(tuning, now, size)
-        self.seeds = False  # whether what it fetches will be passed on
-        # Called when the owner has finished with it. Whoever replaces this must close the pool in the end.
+        self.seeds = False  # Whether the downloader will seed the pieces that this pool fetches.
+        # Called when the owner has finished with the pool. Code that replaces this callback must eventually
+        # close the pool.
         self.on_released: Callable[[float], None] = self.close
         self._host = host
         self._tuning = tuning
@@ -111,7 +121,8 @@ class ConnectionPool:
             host, circuits, now, invite=self._send_invitation, on_unanswered=self._on_unanswered
         )
         self._finder = Finder(host, circuits, directory_client, uri, now, self._on_descriptor)
-        # Later introductions take fresh middles, or colluding seeders could recognise the download.
+        # Only the first introductions reuse the lookup circuits. Later ones use new middle relays, so that
+        # colluding seeders cannot recognise the download.
         self._introducers = Introducers(
             host, circuits, lambda: [] if self.connections else self._finder.paths()
         )
@@ -122,15 +133,15 @@ class ConnectionPool:
         return [peer for peer in self._peer_list.peers.values() if peer.connections]
 
     def ignore_own_key(self, key: bytes) -> None:
-        """For our own record, which lookups bring like any other."""
+        """Stops the pool from connecting to this node's own seeder, whose descriptor lookups also return."""
         self._peer_list.own_key = key
 
     def allows_redundant_requests(self, now: float) -> bool:
-        """Asking twice saves a round trip. That is not worth it where relays' bytes are scarce."""
+        """Whether to send redundant requests, which save a round trip but waste bandwidth on busy relays."""
         return self.multipath.relays_have_room and not self._circuits.budget.strained(now)
 
     def waiting(self, now: float) -> Wait:
-        """For when nothing arrives."""
+        """Returns the most likely reason why no data is arriving, for display to the user."""
         if self._directory_client.cut_off and (cause := self._directory_client.waiting):
             return Wait("blocked", cause)
         if self._directory_client.current is None:
@@ -165,9 +176,10 @@ class ConnectionPool:
         self._invite(now)
 
     def rest(self, now: float) -> None:
-        """Takes the place of `review` while nothing is wanted. It drops dead connections, and opens none."""
+        """Replaces `review` while no pieces are wanted: closes dead connections, and opens none."""
         for connection in list(self.connections):
-            connection.had_work_at = now  # so that none looks idle when there is work again
+            # The idle time is reset, so that no connection counts as idle when pieces are wanted again.
+            connection.had_work_at = now
             self._signal(connection, connection.observe(0, now), now)
         self._stall_recovery.rest(now)
         self._finder.alarmed = False
@@ -199,7 +211,10 @@ class ConnectionPool:
         self.connections, self._invited = [], {}
 
     def _on_descriptor(self, descriptor: SeederDescriptor, now: float) -> None:
-        """A lookup's answer names several peers. They are invited once all of them have been seen."""
+        """Adds a peer that a lookup found.
+
+        Invitations wait until the lookup's whole answer has been handled.
+        """
         if not self.connections:
             self._invite_soon.set(now)
         peer = self._peer_list.learn(descriptor)
@@ -210,7 +225,7 @@ class ConnectionPool:
         return [connection for connection in self.connections if connection.state is state]
 
     def _observe(self, now: float) -> None:
-        """Measures every connection, and moves each to the state that its health calls for."""
+        """Measures every connection, and updates each connection's state according to its health."""
         for connection in self.connections:
             connection.measure(now)
         best = max((connection.rate for connection in self.connections if connection.is_measured), default=0)
@@ -219,18 +234,20 @@ class ConnectionPool:
             self._signal(connection, connection.observe(min_rate, now), now)
 
     def _surplus(self, now: float) -> list[DownloadConnection]:
-        """The connections that the download is better off without."""
+        """Returns the connections that the download should close or drain."""
         active, idle = self._in_state(State.ACTIVE), self._in_state(State.IDLE)
         surplus = []
         if len(active) >= max(1, self.multipath.size - 1):
-            surplus += self._in_state(State.SUSPECT)  # they have been replaced
+            # Suspect connections are closed once enough active connections have replaced them.
+            surplus += self._in_state(State.SUSPECT)
         if worst := self.multipath.worst_surplus(active, bool(self._candidates(now)), now):
             surplus.append(worst)
         longest_idle = min(idle, key=lambda connection: connection.had_work_at, default=None)
         if longest_idle and self._should_evict_idle(longest_idle, now):
             longest_idle.peer.evicted_as_idle(now)
             surplus.append(longest_idle)
-        # A stalled download opens connections far beyond its size. Those that bring nothing make room.
+        # A stalled download opens far more connections than its target size. The excess connections that have
+        # delivered nothing are closed.
         excess = len(self.connections) - len(surplus) - self.multipath.size - MAX_IDLE_CONNECTIONS
         useless = [
             connection
@@ -263,7 +280,10 @@ class ConnectionPool:
         self._owner.on_lost(connection, now)
 
     def _withdraw_surplus_invitations(self, now: float) -> None:
-        """While relays refuse circuits, invitations that compete for them keep each other from succeeding."""
+        """Cancels surplus invitations.
+
+        While relays are refusing circuits, surplus invitations would compete with the necessary ones.
+        """
         for rendezvous, peer in reversed(list(self._invited.items())):
             if self._vacancies(now) < 0 and not rendezvous.is_delivered:
                 rendezvous.close(now)
@@ -271,12 +291,12 @@ class ConnectionPool:
                 peer.withdrew_invitation()
 
     def _late_invitations(self, now: float) -> list[PeerState]:
-        """The peer of each invitation that is too late to count on. Such an invitation may still succeed."""
+        """Returns the peer of each overdue invitation. Such an invitation may still succeed."""
         sent_before = now - self._tuning.invitation_late_after
         return [peer for rendezvous, peer in self._invited.items() if rendezvous.invited_at < sent_before]
 
     def _penalise_path(self, bad: DownloadConnection, now: float) -> None:
-        """Lowers the weights of a degraded connection's relays, except those on a sound connection."""
+        """Lowers the weights of a degraded connection's relays, unless a healthy connection uses them."""
         sound = [
             connection
             for connection in self.connections
@@ -285,11 +305,13 @@ class ConnectionPool:
         guard = bad.circuit.path[0]
         other_guards = [each.circuit.path[0] for each in self.connections if each.circuit.path[0] != guard]
         for relay in bad.circuit.suspects(now):
-            # Another of our guards is judged by the connections that begin at it, and not as a later hop.
+            # A relay that is the guard of another connection is judged only by the connections that start at
+            # it.
             if relay in other_guards or any(relay in connection.circuit.path for connection in sound):
                 continue
             self._circuits.paths.penalise(relay, now)
-            # A guard is a suspect only if our own link to it shows trouble too, which is stronger evidence.
+            # The guard is penalised twice, because it is suspected only if the user's own link to it also
+            # shows trouble, which is stronger evidence.
             if relay is guard:
                 self._circuits.paths.penalise(relay, now)
                 self._circuit_pool.avoid(relay, now)
@@ -307,7 +329,10 @@ class ConnectionPool:
         return all(connection.state is State.IDLE for connection in self.connections)
 
     def _vacancies(self, now: float) -> int:
-        """How many more peers to invite. Only active connections and timely invitations hold a place."""
+        """Returns how many more invitations to send.
+
+        Only active connections and invitations that are not overdue count towards the pool's size.
+        """
         size = self.multipath.size
         vacancies = size - len(self.connections) - len(self._invited)
         if self.multipath.fixed or self._circuits.budget.strained(now):
@@ -342,7 +367,8 @@ class ConnectionPool:
         wanted = min(self.multipath.size // self._tuning.connections_per_spare, self._tuning.max_spares)
         if self._candidates(now) or not (known or self._circuits.budget.strained(now)):
             wanted += min(vacancies, MAX_INVITATIONS)
-        # A public seeder needs a rendezvous point on its own side, which would suit a hidden one as well.
+        # A public seeder needs a rendezvous point on the seed side. Such a rendezvous point also suits a
+        # hidden seeder.
         public = any(peer.descriptor.public for peer in known)
         for_public = wanted * public if known else wanted // 2
         self._circuit_pool.stock(for_public, wanted - for_public, now)
@@ -359,7 +385,8 @@ class ConnectionPool:
             seeds=self.seeds,
             share=self._owner.first_piece_request(peer, now),
         )
-        # An invitation through an open connection saves a circuit to one of the peer's introduction points.
+        # Sending the invitation over an open connection avoids building a circuit to one of the peer's
+        # introduction points.
         carriers = [each for each in peer.connections if each.can_carry_invitation(now) and not peer.failures]
         carrier = max(carriers, key=lambda each: (each.state is not State.SUSPECT, each.rate), default=None)
         via = partial(self._introduce, carrier) if carrier else None
@@ -380,7 +407,7 @@ class ConnectionPool:
             rendezvous.post(now)
 
     def _is_enclosed(self, peer: PeerState) -> bool:
-        """Whether the manifest will come with the greeting anyway."""
+        """Whether the peer's greeting will contain the manifest without being asked for it."""
         return peer.descriptor.complete and self._uri.manifest_size < messages.GREETING_SIZE
 
     def _introduce(self, connection: DownloadConnection, introduction: bytes, now: float) -> None:
@@ -390,7 +417,8 @@ class ConnectionPool:
     def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
         if peer := self._invited.pop(rendezvous, None):
             peer.unanswered(now)
-            # If busy relays refused the introduction, waiting longer helps, but another lookup would not.
+            # The descriptor is kept if busy relays refused the introduction, because waiting will help and
+            # another lookup will not.
             was_refused = self._circuits.budget.strained(now) and not rendezvous.is_delivered
             if peer.failures >= FAILURES_BEFORE_DESCRIPTOR_REFRESH and not was_refused:
                 self._finder.forget(peer.descriptor.key)
@@ -436,7 +464,10 @@ class ConnectionPool:
 
 
 def _pass_on_rate(failing: DownloadConnection, now: float) -> None:
-    """Asks a full peer's other connections for more at once. Measuring their gain would take a round trip."""
+    """Shares a failing connection's rate among the other connections to a peer whose uplink is full.
+
+    They then request more at once, instead of a round trip later when the gain has been measured.
+    """
     if failing.peer.is_full(now):
         siblings = (each for each in failing.peer.connections if each is not failing)
         heirs = [each for each in siblings if each.observe(0, now) in (Signal.HEALTHY, Signal.NO_WORK)]

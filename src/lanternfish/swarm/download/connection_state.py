@@ -1,24 +1,30 @@
-"""The life cycle of a download's connection: its states, and the one table of transitions between them."""
+"""The state machine of a download's connection: its states, and the table of transitions between them."""
 
 from enum import Enum, auto
 
 
 class State(Enum):
-    """What the download expects of a connection."""
+    """The state of a download's connection, which decides whether it gets requests or is replaced."""
 
-    ACTIVE = auto()  # It has work and delivers. Only active connections count towards the pool's size.
-    IDLE = auto()  # Its peer has no piece that we need.
-    SUSPECT = auto()  # It is degraded. A replacement is invited, in case it does not recover.
-    DRAINING = auto()  # It gets no new requests, and finishes those that it has.
+    # The connection has requests and is delivering. Only active connections count towards the pool's size.
+    ACTIVE = auto()
+    IDLE = auto()  # The connection's peer has no piece that the download needs.
+    # The connection is degraded. A replacement is being opened, in case it does not recover.
+    SUSPECT = auto()
+    DRAINING = auto()  # The connection gets no new requests, and closes when its outstanding requests finish.
     CLOSED = auto()
 
 
 class Signal(Enum):
-    """What a review found. The connection observes the first four, and the controller decides the last."""
+    """The input to a connection's state machine.
+
+    The connection observes the first four signals itself, and the multipath controller decides the last.
+    """
 
     HEALTHY = auto()
     NO_WORK = auto()
-    DEGRADED = auto()  # It has been silent for longer than loss explains, or only a trickle arrives.
+    # The connection has been silent for longer than loss explains, or is delivering very slowly.
+    DEGRADED = auto()
     DEAD = auto()
     SURPLUS = auto()
 
@@ -28,7 +34,8 @@ TRANSITIONS = {
     (State.ACTIVE, Signal.NO_WORK): State.IDLE,
     (State.ACTIVE, Signal.DEGRADED): State.SUSPECT,
     (State.ACTIVE, Signal.DEAD): State.CLOSED,
-    # Closing at once would discard a round trip of cells that relays have already carried.
+    # A surplus connection is drained first, because closing it would waste a round trip of cells that relays
+    # have already carried.
     (State.ACTIVE, Signal.SURPLUS): State.DRAINING,
     (State.IDLE, Signal.HEALTHY): State.ACTIVE,
     (State.IDLE, Signal.DEGRADED): State.SUSPECT,

@@ -1,4 +1,4 @@
-"""One download, from a share URI to files on disk: what is stored, what is missing, and what to report."""
+"""One download, from a share URI to files on disk. It tracks what is stored, and reports progress."""
 
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import asdict
@@ -22,18 +22,20 @@ from lanternfish.wire.sizes import CHUNK
 
 PROGRESS_CHECK_INTERVAL_S = 1.0
 
-# A pause is explained once it has lasted this long.
+# The user is told why a download is waiting once no data has arrived for this long.
 STALL_REPORT_DELAY_S = 4.0
 
 NewSeeding = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
 
 def store_queue(uri: ShareUri) -> str:
-    """The job queue on which a download uses its destination."""
+    """Returns the name of the job queue that runs a download's disk operations."""
     return f"store {uri.info_hash[:4].hex()}"
 
 
 class Download:
+    """Downloads one collection: fetches its manifest and pieces, stores them, and optionally seeds them."""
+
     def __init__(
         self,
         host: Host,
@@ -47,15 +49,18 @@ class Download:
         files: Collection[int] | None,
     ) -> None:
         self.uri = uri
-        self.labels: dict[str, str] = {}  # added to each report, since a node may fetch one collection twice
+        # Extra fields for every event, which distinguish two downloads of the same collection on one node.
+        self.labels: dict[str, str] = {}
         self.manifest: Manifest | None = None
         self.store: PieceStore | None = None
         self.seeding: Seeding | None = None
         self.held = PieceSet()
         self.saved: Path | None = None
         self.closed = False
-        self.news_timer: Timer | None = None  # the owner's timer, which is fired whenever there is news
-        self.active_at = now  # when it last progressed, or waited for anything but seeders
+        # A timer, set by the download's owner, that is fired whenever the download reports an event.
+        self.news_timer: Timer | None = None
+        # The last time that the download made progress, or was waiting for something other than seeders.
+        self.active_at = now
         self.verified_bytes = self.total_bytes = 0
         self._host = host
         self._destination = destination
@@ -63,7 +68,9 @@ class Download:
         self._throttle = throttle
         self._files = files
         self._wanted = PieceSet()
-        self._set_aside = 0  # how many of the store's copies have been reported
+        # The number of changed files that the store has set aside and that the user has already been told
+        # about.
+        self._set_aside = 0
         self._piece_writer: PieceWriter | None = None
         self._disk_queue = DiskQueue(host, store_queue(uri), self._fail)
         self._new_fetch = partial(
@@ -76,7 +83,8 @@ class Download:
             on_manifest=self._on_encoded_manifest,
             on_piece=self._on_piece,
         )
-        # Started before the disk has answered: finding seeders takes seconds, and is nearly always needed.
+        # Fetching starts before the disk has been checked, because finding seeders takes seconds and is
+        # nearly always necessary.
         self.fetch: Fetch | None = self._new_fetch(now)
         self._rate = 0.0
         self._chunks_seen, self._moved_at = 0, now
@@ -85,18 +93,18 @@ class Download:
         self._disk_queue.run(destination.stored_manifest, self._on_stored_manifest)
 
     def choose(self, files: Collection[int] | None, now: float) -> None:
-        """Chooses the files, in a download that began with none and has its manifest."""
+        """Selects the files to fetch, in a download that started with none and has its manifest."""
         assert self.manifest and self._files is not None and not self._files
         self._files, self._moved_at = files, now
         self._disk_queue.run(partial(self._open, self.manifest), self._on_open)
 
     def prefer(self, pieces: Iterable[int], now: float) -> None:
-        """Has these pieces fetched before any others, in order."""
+        """Fetches the given pieces before any others, in order."""
         if self.fetch:
             self.fetch.prefer(pieces)
 
     def is_throttled(self, now: float) -> bool:
-        """Whether the user's own limit is why nothing more is being asked for."""
+        """Whether the user's download rate limit is currently holding back requests."""
         return self._throttle.left(now) <= 0
 
     def status(self, now: float) -> dict[str, Any]:
@@ -129,7 +137,9 @@ class Download:
         if manifest:
             self._on_manifest(manifest, now)
         elif self.fetch:
-            if self._destination.replace:  # the manifest may be most of what an update fetches
+            # An update to a new edition sends no redundant requests, because the manifest may be most of what
+            # it fetches.
+            if self._destination.replace:
                 self.fetch.disable_endgame()
             self.fetch.wants_every_piece = self._files is None
             self.fetch.want_manifest()
@@ -139,7 +149,8 @@ class Download:
             try:
                 return Manifest.parse(encoded, self.uri)
             except BadManifest as error:
-                # It matches the share URI, so every seeder would send the same.
+                # The invalid manifest matches the share URI, so every seeder would send the same one and
+                # retrying is useless.
                 raise StoreError(f"This collection is refused: {error}") from error
 
         self._disk_queue.run(parse, self._on_manifest)
@@ -172,7 +183,10 @@ class Download:
         self._piece_writer.proceed(now)
 
     def _start_seeding(self, now: float) -> None:
-        """Announcing any sooner than the first piece would only draw connections that bring nothing."""
+        """Starts seeding once the first piece is stored.
+
+        Announcing earlier would only attract useless connections.
+        """
         assert self.store and self._piece_writer
         if self._new_seeding:
             self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._piece_writer.forget)
@@ -195,7 +209,7 @@ class Download:
         self._gain(pieces, now)
 
     def on_reused(self, step: ReuseBatch, now: float) -> None:
-        """An earlier edition had some pieces, and lacks others."""
+        """Handles the results of searching an earlier edition: pieces copied from it, and pieces to fetch."""
         assert self.manifest and self._piece_writer
         self.fetch = self.fetch or self._new_fetch(now)
         self._moved_at = self.active_at = now
@@ -225,7 +239,7 @@ class Download:
             self.seeding.lose(bits.of(pieces))
 
     def on_found_intact(self, pieces: list[int], now: float) -> None:
-        """Called for pieces that failed while being served, and then passed a second reading."""
+        """Offers pieces again that failed verification while being served, but passed when reread."""
         if self.seeding:
             self.seeding.gain(bits.of(pieces), now)
 
@@ -266,13 +280,14 @@ class Download:
         self._report("progress", verified_bytes=self.verified_bytes, total_bytes=self.total_bytes)
 
     def _check_progress(self, now: float) -> None:
-        """Keeps the rate up to date, and explains any wait when its cause changes."""
+        """Updates the download's rate, and reports why it is waiting whenever the reason changes."""
         self._timer.set(now + PROGRESS_CHECK_INTERVAL_S)
         chunks = self.fetch.table.received_chunks if self.fetch else 0
         self._rate += ((chunks - self._chunks_seen) * CHUNK / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now
-        # Chunks count as progress, since on a slow line a manifest or a piece can take minutes to arrive.
+        # Any received chunk counts as progress, because on a slow connection a whole manifest or piece can
+        # take minutes.
         all_here = self.store is not None and self.verified_bytes == self.total_bytes
         if self._moved_at == now or all_here or self.is_throttled(now):
             self.active_at = now

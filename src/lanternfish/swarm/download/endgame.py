@@ -1,6 +1,7 @@
-"""Spare requests, for when waiting for repairs would cost more: at a download's end, and when a player waits.
+"""The endgame: redundant requests at the end of a download, or when a media player is waiting.
 
-A parcel usually needs three rounds of repair, or none with enough spare chunks on the way (journal/start.md).
+A parcel usually needs three rounds of retransmission. With enough redundant chunks in flight, it needs none
+(journal/start.md).
 """
 
 import math
@@ -10,33 +11,45 @@ from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.request_table import RequestTable
 
-LOSS_MARGIN_SIGMAS = 3  # spare chunks cover the expected losses and this many standard deviations more
+# Redundant chunks are requested to cover the expected losses plus this many standard deviations.
+LOSS_MARGIN_SIGMAS = 3
 MIN_ASSUMED_LOSS, MAX_ASSUMED_LOSS = 0.17, 0.5
 MAX_SLOW_START_CHUNKS_PER_PARCEL = (
-    56  # chunks of one parcel for a new connection, which leaves some for those about to open
+    # A connection in slow start is asked for at most this many chunks of one parcel, which leaves some for
+    # connections that are about to open.
+    56
 )
+# Without parity chunks, a parcel that lacks at most this many chunks has them requested from this many of the
+# fastest connections.
 MAX_DUPLICATED_CHUNKS, DUPLICATE_REQUEST_CONNECTIONS = (
     48,
     3,
-)  # without parity, so few missing chunks are asked of the fastest few connections
-REQUEST_OVERDUE_RTTS = 5  # round trips of our own circuit. A request that is so late is no longer counted on
+)
+# A request that is late by this many round trips of the downloader's circuit is no longer expected to arrive.
+REQUEST_OVERDUE_RTTS = 5
 
-# The open parcels are insured once all that they lack would take this long, or less on crowded relays.
+# Redundant requests start when the missing chunks would take this many seconds to fetch (less on crowded
+# relays), allowing for this many extra chunks.
 ENDGAME_THRESHOLD_S, CROWDED_ENDGAME_THRESHOLD_S, ENDGAME_THRESHOLD_CHUNKS = 1.5, 0.15, 4
-MAX_URGENT_PARCELS = 3  # of those that a player waits for. A browser wants about this many before it plays
+# This many of the parcels that a media player is waiting for are fetched urgently. A browser needs about this
+# many before it starts to play.
+MAX_URGENT_PARCELS = 3
 
-# A new connection's rate is a guess, so it takes work only from one that has this part of that rate. If it
-# took none, it could never prove itself while a liar held all that is left.
+# A new connection's rate is only a guess, so it takes requests over only from a connection slower than this
+# fraction of the guess. If it could take none, it could never prove itself while a malicious peer held all
+# the remaining requests.
 STALLED_RATE_FRACTION = 0.125
 PARCEL_MAJORITY_FRACTION = (
-    0.6  # of a parcel. It is over a half, so that one cannot move back and forth between connections
+    # The fraction that counts as most of a parcel. It is over a half, so that a parcel cannot move back and
+    # forth between two connections.
+    0.6
 )
 
 
 def end_game(
     table: RequestTable, connections: list[DownloadConnection], relays_have_room: bool, now: float
 ) -> None:
-    """Rebalances the work once every parcel has been started, so that the last chunk arrives soonest."""
+    """Rebalances requests once every parcel has been started, so that the last chunk arrives soonest."""
     for connection in connections:
         slowest = max(connections, key=DownloadConnection.finish_time)
         if connection.is_proven or STALLED_RATE_FRACTION * connection.rate > slowest.rate:
@@ -51,9 +64,10 @@ def end_game(
 def prioritise_playback(
     table: RequestTable, connections: list[DownloadConnection], awaited: list[int], now: float
 ) -> None:
-    """Spreads a player's next parcels over all connections, ahead of their other work, and insures them."""
+    """Requests a media player's next parcels on all connections, redundantly and ahead of other parcels."""
     if table.throttle.rate is not None:
-        return  # the spare chunks would use up what the limit allows
+        # Redundant requests are not made under a rate limit, because they would use up the user's allowance.
+        return
     awaited = awaited[:MAX_URGENT_PARCELS]
     for number in awaited:
         if table.picker.unstarted >> number & 1 and table.has_room:
@@ -71,7 +85,7 @@ def prioritise_playback(
 def _request_redundant_chunks(
     table: RequestTable, holders: list[DownloadConnection], piece: PartialPiece, now: float
 ) -> None:
-    """Asks for so many chunks that the parcel should be complete without any repair."""
+    """Requests enough extra chunks that a parcel should complete without any retransmission."""
     number = piece.number
     holders = [each for each in holders if each.peer.has >> number & 1 and not piece.failed_verification]
     holders = [
@@ -106,16 +120,16 @@ def _request_redundant_chunks(
 def _steal_work(
     table: RequestTable, connection: DownloadConnection, slowest: DownloadConnection, now: float
 ) -> None:
-    """Moves work from the end of the longest backlog, for as long as it would arrive sooner here."""
+    """Moves the slowest connection's last requests to `connection`, as far as they would arrive sooner."""
     for number, chunks in reversed(list(slowest.asked.items())):
         partial_piece = table.open[number]
         if not connection.peer.has >> number & 1 or partial_piece.is_turn_over(connection.peer, slowest.peer):
             continue
         lead = slowest.finish_time() - connection.finish_time(1) - connection.receiver.rtt / 2
         count = lead / (1 / connection.rate + 1 / slowest.rate)
-        if (
-            partial_piece.failed_verification
-        ):  # It stays with one connection, so it moves whole if most of it should.
+        # A parcel that failed verification must come from one connection, so it moves either entirely or not
+        # at all.
+        if partial_piece.failed_verification:
             count = chunks.bit_count() * (count > PARCEL_MAJORITY_FRACTION * chunks.bit_count())
         count = int(min(count, connection.max_outstanding - connection.outstanding))
         if count < 1:
@@ -126,7 +140,10 @@ def _steal_work(
 
 
 def _cancel_other_parcels(table: RequestTable, connection: DownloadConnection, awaited: list[int]) -> None:
-    """Takes back other parcels, but for what is already on its way. A seeder works in the order of asking."""
+    """Cancels a connection's unsent requests for parcels that the player is not waiting for.
+
+    This is necessary because a seeder serves requests in order.
+    """
     in_flight = int(connection.rate * connection.receiver.rtt / 2)
     for number, chunks in [each for each in connection.asked.items() if each[0] not in awaited]:
         if unsent := chunks ^ bits.head(chunks, max(0, in_flight)):

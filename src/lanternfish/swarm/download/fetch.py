@@ -1,6 +1,6 @@
-"""Gets parcels from the swarm: joins a connection pool to a scheduler, and has what arrives verified.
+"""Fetches parcels from the swarm: connects a connection pool to a scheduler, and verifies what arrives.
 
-Nothing leaves here unless it matches the share URI.
+No data is passed on from this module unless it matches the share URI.
 """
 
 import hashlib
@@ -34,11 +34,13 @@ from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
 ASSIGN_INTERVAL_S = 0.1
 REVIEW_INTERVAL_S = 0.3
 
-# A manifest this small is asked for in every invitation, which saves a round trip.
+# A manifest of up to this size is requested in every connection's handshake, which saves a round trip.
 SMALL_MANIFEST_BYTES = 16 * CHUNK
 
 
 class Fetch:
+    """Fetches a manifest and pieces from seeders, and passes each one to its owner once it is verified."""
+
     def __init__(
         self,
         host: Host,
@@ -57,16 +59,20 @@ class Fetch:
         self._on_piece = on_piece
         self._parts = manifest_parts(uri)
         self._manifest: Manifest | None = None
-        self._manifest_parts: dict[int, PartialPiece] | None = None  # while the manifest is being fetched
-        self._heads: dict[int, Callable[[int, bytes, float], None]] = {}  # who wants each, by parcel
+        # The parts of the manifest received so far, or None when the manifest is not being fetched.
+        self._manifest_parts: dict[int, PartialPiece] | None = None
+        # For each parcel of which only the hashes are wanted, the callback that will receive those hashes.
+        self._heads: dict[int, Callable[[int, bytes, float], None]] = {}
         self._deadline = ManifestDeadline(chunk_count(uri.manifest_size))
-        self._turns: ManifestTurns | None = None  # once a manifest has proved wrong, or is overdue
+        # Chooses a single peer to send the manifest. It exists only after a manifest was wrong or overdue.
+        self._turns: ManifestTurns | None = None
         self._closed = False
         self._review_at = now
         self.table = RequestTable(PiecePicker(host.random, seeding), throttle, self._size_of)
         self._scheduler = Scheduler(self.table)
         self._first_piece = FirstPiece(self.table)
-        self.wants_every_piece = False  # if so, a piece may be asked for before the manifest is known
+        # If the whole collection is wanted, a piece may be requested before the manifest has arrived.
+        self.wants_every_piece = False
         self.pool = new_pool(self, now)
         self.pool.seeds = seeding
         self._timer = host.timer(self._tick, now)
@@ -81,7 +87,7 @@ class Fetch:
         self._timer.set_by(now)
 
     def give_up(self, pieces: int) -> int:
-        """No longer wants those of these pieces that have not been begun, and returns them."""
+        """Stops wanting those of the given pieces that have not been requested yet, and returns them."""
         unstarted = self.table.picker.unstarted & pieces << self._parts
         self.table.picker.unstarted ^= unstarted
         return unstarted >> self._parts
@@ -89,23 +95,27 @@ class Fetch:
     def want_heads(
         self, manifest: Manifest, pieces: list[int], on_head: Callable[[int, bytes, float], None], now: float
     ) -> None:
-        """Only the hashes of these parcels. None may be wanted whole until its head has come."""
+        """Fetches only the block hashes of these pieces.
+
+        A piece must not be wanted in full until its hashes have arrived.
+        """
         self._heads.update({piece + self._parts: on_head for piece in pieces})
         self._scheduler.awaited = []
         self.want(manifest, bits.of(pieces), now)
 
     def disable_endgame(self) -> None:
-        """For an owner that wants a few pieces at a time: an endgame for each lot would double the cost."""
+        """Turns off redundant requests, which would double the cost of fetching a few pieces at a time."""
         self._scheduler.endgame_disabled = True
 
     def prefer(self, pieces: Iterable[int]) -> None:
         numbers = [piece + self._parts for piece in pieces]
         self.table.picker.preferred = bits.of(numbers)
-        # Parity chunks are of a whole parcel, so they cannot hasten a head.
+        # Requests for hashes only are not made urgent, because parity chunks cover a whole parcel and cannot
+        # speed them up.
         self._scheduler.awaited = [number for number in numbers if number not in self._heads]
 
     def close(self, now: float) -> None:
-        """Stops. If all that was wanted has arrived, the pool is released and may serve a later fetch."""
+        """Stops fetching. If everything wanted has arrived, the connection pool is released for reuse."""
         if self._closed:
             return
         self._closed = True
@@ -114,7 +124,7 @@ class Fetch:
             self.pool.close(now)
             return
         for connection in self.pool.connections:
-            connection.flush(now)  # the last cancellations
+            connection.flush(now)  # Send the final cancellations before the connections are handed on.
         self.pool.on_released(now)
 
     def wants_manifest(self) -> bool:
@@ -123,11 +133,12 @@ class Fetch:
     def first_piece_request(self, peer: PeerState, now: float) -> FirstPieceShare | None:
         is_able = peer.descriptor.complete and peer.descriptor.has_parity and parity.AVAILABLE
         is_sparing = self.table.throttle.rate or not self.pool.allows_redundant_requests(now)
-        # A hello has no forward secrecy, so it must not name a piece that depends on the reader's interests.
+        # The handshake's first message has no forward secrecy, so it must not name a piece that reveals the
+        # user's interests.
         is_whole = self.wants_every_piece and self.wants_manifest() and not self._scheduler.endgame_disabled
         if not (is_able and is_whole) or is_sparing or self.pool.connections:
             return None
-        # Downloaders who seed begin with different pieces, so that they have something for each other.
+        # Downloaders who will seed start with a random piece, so that they have different pieces to exchange.
         return self._first_piece.next_share(self._host.random.randrange(MAX_PIECES) * self.pool.seeds)
 
     def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
@@ -151,7 +162,8 @@ class Fetch:
 
     def on_holdings(self, connection: DownloadConnection, now: float) -> None:
         peer = connection.peer
-        # A peer that claimed millions of pieces would make every operation on its holdings slow.
+        # The peer's bitset is limited to pieces that exist, because a claim to millions of pieces would slow
+        # every operation on it.
         real = bits.first(self._parts + self._manifest.piece_count) if self._manifest else EVERYTHING
         peer.clamp_holdings(bits.first(self._parts), real)
         self.table.release(connection, ~peer.has)
@@ -232,7 +244,8 @@ class Fetch:
         if encoded is not None:
             self._on_manifest(encoded, now)
             return
-        # A manifest has one hash, so a wrong one identifies the liar only if it had just one sender.
+        # The manifest has only one hash, so a wrong manifest identifies a malicious peer only if that peer
+        # sent all of it.
         self._host.drops["wrong manifest"] += 1
         senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
         if len(senders) == 1:
@@ -252,4 +265,5 @@ class Fetch:
             self.table.only = holder
             self.want_manifest()
         if next_up := self._turns.next_up(peers):
-            next_up.connections[0].had_work_at = now  # or it could be closed as idle, and miss every turn
+            # The next peer's connection is marked as busy, so that it is not closed as idle before its turn.
+            next_up.connections[0].had_work_at = now

@@ -1,8 +1,9 @@
-"""Asks for a download's first piece in the hellos of its first invitations, which saves a round trip.
+"""Requests a download's first piece in the handshakes of its first connections, to save a round trip.
 
-Each hello names one share of the piece: a sixth of its chunks, and as many parity chunks. Four shares
-usually restore the piece, so it waits neither for repairs nor for the slowest connections. The hellos may
-leave before the manifest is known, so what they bring is held here until the request table can take it.
+Each handshake requests one share of the piece: a sixth of its chunks, and as many parity chunks. Four shares
+are usually enough to reconstruct the piece, so it waits neither for retransmissions nor for the slowest
+connections. The handshakes may be sent before the manifest is known, so the chunks that they bring are held
+here until the request table can accept them.
 """
 
 from lanternfish.manifest import Manifest
@@ -10,20 +11,22 @@ from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.messages import FIRST_PIECE_SHARES, MAX_SHARE_CHUNKS, FirstPieceShare, manifest_parts
 
-Chunk = tuple[int, int, bytes]  # the parcel's number, the chunk's index, and its bytes
+# A received chunk: the parcel's number, the chunk's index within the parcel, and the chunk's bytes.
+Chunk = tuple[int, int, bytes]
 
 
 class FirstPiece:
-    """Hands out the shares, and enters each in the request table once it has a connection and a manifest."""
+    """Assigns shares of the first piece to handshakes, and holds their chunks until the manifest arrives."""
 
     def __init__(self, table: RequestTable) -> None:
-        self.waiting: dict[DownloadConnection, list[Chunk]] = {}  # those whose share has yet to be entered
+        # The chunks received on each connection whose share is not yet in the request table.
+        self.waiting: dict[DownloadConnection, list[Chunk]] = {}
         self._table = table
         self._piece: int | None = None
         self._shares = 0
 
     def next_share(self, piece: int) -> FirstPieceShare | None:
-        """The share for the next hello. All are of the piece that the first call names."""
+        """Returns the share for the next handshake. Every share is of the piece named in the first call."""
         if self._piece is None:
             self._piece = piece
         self._shares += 1
@@ -34,7 +37,7 @@ class FirstPiece:
             self.waiting[connection].append(chunk)
 
     def enter(self, connection: DownloadConnection, manifest: Manifest, now: float) -> list[Chunk]:
-        """Records a waiting connection's share as a request, and returns the chunks that were held."""
+        """Enters a connection's share in the request table, and returns the chunks that were held for it."""
         assert connection.share
         table = self._table
         number, chunks = connection.share.resolve(manifest)

@@ -1,7 +1,8 @@
-"""Keeps a collection's connections for a while after a fetch has finished.
+"""Keeps a collection's connections open for a while after a fetch has finished.
 
-A reader who lists a collection's files and then opens one, or who asks for one photo after another, would
-otherwise pay for a lookup and a rendezvous each time. With the connections still open, it costs a round trip.
+A user who lists a collection's files and then opens one, or who views one photo after another, would
+otherwise wait for a lookup and a rendezvous each time. With the connections still open, each request takes
+one round trip.
 """
 
 from lanternfish.host import Host
@@ -9,15 +10,17 @@ from lanternfish.manifest import ShareUri
 from lanternfish.swarm.download.connection_pool import ConnectionPool
 
 IDLE_POOL_LIFETIME_S = 60.0
-MAX_IDLE_POOLS = 4  # beyond it, the one that has been idle longest is closed
+# When more idle connection pools than this are kept, the one that has been idle longest is closed.
+MAX_IDLE_POOLS = 4
 REVIEW_INTERVAL_S = 2.0
 
 
 class IdlePools:
-    """The connection pools that no fetch is using, at most one for each collection."""
+    """Holds the connection pools that no fetch is using, at most one for each collection."""
 
     def __init__(self, host: Host) -> None:
-        self._pools: dict[ShareUri, tuple[ConnectionPool, float]] = {}  # with when each expires, oldest first
+        # Each collection's idle connection pool and its expiry time, oldest first.
+        self._pools: dict[ShareUri, tuple[ConnectionPool, float]] = {}
         self._timer = host.timer(self._review)
 
     def keep(self, uri: ShareUri, pool: ConnectionPool, now: float) -> None:

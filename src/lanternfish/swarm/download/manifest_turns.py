@@ -1,9 +1,9 @@
-"""Decides which single peer is asked for the manifest, once asking several together has failed.
+"""Chooses a single peer to send the manifest, after fetching it from several peers at once has failed.
 
-A manifest has only one hash, so a liar can be identified only if it sent all of it. If a manifest proves
-wrong, or its last chunks are being held back, peers therefore take turns, in the order in which they have
-waited. A hostile peer can waste its own turn, but cannot lengthen anybody else's or jump the queue, and a
-peer that sends nothing loses its turn within seconds.
+A manifest has only one hash, so a malicious peer can be identified only if it sent the whole manifest. If a
+manifest is wrong, or its last chunks are being withheld, peers therefore take turns, starting with the one
+that has waited longest. A hostile peer can waste its own turn, but cannot lengthen another peer's turn or
+jump the queue. A peer that sends nothing loses its turn within seconds.
 """
 
 import math
@@ -13,23 +13,26 @@ from lanternfish.host import trim
 from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.peer_list import MAX_PEERS
 
-# The second half of a manifest is overdue once it has taken this many times as long as the first, and these
-# seconds more. Beginning again with one peer then costs less than has been wasted already.
+# The second half of a manifest is overdue once it has taken this many times as long as the first half, plus
+# this many seconds. Starting again with one peer then costs less than the time already wasted.
 OVERDUE_FACTOR = 2.0
 OVERDUE_SLACK_S = 10.0
 
-# A turn ends after this long, or after this long without a chunk. Both double with each turn that the same
-# peer has failed to use, so that a slow but honest peer is given enough time in the end.
+# A peer's turn to send the manifest ends after the first timeout, or after the second timeout without a
+# chunk. Both timeouts double with each turn in which that peer failed, so that a slow but honest peer
+# eventually gets enough time.
 INITIAL_TURN_TIMEOUT_S = 8.0
 INITIAL_SILENCE_TIMEOUT_S = 3.0
 MAX_SILENCE_TIMEOUT_S = 24.0
 MAX_TIMEOUT_DOUBLINGS = (
-    10  # the longest turn, of over two hours, is enough for the largest manifest on a slow path
+    # After this many doublings a turn lasts over two hours, which is enough for the largest manifest on a
+    # slow path.
+    10
 )
 
 
 class ManifestDeadline:
-    """Notices when a manifest that several peers are sending has stopped short of its end."""
+    """Detects that a manifest being fetched from several peers has stalled before its end."""
 
     def __init__(self, chunks: int) -> None:
         self._half = chunks / 2
@@ -45,26 +48,30 @@ class ManifestDeadline:
 
 
 class ManifestTurns:
-    """The queue of peers that wait for a turn, and the time that is left of the present turn."""
+    """Gives peers turns at sending the whole manifest, and ends a turn that takes too long."""
 
     def __init__(self) -> None:
-        self._failures: dict[
-            PeerState, int
-        ] = {}  # the turns that each has failed to use, in the queue's order
+        # The number of turns in which each peer failed to deliver the manifest. The dictionary's order is the
+        # queue for turns.
+        self._failures: dict[PeerState, int] = {}
         self._holder: PeerState | None = None
         self._began_at = 0.0
         self._heard_at = 0.0
         self._received = 0
 
     def choose(self, connected: Sequence[PeerState], received: int, now: float) -> PeerState | None:
-        """The peer whose turn it is now. `received` counts the chunks that have been accepted so far."""
+        """Returns the peer whose turn it is to send the manifest.
+
+        `received` counts the chunks accepted so far.
+        """
         for peer in connected:
             self._failures.setdefault(peer, 0)
         if received != self._received:
             self._received = received
             self._heard_at = now
         holder = self._holder
-        # A peer that has no rival keeps its turn, and with it the chunks that it has sent.
+        # The only connected peer keeps its turn indefinitely, so that the chunks it has sent are not
+        # discarded.
         if holder and holder in connected and (len(connected) == 1 or not self._is_over(holder, now)):
             return holder
         if holder in self._failures:
@@ -75,7 +82,7 @@ class ManifestTurns:
         return self._holder
 
     def next_up(self, connected: Sequence[PeerState]) -> PeerState | None:
-        """The peer whose turn comes after the present one."""
+        """Returns the peer that will get the next turn at sending the manifest."""
         return next((peer for peer in self._failures if peer in connected and peer is not self._holder), None)
 
     def _is_over(self, holder: PeerState, now: float) -> bool:

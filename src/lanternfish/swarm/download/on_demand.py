@@ -1,4 +1,4 @@
-"""Fetches a collection's pieces as a reader comes to them, and keeps only the latest, in memory."""
+"""Fetches a collection's pieces as a reader needs them, and keeps only the recent ones, in memory."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -11,11 +11,15 @@ from lanternfish.swarm.download.fetch import Fetch
 from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.wait import Wait
 
-MAX_CACHED_PIECES = 128  # pieces, or 32 MiB; the one that was used longest ago makes way
+# The in-memory cache holds this many pieces, which is 32 MiB. The least recently used piece is evicted.
+MAX_CACHED_PIECES = 128
 
 
 class OnDemandFetcher:
-    """Calls `on_news` when the manifest or a piece has arrived, and when the collection is refused."""
+    """Fetches individual pieces into memory on request.
+
+    It calls `on_news` when the manifest or a piece arrives, or the manifest turns out to be invalid.
+    """
 
     def __init__(
         self,
@@ -27,7 +31,7 @@ class OnDemandFetcher:
         on_news: Callable[[float], object],
         manifest: Manifest | None = None,
     ) -> None:
-        """A caller that already has the `manifest` saves a round trip by passing it."""
+        """A caller that already has the `manifest` saves a round trip by passing it in."""
         self.manifest = manifest
         self.refusal: str | None = None
         self._host = host
@@ -50,7 +54,10 @@ class OnDemandFetcher:
             self._fetch.want_manifest()
 
     def want(self, pieces: Sequence[int], now: float) -> None:
-        """Has these pieces fetched next, in order. Those that are in memory already count as used."""
+        """Fetches the given pieces next, in order.
+
+        Pieces that are already cached are marked as recently used.
+        """
         assert self.manifest
         missing = [piece for piece in pieces if self.parcel(piece) is None]
         if new := [piece for piece in missing if piece not in self._asked]:
@@ -59,17 +66,17 @@ class OnDemandFetcher:
         self._fetch.prefer(missing)
 
     def give_up(self, pieces: Sequence[int]) -> None:
-        """Leaves these pieces unfetched, apart from those that are under way, until they are wanted again."""
+        """Stops wanting the given pieces, except those that have already been requested from a peer."""
         self._asked.difference_update(bits.members(self._fetch.give_up(bits.of(pieces))))
 
     def parcel(self, piece: int) -> bytes | None:
-        """A piece's parcel, already verified, or None if it is not in memory."""
+        """Returns a piece's verified parcel, or None if the piece is not in the cache."""
         if piece in self._cache:
             self._cache[piece] = self._cache.pop(piece)
         return self._cache.get(piece)
 
     def waiting(self, now: float) -> Wait:
-        """What it is waiting for, if nothing arrives."""
+        """Returns the most likely reason why no data is arriving, for display to the user."""
         return self._fetch.pool.waiting(now)
 
     def close(self, now: float) -> None:

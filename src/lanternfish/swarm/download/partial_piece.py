@@ -1,4 +1,4 @@
-"""One parcel being put together from chunks, with a record of who sent which."""
+"""Reassembles one parcel from its chunks, and records which peer sent each chunk."""
 
 from collections import defaultdict
 
@@ -8,16 +8,17 @@ from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, PARITY_SET, chunk_count
 from lanternfish.wire import parity
 from lanternfish.wire.sizes import CHUNK
 
-# Chunks kept as evidence from failed checks, to find a liar. Beyond this the oldest are forgotten.
+# Up to this many chunks from failed verifications are kept as evidence, to identify the peer that sent bad
+# data. Beyond that, the oldest are discarded.
 MAX_SUSPECT_CHUNKS = 512
 
 INITIAL_REFETCH_TIMEOUT_S = (
-    5.0  # the seconds that a peer has for a parcel that failed its check, before another gets it
+    5.0  # A peer gets this long to resend a parcel that failed verification, before another peer is asked.
 )
 
 
 class PartialPiece:
-    """The chunks and parity chunks of one parcel that have arrived. `RequestTable` fills it in."""
+    """The chunks and parity chunks received so far for one parcel. `RequestTable` fills it in."""
 
     __slots__ = (
         "chunks",
@@ -40,44 +41,59 @@ class PartialPiece:
         self.number = number
         self.size = size
         self.chunks = [b""] * count
-        self.senders: list[PeerState | None] = [None] * count  # those of the parity chunks are appended
+        # The peer that sent each chunk. The senders of parity chunks are appended at the end.
+        self.senders: list[PeerState | None] = [None] * count
         self.missing = bits.first(count)
-        self.lacking = count  # how many more chunks it needs, of either kind
-        self.parity: list[tuple[int, PeerState, bytes]] = []  # each chunk with its index and its sender
+        # The number of further chunks, either data or parity, that are needed to complete the parcel.
+        self.lacking = count
+        # The parity chunks received, each as its index, its sender and its bytes.
+        self.parity: list[tuple[int, PeerState, bytes]] = []
         self.unasked_parity = PARITY_SET
-        self.free = self.missing  # missing, and not expected from anyone
-        self.connections: list[DownloadConnection] = []  # those that were asked for some of it
-        self.failed_verification = False  # it has failed a check
-        self.held_for: dict[PeerState, float] = defaultdict(float)  # seconds since then, by peer
+        # The bitset of chunks that are missing and not currently requested from any peer.
+        self.free = self.missing
+        # The connections on which any chunk of this parcel has been requested.
+        self.connections: list[DownloadConnection] = []
+        self.failed_verification = False  # Whether an earlier copy of this parcel failed its hash check.
+        # The seconds for which each peer has held the request for this parcel since the parcel failed
+        # verification.
+        self.held_for: dict[PeerState, float] = defaultdict(float)
         self.suspects: list[tuple[int, PeerState, bytes]] = []
 
     @property
     def untouched(self) -> bool:
-        """Whether nothing has arrived, and nothing is expected."""
+        """Whether no chunk of this parcel has arrived, and none is currently requested."""
         asked = any(self.number in connection.asked for connection in self.connections)
         return not (asked or self.failed_verification or self.parity) and self.free == bits.first(
             len(self.chunks)
         )
 
     def is_turn_over(self, holder: PeerState, successor: PeerState) -> bool:
-        """Whether the holder has had its chance. Turns grow, so that slow peers still finish a parcel."""
+        """Whether the peer `holder` has had long enough to deliver this parcel.
+
+        Turns get longer each time, so that slow peers can still finish.
+        """
         return self.held_for.get(holder, 0) > 2 * self.held_for.get(successor, 0) + INITIAL_REFETCH_TIMEOUT_S
 
     def parcel(self) -> bytes:
-        """The parcel's bytes, which have yet to be verified. It may restore some, so call it off the loop."""
+        """Returns the parcel's unverified bytes.
+
+        This may decode parity chunks, so call it on a worker thread.
+        """
         self.chunks[-1] = self.chunks[-1][: self.size - (len(self.chunks) - 1) * CHUNK]
         spares = {index - CHUNKS_IN_PARCEL: chunk for index, _, chunk in self.parity}
         return b"".join(parity.restore(self.chunks, spares) if spares else self.chunks)[: self.size]
 
     def reject(self, wrong: list[range]) -> list[PeerState]:
-        """Forgets the chunks under these wrong bytes. Returns the peers who are certainly to blame.
+        """Discards the chunks that overlap the `wrong` byte ranges, and returns the peers certainly at fault.
 
-        Where several sent parts of one block, its chunks are kept until the truth is known.
+        If several peers sent parts of one bad block, its chunks are kept as evidence until the correct bytes
+        are known.
         """
         guilty = []
         self.failed_verification = True
         self.suspects, self.parity = self.suspects + self.parity, []
-        # One wrong chunk spoils all that were restored. So those are fetched before any block is judged.
+        # If chunks were reconstructed from parity, no peer is blamed yet, because one bad chunk corrupts
+        # every reconstructed chunk. The reconstructed chunks are fetched directly first.
         for span in [] if self.missing else wrong:
             indexes = range(span.start // CHUNK, chunk_count(span.stop))
             sent = [(i, sender, self.chunks[i]) for i in indexes if (sender := self.senders[i])]
@@ -91,7 +107,7 @@ class PartialPiece:
         return guilty
 
     def liars(self) -> list[PeerState]:
-        """The peers whose earlier chunks differed, once the parcel has been verified."""
+        """Returns the peers whose earlier chunks differ from the parcel, which must now be verified."""
         right = dict(enumerate(self.chunks))
         if any(index not in right for index, _, _ in self.suspects):
             right |= enumerate(parity.encode(self.parcel()), CHUNKS_IN_PARCEL)

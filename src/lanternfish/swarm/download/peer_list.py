@@ -1,17 +1,19 @@
-"""The peers that one download knows of, and which of them may be invited just now."""
+"""The peers that one download knows about, and which of them may be invited now."""
 
 from collections.abc import Callable
 
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.swarm.download.connection import PeerState
 
-# At the limit, a new peer takes the place of the unused one that failed most.
+# When a download knows this many peers, a new peer replaces the unconnected peer that has failed most often.
 MAX_PEERS = 256
 
 
 class PeerList:
+    """A bounded table of the peers that lookups have found for one download."""
+
     def __init__(self, on_forgotten: Callable[[bytes], None]) -> None:
-        """`on_forgotten` gets the key of a peer that was evicted before it had been tried."""
+        """`on_forgotten` receives the key of each peer that is evicted without having failed."""
         self._on_forgotten = on_forgotten
         self.peers: dict[bytes, PeerState] = {}
         self.own_key = b""

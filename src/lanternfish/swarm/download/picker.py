@@ -7,33 +7,37 @@ from random import Random
 
 from lanternfish.swarm import bits
 
-# Beyond this many holders, a piece is simply common.
+# Pieces that more than this many peers have are all treated as equally common.
 RARITY_LEVELS = 6
 
 
 class PiecePicker:
+    """Chooses which piece to request next from a peer, normally the rarest in the swarm."""
+
     def __init__(self, random: Random, seeding: bool) -> None:
         self.unstarted = 0
         self.preferred = 0
-        self.in_swarm = 0  # the parcels that are held by a peer which is still downloading
+        self.in_swarm = 0  # The bitset of parcels that at least one incomplete peer has.
         self._random = random
         self._seeding = seeding
         self._held_by_more_than = [0] * RARITY_LEVELS
 
     def count_availability(self, holdings: Iterable[int], taken: Iterable[int] = ()) -> None:
-        """Counts the holders of every piece at once: each level is one bit of a unary counter."""
+        """Counts how many peers have each piece, for all pieces at once, with one bitset per count."""
         levels = [0] * RARITY_LEVELS
         for has in holdings:
-            if self.unstarted & ~has:  # a peer that has all we need makes no piece rarer than another
+            # A peer that has every needed piece is skipped, because it makes no piece rarer than another.
+            if self.unstarted & ~has:
                 carry = has
                 for level in range(RARITY_LEVELS):
                     levels[level], carry = levels[level] | carry, levels[level] & carry
         self.in_swarm = levels[0]
-        # A piece that is on its way to somebody ranks between those that nobody has and those that one has.
+        # A piece that a seeder is sending to another downloader ranks between the pieces that no incomplete
+        # peer has and those that one has.
         self._held_by_more_than = [reduce(or_, taken, levels[0]), *levels]
 
     def has_unique_pieces(self, has: int) -> bool:
-        """Whether there is a swarm, and these holdings include something we need that it lacks."""
+        """Whether there are incomplete peers, and `has` includes a needed piece that they all lack."""
         return bool(self.in_swarm and self.unstarted & has & ~self.in_swarm)
 
     def choose(self, has: int) -> int | None:
@@ -42,7 +46,8 @@ class PiecePicker:
         if urgent := candidates & self.preferred:
             return bits.lowest(urgent)
         if not self._seeding and not self._held_by_more_than[0]:
-            return bits.lowest(candidates)  # no swarm needs variety, and disks write faster in order
+            # Without a swarm there is no need for rarest-first, and disks write faster in sequential order.
+            return bits.lowest(candidates)
         for common in self._held_by_more_than:
             if rare := candidates & ~common:
                 return bits.any_of(rare, self._random)

@@ -1,6 +1,7 @@
-"""Commits, audits and publishes a download's pieces, off the network loop.
+"""Commits a download's pieces to disk, rereads them to check them, and publishes the finished files.
 
-It does one thing at a time. When the disk fails it keeps what it was given, says so, and tries again.
+The disk jobs run one at a time, on a worker thread. If the disk fails, the writer keeps the pieces in memory,
+reports the problem, and retries.
 """
 
 import math
@@ -13,23 +14,29 @@ from lanternfish.store import DamagedPieces, Destination, PieceSet, PieceStore
 from lanternfish.store.reuse import ReuseBatch
 from lanternfish.swarm.disk_queue import DiskQueue
 
-# A sync costs the same for one piece as for fifty.
+# Verified pieces are committed in batches at this interval, because syncing fifty pieces costs the same as
+# syncing one.
 COMMIT_INTERVAL_S = 0.25
 
-# When the disk is what is slow, one commit of the whole backlog would show no progress for seconds.
+# One commit writes at most this many pieces. On a slow disk, committing the whole backlog at once would show
+# no progress for seconds.
 MAX_PIECES_PER_COMMIT = 24
 
-# Pieces are read back between commits, this many at a time.
+# Between commits, stored pieces are read back and verified in batches of this size.
 AUDIT_BATCH_PIECES = 64
 
-# The audit begins when a disk this slow, in pieces a second, would finish together with the download.
+# The final audit, which rereads every stored piece, starts early enough that a disk of this speed would
+# finish it together with the download.
 SLOW_DISK_PIECES_PER_S = 400
 
-# The audit is repeated if the download outlasts it by this long, plus twice that slow disk's reading time.
+# The final audit of stored pieces is repeated if the download continues after it for this long, plus twice
+# the time that a slow disk needs to read them.
 AUDIT_VALIDITY_S = 5.0
 
 
 class PieceWriterOwner(Protocol):
+    """The callbacks through which a `PieceWriter` reports stored, damaged and published pieces."""
+
     def on_durable(self, pieces: list[int], now: float) -> None: ...
 
     def on_reused(self, step: ReuseBatch, now: float) -> None: ...
@@ -42,6 +49,8 @@ class PieceWriterOwner(Protocol):
 
 
 class PieceWriter:
+    """Writes verified pieces to a download's store, audits the stored pieces, and publishes the files."""
+
     def __init__(
         self,
         host: Host,
@@ -59,11 +68,14 @@ class PieceWriter:
         self._wanted = wanted
         self._lacking = wanted - held
         self._owner = owner
-        self._checked: dict[int, bytes] = {}  # bounded by the request table, which counts these as in memory
+        # The verified parcels that are waiting to be committed. The request table counts them as in memory,
+        # which bounds their number.
+        self._checked: dict[int, bytes] = {}
         self._suspected: list[int] = []
         self._audited = False
-        self._fresh_until = -math.inf  # when the last audit expires; infinite while one is under way
-        self._fetched = 0  # pieces, in this run
+        # The time at which the last audit of stored pieces expires. It is infinite while an audit is running.
+        self._fresh_until = -math.inf
+        self._fetched = 0  # The number of pieces committed since this download started or resumed.
         self._began_at = math.inf
         self._saved = False
         self._committed_at = -math.inf
@@ -80,7 +92,7 @@ class PieceWriter:
         self._timer.set_by(now)
 
     def forget(self, piece: int, now: float) -> None:
-        """Notes that a piece was found damaged while it was being served."""
+        """Queues a piece for rechecking, because it failed verification while being served to a peer."""
         self._suspected.append(piece)
         self._timer.set_by(now)
 
@@ -103,7 +115,8 @@ class PieceWriter:
         elif self._reuse and self._reuse.has_work:
             self._disk_queue.run(self._reuse.step, self._on_reused)
         elif now > self._fresh_until and self._is_ending(now):
-            # A download can take days, and its disk can rot meanwhile.
+            # Every stored piece is audited again near the end, because a download can take days and the disk
+            # may corrupt data meanwhile.
             self._audited, self._fresh_until = False, math.inf
             self._disk_queue.run(self._store.mark_all_for_audit, lambda _, now: self.proceed(now))
         elif not self._audited:
@@ -127,7 +140,8 @@ class PieceWriter:
 
     def _on_committed(self, pieces: list[int], _: None, now: float) -> None:
         self._fetched += len(pieces)
-        self._audited &= now > self._fresh_until  # once the audit has begun, new pieces are audited too
+        # Once the final audit has begun, newly committed pieces must be audited too.
+        self._audited &= now > self._fresh_until
         self._lacking.difference_update(pieces)
         self._owner.on_durable(pieces, now)
         self.proceed(now)

@@ -1,4 +1,4 @@
-"""Echoes single cells off a seeder, to measure a quiet circuit's round trip."""
+"""Pings a seeder with single cells, to measure the round-trip time of an otherwise idle circuit."""
 
 from dataclasses import asdict
 
@@ -12,15 +12,18 @@ from lanternfish.swarm.wait import Wait
 
 REVIEW_INTERVAL_S = 0.25
 
-# Probes awaiting an echo. The oldest is forgotten, having been lost.
+# At most this many pings are awaiting a reply. Older pings are forgotten as lost.
 MAX_UNANSWERED_PINGS = 256
 
-# The circuit is replaced after this many lost probes in a row, once they span this many seconds.
+# The circuit is replaced after this many consecutive lost pings, if it has also been silent for this many
+# seconds.
 BROKEN_AFTER_LOST_PINGS = 12
 BROKEN_AFTER_SILENCE_S = 8.0
 
 
 class Pinger:
+    """Keeps one connection to a collection's seeder, and reports the round-trip time of each ping on it."""
+
     def __init__(
         self,
         host: Host,

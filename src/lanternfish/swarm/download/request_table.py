@@ -1,7 +1,7 @@
-"""The parcels that are under way, and who has been asked for which of their chunks.
+"""Records the parcels being downloaded, and which chunks are requested on which connection.
 
-It only keeps records: the scheduler makes the choices. Every chunk that a connection has been asked for
-belongs to an open parcel.
+This module only keeps records, and the scheduler makes the decisions. Every outstanding chunk of every
+connection belongs to a parcel that is open in this table.
 """
 
 from collections.abc import Callable
@@ -13,17 +13,19 @@ from lanternfish.swarm.download.throttle import Throttle
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, EVERYTHING
 from lanternfish.wire.sizes import CHUNK
 
-# Parcels in memory at once, from their first request until they are on disk. At the limit nothing new is
-# started, which is also how a slow disk slows the download.
+# At most this many parcels are in memory, counted from their first request until they are on disk. At the
+# limit no new parcel is started, which is also how a slow disk slows the download.
 MAX_PARTIAL_PIECES = 640
 
 
 class RequestTable:
+    """Tracks a download's incomplete parcels and outstanding requests, and accepts the chunks that arrive."""
+
     def __init__(self, picker: PiecePicker, throttle: Throttle, size_of: Callable[[int], int]) -> None:
         self.picker = picker
         self.throttle = throttle
-        self.only: PeerState | None = None  # if set, only this peer is asked, or believed
-        self.open: dict[int, PartialPiece] = {}  # oldest first
+        self.only: PeerState | None = None  # If set, chunks are requested and accepted only from this peer.
+        self.open: dict[int, PartialPiece] = {}  # The incomplete parcels by number, oldest first.
         self.with_unrequested_chunks: dict[int, PartialPiece] = {}
         self.received_chunks = 0
         self.wasted_chunks = 0
@@ -59,9 +61,9 @@ class RequestTable:
     def receive(
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes
     ) -> PartialPiece | None:
-        """Takes a chunk, and returns its parcel if that is now whole, or can be restored from its parity.
+        """Stores a received chunk. Returns its parcel if that is now complete, or recoverable from parity.
 
-        Once the parcel has been verified, the caller must `finish` or `reopen` it.
+        After verifying the parcel, the caller must call `finish` or `reopen`.
         """
         bit = 1 << index
         if (asked_at := connection.asked_at.get(number, 0)) > connection.served_up_to:
@@ -71,7 +73,8 @@ class RequestTable:
         if partial_piece is None or not (asked or partial_piece.missing & bit):
             self.wasted_chunks += 1
             return None
-        # A chunk that was cancelled too late is still used, except while we are looking for a liar.
+        # A chunk that arrives after its request was cancelled is still used, except while the download is
+        # trying to identify a peer that sent bad data.
         if not asked and (partial_piece.failed_verification or self.only):
             return None
         connection.delivered += 1
@@ -93,19 +96,20 @@ class RequestTable:
         del self.open[number]
         self.with_unrequested_chunks.pop(number, None)
         partial_piece.connections = []
-        # If the check fails again, this peer goes on, and not one that left wrong chunks and then withheld.
+        # The timer of the peer that completed the parcel is reset. If verification fails again, this peer
+        # continues, instead of a peer that sent bad chunks and then stalled.
         partial_piece.held_for.pop(connection.peer, None)
         return partial_piece
 
     def finish(self, count: int = 1) -> None:
-        """Notes that this many whole parcels have left memory."""
+        """Records that `count` completed parcels are no longer held in memory."""
         self._in_memory -= count
 
     def reopen(self, partial_piece: PartialPiece) -> None:
         self.open[partial_piece.number] = self.with_unrequested_chunks[partial_piece.number] = partial_piece
 
     def release_for_duplication(self, connection: DownloadConnection) -> None:
-        """Lets others be asked for a silent connection's chunks, without cancelling them there."""
+        """Lets other connections request a silent connection's chunks, without cancelling them."""
         for number, chunks in connection.asked.items():
             self._set_free(self.open[number], chunks, connection)
 
@@ -114,19 +118,20 @@ class RequestTable:
         connection.cancel(number, chunks)
         self._set_free(partial_piece, chunks, connection)
         if partial_piece.untouched:
-            # It goes back to the picker, since it may not be the rarest by the time a connection has room.
+            # A parcel with no received or requested chunks returns to the picker, because it may no longer be
+            # the rarest when a connection next has room.
             del self.open[number], self.with_unrequested_chunks[number]
             self._in_memory -= 1
             self.picker.unstarted |= 1 << number
 
     def release(self, connection: DownloadConnection, parcels: int = -1) -> None:
-        """Takes back what was asked of a connection, of these parcels or of all."""
+        """Cancels a connection's requests for the given parcels, or by default for all parcels."""
         for number, chunks in list(connection.asked.items()):
             if parcels >> number & 1:
                 self.take_back(connection, number, chunks)
 
     def start_over(self, parcels: int) -> None:
-        """Forgets everything that is under way, and fetches these instead."""
+        """Cancels all outstanding requests, discards all incomplete parcels, and wants `parcels` instead."""
         for partial_piece in self.open.values():
             for connection in partial_piece.connections:
                 connection.cancel(partial_piece.number, EVERYTHING)
@@ -134,7 +139,8 @@ class RequestTable:
         self.picker.unstarted = parcels
 
     def _set_free(self, partial_piece: PartialPiece, chunks: int, by: DownloadConnection) -> None:
-        chunks &= partial_piece.missing  # parity chunks are spares, which nobody else need be asked for
+        # Cancelled parity chunks are redundant, so they need not be requested from another peer.
+        chunks &= partial_piece.missing
         for other in partial_piece.connections:
             if other is not by:
                 chunks &= ~other.asked.get(partial_piece.number, 0)

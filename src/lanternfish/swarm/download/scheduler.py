@@ -1,8 +1,8 @@
-"""Which connection is asked for which chunks.
+"""The request scheduler, which decides which chunks to request on which connection.
 
-Each connection holds a few round trips of work at its own rate, so work flows to the fast ones without
-anybody ranking them, and is taken back from one that slows down. journal/scheduling.md tells how this came
-about.
+Each connection has a few round trips of requests outstanding at its own rate. Fast connections therefore get
+more requests without any explicit ranking, and requests are taken back from a connection that slows down.
+journal/scheduling.md describes how this design was chosen.
 """
 
 import math
@@ -13,54 +13,63 @@ from lanternfish.swarm.download.connection import CHUNKS_PER_ACK, DownloadConnec
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.request_table import RequestTable
 
-# A connection that can fetch a parcel in this long takes it whole. Slower ones share parcels, so that pieces
-# still get finished, verified and passed on.
+# A connection that can fetch a whole parcel in this time requests the whole parcel. Slower connections share
+# parcels, so that pieces are still completed, verified and seeded promptly.
 REQUEST_BATCH_TIME_S = 2.0
 MIN_REQUEST_CHUNKS = 4
 
-# A young connection's rate multiplies each round trip, faster than we can measure it. Its youth is counted in
-# round trips of our own circuit, which is about half of the path. The connection's own round trip includes
-# queues, and would prolong its youth on crowded relays, where its rate cannot grow.
+# A new connection gets a deeper request pipeline for this many round trips, because its rate grows faster
+# than it can be measured. The round trip is that of the downloader's own circuit, about half of the path. The
+# connection's full round trip includes queueing delay, and would prolong this phase on crowded relays, where
+# the rate cannot grow.
 STARTUP_RTTS = 12
 STARTUP_DEPTH_FACTOR = 2.0
 
-# A connection on the longest path needs this many seconds of work in transit. A round trip that calls for
-# more is mostly a queue at a relay, where the rate cannot grow. Work beyond a little over one such round
-# trip would only keep more pieces unfinished.
+# A connection on the longest expected path needs this many seconds of outstanding requests. A round trip that
+# would need more is mostly queueing delay at a relay, where the rate cannot grow. The pipeline is then
+# limited to a little over one round trip, because more would only leave more pieces unfinished.
 MAX_PIPELINE_TIME_S = 5.3
 QUEUED_PIPELINE_RTTS = 1.25
 
-# In multiples of a connection's horizon: a backlog that is cut back, and a request that is given up.
+# In multiples of a connection's pipeline time: the backlog at which excess requests are taken back, and the
+# lateness at which a request times out.
 MAX_BACKLOG_PIPELINES = 3.0
 REQUEST_TIMEOUT_PIPELINES = 3.0
 
-# A slow connection acknowledges only every several seconds, and repairs a loss no sooner. So it acknowledges
-# early when a parcel lacks only this many chunks, which is about what a first pass loses.
+# A connection sends an acknowledgement early when a parcel lacks only this many chunks, which is about what
+# one pass loses. A slow connection otherwise acknowledges only every few seconds, and lost chunks would wait
+# that long to be retransmitted.
 EARLY_ACK_MISSING_CHUNKS = 24
 
-# A download keeps fewer connections than this. A parcel that has been asked of more is stuck among fakes.
+# A download normally has fewer connections than this. A parcel that has been requested on more connections is
+# being held up by fake seeders.
 MAX_HONEST_CONNECTIONS_PER_PARCEL = 32
 
 
 class Scheduler:
+    """Keeps each of a download's connections supplied with the right number of chunk requests."""
+
     def __init__(self, table: RequestTable) -> None:
-        self.relays_have_room = True  # relays have room for many spare chunks
-        self.endgame_disabled = False  # there is no endgame
-        self.awaited: list[int] = []  # the parcels that a player waits for, in order
+        self.relays_have_room = True  # Whether relays have enough spare capacity for many redundant requests.
+        self.endgame_disabled = False  # If set, no redundant requests are made for the last parcels.
+        self.awaited: list[int] = []  # The parcels that a media player is waiting for, in order.
         self._table = table
         self._assigned_at = math.inf
 
     def assign(self, connections: list[DownloadConnection], now: float) -> None:
-        """Brings every connection's outstanding requests up or down to its depth."""
+        """Adds or cancels requests, so that every connection has its target number outstanding."""
         healthy = []
         for connection in connections:
             if connection.outstanding and connection.silence(now) > 1:
                 self._table.release_for_duplication(connection)
-                connection.had_work_at = now  # silent is not idle: its peer may get other connections
+                # A silent connection is not marked idle, because that would stop the download from opening
+                # other connections to its peer.
+                connection.had_work_at = now
             elif self._table.only in (None, connection.peer):
                 healthy.append(connection)
         if healthy:
-            # Until a connection has delivered something, its rate is only a guess, so it comes last.
+            # Connections that have delivered nothing get their requests last, because their rates are only
+            # guesses.
             self._distribute_requests(
                 sorted(healthy, key=lambda connection: (not connection.delivered, -connection.rate)), now
             )
@@ -90,10 +99,10 @@ class Scheduler:
     def _rotate_failed_parcel(
         self, piece: PartialPiece, connections: list[DownloadConnection], now: float
     ) -> None:
-        """Passes a parcel that failed its check from peer to peer, by our own clock.
+        """Moves a parcel that failed verification to another peer when the current peer takes too long.
 
-        Such a parcel gets no spare chunks, and the other timeouts follow a round trip that the seeder
-        reports. So a liar could otherwise hold it for minutes.
+        Such a parcel gets no redundant requests, and the other timeouts depend on a round-trip time that the
+        seeder can influence. Without this timeout, a malicious peer could hold the parcel for minutes.
         """
         number = piece.number
         able = [each for each in connections if each.peer.has >> number & 1 and each.takes_requests]
@@ -110,7 +119,9 @@ class Scheduler:
         for number, due_at in list(connection.due_at.items()):
             if now > due_at + timeout:
                 self._table.take_back(connection, number, connection.asked[number])
-                connection.demote()  # or a peer that withholds a few chunks would be handed them again
+                # The connection's rate estimate is halved, so that a peer that withholds a few chunks is not
+                # given the same chunks again.
+                connection.demote()
         depth = _depth(connection, now)
         if (
             connection.outstanding
@@ -125,11 +136,11 @@ class Scheduler:
         while connection.outstanding < depth and connection.takes_requests and table.throttle.left(now) > 0:
             if (partial_piece := self._work_for(connection)) is None:
                 if table.has_room and (table.picker.unstarted or table.with_unrequested_chunks):
-                    return  # its peer has nothing that we need
+                    return  # The connection's peer has no piece that the download needs.
                 break
             chunks = partial_piece.free & ~connection.asked.get(partial_piece.number, 0)
-            # A parcel that failed its check goes to one connection, so that a second failure identifies the
-            # liar.
+            # A parcel that failed verification is requested whole from one connection, so that a second
+            # failure identifies the malicious peer.
             if not partial_piece.failed_verification:
                 batch = max(
                     MIN_REQUEST_CHUNKS, depth - connection.outstanding, connection.rate * REQUEST_BATCH_TIME_S
@@ -142,7 +153,9 @@ class Scheduler:
     def _work_for(self, connection: DownloadConnection) -> PartialPiece | None:
         table, picker, has = self._table, self._table.picker, connection.peer.has
         if connection.peer.irreplaceable and (rarities := has & ~picker.in_swarm) & picker.unstarted:
-            has = rarities | has & picker.preferred  # ask it only for what no other peer has
+            # A peer that has pieces no other peer has is asked only for those, and for pieces that a player
+            # needs.
+            has = rarities | has & picker.preferred
         begun = [
             partial_piece
             for number, partial_piece in table.with_unrequested_chunks.items()
@@ -153,14 +166,14 @@ class Scheduler:
                 return min(urgent, key=lambda partial_piece: partial_piece.number)
             if preferred & picker.unstarted and table.has_room:
                 begun = []
-        if begun:  # the nearest to done first, so that pieces get finished
+        if begun:  # The parcel with the fewest unrequested chunks goes first, so that pieces get completed.
             return min(begun, key=lambda partial_piece: partial_piece.free.bit_count())
         if table.has_room and (picked := picker.choose(has)) is not None:
             return table.start(picked)
         return None
 
     def _probe_new_connection(self, connection: DownloadConnection, now: float) -> None:
-        """Gives a new connection a few chunks, even if other unproven connections hold all the work."""
+        """Requests a few chunks on a new connection, even if other untested connections hold all the work."""
         if connection.delivered or connection.outstanding:
             return
         for number, partial_piece in self._table.open.items():
@@ -172,7 +185,7 @@ class Scheduler:
                 return
 
     def _bypass_silent_seeders(self, connection: DownloadConnection, now: float) -> None:
-        """Asks a peer that has delivered for a parcel that a stream of silent seeders is holding."""
+        """Requests a parcel from a peer that has delivered before, if silent seeders are holding it up."""
         if not (connection.delivered or connection.peer.has_served) or not connection.takes_requests:
             return
         for number, partial_piece in self._table.open.items():
@@ -197,10 +210,10 @@ class Scheduler:
 
 
 def _depth(connection: DownloadConnection, now: float, slack: float = 1) -> float:
-    """How many chunks a connection should have outstanding.
+    """Returns the number of chunks that a connection should have outstanding.
 
-    `slack` applies only to the part that grows with the rate. On a crowded network the rest is already ten
-    seconds' work.
+    `slack` multiplies only the part that is proportional to the rate. On a crowded network, the fixed part
+    alone already takes ten seconds to deliver.
     """
     young = now < connection.opened_at + STARTUP_RTTS * connection.circuit.rtt
     in_transit = connection.rate * connection.pipeline_time - CHUNKS_PER_ACK

@@ -1,8 +1,9 @@
-"""What a download does while nothing arrives: it tries every peer that it knows, and then raises an alarm.
+"""Recovers a stalled download, by trying every known peer and then raising a flood alarm.
 
-The controller invites a few peers and prefers the promising. But most of those announced may have left, or be
-an attacker's inventions, and nothing tells them from a real seeder except asking. If asking does not help
-either, a real seeder may be hidden behind a flood of announcements. The alarm has it bid for its place.
+Normally a download invites only a few promising peers. But most announced peers may have left or may be an
+attacker's fakes, and only an invitation can tell them from a real seeder. If no known peer helps, a real
+seeder may have been crowded out of the hash ring by a flood of announcements. The alarm tells that seeder to
+bid for its slot with proof of work.
 """
 
 import math
@@ -14,31 +15,35 @@ from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_state import State
 
-# A download has stalled once it has known of peers for this long without getting this many chunks.
+# A download is stalled when it has known of peers for this long without receiving this many chunks.
 STALLED_AFTER_S = 5.0
 MIN_PROGRESS_CHUNKS = 16
 
-# Three ring relays can name some 200 peers. One that is silent makes way after it has had two invitations.
+# When too many trials are running, a peer that has been silent for this long, enough for two invitations, is
+# dropped to make room. Three ring relays can name about 200 peers.
 SILENT_PEER_TIMEOUT_S = 5.0
 MAX_CONCURRENT_TRIALS = 80
-# Most stalls end by themselves, when a broken connection has been replaced. So the search starts with one
-# trial a second, and doubles that at an interval. Each trial takes three circuits.
+# A stalled download first tries one new peer per second, and doubles that rate at this interval. It starts
+# slowly because each trial takes three circuits, and most stalls end when a broken connection is replaced.
 TRIAL_RATE_DOUBLING_S = 1.0
 MAX_TRIAL_RATE_DOUBLINGS = 4
-PEER_TRIAL_TIMEOUT_S = 4.0  # for a connection that opens but brings nothing
+PEER_TRIAL_TIMEOUT_S = 4.0  # A peer's trial has failed if the peer delivers nothing within this time.
 INITIAL_TRIAL_BACKOFF_S, MAX_TRIAL_BACKOFF_S = 3.0, 60.0
 KNOWN_PEER_RETRY_INTERVAL_S = (
-    12.0  # between trials of peers that we had before, while a connection still seems sound
+    # While one connection still seems healthy, peers that were tried before are retried only this often.
+    12.0
 )
 
-# The alarm sets seeders to work, so the download's own troubles must not raise it. A peer counts as tried
-# only once it has been invited, which takes a circuit that works.
+# The flood alarm is raised after this long without progress. The alarm makes seeders compute proofs of work,
+# so a local fault must not raise it. A peer therefore counts as tried only once it has been invited, which
+# requires a working circuit.
 ALARM_AFTER_S = 12.0
-PEERS_TRIED_BEFORE_ALARM = 48  # or else half of those known
+# The flood alarm is raised only after this many peers, or half of all known peers, have been tried in vain.
+PEERS_TRIED_BEFORE_ALARM = 48
 
 
 class StallRecovery:
-    """Invites peers beyond the pool's size while the download is stalled."""
+    """Invites additional peers, beyond the connection pool's size, while a download is stalled."""
 
     def __init__(
         self,
@@ -57,8 +62,11 @@ class StallRecovery:
         self._on_unanswered = on_unanswered
         self._building: dict[RendezvousCircuit, PeerState] = {}
         self._invited: list[RendezvousCircuit] = []
-        self._delivered: dict[DownloadConnection, int] = {}  # as of when chunks last flowed
-        self._tried_at: dict[PeerState, float] = {}  # since then; at most `PEERS_TRIED_BEFORE_ALARM`
+        # Each connection's count of delivered chunks, at the last time that the download made progress.
+        self._delivered: dict[DownloadConnection, int] = {}
+        # The time at which each peer was first tried since the download last made progress. At most
+        # `PEERS_TRIED_BEFORE_ALARM` peers are recorded.
+        self._tried_at: dict[PeerState, float] = {}
         self._flowed_at = self._alone_at = self._sent_at = now
 
     def note_trial(self, peer: PeerState, now: float) -> None:
@@ -85,7 +93,7 @@ class StallRecovery:
         self.alarmed = now >= self._flowed_at + ALARM_AFTER_S and self._tried_in_vain(peers, connections, now)
 
     def rest(self, now: float) -> None:
-        """Notes that nothing is wanted, so that the silence is no stall."""
+        """Records that no pieces are wanted, so that the lack of data does not count as a stall."""
         self._flowed_at = now
         self._tried_at = {}
         self._stop_search(now)
@@ -112,8 +120,9 @@ class StallRecovery:
     ) -> None:
         self._invited = [rendezvous for rendezvous in self._invited if rendezvous.is_pending]
         waiting = [peer for peer in peers if not (peer.connections or peer.invitations) and now >= _due(peer)]
-        # On crowded relays every peer trickles, and asking the same ones again would only add to the crowd.
-        # One is still asked now and then, or a fast seeder could displace the others and then withhold.
+        # While some connection still delivers, only untried peers are invited. On crowded relays every peer
+        # is slow, and retrying the same peers would add to the load. One known peer is still retried
+        # occasionally, so that a fast seeder cannot displace the others and then withhold data.
         waiting.sort(key=lambda peer: (peer.tried_at, not peer.descriptor.complete))
         if any(each.delivered and each.state is State.ACTIVE for each in connections):
             is_due = now > max(self._flowed_at, self._sent_at) + KNOWN_PEER_RETRY_INTERVAL_S

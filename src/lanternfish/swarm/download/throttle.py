@@ -1,4 +1,4 @@
-"""The user's limit on how fast a node's downloads, together, may ask for bytes."""
+"""The user's limit on the combined rate at which a node's downloads request data."""
 
 import math
 
@@ -8,6 +8,8 @@ BURST_TIME_S = 1.0
 
 
 class Throttle:
+    """A token bucket that enforces the user's download rate limit across all downloads."""
+
     def __init__(self) -> None:
         self.rate: float | None = None
         self._bucket = TokenBucket(math.inf)

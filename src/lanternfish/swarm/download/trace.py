@@ -1,7 +1,7 @@
-"""An opt-in trace of one download's controller, in the spirit of QUIC's qlog. `python -m lab trace` plots it.
+"""An optional trace of one download's controller, like QUIC's qlog. `python -m lab trace` plots it.
 
-The trace names no address, relay, seeder or collection, and its clock starts with the download. Connections
-and peers are numbered in the order in which they appear.
+The trace contains no address, relay, seeder or collection, and its times are relative to the start of the
+download. Connections are numbered in the order in which they appear.
 """
 
 from collections.abc import Sequence
@@ -17,7 +17,7 @@ _download_numbers = count()
 
 
 class Trace:
-    """Writes to `Host.trace`, and does nothing while that is unset."""
+    """Writes one download's controller events to `Host.trace`, and does nothing while that is unset."""
 
     def __init__(self, host: Host, now: float) -> None:
         self._host = host

@@ -1,4 +1,4 @@
-"""Seeding: whom to admit, reading pieces from disk, and serving them on each connection."""
+"""Seeding: admits downloaders, reads pieces from disk, and serves them on each connection."""
 
 from lanternfish.swarm.upload.seeding import Seeder, Seeding
 

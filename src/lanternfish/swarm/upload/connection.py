@@ -1,4 +1,4 @@
-"""The seeder's end of one connection: turns requests into chunks, and tells of changes in what it holds."""
+"""The seeder's end of one connection: serves requested chunks, and announces changes in its pieces."""
 
 import math
 from collections import deque
@@ -15,25 +15,32 @@ from lanternfish.transport import Sender
 from lanternfish.wire import Malformed, Reader, parity
 from lanternfish.wire.sizes import CHUNK
 
-# An honest downloader has requests open for far fewer parcels; one that goes beyond loses the connection.
-MAX_WANTED_PARCELS = 1024  # a parcel's parity counts as another
+# A connection that requests more parcels than this at once is closed. An honest downloader requests far
+# fewer.
+MAX_WANTED_PARCELS = 1024  # A parcel's parity chunks count as a separate parcel.
 
-# Chunks are cut this far ahead of the pace, so that the sender never waits for the disk.
+# Chunks are prepared this many seconds ahead of the sending rate, so that the sender never waits for the
+# disk.
 READ_AHEAD_S = 0.15
 MIN_READ_AHEAD_CHUNKS = 24
 
-# Each HAVE takes a cell from content at every relay of the path, so they are batched. A downloader with
-# requests open can wait longer. One without is waiting for exactly this news.
+# HAVE messages are batched over these intervals, because each one uses a cell at every relay on the path. A
+# downloader that has outstanding requests can wait longer, whereas an idle downloader is waiting for exactly
+# this message.
 IDLE_HAVE_INTERVAL_S = 0.7
 BUSY_HAVE_INTERVAL_S = 3.0
 
-RATE_KNOWN_AFTER_S = 3.0  # until then, a connection's rate is mostly its first guess
+# A connection's rate is reported only once the connection is this old. Before that, the rate mostly reflects
+# the initial estimate.
+RATE_KNOWN_AFTER_S = 3.0
 
 MAX_UNUSED_TURNS_FRACTION = 0.1
 FULL_MESSAGE_INTERVAL_S = 6.0
 
 
 class UploadConnection:
+    """Serves one downloader's requests on one connection."""
+
     def __init__(
         self,
         host: Host,
@@ -49,14 +56,16 @@ class UploadConnection:
         self.circuit = established.circuit
         self.sent_chunks = 0
         self.asked_at = self._opened_at = self._counted_at = now
-        self._counted = 0  # the chunks that had been sent by then
+        self._counted = 0  # The value of `sent_chunks` when the rate was last reported.
         self._host = host
         self._piece_reader = piece_reader
         self._on_introduction = on_introduction
         self._on_close = on_close
-        self._wanted: dict[int, int] = {}  # chunks not yet cut, by parcel, oldest request first
+        # The bitset of requested chunks that are not yet queued for sending, by parcel, oldest request first.
+        self._wanted: dict[int, int] = {}
         self._ready: deque[bytes] = deque()
-        self._cancelled: dict[int, int] = {}  # since the last purge
+        # The bitset of chunks cancelled since the send queue was last purged, by parcel.
+        self._cancelled: dict[int, int] = {}
         self._purge_timer = host.timer(self._purge)
         self._read_ahead_chunks = MIN_READ_AHEAD_CHUNKS
         self._loading = False
@@ -106,12 +115,15 @@ class UploadConnection:
         return self._sender.missed_acks(now)
 
     def waited_for_uplink(self) -> bool:
-        """Whether it had a cell ready at nearly every turn since the last call: our uplink limits it."""
+        """Whether the seeder's uplink is this connection's bottleneck.
+
+        That is so if the connection had a cell ready at nearly every turn since the last call.
+        """
         turns, passed, self._turns, self._turns_passed = self._turns, self._turns_passed, 0, 0
         return passed < turns * MAX_UNUSED_TURNS_FRACTION
 
     def report_rate(self, now: float) -> None:
-        """Tells the circuit what it has carried since the last call, which shows if its lane has room."""
+        """Tells path selection the rate since the last call, so that it can detect a congested lane."""
         if self.busy and now > self._counted_at > self._opened_at + RATE_KNOWN_AFTER_S:
             self.circuit.report_rate((self.sent_chunks - self._counted) / (now - self._counted_at), now)
         self._counted = self.sent_chunks
@@ -157,7 +169,8 @@ class UploadConnection:
                 case DownloaderMessage.WATCH if not self._watched:
                     self._watched = self._announcement_due = True
                 case DownloaderMessage.WATCH if not self._announcement_due:
-                    # send it all again: other connections may have said otherwise
+                    # A repeated WATCH makes the seeder announce all its pieces again, because messages on
+                    # other connections may have contradicted this one.
                     self._advertised &= ~self._piece_reader.held
                 case DownloaderMessage.INTRODUCE:
                     self._on_introduction(reader.rest(), now)
@@ -187,7 +200,10 @@ class UploadConnection:
         self._purge_timer.set_by(now)
 
     def _purge(self, now: float) -> None:
-        """Drops cancelled chunks. It looks at everything in flight, so it runs once for all in a cell."""
+        """Removes cancelled chunks from the send queues.
+
+        This scans everything in flight, so it runs once for all the cancellations in a cell.
+        """
         cancelled, self._cancelled = self._cancelled, {}
 
         def unwanted(message: bytes) -> bool:
@@ -210,9 +226,8 @@ class UploadConnection:
             number = next(iter(self._wanted))
             if not self._piece_reader.held >> number % PARITY_PARCEL_OFFSET & 1:
                 del self._wanted[number]
-                self._advertised |= (
-                    1 << number % PARITY_PARCEL_OFFSET
-                )  # the downloader believes that we have it, so send LACK
+                # The downloader believes that the seeder has this parcel, so the seeder must send LACK.
+                self._advertised |= 1 << number % PARITY_PARCEL_OFFSET
                 self._announcement_due = True
             elif (parcel := self._piece_reader.cached_parcel(number)) is not None:
                 self._queue_chunks(number, parcel)
@@ -230,11 +245,13 @@ class UploadConnection:
 
     def _queue_chunks(self, number: int, parcel: bytes) -> None:
         real = bits.first(messages.chunk_count(len(parcel)))
-        # A slow connection cuts only a few chunks at a time, or hundreds of them would each hold a whole
-        # parcel.
+        # A slow connection queues only a few chunks at a time. Otherwise hundreds of slow connections would
+        # each hold a whole parcel in memory.
         chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._read_ahead_chunks)
         self._remove_request(number, chunks | ~real)
-        if self._seeds:  # marked when cut, since a new connection cancels most of its first requests
+        # A parcel is marked as taken when its chunks are queued, and not when it is requested, because a new
+        # connection cancels most of its first requests.
+        if self._seeds:
             self._piece_reader.taken |= 1 << number % PARITY_PARCEL_OFFSET
             self._knows_taken |= 1 << number % PARITY_PARCEL_OFFSET
         self._ready.extend(messages.chunk_messages(number, parcel, chunks))
@@ -271,16 +288,18 @@ class UploadConnection:
             return bytes([SeederMessage.FULL, 0])
         if taken := self._newly_taken():
             encoded, _ = messages.write_set(taken, messages.WORDS_IN_MESSAGE)
-            self._knows_taken |= taken  # only a hint, so what does not fit is not worth another cell
+            # TAKEN is only a hint, so parcels that did not fit in this message are not announced in another.
+            self._knows_taken |= taken
             return bytes([SeederMessage.TAKEN]) + encoded
         self._announcement_due = False
         self._announced_at = now
         return None
 
     def _newly_taken(self) -> int:
-        """The parcels to announce as TAKEN.
+        """Returns the parcels to announce as TAKEN, which other downloaders are already fetching.
 
-        Until a first copy is out, the swarm waits on the origin, which should send nothing twice.
+        Until the swarm has one complete copy, it is limited by the original seeder, which should therefore
+        send no piece twice.
         """
         piece_reader = self._piece_reader
         first_copy = (

@@ -1,4 +1,4 @@
-"""What a seeder can serve of one collection: which parcels it holds, and their bytes, read off the loop."""
+"""Tracks which parcels of one collection a seeder can serve, and reads them on a worker thread."""
 
 from collections import OrderedDict
 from collections.abc import Callable
@@ -11,16 +11,16 @@ from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, manifest_parts
 from lanternfish.wire import parity
 from lanternfish.wire.sizes import MAX_PARCEL
 
-# Parcels are cached, because slow connections take a parcel a few chunks at a time, and a swarm asks for the
-# same new ones. The least recently used goes first. One cache serves all of a node's collections.
+# One least-recently-used cache of this many parcels serves all of a node's collections. It helps because slow
+# connections take a parcel a few chunks at a time, and a swarm requests the same new parcels.
 MAX_CACHED_PARCELS = 48
 
-# An unreadable disk may come back, so its pieces are offered again after this long.
+# Pieces that could not be read are offered again after this long, because a disconnected disk may return.
 UNREADABLE_RETRY_S = 30.0
 
-# A damaged piece may come back too, if its file is mended or its disk was only unmounted. Such pieces are
-# read again, and offered if they pass. Each that fails puts the next round off by this long, which spares the
-# disk.
+# Damaged pieces are reread periodically and offered again if they verify, because their file may have been
+# repaired or their disk remounted. To spare the disk, each piece that is still damaged delays the next round
+# by this long.
 RECHECK_DELAY_PER_PIECE_S = 1.0
 
 ParcelCache = OrderedDict[tuple[bytes, int], bytes]
@@ -28,6 +28,8 @@ OnParcelLoaded = Callable[[bytes | None, float], None]
 
 
 class PieceReader:
+    """Reads and caches one collection's parcels for seeding, and stops offering damaged ones."""
+
     def __init__(
         self,
         host: Host,
@@ -46,15 +48,17 @@ class PieceReader:
         self.everything = bits.first(self.parts + source.manifest.piece_count)
         self.held = pieces << self.parts | bits.first(self.parts)
         self.is_origin = self.held == self.everything
-        self.taken = 0  # sent, at least in part, to downloaders who seed
-        self._waiting: dict[
-            int, list[OnParcelLoaded]
-        ] = {}  # each upload connection waits for one parcel at most
+        # The bitset of parcels that have been sent, at least in part, to downloaders who seed.
+        self.taken = 0
+        # The callbacks that are waiting for each parcel to be read. Each connection waits for at most one
+        # parcel.
+        self._waiting: dict[int, list[OnParcelLoaded]] = {}
         self._unreadable = 0
         self._retry = host.timer(self._offer_unreadable)
-        self.recovered = 0  # pieces that were found damaged, and later sound
+        self.recovered = 0  # The number of pieces that were found damaged and later passed verification.
         self._damaged = 0
-        self._unchecked = 0  # those of them that this round has yet to read
+        # The bitset of damaged parcels that the current round of rechecking has not read yet.
+        self._unchecked = 0
         self._rechecking = False
         self._recheck_timer = host.timer(self.recheck)
         self._scrubbed = False
@@ -69,7 +73,7 @@ class PieceReader:
         self._unreadable &= ~(pieces << self.parts)
 
     def recheck(self, now: float) -> None:
-        """Tries again every piece that could not be served."""
+        """Rechecks every piece that was damaged or unreadable."""
         self._offer_unreadable(now)
         self._unchecked = self._damaged
         if not self._rechecking:
@@ -88,7 +92,7 @@ class PieceReader:
         return parcel
 
     def load(self, number: int, then: OnParcelLoaded) -> None:
-        """Reads a parcel that is not in the cache. `then` gets None if it cannot be served after all."""
+        """Reads a parcel from disk into the cache. `then` receives None if the parcel cannot be served."""
         if number not in self._waiting:
             self._waiting[number] = []
             read = partial(self._read, number)
@@ -117,7 +121,9 @@ class PieceReader:
     def _failed(self, asked: int, error: Exception, now: float) -> None:
         number = asked % PARITY_PARCEL_OFFSET
         if not isinstance(error, DamagedPieces | OSError):
-            self._host.drops["unexpected read error"] += 1  # a bug of ours must not stop other collections
+            # An unexpected exception is only counted, so that a bug here does not stop the seeding of other
+            # collections.
+            self._host.drops["unexpected read error"] += 1
         if not self._closed and self.held >> number & 1:
             self.held &= ~(1 << number)
             if isinstance(error, DamagedPieces):
@@ -157,7 +163,10 @@ class PieceReader:
         self._recheck_next(now)
 
     def _start_scrub(self, now: float) -> None:
-        """Checks every piece. Damage seldom comes alone, and each bad piece on offer costs a round trip."""
+        """Verifies every piece after one is found damaged.
+
+        Damage usually affects several pieces, and each bad piece on offer costs a downloader a round trip.
+        """
         if not self._scrubbed:
             self._scrubbed = True
             self._scrub(self.parts, None, now)

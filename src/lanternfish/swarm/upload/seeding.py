@@ -1,4 +1,4 @@
-"""Serving one collection: whom to admit, and how the uplink is divided among them."""
+"""Seeds collections: decides which downloaders to admit, and divides the uplink among them."""
 
 import math
 from collections import Counter
@@ -19,41 +19,50 @@ from lanternfish.swarm.wait import Wait
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK
 
-# Over all of a node's collections. At the limit, a newcomer takes the place of an idle connection or of one
-# of the downloader that has most. Failing that it is refused.
+# The limit on upload connections across all of a node's collections. At the limit, a new connection replaces
+# an idle one, or one of the downloader that has the most. If neither exists, the new connection is refused.
 MAX_CONNECTIONS = 512
 EVICTABLE_AFTER_IDLE_S = 20.0
 
-# Chunks kept for retransmission: 100 MB, or 400 Mbit/s for two seconds. Beyond it the connection with most in
-# flight is closed.
+# The limit on unacknowledged chunks that a seeder keeps for retransmission: 100 MB, or two seconds at 400
+# Mbit/s. Beyond the limit, the connection with the most chunks in flight is closed.
 MAX_CHUNKS_IN_FLIGHT = 80_000
 
-# A lost cell has used our uplink for nothing. So a downloader's part of the uplink goes to those of its
-# connections that lose nearly as little as its best. The best alone would not do: its path may be slow, and
-# what it left unused would go to other downloaders. Below FULL_WEIGHT_DELIVERY_FRACTION, a connection's
-# weight falls with this power of the chance that its cells arrive.
+# A lost cell wastes the seeder's uplink, so each downloader's share of the uplink goes to its connections
+# with the least loss. A connection gets full weight if it delivers this fraction of what the best one
+# delivers. Using only the best would be worse, because its path may be slow, and the unused share would go to
+# other downloaders. Below this fraction, a connection's weight is proportional to this power of its delivery
+# ratio.
 FULL_WEIGHT_DELIVERY_FRACTION = 0.97
 DELIVERY_WEIGHT_EXPONENT = 16
-MIN_CONNECTION_WEIGHT = 0.2  # with less it would seem broken, and could never show that it has recovered
+# A lossy connection keeps at least this weight. With less, it would look broken to the downloader, and could
+# never show that it has recovered.
+MIN_CONNECTION_WEIGHT = 0.2
 
-# A connection whose acknowledgements stop is probably dead. So its weight falls once this many are missing. A
-# false alarm costs it only some turns.
+# A connection's weight in the uplink falls once this many acknowledgements are missing, because it is
+# probably dead. A false alarm only slows the connection briefly.
 TOLERATED_MISSED_ACKS = 1.2
 TOLERATED_MISSED_ACKS_PER_LOSS = (
-    10  # times the loss on the best path, since acknowledgements are lost as often
+    # On lossy paths, the tolerated number of missing acknowledgements is this many times the best path's loss
+    # rate, because acknowledgements are lost as often as data.
+    10
 )
-MISSED_ACK_WEIGHT_FACTOR = 0.02  # what one more leaves of its weight
+# One further missing acknowledgement multiplies the connection's weight by this factor.
+MISSED_ACK_WEIGHT_FACTOR = 0.02
 
-FULL_UPLINK_FRACTION = 0.95  # of the uplink. Below it, connections wait for the uplink only by chance
+# The seeder's uplink counts as full above this utilisation. Below it, connections wait for the uplink only by
+# chance.
+FULL_UPLINK_FRACTION = 0.95
 
 REVIEW_INTERVAL_S = 0.25
 UPLINK_CHECK_INTERVAL_S = 0.7
 DAMAGE_REPORT_INTERVAL_S = 2.0
-ANNOUNCE_CHECK_INTERVAL_S = 5.0  # trouble that is seen twice in a row is reported
+# The seeder checks its announcements at this interval, and reports a problem that it sees twice in a row.
+ANNOUNCE_CHECK_INTERVAL_S = 5.0
 
 
 class Seeder:
-    """What all of a node's seedings share: the limit on connections, the cache, and the uplink."""
+    """The resources that all of a node's seeded collections share: connection slots, cache and uplink."""
 
     def __init__(self, host: Host, uplink: Uplink) -> None:
         self.host = host
@@ -61,7 +70,7 @@ class Seeder:
         self._uplink = uplink
         self._connections: list[UploadConnection] = []
         self._uplink_check_at = 0.0
-        self._sent_bytes = 0  # at the last census
+        self._sent_bytes = 0  # The uplink's total of bytes sent, when its utilisation was last checked.
         self._timer = host.timer(self._review)
 
     def has_room(self, token: bytes, now: float) -> bool:
@@ -110,7 +119,7 @@ class Seeder:
             self._timer.set(now + REVIEW_INTERVAL_S)
 
     def _set_weights(self, now: float) -> None:
-        """Sets weights that make the uplink fair between downloaders, instead of between circuits."""
+        """Sets the connections' weights, so that the uplink is shared per downloader, not per circuit."""
         by_token: dict[bytes, list[UploadConnection]] = {}
         for connection in self._connections:
             by_token.setdefault(connection.token, []).append(connection)
@@ -147,6 +156,8 @@ def _relative_weights(connections: list[UploadConnection], now: float) -> list[f
 
 
 class Seeding:
+    """Seeds one collection: announces it, admits downloaders, and reports its status and any damage."""
+
     def __init__(
         self,
         seeder: Seeder,
@@ -169,7 +180,8 @@ class Seeding:
         self._damage_report = self._host.timer(self._report_damage)
         self._trouble: str | None = None
         self._waiting: Wait | None = None
-        # While a download is incomplete, it reports its own waits instead.
+        # Problems with announcing are reported only for a complete collection, because an unfinished download
+        # reports its own status.
         self._watch_timer = self._host.timer(
             self._watch, now + ANNOUNCE_CHECK_INTERVAL_S if self._complete else None
         )
@@ -184,7 +196,7 @@ class Seeding:
 
     @property
     def key(self) -> bytes:
-        """The public key that signs its descriptor."""
+        """The public key that signs this seeder's descriptor for the collection."""
         return self._offer.key
 
     def gain(self, pieces: int, now: float) -> None:
@@ -265,8 +277,8 @@ class Seeding:
             on_close=self._on_close,
         )
         if all(other.token != connection.token for other in self._connections):
-            # A mirror may delete its copy on the strength of what it is served, so whatever a downloader gets
-            # must have been on our disk since it arrived.
+            # The cache is cleared for each new downloader, so that everything it receives is read from disk
+            # after it connected. A mirror may delete its own copy on the evidence of what this seeder serves.
             self._piece_reader.clear_cache()
         self._connections.append(connection)
         self._seeder.add(connection, now)
