@@ -33,7 +33,7 @@ includes a testing network's very frequent lists, which is the 2.7 in the row wi
 | 8 | 8 s | 2.40 s, 3.06 s | 7.63 s, 8.96 s | 14.3 |
 
 The first version, four circuits probed as often as a download probes its own, cost every idle user 6 GB a month. Again
-with rarer probes, and on a later commit (`WATCH_WHEN_IDLE` in `rendezvous/client/preemptive_circuits.py` sets the
+with rarer probes, and on a later commit (`IDLE_PING_INTERVAL_S` in `rendezvous/client/preemptive_circuits.py` sets the
 interval):
 
 | in reserve | probed every | manifest: median, worst | 3 MB saved: median, worst | idle GB a month |

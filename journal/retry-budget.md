@@ -53,7 +53,7 @@ come. A sender that has waited long for a few cells believes them.
 
 - **We thought that the budget would be enough.** It does nothing while refusals are lost, and a silent relay takes
   eight seconds to count.
-- **We meant to hold circuits back inside `Circuits.build`,** so that no caller could forget to ask. On paper that
+- **We meant to hold circuits back inside `CircuitManager.build`,** so that no caller could forget to ask. On paper that
   deadlocks: an introduction waits behind spare circuits until its invitation has timed out. Callers now ask before they
   begin something.
 - **A dead middle first counted as a refusal.** When half of all relays died, everybody fell to one connection while

@@ -16,8 +16,8 @@ from lab import MBIT
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
 from lanternfish.client.tasks.mirror import AT_ONCE
 from lanternfish.directory.periods import DAY, REAL
-from lanternfish.rendezvous.messages import Tally
-from lanternfish.rendezvous.relay.demand import blurred
+from lanternfish.rendezvous.messages import TopicTally
+from lanternfish.rendezvous.relay.demand import noisy_count
 from lanternfish.rendezvous.topic import REPLICAS
 
 GB = 10**9
@@ -37,7 +37,7 @@ ORIGIN_ONLINE = 0.9
 STAY_TO_SEED = 0.5  # hidden seeders for each download a period
 
 Floats = NDArray[np.float64]
-_tally = cache(Tally)
+_tally = cache(TopicTally)
 
 
 @dataclass(frozen=True)
@@ -114,7 +114,7 @@ def play(scenario: Scenario, seed: int) -> Outcome:
         counts = random.binomial(downloads, COUNTED, (REPLICAS, count)).T
         counts[faked] = 10_000
         told = [
-            list(map(blurred, row, chances))
+            list(map(noisy_count, row, chances))
             for row, chances in zip(counts.tolist(), random.random(counts.shape).tolist(), strict=True)
         ]
         hidden = (random.poisson(popularity * STAY_TO_SEED) + (random.random(count) < ORIGIN_ONLINE)).tolist()

@@ -20,7 +20,7 @@ from lab.options import new_parser
 from lanternfish.directory import Network, Side
 from lanternfish.host import Host, ignore
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
 
 HOSTS = 10
 FLOOD_AT, NEWCOMER_AT = 30, 70
@@ -37,7 +37,7 @@ def attack(network: Network, ports: int, requests: int) -> None:
         for _ in range(round(requests * TURN_TIME)):
             circuits = random.choice(nodes)[0].circuits(Side.DOWNLOAD)
             if path := circuits.paths.choose(now):
-                request = bytes([Request.WAIT]) + random.randbytes(COOKIE_SIZE)
+                request = bytes([ServiceRequest.WAIT]) + random.randbytes(COOKIE_SIZE)
                 circuits.build(path, request, now, on_open=ignore, on_cell=ignore, on_close=ignore)
         for node, sock in nodes:
             try:

@@ -28,7 +28,7 @@ def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
     if of_each_kind is None:
         user = world.downloader(TAPE)
     else:
-        preemptive_circuits.OF_EACH_KIND = of_each_kind
+        preemptive_circuits.SPARE_CIRCUITS_PER_SEEDER_KIND = of_each_kind
         user = world.seeder()  # of nothing: merely online
         user.wanted, machine = TAPE, user.machine
         machine.node.keep_circuits_ready(True, sim.now)

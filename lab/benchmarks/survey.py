@@ -16,9 +16,9 @@ from lab.rigs.rendezvous import Downloader, uri_for
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.directory.periods import REAL
-from lanternfish.rendezvous.client import Survey
-from lanternfish.rendezvous.client.survey import CIRCUITS_PER_SECOND
-from lanternfish.rendezvous.messages import MAX_TALLIES
+from lanternfish.rendezvous.client import TallyQuery
+from lanternfish.rendezvous.client.tally_query import TALLY_CIRCUITS_PER_S
+from lanternfish.rendezvous.messages import MAX_TALLIES_PER_REQUEST
 from lanternfish.rendezvous.topic import REPLICAS
 
 COLLECTIONS, RELAYS = 10_000, 3000
@@ -32,9 +32,9 @@ def bytes_per_circuit(seed: int, circuits: int = 400) -> float:
     def sent() -> int:
         return sum(relay.node.links.uplink.sent_bytes for relay in world.relays)
 
-    uris = map(uri_for, range(circuits * MAX_TALLIES // REPLICAS))
+    uris = map(uri_for, range(circuits * MAX_TALLIES_PER_REQUEST // REPLICAS))
     began, before = sim.now, sent()
-    Survey(user.host, user.circuits, user.node.directory_client, uris, sim.now, lambda *_: done.append(1))
+    TallyQuery(user.host, user.circuits, user.node.directory_client, uris, sim.now, lambda *_: done.append(1))
     sim.run_until(lambda: done, circuits)
     busy, before = sent() - before, sent()
     sim.run(sim.now - began)
@@ -45,13 +45,13 @@ def circuits_at_the_target(random: Random) -> int:
     ring = sorted(random.random() for _ in range(RELAYS))
     firsts = [bisect(ring, random.random()) for _ in range(COLLECTIONS)]
     topics = Counter((first + step) % RELAYS for first in firsts for step in range(REPLICAS))
-    return sum(math.ceil(count / MAX_TALLIES) for count in topics.values())
+    return sum(math.ceil(count / MAX_TALLIES_PER_REQUEST) for count in topics.values())
 
 
 def main() -> None:
     seed = new_parser(__doc__).parse_args().seed
     each, circuits = bytes_per_circuit(seed), circuits_at_the_target(Random(seed))
-    print(f"{circuits} circuits of {each / 1e3:.1f} kB, in {circuits / CIRCUITS_PER_SECOND:.0f} s")
+    print(f"{circuits} circuits of {each / 1e3:.1f} kB, in {circuits / TALLY_CIRCUITS_PER_S:.0f} s")
     print(f"{circuits * each / 1e6:.0f} MB, or {8 * circuits * each / REAL.demand / 1e3:.0f} kbit/s in all")
 
 

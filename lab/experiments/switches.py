@@ -65,11 +65,15 @@ RULES: dict[str, Switch] = {
     "make-way": edit(
         ENDGAME, "prioritise_playback", "_cancel_other_parcels(table, connection, awaited)", "pass"
     ),
-    "least-overlap": edit(SPARES, "CircuitPool.take", "for circuit in beside", "for circuit in ()"),
+    "least-overlap": edit(SPARES, "CircuitPool.take", "for circuit in in_use", "for circuit in ()"),
     "slow-start": constant(CONNECTION, "SLOW_START_EXIT_CHUNKS", 0),
     "merits": constant(SEEDING, "DELIVERY_WEIGHT_EXPONENT", 0),
     "missed-acks": constant(SEEDING, "MISSED_ACK_WEIGHT_FACTOR", 1),
-    "strained-lookups": edit(LOOKUP, "Lookup._is_sparing", "self._circuits.budget.strained(now)", "False"),
-    "sparing-creates": edit("onion.circuits", "Circuits.build", "sparingly=sparingly", "sparingly=False"),
+    "strained-lookups": edit(
+        LOOKUP, "Lookup._should_save_traffic", "self._circuits.budget.is_backing_off(now)", "False"
+    ),
+    "sparing-creates": edit(
+        "onion.circuits", "CircuitManager.build", "low_retry=low_retry", "low_retry=False"
+    ),
     "spread-middles": edit(PATHS, "PathSelector._draw", "min(1, part) ** 2", "1"),
 }

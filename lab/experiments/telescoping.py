@@ -18,5 +18,5 @@ def telescope(bed: Bed) -> bool:
 if __name__ == "__main__":
     report(telescope, method="telescoping")
     for second_copy, repeat in (1.0, 1.0), (0.03, 1.0), (0.03, 0.4), (0.03, 0.2):
-        circuit.SECOND_COPY_AFTER, circuit.REPEAT_EVERY = second_copy, repeat
+        circuit.CREATE_SECOND_COPY_DELAY_S, circuit.CREATE_RETRANSMIT_INTERVAL_S = second_copy, repeat
         report(one_pass, method=f"one pass, again after {second_copy} s and every {repeat} s")

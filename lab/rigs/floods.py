@@ -22,14 +22,14 @@ from lanternfish.directory import Relay, Side
 from lanternfish.onion import Circuit
 from lanternfish.rendezvous import SeederDescriptor, proof_of_work
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys, intro_circuit_id
-from lanternfish.rendezvous.introduction import Invitation, initiate, label
+from lanternfish.rendezvous.introduction import Invitation, initiate_handshake, label
 from lanternfish.rendezvous.messages import (
     DESCRIPTORS_PER_CELL,
     Announcement,
-    Delivery,
-    Page,
-    Receipt,
-    Request,
+    AnnouncementReceipt,
+    DescriptorPage,
+    IntroduceStatus,
+    ServiceRequest,
 )
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
 from lanternfish.rendezvous.service import Listener
@@ -46,19 +46,21 @@ TALK = Original.make("talk", [300_000])
 
 def lucky_score(target: int, random: Random) -> bytes:
     """A nonce that is its own score, drawn as the first to reach the target would be."""
-    return min(int(target / (1 - random.random())), proof_of_work.MAX_SCORE).to_bytes(4) + random.randbytes(4)
+    return min(int(target / (1 - random.random())), proof_of_work.MAX_POW_SCORE).to_bytes(
+        4
+    ) + random.randbytes(4)
 
 
 @contextmanager
 def modelled_work() -> Iterator[None]:
     def search(self, first):
         random = Random(first)
-        found = random.random() > (1 - 1 / self._target) ** proof_of_work.TRIES_PER_JOB
+        found = random.random() > (1 - 1 / self._target) ** proof_of_work.HASHES_PER_JOB
         return lucky_score(self._target, random) if found else None
 
     with (
         patch.object(proof_of_work, "score", lambda subject, salt, nonce: int.from_bytes(nonce[:4])),
-        patch.object(proof_of_work.Search, "_try_from", search),
+        patch.object(proof_of_work.ProofSearch, "_try_from", search),
     ):
         yield
 
@@ -85,7 +87,9 @@ class Attacker:
         action()
         self.sim.after(seconds, lambda: self.every(seconds, action))
 
-    def ask(self, relay: Relay, request: Request, body: bytes, hear=ignore, hold: bool = False) -> Circuit:
+    def ask(
+        self, relay: Relay, request: ServiceRequest, body: bytes, hear=ignore, hold: bool = False
+    ) -> Circuit:
         def answered(reply: bytes, now: float) -> None:
             hear(reply)
             if not hold:
@@ -105,7 +109,7 @@ class Attacker:
         """
         places = []
         for relay in self.random.sample(self.listed.relays, 3):
-            self.ask(relay, Request.LISTEN, claim := self.random.randbytes(16), hold=True)
+            self.ask(relay, ServiceRequest.LISTEN, claim := self.random.randbytes(16), hold=True)
             places.append(IntroCircuitAddress(relay.id, intro_circuit_id(claim)))
         while True:
             yield SeederKeys(self.random.randbytes(32), TALK.uri).sign(
@@ -149,17 +153,17 @@ class Attacker:
         ]
         turns = count()
         # Any slower, and a bid could lapse before its successor.
-        gap = proof_of_work.SALT_PERIOD / len(places)
+        gap = proof_of_work.SALT_PERIOD_S / len(places)
 
         def place(target: int) -> None:
             relay, claim, sealed = places[next(turns) % len(places)]
             proof = proof_of_work.Proof(salts[relay.id], lucky_score(target, self.random))
 
             def hear(reply: bytes) -> None:
-                salts[relay.id] = Receipt.read(Reader(reply)).price.salt
+                salts[relay.id] = AnnouncementReceipt.read(Reader(reply)).price.salt
 
             announcement = Announcement(self.topic.position, claim, 3600, proof, sealed)
-            self.ask(relay, Request.ANNOUNCE, announcement.encode(), hear)
+            self.ask(relay, ServiceRequest.ANNOUNCE, announcement.encode(), hear)
 
         for _ in places:
             place(16)
@@ -174,7 +178,7 @@ class Attacker:
                 proof = proof_of_work.Proof(proof_of_work.NO_SALT, lucky_score(16, self.random))
                 sealed = self.topic.seal(next(fakes).encode(), self.random)
                 announcement = Announcement(self.topic.position, self.random.randbytes(16), 90, proof, sealed)
-                self.ask(relay, Request.ANNOUNCE, announcement.encode())
+                self.ask(relay, ServiceRequest.ANNOUNCE, announcement.encode())
 
         self.every(1 / per_second, place)
 
@@ -188,20 +192,20 @@ class Attacker:
 
         def post(intro_circuit: IntroCircuitAddress) -> None:
             def hear(reply: bytes) -> None:
-                if reply[0] != Delivery.NO_INTRO_CIRCUIT:
-                    salts[intro_circuit] = proof_of_work.Price.read(Reader(reply[1:])).salt
+                if reply[0] != IntroduceStatus.NO_INTRO_CIRCUIT:
+                    salts[intro_circuit] = proof_of_work.BidQuote.read(Reader(reply[1:])).salt
 
             hello = messages.Hello(
                 self.random.randbytes(messages.DOWNLOAD_TOKEN_SIZE), 100, 1.0, True, True, False
             ).encode()
             rendezvous_point = self.random.choice(self.listed.relays)
             invitation = Invitation(day, rendezvous_point.id, self.random.randbytes(16), hello).encode()
-            message = initiate(
+            message = initiate_handshake(
                 TALK.uri, descriptor.key, descriptor.connection_key, invitation, self.random
             ).message
             proof = proof_of_work.Proof(salts[intro_circuit], lucky_score(target, self.random))
             body = intro_circuit.id + proof.encode() + sized(label(TALK.uri, descriptor.key) + message)
-            self.ask(self.listed.get(intro_circuit.relay_id), Request.INTRODUCE, body, hear)
+            self.ask(self.listed.get(intro_circuit.relay_id), ServiceRequest.INTRODUCE, body, hear)
 
         self.every(
             1 / per_second, lambda: [post(intro_circuit) for intro_circuit in descriptor.intro_circuits]
@@ -211,7 +215,8 @@ class Attacker:
         """Makes the topic hot at its replicas."""
         position = self.topic.position
         self.every(
-            1 / per_second, lambda: [self.ask(relay, Request.LOOK_UP, position) for relay in self.replicas]
+            1 / per_second,
+            lambda: [self.ask(relay, ServiceRequest.LOOK_UP, position) for relay in self.replicas],
         )
 
     def lie(self, fakes: Iterator[SeederDescriptor] | None) -> None:
@@ -222,19 +227,19 @@ class Attacker:
                 descriptors = [
                     self.topic.seal(next(fakes).encode(), self.random) for _ in range(size if fakes else 0)
                 ]
-                return Page(0, 0, 10**6 if fakes else 0, False, tuple(descriptors)).encode()
+                return DescriptorPage(0, 0, 10**6 if fakes else 0, False, tuple(descriptors)).encode()
 
             circuit_end.on_cell = lambda command, payload, now: circuit_end.send(
                 command + 1, page(DESCRIPTORS_PER_CELL), now
             )
             return page(3)
 
-        ring_of(self.world, 1, TALK.uri)[0].node.circuit_table._services[Request.LOOK_UP] = look_up
+        ring_of(self.world, 1, TALK.uri)[0].node.circuit_table._services[ServiceRequest.LOOK_UP] = look_up
 
 
 def real_seeder(world: World) -> User:
     seeder = world.seeder(TALK)
-    seeder.machine.job_seconds = proof_of_work.TRIES_PER_JOB / TRIES_PER_SECOND
+    seeder.machine.job_seconds = proof_of_work.HASHES_PER_JOB / TRIES_PER_SECOND
     return seeder
 
 
@@ -306,7 +311,7 @@ def lying_replica(world: World, invents: bool) -> None:
     attacker.lie(attacker.silent_seeders() if invents else None)
 
 
-FULL_INTRO_CIRCUIT = 12 * introduction_point.CELLS_PER_SECOND
+FULL_INTRO_CIRCUIT = 12 * introduction_point.INTRO_CELLS_PER_S
 ATTACKS: dict[str, Callable[[World], None]] = {
     "none": quiet,
     "late announcements": late_announcements,
@@ -333,7 +338,7 @@ def newcomer_waits(attack: str, seed: int) -> float:
         world = World(seed, ROUGH_WITHOUT_JITTER, relays=16)
         ATTACKS[attack](world)
         newcomer = world.downloader(TALK)
-        newcomer.machine.job_seconds = proof_of_work.TRIES_PER_JOB / TRIES_PER_SECOND
+        newcomer.machine.job_seconds = proof_of_work.HASHES_PER_JOB / TRIES_PER_SECOND
         try:
             return world.sim.run_until(lambda: newcomer.saved_at, 120, step=0.1)
         except TimeoutError:

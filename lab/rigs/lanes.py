@@ -10,7 +10,7 @@ from weakref import WeakKeyDictionary
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.path_selection import GUARD_RANKING_JITTER_FACTOR, NO_OPEN_CIRCUITS, Path
-from lanternfish.onion import Circuit, Circuits
+from lanternfish.onion import Circuit, CircuitManager
 
 MESH_MIDDLES = 8
 
@@ -27,7 +27,11 @@ def lasting_middles(paths: PathSelector, now: float) -> list[Relay]:
 def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
     """Users of that side use any of their guards with any of eight lasting middles, as in Tor's vanguards."""
     create, review = PathSelector.__init__, PathSelector._review
-    along, towards, build = PathSelector.path_from_guard, PathSelector.path_to_rendezvous, Circuits.build
+    along, towards, build = (
+        PathSelector.path_from_guard,
+        PathSelector.path_to_rendezvous,
+        CircuitManager.build,
+    )
 
     def create_without_lanes(paths: PathSelector, *arguments: Any) -> None:
         create(paths, *arguments)
@@ -72,7 +76,7 @@ def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
                 return guard, middle, point
         return None
 
-    def build_padded(circuits: Circuits, *arguments: Any, **options: Any) -> Circuit:
+    def build_padded(circuits: CircuitManager, *arguments: Any, **options: Any) -> Circuit:
         if padded and circuits.paths.side is side:
             options["padded"] = True
         return build(circuits, *arguments, **options)
@@ -85,6 +89,6 @@ def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
             path_from_guard=along_mesh,
             path_to_rendezvous=towards_by_mesh,
         ),
-        patch.object(Circuits, "build", build_padded),
+        patch.object(CircuitManager, "build", build_padded),
     ):
         yield

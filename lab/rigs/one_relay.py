@@ -20,7 +20,7 @@ from lab.world import SHARED, Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector, weights
 from lanternfish.host import Event
-from lanternfish.rendezvous.messages import Request
+from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.store import Destination, SharedPath
 
 USERS = 12
@@ -122,7 +122,7 @@ def audit(seed: int, transfers: int, outbound: bool = False) -> Counter[str]:
             "short downloader paths": sum(len(near.relays) != 3 for near, _ in connections),
             "outbound middles of downloaders": sum(near.relays[1].nat for near, _ in connections),
             "outbound relays anywhere else": sum(
-                relay.nat and (place, trail.request) != (1, Request.WAIT)
+                relay.nat and (place, trail.request) != (1, ServiceRequest.WAIT)
                 for trail in auditor.trails()
                 for place, relay in enumerate(trail.relays)
             ),

@@ -11,7 +11,7 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
 from lanternfish.link import Links
-from lanternfish.onion import Circuit, CircuitEnd, Circuits, Closed
+from lanternfish.onion import Circuit, CircuitEnd, CircuitManager, CloseReason
 from lanternfish.relay import CircuitTable
 
 ECHO, REFUSE, ONCE, MEET = b"\1", b"\2", b"\3", b"\4"
@@ -109,10 +109,15 @@ class Attempt:
     """A circuit, and all that came of it."""
 
     def __init__(
-        self, circuits: Circuits, path: Sequence[Relay], request: bytes, now: float, padded: bool = False
+        self,
+        circuits: CircuitManager,
+        path: Sequence[Relay],
+        request: bytes,
+        now: float,
+        padded: bool = False,
     ) -> None:
         self.reply: bytes | None = None
-        self.why: Closed | None = None
+        self.why: CloseReason | None = None
         self.cells: list[bytes] = []
         self.took: float | None = None  # until it first opened or closed
         self._started = now
@@ -132,7 +137,7 @@ class Attempt:
     def _heard(self, command: int, payload: bytes, now: float) -> None:
         self.cells.append(payload.rstrip(b"\0"))
 
-    def _closed(self, why: Closed, now: float) -> None:
+    def _closed(self, why: CloseReason, now: float) -> None:
         assert self.why is None, "closed twice"
         self.why, self.took = why, self.took or now - self._started
 
@@ -143,7 +148,7 @@ class BareUser:
         self.links = Links(host)
         self.receive = self.links.receive
         self.paths = NotedPaths()
-        self.circuits = Circuits(host, self.links, self.paths)
+        self.circuits = CircuitManager(host, self.links, self.paths)
 
 
 class Bed:

@@ -15,10 +15,10 @@ from unittest.mock import patch
 from lab.simulator import Machine
 from lanternfish.crypto import Opener, noise
 from lanternfish.link import CircuitEndpoint, Kind
-from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
 from lanternfish.wire import Address, Reader
 
-AS_DOWNLOADER = {Request.LOOK_UP, Request.INTRODUCE, Request.WAIT}
+AS_DOWNLOADER = {ServiceRequest.LOOK_UP, ServiceRequest.INTRODUCE, ServiceRequest.WAIT}
 
 # A user closes a connection when its last relay becomes a guard. The DESTROY has three lossy links to cross.
 CLOSING_TIME = 2.0
@@ -41,7 +41,7 @@ class Sighting:
 class Trail:
     user: Machine
     relays: tuple[Machine, ...]
-    request: Request
+    request: ServiceRequest
     body: bytes
     held: list[float]  # by its first hop
 
@@ -125,15 +125,23 @@ class Auditor:
                         relays.append(sighting.relay)
                 if sighting:
                     found.append(
-                        Trail(user, tuple(relays), Request(sighting.request[0]), sighting.request[1:], held)
+                        Trail(
+                            user,
+                            tuple(relays),
+                            ServiceRequest(sighting.request[0]),
+                            sighting.request[1:],
+                            held,
+                        )
                     )
         return found
 
     def connections(self) -> list[tuple[Trail, Trail]]:
         """The downloader's circuit and the seeder's."""
         trails = self.trails()
-        waiting = {trail.cookie: trail for trail in trails if trail.request is Request.WAIT}
-        return [(waiting[t.cookie], t) for t in trails if t.request is Request.JOIN and t.cookie in waiting]
+        waiting = {trail.cookie: trail for trail in trails if trail.request is ServiceRequest.WAIT}
+        return [
+            (waiting[t.cookie], t) for t in trails if t.request is ServiceRequest.JOIN and t.cookie in waiting
+        ]
 
     def next_to_both_ends_of_a_connection(self) -> int:
         return sum(near.relays[0] is far.relays[0] for near, far in self.connections())

@@ -11,7 +11,7 @@ from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous import Connection, SeederDescriptor
-from lanternfish.rendezvous.client import Finder, RendezvousCircuit
+from lanternfish.rendezvous.client import RendezvousCircuit, SeederLookup
 from lanternfish.rendezvous.service import Listener, Offer
 from lanternfish.rendezvous.topic import Topic, day_of
 
@@ -84,7 +84,7 @@ class Downloader(Actor):
         def found(descriptor: SeederDescriptor, now: float) -> None:
             self.peers[descriptor.key] = descriptor
 
-        self.finder = Finder(
+        self.finder = SeederLookup(
             self.host, self.circuits, self.node.directory_client, self.uri, self.sim.now, found
         )
         return self

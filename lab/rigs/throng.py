@@ -27,14 +27,14 @@ class Throng:
     def of(cls, origins: int, seed: int = 1, relays: int = 30) -> Iterator["Throng"]:
         throng = cls(seed, relays)
         with modelled_work():
-            search = proof_of_work.Search._try_from
+            search = proof_of_work.ProofSearch._try_from
 
             def counted(self, first):
                 # The mean number of tries in a job, which ends with its first success.
-                throng._tries += self._target * (1 - (1 - 1 / self._target) ** proof_of_work.TRIES_PER_JOB)
+                throng._tries += self._target * (1 - (1 - 1 / self._target) ** proof_of_work.HASHES_PER_JOB)
                 return search(self, first)
 
-            with patch.object(proof_of_work.Search, "_try_from", counted):
+            with patch.object(proof_of_work.ProofSearch, "_try_from", counted):
                 kinds = [True] * origins + [False] * GUESTS
                 throng.world.sim.random.shuffle(kinds)
                 for origin in kinds:
@@ -44,7 +44,7 @@ class Throng:
 
     def add(self, origin: bool) -> None:
         seeder = Seeder(self.world)
-        seeder.machine.job_seconds = proof_of_work.TRIES_PER_JOB / TRIES_PER_SECOND
+        seeder.machine.job_seconds = proof_of_work.HASHES_PER_JOB / TRIES_PER_SECOND
         seeder.offer(complete=origin)
         (self.origins if origin else self.guests).append(seeder)
 

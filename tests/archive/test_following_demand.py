@@ -9,8 +9,8 @@ from lanternfish.archive import mirror_policy
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import copy_folder
 from lanternfish.directory.periods import TESTING
-from lanternfish.rendezvous.client import Survey
-from lanternfish.rendezvous.messages import MAX_TALLIES
+from lanternfish.rendezvous.client import TallyQuery
+from lanternfish.rendezvous.messages import MAX_TALLIES_PER_REQUEST
 from lanternfish.rendezvous.topic import REPLICAS
 from lanternfish.swarm import messages
 from lanternfish.swarm.download import availability_check
@@ -143,7 +143,7 @@ def test_a_survey_asks_every_replica_and_many_collections_share_a_circuit(world,
     build = surveyor.circuits.build
     monkeypatch.setattr(surveyor.circuits, "build", lambda *a, **k: built.append(a) or build(*a, **k))
     uris = [uri_for(n) for n in range(300)]
-    Survey(
+    TallyQuery(
         surveyor.host,
         surveyor.circuits,
         surveyor.node.directory_client,
@@ -152,11 +152,11 @@ def test_a_survey_asks_every_replica_and_many_collections_share_a_circuit(world,
         lambda tallies, now: done.append(tallies),
     )
     world.sim.run_until(lambda: done, 60)
-    assert len(built) <= len(uris) * REPLICAS / MAX_TALLIES + len(world.relays)
+    assert len(built) <= len(uris) * REPLICAS / MAX_TALLIES_PER_REQUEST + len(world.relays)
     assert all(REPLICAS - 1 <= len(done[0][uri]) <= REPLICAS for uri in uris)
     assert {(tally.seeders, tally.public) for tally in done[0][uris[0]]} == {(1, 1)}
     assert {tally.seeders for tally in done[0][uris[1]]} == {0}
-    assert not surveyor.circuits.busy
+    assert not surveyor.circuits.circuits_per_relay
 
 
 def test_a_survey_slows_down_while_relays_refuse_and_still_asks_everything(world, monkeypatch):
@@ -166,12 +166,14 @@ def test_a_survey_slows_down_while_relays_refuse_and_still_asks_everything(world
     monkeypatch.setattr(circuits, "build", lambda *a, **k: built.append(a) or build(*a, **k))
     uris = [uri_for(n) for n in range(300)]
     client = surveyor.node.directory_client
-    Survey(surveyor.host, circuits, client, uris, world.sim.now, lambda tallies, now: done.append(tallies))
+    TallyQuery(
+        surveyor.host, circuits, client, uris, world.sim.now, lambda tallies, now: done.append(tallies)
+    )
     for _ in range(50):
         guards = [relay.id for relay in client.current.relays]
         for guard in guards * 5:
             circuits.budget.refused(guard, world.sim.now)
-        circuits.budget.follow(guards, world.sim.now)
+        circuits.budget.select_best_first_hop(guards, world.sim.now)
         world.sim.run(0.1)
     assert len(built) <= 3  # and twenty if it took no notice
     world.sim.run_until(lambda: done, 120)

@@ -7,7 +7,7 @@ import pytest
 
 from lanternfish.archive import mirror_policy
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
-from lanternfish.rendezvous.messages import Tally
+from lanternfish.rendezvous.messages import TopicTally
 
 DISK, SIZE = 1000, 100
 
@@ -101,17 +101,17 @@ def test_no_figures_make_it_delete_more_than_its_turnover(seed):
 
 def test_one_reader_or_one_lying_relay_moves_it_little():
     reader, liar = DemandEstimate(), DemandEstimate()
-    reader.update([Tally(3, 0, 1)] * 4, seeding=False, public=True)
-    liar.update([Tally(3, 0, 0)] * 3 + [Tally(64, 64, 30_000)], seeding=False, public=True)
+    reader.update([TopicTally(3, 0, 1)] * 4, seeding=False, public=True)
+    liar.update([TopicTally(3, 0, 0)] * 3 + [TopicTally(64, 64, 30_000)], seeding=False, public=True)
     assert reader.demand < mirror_policy.MIN_DOWNLOADS_PER_PERIOD / 5
     assert liar.demand < mirror_policy.MIN_DOWNLOADS_PER_PERIOD and (liar.seeders, liar.public) == (3, 0)
 
 
 def test_it_does_not_count_itself_and_a_seeder_that_passes_changes_nothing():
     estimate = DemandEstimate()
-    estimate.update([Tally(2, 1, 0)], seeding=True, public=True)
+    estimate.update([TopicTally(2, 1, 0)], seeding=True, public=True)
     assert (estimate.seeders, estimate.public) == (1, 0)
-    estimate.update([Tally(4, 1, 0)], seeding=True, public=True)
+    estimate.update([TopicTally(4, 1, 0)], seeding=True, public=True)
     assert estimate.is_scarce(held=True) and not estimate.is_scarce(held=False)
 
 

@@ -17,8 +17,8 @@ from lanternfish.link import WIRE_BYTES, Kind
 from lanternfish.onion import Circuit
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.descriptors import intro_circuit_id
-from lanternfish.rendezvous.introduction import MAX_INTRODUCTION
-from lanternfish.rendezvous.messages import Announcement, Command, Request
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES
+from lanternfish.rendezvous.messages import Announcement, ServiceCommand, ServiceRequest
 from lanternfish.rendezvous.topic import SEALED_SIZE
 from lanternfish.wire.reader import sized
 
@@ -48,31 +48,33 @@ def repeat(attacker: Attacker, request: Callable[[], Circuit]) -> None:
 
 def fill_a_topic(attacker: Attacker, victim: Relay) -> None:
     for _ in range(64):
-        attacker.ask(victim, Request.ANNOUNCE, announcement(attacker, FULL_TOPIC))
+        attacker.ask(victim, ServiceRequest.ANNOUNCE, announcement(attacker, FULL_TOPIC))
 
 
 def announcements(attacker: Attacker, victim: Relay) -> None:
     def announce() -> Circuit:
-        return attacker.ask(victim, Request.ANNOUNCE, announcement(attacker, attacker.random.randbytes(32)))
+        return attacker.ask(
+            victim, ServiceRequest.ANNOUNCE, announcement(attacker, attacker.random.randbytes(32))
+        )
 
     repeat(attacker, announce)
 
 
 def lookups(attacker: Attacker, victim: Relay) -> None:
     fill_a_topic(attacker, victim)
-    repeat(attacker, partial(attacker.ask, victim, Request.LOOK_UP, FULL_TOPIC))
+    repeat(attacker, partial(attacker.ask, victim, ServiceRequest.LOOK_UP, FULL_TOPIC))
 
 
 def polls(attacker: Attacker, victim: Relay) -> None:
     """Many readers ask for a full topic from its start, again and again."""
     fill_a_topic(attacker, victim)
     readers: list[Circuit] = [
-        attacker.ask(victim, Request.LOOK_UP, FULL_TOPIC, hold=True) for _ in range(400)
+        attacker.ask(victim, ServiceRequest.LOOK_UP, FULL_TOPIC, hold=True) for _ in range(400)
     ]
 
     def poll() -> None:
         readers.append(readers.pop(0))
-        readers[0].send(Command.POLL, bytes(4), attacker.sim.now)
+        readers[0].send(ServiceCommand.POLL, bytes(4), attacker.sim.now)
 
     attacker.every(TICK, lambda: [poll() for _ in range(round(CELLS_PER_SECOND * TICK))])
 
@@ -80,11 +82,11 @@ def polls(attacker: Attacker, victim: Relay) -> None:
 def introductions(attacker: Attacker, victim: Relay) -> None:
     claims = [attacker.random.randbytes(16) for _ in range(200)]
     for claim in claims:
-        attacker.ask(victim, Request.LISTEN, claim, hold=True)
+        attacker.ask(victim, ServiceRequest.LISTEN, claim, hold=True)
 
     def introduce() -> Circuit:
         body = intro_circuit_id(attacker.random.choice(claims)) + proof_of_work.Proof().encode()
-        return attacker.ask(victim, Request.INTRODUCE, body + sized(bytes(MAX_INTRODUCTION)))
+        return attacker.ask(victim, ServiceRequest.INTRODUCE, body + sized(bytes(MAX_INTRODUCTION_BYTES)))
 
     repeat(attacker, introduce)
 
@@ -96,9 +98,9 @@ def repeats(attacker: Attacker, victim: Relay) -> None:
     def volley() -> None:
         cells = round(CELLS_PER_SECOND * TICK)
         for _ in range(cells // 10):
-            circuit = attacker.ask(victim, Request.LOOK_UP, FULL_TOPIC, hold=True)
+            circuit = attacker.ask(victim, ServiceRequest.LOOK_UP, FULL_TOPIC, hold=True)
             circuit._timer.cancel()
-            recent.append((circuit, circuit._proposal.create))
+            recent.append((circuit, circuit._handshake.create))
         admitted = [each for each in recent if each[0].is_open] or recent
         for circuit, create in attacker.random.choices(admitted, k=cells - cells // 10):
             circuit._flow_queue.push(Kind.CREATE, create, attacker.sim.now)

@@ -11,7 +11,7 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.directory import Relay, Side
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys
-from lanternfish.rendezvous.messages import Request
+from lanternfish.rendezvous.messages import ServiceRequest
 from tests.attackers.hostile_peer import Stalker, listing
 
 
@@ -60,7 +60,7 @@ def test_breaking_connections_shows_a_hidden_seeder_s_middles_and_nothing_more(s
     offer = seeder.offer()
     scene.watch(seeder)
     Stalker(scene.world, scene.outsider()).pester(offer.descriptor, 80)
-    trails = scene.check(Request.JOIN, 60)
+    trails = scene.check(ServiceRequest.JOIN, 60)
     assert len({(trail.relays[0], trail.relays[1]) for trail in trails}) == 3
 
 
@@ -77,7 +77,7 @@ def test_a_seeder_goes_to_its_own_guard_or_middle_as_to_any_other_rendezvous_poi
         stalker.meet(offer.descriptor)
         scene.sim.run(0.1)
     scene.sim.run_until(lambda: len(stalker.connections) == 12, 10)
-    scene.check(Request.JOIN, 12)
+    scene.check(ServiceRequest.JOIN, 12)
 
 
 def test_crowding_a_rendezvous_point_does_not_show_whether_it_is_the_seeder_s_guard(scene):
@@ -90,7 +90,7 @@ def test_crowding_a_rendezvous_point_does_not_show_whether_it_is_the_seeder_s_gu
         stalker.meet(offer.descriptor)
         scene.sim.run(0.1)
     scene.sim.run(4)
-    joins = [trail for trail in scene.check(Request.JOIN, 25) if trail.request is Request.JOIN]
+    joins = [trail for trail in scene.check(ServiceRequest.JOIN, 25) if trail.request is ServiceRequest.JOIN]
     assert sum(trail.relays[0] is trail.relays[2] for trail in joins) >= 7  # a third would be 10
 
 
@@ -120,7 +120,7 @@ def test_a_seeder_s_record_cannot_move_a_downloader(scene):
         downloader.meet(SeederKeys(b"s" * 32, URI).sign(n % 2 == 0, True, places, n))
         scene.sim.run(0.2)
     scene.sim.run_until(lambda: len(downloader.failures) == 40, 20)
-    scene.check(Request.INTRODUCE, 40)
+    scene.check(ServiceRequest.INTRODUCE, 40)
 
 
 def test_breaking_circuits_does_not_walk_a_downloader_to_new_guards(scene):
@@ -145,5 +145,5 @@ def test_breaking_circuits_does_not_walk_a_downloader_to_new_guards(scene):
             hop.destroy(scene.sim.now)
         while seeder.connections:
             seeder.connections.pop().circuit.close(scene.sim.now)
-    scene.check(Request.WAIT, 50)
+    scene.check(ServiceRequest.WAIT, 50)
     assert downloader.circuits.paths.guards(scene.sim.now) == scene.guards

@@ -25,7 +25,7 @@ def test_destroying_circuits_in_use_moves_nothing_whether_the_guard_or_a_seeder_
 
 @pytest.mark.parametrize("spare", [True, False])
 def test_if_cuts_go_unnoticed_the_guard_gets_more(monkeypatch, spare):
-    monkeypatch.setattr(circuits, "CUT", ())
+    monkeypatch.setattr(circuits, "CLOSED_BY_OTHERS_REASONS", ())
     part, warnings, _ = attack(1, 0.9, spare=spare)
     assert part > 0.55 and not warnings
 

@@ -87,12 +87,12 @@ def fetch_and_seed(relays: int, seeds_from: float) -> Auditor:
 @pytest.mark.parametrize("seeds_from", [0, 8])
 def test_no_guard_of_a_downloader_carries_a_public_seeders_end(seeds_from):
     assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() == 0
-    with patch.object(SeedGuards, "follow"):
+    with patch.object(SeedGuards, "track"):
         assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() > 0
 
 
 def test_the_check_fails_if_a_connection_outlives_its_last_hop_becoming_a_guard():
-    with patch.object(SeedGuards, "watch"):
+    with patch.object(SeedGuards, "close_if_last_hop_becomes_guard"):
         assert fetch_and_seed(10, 8).at_a_guard_of_the_downloader() > 0
 
 

@@ -9,7 +9,7 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.directory.client import path_bias
 from lanternfish.host import ignore
-from lanternfish.onion.handshake import Verdict
+from lanternfish.onion.handshake import HopVerdict
 from lanternfish.relay.circuit_table import CircuitTable
 from lanternfish.rendezvous.client import RendezvousCircuit
 
@@ -29,7 +29,7 @@ def attack(monkeypatch: pytest.MonkeyPatch, seed: int) -> tuple[float, set, list
 
     def picky(self, transit, relay_id, user_address, now):
         if self is circuit_table and user_address and world.sim.random.random() < 0.9:
-            transit.give_up(Verdict.NEXT_UNREACHABLE, now)
+            transit.give_up(HopVerdict.NEXT_UNREACHABLE, now)
         else:
             extend(self, transit, relay_id, user_address, now)
 

@@ -13,9 +13,9 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.relay import admission
 from lanternfish.rendezvous.descriptors import intro_circuit_id
-from lanternfish.rendezvous.introduction import MAX_INTRODUCTION
-from lanternfish.rendezvous.messages import Receipt, Request
-from lanternfish.rendezvous.proof_of_work import Price, Proof
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES
+from lanternfish.rendezvous.messages import AnnouncementReceipt, ServiceRequest
+from lanternfish.rendezvous.proof_of_work import BidQuote, Proof
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
 from lanternfish.wire.reader import sized
 from tests.attackers.flooded_relay import FLOODS, measure
@@ -41,8 +41,10 @@ def test_one_ring_relay_cannot_set_a_seeder_to_work():
     with modelled_work():
         world = World(1, ROUGH_WITHOUT_JITTER, relays=8)
         services = ring_of(world, 1)[0].node.circuit_table._services
-        prices = (Price(n.to_bytes(8), 10**9) for n in count(1))
-        services[Request.ANNOUNCE] = lambda *_: Receipt(False, False, next(prices)).encode()
+        prices = (BidQuote(n.to_bytes(8), 10**9) for n in count(1))
+        services[ServiceRequest.ANNOUNCE] = lambda *_: AnnouncementReceipt(
+            False, False, next(prices)
+        ).encode()
         seeder = Seeder(world)
         seeder.offer()
         with patch.object(seeder.host, "run", wraps=seeder.host.run) as jobs:
@@ -67,10 +69,10 @@ def test_full_tables_weigh_little():
         for n in range(3 * descriptor_store.MAX_SLOTS):
             relay.announce(n, 16 << 32, position=random.randbytes(32))
         for _ in range(admission.MAX_HOPS):
-            relay.ask(Request.LISTEN, claim := random.randbytes(16))
-            for _ in range(3 * introduction_point.MAX_WAITING // admission.MAX_HOPS):
-                letter = sized(random.randbytes(MAX_INTRODUCTION))
-                relay.ask(Request.INTRODUCE, intro_circuit_id(claim) + Proof().encode() + letter)
+            relay.ask(ServiceRequest.LISTEN, claim := random.randbytes(16))
+            for _ in range(3 * introduction_point.MAX_QUEUED_INTRODUCTIONS // admission.MAX_HOPS):
+                letter = sized(random.randbytes(MAX_INTRODUCTION_BYTES))
+                relay.ask(ServiceRequest.INTRODUCE, intro_circuit_id(claim) + Proof().encode() + letter)
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     print(f"{peak >> 20} MiB")

@@ -16,8 +16,8 @@ from lanternfish.directory.relay.onion_keys import (
     ONION_KEY_LIFETIME_RANGE_S,
     SAVED_ONION_KEYS_KEY,
 )
-from lanternfish.onion import Closed
-from lanternfish.onion.handshake import Proposed
+from lanternfish.onion import CloseReason
+from lanternfish.onion.handshake import HopHandshake
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire import Malformed
 
@@ -43,7 +43,7 @@ class Scene:
     def builds(self, path) -> bool:
         attempt = self.begin(path)
         self.sim.run_until(lambda: attempt.took)
-        return attempt.why is Closed.REFUSED  # by the third hop, which knows no such service
+        return attempt.why is CloseReason.REFUSED  # by the third hop, which knows no such service
 
 
 def opens(machine, create: bytes) -> bool:
@@ -51,7 +51,7 @@ def opens(machine, create: bytes) -> bool:
     saved = machine.memory["identity"] + machine.memory[SAVED_ONION_KEYS_KEY]
     for start in range(len(saved) - 31):
         try:
-            return bool(Proposed(PrivateKey(saved[start : start + 32]), create))
+            return bool(HopHandshake(PrivateKey(saved[start : start + 32]), create))
         except Malformed:
             continue
     return False
@@ -62,7 +62,7 @@ def test_a_relay_seized_ten_days_later_opens_no_recorded_create(rotating, monkey
     if not rotating:
         monkeypatch.setattr(onion_keys, "ONION_KEY_LIFETIME_RANGE_S", (999 * DAY, 999 * DAY))
     scene = Scene()
-    recorded = scene.begin(scene.path).circuit._proposal.create
+    recorded = scene.begin(scene.path).circuit._handshake.create
     assert opens(scene.relays[0], recorded)
     scene.wait(ONION_KEY_LIFETIME_RANGE_S[1])
     scene.wait(OLD_KEY_GRACE_S)

@@ -27,7 +27,7 @@ from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.node.relay import RelayNode
 from lanternfish.relay.admission import RELAY_LIMITS
 from lanternfish.relay.forwarding import ForwardingHop
-from lanternfish.rendezvous.messages import Request
+from lanternfish.rendezvous.messages import ServiceRequest
 
 TALK = Original.make("talk", [2_000_000])
 
@@ -88,7 +88,7 @@ def test_a_relay_that_nobody_can_call_says_so_and_serves_only_as_a_downloaders_m
     assert senders.isdisjoint(hidden)
     through = [(path, request) for path, request in paths if any(relay.outbound_only for relay in path)]
     assert {(path[0].outbound_only, path[2].outbound_only, request) for path, request in through} == {
-        (False, False, Request.WAIT)
+        (False, False, ServiceRequest.WAIT)
     }
 
 

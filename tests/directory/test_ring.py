@@ -12,7 +12,7 @@ from lanternfish.directory import RelayList
 from lanternfish.directory.periods import DAY, HOUR, REAL
 from lanternfish.directory.relays import MIN_RING_RELAYS
 from lanternfish.directory.shared_random import MIN_LEAD_TIME_S, NO_SHARED_RANDOM, SharedRandom
-from lanternfish.rendezvous.topic import CLOCK_SLACK, REPLICAS, RESERVES, Topic, day_of
+from lanternfish.rendezvous.topic import MAX_CLOCK_SKEW_S, REPLICAS, RESERVE_REPLICAS, Topic, day_of
 
 TODAY = 20_000
 HONEST = [made_up(number) for number in range(100)]
@@ -31,7 +31,7 @@ def test_the_ring_wraps_and_a_departure_moves_nothing_else():
 def test_relays_that_are_not_stable_only_make_up_the_number():
     relays = [replace(relay, stable=number < 3) for number, relay in enumerate(HONEST)]
     ring = RelayList(1, relays).ring(TODAY, b"", 100)
-    assert len(ring) == MIN_RING_RELAYS >= REPLICAS + RESERVES and set(ring) > set(relays[:3])
+    assert len(ring) == MIN_RING_RELAYS >= REPLICAS + RESERVE_REPLICAS and set(ring) > set(relays[:3])
 
 
 def replicas_taken(foreseen: SharedRandom, drawn: SharedRandom, stable: bool) -> int:
@@ -64,9 +64,9 @@ def test_lists_hours_apart_agree_on_every_ring_in_use_whenever_the_authorities_r
             shared = shared.drawn(secret(hour)[:16], time)
             drawn_at.setdefault(shared.values[-1][1], time)
         lists.append(shared)
-        older = lists[max(0, hour - (MIN_LEAD_TIME_S - CLOCK_SLACK) // HOUR)]
+        older = lists[max(0, hour - (MIN_LEAD_TIME_S - MAX_CLOCK_SKEW_S) // HOUR)]
         for uri in map(uri_for, range(20)):
-            for day in day_of(uri, time - CLOCK_SLACK), day_of(uri, time + CLOCK_SLACK):
+            for day in day_of(uri, time - MAX_CLOCK_SKEW_S), day_of(uri, time + MAX_CLOCK_SKEW_S):
                 assert older.of(day) == shared.of(day)
                 assert outage or hour < 60 or time - drawn_at[shared.of(day)] < REAL.stable_after - 12 * HOUR
 

@@ -29,8 +29,8 @@ from lanternfish.manifest.names import shown
 from lanternfish.onion import handshake as onion
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederDescriptor, SeederKeys
 from lanternfish.rendezvous.introduction import Invitation
-from lanternfish.rendezvous.messages import Announcement, Page, Receipt
-from lanternfish.rendezvous.proof_of_work import Price, Proof
+from lanternfish.rendezvous.messages import Announcement, AnnouncementReceipt, DescriptorPage
+from lanternfish.rendezvous.proof_of_work import BidQuote, Proof
 from lanternfish.rendezvous.topic import SEALED_SIZE, Topic
 from lanternfish.swarm import bits, messages
 from lanternfish.transport.frames import Ack
@@ -158,8 +158,8 @@ texts = _formats(
 )
 rendezvous_formats = _formats(
     (_stable(Announcement), Announcement(bytes(32), bytes(16), 9, Proof(), bytes(SEALED_SIZE)).encode()),
-    (_stable(Receipt), Receipt(True, False, Price(bytes(8), 3)).encode()),
-    (_stable(Page), Page(0, 1, 2, False, (bytes(SEALED_SIZE),)).encode()),
+    (_stable(AnnouncementReceipt), AnnouncementReceipt(True, False, BidQuote(bytes(8), 3)).encode()),
+    (_stable(DescriptorPage), DescriptorPage(0, 1, 2, False, (bytes(SEALED_SIZE),)).encode()),
     (_stable(Invitation), Invitation(1, bytes(16), bytes(16), b"hello").encode()),
     (_descriptor, PEER.encode()),
     (TOPIC.open, TOPIC.seal(PEER.encode(), Random(1))),
@@ -226,12 +226,14 @@ def replay_window(script: Script) -> None:
 
 
 _PATH = [Relay(KEY.public, ("192.0.2.1", 1), Side.SEED, 1)] * sizes.HOPS
-_PROPOSALS = [onion.Proposal(_PATH[: depth + 1], b"request", Random(1)) for depth in range(sizes.HOPS)]
+_PROPOSALS = [
+    onion.OriginatorHandshake(_PATH[: depth + 1], b"request", Random(1)) for depth in range(sizes.HOPS)
+]
 
 
 def nested_answer(script: Script, create: bytes, keys: Sequence[PrivateKey], random: Random):
     """What hostile hops could answer to a CREATE: any plaintext, properly sealed. Also gives their keys."""
-    request = onion.Proposed(keys[0], create)
+    request = onion.HopHandshake(keys[0], create)
     later, inner = [], script.blob()
     if request.depth:
         later, inner = nested_answer(script, request.inner, keys[1:], random)
@@ -251,8 +253,8 @@ def onion_formats(script: Script) -> None:
     message = Initiator(KEY.public, onion._prologue(depth), payload, random).message
     with suppress(Malformed):
         create = script.spoil(depth.to_bytes() + message, sizes.BODY).ljust(sizes.BODY, b"\0")
-        request = onion.Proposed(KEY, create)
-        assert len(request.answer(onion.Verdict.ACCEPTED, 1, b"", random)[1]) <= sizes.BODY
+        request = onion.HopHandshake(KEY, create)
+        assert len(request.answer(onion.HopVerdict.ACCEPTED, 1, b"", random)[1]) <= sizes.BODY
     with suppress(Malformed):
         Responder(KEY, b"", script.rest())
 

@@ -25,9 +25,9 @@ from lanternfish.link.cell import KIND_SHIFT, TIMESTAMP_FLAG
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
-from lanternfish.onion.handshake import MAX_REQUEST, Proposal
-from lanternfish.onion.layers import core
-from lanternfish.rendezvous.messages import Request
+from lanternfish.onion.handshake import MAX_REQUEST_BYTES, OriginatorHandshake
+from lanternfish.onion.layers import encode_cell_plaintext
+from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.wire import Address, Malformed, sizes
 from tests.fuzz.decoders import nested_answer
 from tests.fuzz.script import PAUSES, Loop, Script
@@ -175,7 +175,7 @@ class Siege:
         self._send_layered(link, circuit_id, [Sealer(each.send) for each in reversed(keys)])
 
     def _send_layered(self, link: Link, circuit_id: int, sealers: list[Sealer]) -> None:
-        body = core(self.script.pick((0, 1, 2, 16, 17, 18, 19)), self.script.blob())
+        body = encode_cell_plaintext(self.script.pick((0, 1, 2, 16, 17, 18, 19)), self.script.blob())
         for sealer in sealers:
             body = sealer.seal(body)
         self.send(link, Kind.DATA, circuit_id, self.script.spoil(body))
@@ -203,15 +203,15 @@ def link(script: Script) -> None:
 
 def relay(script: Script) -> None:
     siege = _relay(script)
-    made: list[tuple[Link, int, Proposal, list[Sealer]]] = []
+    made: list[tuple[Link, int, OriginatorHandshake, list[Sealer]]] = []
 
     def meet() -> None:
-        create(bytes([Request.WAIT]) + bytes(16))
-        create(bytes([Request.JOIN]) + bytes(18))
+        create(bytes([ServiceRequest.WAIT]) + bytes(16))
+        create(bytes([ServiceRequest.JOIN]) + bytes(18))
 
     def create(asked: bytes = b"") -> None:
         path = [OURS] + [script.pick(RELAYS) for _ in range(script.byte() % 3)]
-        proposal = Proposal(path, asked or request(script)[:MAX_REQUEST], siege.random)
+        proposal = OriginatorHandshake(path, asked or request(script)[:MAX_REQUEST_BYTES], siege.random)
         if link := siege.link():
             made.append((link, script.number(3, len(made) + 1), proposal, []))
             siege.send(link, Kind.CREATE, made[-1][1], script.spoil(proposal.create))
@@ -297,7 +297,7 @@ def circuit(script: Script) -> None:
         built.append(
             circuits.build(path, b"", siege.loop.now, on_open=ignore, on_cell=ignore, on_close=ignore)
         )
-        built[-1].watch(script.pick((30, 1)), siege.loop.now)
+        built[-1].set_ping_interval(script.pick((30, 1)), siege.loop.now)
 
     def use() -> None:
         if built and script.flag():

@@ -16,11 +16,22 @@ from lanternfish.crypto import Initiator, Keys, Opener, Responder, Sealer
 from lanternfish.directory.client import client as following
 from lanternfish.host import Host
 from lanternfish.node.user import UserNode
-from lanternfish.onion import CARRY, Circuit, Closed, circuits
+from lanternfish.onion import CARRY, Circuit, CloseReason, circuits
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys
-from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, initiate, label, respond
-from lanternfish.rendezvous.messages import Command, Page, Receipt, Request
-from lanternfish.rendezvous.proof_of_work import Price
+from lanternfish.rendezvous.introduction import (
+    LABEL_SIZE,
+    Invitation,
+    initiate_handshake,
+    label,
+    respond_to_handshake,
+)
+from lanternfish.rendezvous.messages import (
+    AnnouncementReceipt,
+    DescriptorPage,
+    ServiceCommand,
+    ServiceRequest,
+)
+from lanternfish.rendezvous.proof_of_work import BidQuote
 from lanternfish.rendezvous.topic import Topic, day_of
 from lanternfish.store import Destination, SharedPath
 from lanternfish.swarm import messages
@@ -178,12 +189,12 @@ class Puppet(Circuit):
     def confirm(self, now: float, on_confirmed=lambda *_: None) -> None:
         on_confirmed(bytes(sizes.PAYLOAD), now)
 
-    def watch(self, interval: float, now: float) -> None: ...
+    def set_ping_interval(self, interval: float, now: float) -> None: ...
 
-    def suspects(self, now: float) -> tuple:
+    def suspect_hops(self, now: float) -> tuple:
         return self.path
 
-    def _end(self, why: Closed | None, now: float) -> None:
+    def _end(self, why: CloseReason | None, now: float) -> None:
         if not self.closed:
             self.closed, self.is_open = True, False
             self._owner.ended(self, why, now)
@@ -210,10 +221,10 @@ class Stage:
             puppet.woken = False
         return False
 
-    def built(self, kind: Request) -> list[Puppet]:
+    def built(self, kind: ServiceRequest) -> list[Puppet]:
         return [puppet for puppet in self.puppets if puppet.request[0] == kind and not puppet.closed]
 
-    def open(self, kind: Request, reply: bytes = b"") -> None:
+    def open(self, kind: ServiceRequest, reply: bytes = b"") -> None:
         self.script.number(4)  # unused, but the corpus counts on it
         rtt = self.script.pick((0.1, 0.3, 0.0, 8.0))
         for puppet in self.built(kind):
@@ -224,8 +235,8 @@ class Stage:
         connections = [puppet for puppet in self.puppets if puppet.foe and puppet.is_open]
         return self.script.pick(connections) if connections else None
 
-    def price(self) -> Price:
-        return Price(self.script.take(1) * 8, self.script.number(4))
+    def price(self) -> BidQuote:
+        return BidQuote(self.script.take(1) * 8, self.script.number(4))
 
     def play(self, *moves) -> None:
         script = self.script
@@ -234,12 +245,12 @@ class Stage:
             if self.puppets:
                 puppet = script.pick(self.puppets)
                 puppet.failed_at = script.pick((None, *range(len(puppet.path))))
-                puppet._end(script.pick(list(Closed)), self.loop.now)
+                puppet._end(script.pick(list(CloseReason)), self.loop.now)
 
         def any_cell() -> None:
             if self.puppets:
                 script.pick(self.puppets).deliver(
-                    script.pick((CARRY, *Command)), script.blob(), self.loop.now
+                    script.pick((CARRY, *ServiceCommand)), script.blob(), self.loop.now
                 )
 
         def wait() -> None:
@@ -277,32 +288,34 @@ def downloader(script: Script, stage: Stage) -> None:
             IntroCircuitAddress(script.pick(RELAYS).id, bytes(12)) for _ in range(script.pick((3, 1, 0)))
         ]
         record = seeder_keys.sign(script.flag(), script.flag(), intro_circuits, 0).encode()
-        page = Page(0, 1, script.number(4, 1), script.byte() > 230, (TOPIC.seal(record, stage.random),))
+        page = DescriptorPage(
+            0, 1, script.number(4, 1), script.byte() > 230, (TOPIC.seal(record, stage.random),)
+        )
         encoded = script.spoil(page.encode())
-        for puppet in stage.built(Request.LOOK_UP):
-            puppet.deliver(Command.PAGE, encoded, loop.now)
-        stage.open(Request.LOOK_UP, encoded)
-        stage.open(Request.WAIT)
+        for puppet in stage.built(ServiceRequest.LOOK_UP):
+            puppet.deliver(ServiceCommand.PAGE, encoded, loop.now)
+        stage.open(ServiceRequest.LOOK_UP, encoded)
+        stage.open(ServiceRequest.WAIT)
         loop.run(0.5)
 
     def greet() -> None:
         greeting = script.spoil(messages.write_greeting(script.pick((messages.EVERYTHING, 0, 5))), 600)
-        for introducer in stage.built(Request.INTRODUCE):
+        for introducer in stage.built(ServiceRequest.INTRODUCE):
             message = Reader(introducer.request[29:]).sized()[LABEL_SIZE:]
             for seeder_keys in PERSONAS:
                 with suppress(Malformed):
                     meet(
-                        respond(URI, seeder_keys.key, seeder_keys.connection_key, message),
+                        respond_to_handshake(URI, seeder_keys.key, seeder_keys.connection_key, message),
                         greeting,
                     )
 
     def meet(responder: Responder, greeting: bytes) -> None:
         cookie = Invitation.read(Reader(responder.payload)).cookie
-        for puppet in stage.built(Request.WAIT):
+        for puppet in stage.built(ServiceRequest.WAIT):
             if puppet.request[1:] == cookie and puppet.is_open and not puppet.foe:
                 keys, reply = responder.reply(greeting, stage.random)
                 puppet.foe = Foe(script, keys)
-                puppet.deliver(Command.GREETING, sized(reply), loop.now)
+                puppet.deliver(ServiceCommand.GREETING, sized(reply), loop.now)
 
     def say() -> None:
         if puppet := stage.connection():
@@ -323,7 +336,9 @@ def downloader(script: Script, stage: Stage) -> None:
             loop.run(0.11)
 
     def report() -> None:
-        stage.open(Request.INTRODUCE, script.spoil(bytes([script.byte() % 3]) + stage.price().encode()))
+        stage.open(
+            ServiceRequest.INTRODUCE, script.spoil(bytes([script.byte() % 3]) + stage.price().encode())
+        )
 
     loop.run()
     announce()
@@ -347,21 +362,21 @@ def seeder(script: Script, stage: Stage) -> None:
             hello = replace(hello, share=FirstPieceShare(script.number(3), script.byte() % 8))
         invitation = Invitation(DAY, script.pick(RELAYS).id, bytes(16), hello.encode()).encode()
         key = offer._seeder_keys.connection_key.public
-        latest.append(initiate(URI, offer.key, key, script.spoil(invitation, 500), stage.random))
+        latest.append(initiate_handshake(URI, offer.key, key, script.spoil(invitation, 500), stage.random))
         return label(URI, offer.key) + latest[-1].message
 
     def introduce() -> None:
-        stage.open(Request.LISTEN)
-        for intro_circuit in stage.built(Request.LISTEN)[:1]:
-            intro_circuit.deliver(Command.INTRODUCTIONS, script.spoil(sized(introduction())), loop.now)
+        stage.open(ServiceRequest.LISTEN)
+        for intro_circuit in stage.built(ServiceRequest.LISTEN)[:1]:
+            intro_circuit.deliver(ServiceCommand.INTRODUCTIONS, script.spoil(sized(introduction())), loop.now)
 
     def join() -> None:
-        for puppet in stage.built(Request.JOIN):
+        for puppet in stage.built(ServiceRequest.JOIN):
             for initiator in latest if not puppet.foe else ():
                 with suppress(Malformed):
                     puppet.foe = Foe(script, initiator.finish(Reader(puppet.request[17:]).sized())[0])
                     break
-        stage.open(Request.JOIN)
+        stage.open(ServiceRequest.JOIN)
 
     def message() -> bytes:
         kind = script.pick([DownloaderMessage.WANT, *DownloaderMessage])
@@ -378,7 +393,8 @@ def seeder(script: Script, stage: Stage) -> None:
 
     def receipt() -> None:
         stage.open(
-            Request.ANNOUNCE, script.spoil(Receipt(script.flag(), script.flag(), stage.price()).encode())
+            ServiceRequest.ANNOUNCE,
+            script.spoil(AnnouncementReceipt(script.flag(), script.flag(), stage.price()).encode()),
         )
 
     for move in loop.run, introduce, loop.run, join:

@@ -7,11 +7,11 @@ from contextlib import contextmanager
 from random import Random
 
 from lanternfish.host import Host
-from lanternfish.onion import MAX_REPLY, MAX_REQUEST
+from lanternfish.onion import MAX_REPLY_BYTES, MAX_REQUEST_BYTES
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.descriptors import intro_circuit_id
-from lanternfish.rendezvous.introduction import MIN_INTRODUCTION
-from lanternfish.rendezvous.messages import Announcement, Command, Request
+from lanternfish.rendezvous.introduction import MIN_INTRODUCTION_BYTES
+from lanternfish.rendezvous.messages import Announcement, ServiceCommand, ServiceRequest
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point, services
 from lanternfish.rendezvous.topic import SEALED_SIZE
 from lanternfish.wire import sizes
@@ -33,7 +33,7 @@ def cheap_work():
     """A proof's nonce says its score."""
     return changed(
         proof_of_work,
-        score=lambda subject, salt, nonce: min(int.from_bytes(nonce), proof_of_work.MAX_SCORE),
+        score=lambda subject, salt, nonce: min(int.from_bytes(nonce), proof_of_work.MAX_POW_SCORE),
     )
 
 
@@ -44,15 +44,15 @@ def request(script: Script, salts: tuple[bytes, ...] = (proof_of_work.NO_SALT,))
     def proof() -> proof_of_work.Proof:
         return proof_of_work.Proof(script.pick(salts), script.number(8, 20).to_bytes(8))
 
-    match kind := script.pick([Request.ANNOUNCE, Request.INTRODUCE, *Request]):
-        case Request.ANNOUNCE:
+    match kind := script.pick([ServiceRequest.ANNOUNCE, ServiceRequest.INTRODUCE, *ServiceRequest]):
+        case ServiceRequest.ANNOUNCE:
             body = Announcement(name(32), name(16), script.number(2, 9), proof(), name(SEALED_SIZE)).encode()
-        case Request.INTRODUCE:
-            introduction = bytes(MIN_INTRODUCTION + 2 * script.byte())
+        case ServiceRequest.INTRODUCE:
+            introduction = bytes(MIN_INTRODUCTION_BYTES + 2 * script.byte())
             body = intro_circuit_id(name(16)) + proof().encode() + sized(introduction)
-        case Request.JOIN:
+        case ServiceRequest.JOIN:
             body = name(16) + sized(bytes(script.byte() * 5))
-        case Request.TALLY:
+        case ServiceRequest.TALLY:
             body = sized(name(32) * (script.byte() % 34))
         case _:
             body = name(32)
@@ -75,16 +75,18 @@ def ring(script: Script) -> None:
     salts = [proof_of_work.NO_SALT]
 
     def ask() -> None:
-        asked, end = request(script, tuple(salts[-3:]))[:MAX_REQUEST], End()
+        asked, end = request(script, tuple(salts[-3:]))[:MAX_REQUEST_BYTES], End()
         if asked and asked[0] in served and (reply := served[asked[0]](end, asked[1:], loop.now)) is not None:
-            assert len(reply) <= MAX_REPLY
+            assert len(reply) <= MAX_REPLY_BYTES
             ends.append(end)
             if len(reply) in (13, 14) and reply[-12:-4] not in salts:
                 salts.append(reply[-12:-4])
 
     def poll() -> None:
         if ends:
-            script.pick(ends).on_cell(script.number(1, Command.POLL), script.number(4).to_bytes(4), loop.now)
+            script.pick(ends).on_cell(
+                script.number(1, ServiceCommand.POLL), script.number(4).to_bytes(4), loop.now
+            )
 
     def close() -> None:
         if ends:
@@ -96,11 +98,16 @@ def ring(script: Script) -> None:
             descriptor_store,
             MAX_SLOTS=7,
             MAX_SLOTS_PER_TOPIC=3,
-            SENIOR_SLOTS=1,
-            HOT_READERS=3,
+            PROTECTED_OLDEST_SLOTS=1,
+            HOT_TOPIC_READERS=3,
             PAGE_BURST=1,
         ),
-        changed(introduction_point, MAX_WAITING=4, MAX_WAITING_PER_INTRO_CIRCUIT=3, SPENT_PROOFS_KEPT=2),
+        changed(
+            introduction_point,
+            MAX_QUEUED_INTRODUCTIONS=4,
+            MAX_QUEUED_PER_INTRO_CIRCUIT=3,
+            MAX_REMEMBERED_PROOFS=2,
+        ),
     ):
         script.play(ask, ask, ask, ask, poll, close, lambda: loop.run(script.pick((*PAUSES, 70))))
         loop.run(11)

@@ -7,8 +7,8 @@ from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, Bed
 from lab.weather import WORST
 from lanternfish.directory import RelayList
 from lanternfish.link import Kind
-from lanternfish.onion import MAX_REQUEST, Closed
-from lanternfish.onion.handshake import Progress
+from lanternfish.onion import MAX_REQUEST_BYTES, CloseReason
+from lanternfish.onion.handshake import CreatedStatus
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S
 from lanternfish.relay.last_hop import LastHop
@@ -18,7 +18,7 @@ from lanternfish.wire import sizes
 @pytest.mark.parametrize("path", [(0, 1, 2), (2,), (0, 1, 1), (0, 1, 0)])
 def test_a_request_is_answered_once_and_cells_go_both_ways(path):
     bed = Bed()
-    request = bed.sim.random.randbytes(MAX_REQUEST - 1)
+    request = bed.sim.random.randbytes(MAX_REQUEST_BYTES - 1)
     attempt = bed.build(ECHO + request, path)
     full = b"x" * sizes.PAYLOAD
     bed.say(attempt, full)
@@ -82,7 +82,7 @@ def test_a_dead_hop_is_named_quickly(dead, warm):
         bed.build()
     bed.machines[dead].kill()
     attempt = bed.build()
-    assert (attempt.why, attempt.circuit.blamed) == (Closed.UNREACHABLE, bed.relays[dead])
+    assert (attempt.why, attempt.circuit.failed_relay) == (CloseReason.UNREACHABLE, bed.relays[dead])
     assert attempt.took < 3
     assert (bed.user.paths.shunned, bed.user.paths.lost_guards) == ([bed.relays[dead]], [])
 
@@ -90,7 +90,7 @@ def test_a_dead_hop_is_named_quickly(dead, warm):
 def test_a_dead_guard_is_found_by_its_own_link():
     bed = Bed()
     bed.machines[0].kill()
-    assert bed.build().why is Closed.GUARD_LOST
+    assert bed.build().why is CloseReason.GUARD_LOST
     assert bed.user.paths.lost_guards == [bed.relays[0]]
 
 
@@ -100,21 +100,21 @@ def test_a_busy_hop_is_named_in_one_round_trip(position):
     bed.build()
     bed.machines[position].host.load = 1
     attempt = bed.build()
-    assert (attempt.why, attempt.circuit.blamed) == (Closed.BUSY, bed.relays[position])
+    assert (attempt.why, attempt.circuit.failed_relay) == (CloseReason.BUSY, bed.relays[position])
     assert attempt.took < 0.31
 
 
 def test_relays_extend_only_to_listed_relays():
     bed = Bed()
     bed.directory_client.current = RelayList(2, bed.relays[:2])
-    assert bed.build().why is Closed.NOT_LISTED
+    assert bed.build().why is CloseReason.NOT_LISTED
     assert bed.machines[2].down.packets == 0
 
 
 @pytest.mark.parametrize("request_", [REFUSE, b"\xff", b""])
 def test_a_refusal_by_the_service_blames_nobody(request_):
     bed = Bed()
-    assert bed.build(request_).why is Closed.REFUSED
+    assert bed.build(request_).why is CloseReason.REFUSED
     bed.sim.run(1)
     assert (bed.user.paths.shunned, bed.held) == ([], [0, 0, 0])
 
@@ -124,7 +124,7 @@ def _stay_silent(hop, *_):
 
 
 def _keep_waiting(hop, *_):
-    hop._flow_queue.push(Kind.CREATED, Progress.WAITING.to_bytes(), 0)
+    hop._flow_queue.push(Kind.CREATED, CreatedStatus.WAITING.to_bytes(), 0)
 
 
 def _garble(hop, *_):
@@ -165,15 +165,15 @@ def test_spliced_circuits_pass_cells_and_close_together():
     bed = Bed(relays=5)
     seeder = bed.add_user("seeder")
     down, up = bed.build(MEET + b"c"), bed.build(MEET + b"c", (4, 3, 2), seeder)
-    down.circuit.watch(0.5, bed.sim.now)
+    down.circuit.set_ping_interval(0.5, bed.sim.now)
     bed.say(down, b"ask")
     bed.say(up, b"answer")
     assert (up.cells, down.cells) == ([b"ask"], [b"answer"])
     down.circuit.close(bed.sim.now)
     bed.sim.run(1)
-    assert (down.why, up.why) == (None, Closed.DESTROYED)
+    assert (down.why, up.why) == (None, CloseReason.DESTROYED)
     assert bed.held == [0] * 5
-    assert not bed.user.circuits.busy
+    assert not bed.user.circuits.circuits_per_relay
 
 
 def test_a_quiet_circuit_stays_open_on_lossy_links():
@@ -187,7 +187,7 @@ def test_a_quiet_circuit_stays_open_on_lossy_links():
 def test_a_watched_circuit_notices_a_dead_hop():
     bed = Bed()
     attempt = bed.build()
-    attempt.circuit.watch(1, bed.sim.now)
+    attempt.circuit.set_ping_interval(1, bed.sim.now)
     bed.machines[2].kill()
     bed.sim.run_until(lambda: attempt.why, timeout=5)
     assert bed.user.paths.lost_guards == []
@@ -205,7 +205,7 @@ def test_a_lost_destroy_is_made_up_for():
     assert attempt.circuit.is_open
     attempt.circuit.send(SAY, b"anyone?", bed.sim.now)
     bed.sim.run(0.3)
-    assert attempt.why is Closed.DESTROYED
+    assert attempt.why is CloseReason.DESTROYED
     bed.sim.run(CIRCUIT_IDLE_TIMEOUT_S + 5)
     assert bed.held == [0, 0, 0]
     assert bed.machines[2].node.ends_closed == 1

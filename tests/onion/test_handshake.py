@@ -5,8 +5,8 @@ import pytest
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, Side
-from lanternfish.onion import MAX_REQUEST
-from lanternfish.onion.handshake import Proposal, Proposed, Verdict
+from lanternfish.onion import MAX_REQUEST_BYTES
+from lanternfish.onion.handshake import HopHandshake, HopVerdict, OriginatorHandshake
 from lanternfish.wire import Malformed, sizes
 
 IDENTITIES = [PrivateKey(bytes([n]) * 32) for n in (1, 2, 3)]
@@ -23,12 +23,12 @@ class Counting(Random):
         return bytes([0x0F + self.drawn]) * n
 
 
-def walk(request, verdicts=(Verdict.ACCEPTED,) * 3, reply=b"pong"):
+def walk(request, verdicts=(HopVerdict.ACCEPTED,) * 3, reply=b"pong"):
     random = Counting()
-    proposal = Proposal(PATH, request, random)
+    proposal = OriginatorHandshake(PATH, request, random)
     create, requests = proposal.create, []
     for identity in IDENTITIES:
-        requests.append(Proposed(identity, create))
+        requests.append(HopHandshake(identity, create))
         create = requests[-1].inner
     keys, answers = [], [b"\0" + reply]
     for hop, verdict in reversed(list(zip(requests, verdicts, strict=True))):
@@ -53,22 +53,24 @@ def test_the_vector_in_the_protocol_document():
     assert hashlib.sha256(answer).hexdigest()[:32] == "78b4695bef2a0e8268cf0d24110636bf"
 
 
-@pytest.mark.parametrize("size", [0, MAX_REQUEST])
+@pytest.mark.parametrize("size", [0, MAX_REQUEST_BYTES])
 def test_sizes_say_nothing_of_the_request_or_its_fate(size):
-    proposal, _, _, answer = walk(bytes(size), (Verdict.ACCEPTED, Verdict.NEXT_BUSY, Verdict.ACCEPTED))
+    proposal, _, _, answer = walk(
+        bytes(size), (HopVerdict.ACCEPTED, HopVerdict.NEXT_BUSY, HopVerdict.ACCEPTED)
+    )
     assert len(proposal.create) == len(answer) == sizes.BODY
-    assert [r.verdict for r in proposal.read(answer[1:])] == [Verdict.ACCEPTED, Verdict.NEXT_BUSY]
+    assert [r.verdict for r in proposal.read(answer[1:])] == [HopVerdict.ACCEPTED, HopVerdict.NEXT_BUSY]
 
 
 def test_a_hop_cannot_be_moved_to_another_depth():
     _, requests, _, _ = walk(b"")
     for depth in 0, 2, 3:
         with pytest.raises(Malformed):
-            Proposed(IDENTITIES[1], (bytes([depth]) + requests[0].inner[1:]).ljust(sizes.BODY, b"\0"))
+            HopHandshake(IDENTITIES[1], (bytes([depth]) + requests[0].inner[1:]).ljust(sizes.BODY, b"\0"))
 
 
-@pytest.mark.parametrize(("position", "verdict"), [(1, Verdict.REFUSED), (2, Verdict.NEXT_BUSY)])
+@pytest.mark.parametrize(("position", "verdict"), [(1, HopVerdict.REFUSED), (2, HopVerdict.NEXT_BUSY)])
 def test_a_verdict_that_is_not_the_hops_to_give_is_garbage(position, verdict):
-    verdicts = [verdict if n == position else Verdict.ACCEPTED for n in range(3)]
+    verdicts = [verdict if n == position else HopVerdict.ACCEPTED for n in range(3)]
     proposal, _, _, answer = walk(b"", verdicts)
     assert len(proposal.read(answer[1:])) == position

@@ -1,4 +1,4 @@
-from lanternfish.onion.retry_budget import FULL_RATE, RetryBudget
+from lanternfish.onion.retry_budget import MAX_CIRCUITS_PER_S, RetryBudget
 
 GUARDS = b"a", b"b", b"c"
 
@@ -17,36 +17,36 @@ def refused_at(*guards: bytes, times: int) -> RetryBudget:
     budget = RetryBudget()
     for guard in guards * times:
         budget.refused(guard, 0)
-    budget.follow(GUARDS, 0)
+    budget.select_best_first_hop(GUARDS, 0)
     return budget
 
 
 def test_each_refusal_makes_a_user_ask_less():
     counts = [begun(refused_at(*GUARDS, times=times), 0, 2) for times in range(5)]
     assert counts == sorted(set(counts), reverse=True)
-    assert counts[0] > 2 * FULL_RATE and counts[-1] <= 3
+    assert counts[0] > 2 * MAX_CIRCUITS_PER_S and counts[-1] <= 3
 
 
 def test_flooded_guards_do_not_slow_the_circuits_through_a_sound_one():
     budget = refused_at(*GUARDS[:2], times=100)
-    assert not budget.strained(0)
+    assert not budget.is_backing_off(0)
     assert begun(budget, 0, 2) == begun(RetryBudget(), 0, 2)
 
 
 def test_the_budget_is_whole_again_within_a_minute_even_if_nothing_is_tried():
     budget = refused_at(*GUARDS, times=100)
-    assert budget.strained(0) and not budget.strained(55)
-    assert begun(budget, 60, 1) > FULL_RATE
+    assert budget.is_backing_off(0) and not budget.is_backing_off(55)
+    assert begun(budget, 60, 1) > MAX_CIRCUITS_PER_S
 
 
 def test_silence_slows_a_user_until_the_first_answer():
     budget = RetryBudget()
     for guard in GUARDS * 10:
-        budget.unanswered(guard)
-    budget.follow(GUARDS, 0)
+        budget.first_hop_timed_out(guard)
+    budget.select_best_first_hop(GUARDS, 0)
     assert begun(budget, 0, 2) < 15
     budget.opened(GUARDS[0], 2)
-    assert begun(budget, 2, 2) > FULL_RATE
+    assert begun(budget, 2, 2) > MAX_CIRCUITS_PER_S
 
 
 def test_what_finishes_something_may_run_into_debt_which_new_things_wait_out():

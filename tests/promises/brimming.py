@@ -27,7 +27,7 @@ from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING
 from lanternfish.relay.admission import MAX_HOPS
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.messages import CLAIM_SIZE, Announcement, Request
+from lanternfish.rendezvous.messages import CLAIM_SIZE, Announcement, ServiceRequest
 from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
 from lanternfish.runtime.driver import GC_THRESHOLDS
@@ -44,7 +44,7 @@ NOBODY = SimpleNamespace(opened=ignore, ended=ignore)
 def serve(pipe: Connection, listed: list[Relay]) -> None:
     import lanternfish.cli  # noqa: F401  # as much code as the real command holds
 
-    proof_of_work.score = lambda *_: proof_of_work.MAX_SCORE
+    proof_of_work.score = lambda *_: proof_of_work.MAX_POW_SCORE
     host = Host(Random(1))
     network = Network.create([f"{public_key_text(bytes(32))}@21.0.0.1:7400"], testing=False)
     node = RelayNode(host, network, KEY, VICTIM.address, UPLOAD, VICTIM.side, 0)
@@ -91,10 +91,12 @@ class Attackers:
             self._count += 1
             if len(self._held) < MAX_HOPS - 400 and self._count % 3 == 0:
                 self._held.append(
-                    self._build([VICTIM], Request.LISTEN, self.random.randbytes(CLAIM_SIZE), now)
+                    self._build([VICTIM], ServiceRequest.LISTEN, self.random.randbytes(CLAIM_SIZE), now)
                 )
             elif self._count % 12 == 1:  # so that it opens a link to every listed relay
-                self._build([VICTIM, self.listed[1 + self._count // 12 % LISTED]], Request.LISTEN, b"", now)
+                self._build(
+                    [VICTIM, self.listed[1 + self._count // 12 % LISTED]], ServiceRequest.LISTEN, b"", now
+                )
             else:
                 self._announce(now)
         deaf = self._links_at((f"40.0.{self._count % 250}.1", self._count % 60_000), None)
@@ -107,10 +109,10 @@ class Attackers:
         body = Announcement(
             position, claim, 3600, proof_of_work.Proof(proof_of_work.NO_SALT, bytes(8)), sealed
         ).encode()
-        circuit = self._build([VICTIM], Request.ANNOUNCE, body, now)
+        circuit = self._build([VICTIM], ServiceRequest.ANNOUNCE, body, now)
         circuit._on_open = lambda reply, now: circuit.close(now)
 
-    def _build(self, path: list[Relay], request: Request, body: bytes, now: float) -> Circuit:
+    def _build(self, path: list[Relay], request: ServiceRequest, body: bytes, now: float) -> Circuit:
         self._turns.append(links := self._turns.pop(0))
         link = links.connect(VICTIM.address, VICTIM.key, now)
         return Circuit(links.host, NOBODY, link, path, bytes([request]) + body, now, ignore, ignore, ignore)

@@ -10,7 +10,7 @@ from lanternfish.link import Links
 from lanternfish.link.cell import KIND_SHIFT, Kind
 from lanternfish.node.user import UserNode
 from lanternfish.onion import CARRY, Circuit
-from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import Udp
@@ -36,7 +36,7 @@ class Flooder(UserNode):
             self._flood(victim, self._build([victim, *others], now), now)
 
     def _build(self, path: list[Relay], now: float) -> Circuit:
-        request = bytes([Request.WAIT]) + os.urandom(COOKIE_SIZE)
+        request = bytes([ServiceRequest.WAIT]) + os.urandom(COOKIE_SIZE)
         circuits = self.circuits(Side.DOWNLOAD)
         return circuits.build(path, request, now, on_open=ignore, on_cell=ignore, on_close=ignore)
 

@@ -38,7 +38,12 @@ from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.messages import ADMISSION_SCORE, CLAIM_SIZE, Announcement, Request
+from lanternfish.rendezvous.messages import (
+    CLAIM_SIZE,
+    MIN_ANNOUNCEMENT_POW_SCORE,
+    Announcement,
+    ServiceRequest,
+)
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire import sizes
@@ -58,7 +63,8 @@ while time.time() < end:
 def announcement(_: int) -> bytes:
     position, claim = os.urandom(POSITION_SIZE), os.urandom(CLAIM_SIZE)
     while (
-        proof_of_work.score(position + claim, proof_of_work.NO_SALT, nonce := os.urandom(8)) < ADMISSION_SCORE
+        proof_of_work.score(position + claim, proof_of_work.NO_SALT, nonce := os.urandom(8))
+        < MIN_ANNOUNCEMENT_POW_SCORE
     ):
         pass
     proof = proof_of_work.Proof(proof_of_work.NO_SALT, nonce)
@@ -155,14 +161,14 @@ class Siege:
     def announce(self, bodies: list[bytes]) -> Iterator[object]:
         everyone = [self._bot(bytes([30, 0, number, 1])) for number in range(250)]
         for number, body in enumerate(bodies):
-            circuit = self._build(everyone[number % len(everyone)], Request.ANNOUNCE, body)
+            circuit = self._build(everyone[number % len(everyone)], ServiceRequest.ANNOUNCE, body)
             circuit._on_open = lambda reply, now, circuit=circuit: circuit.close(now)
             yield
 
     def hold(self) -> Iterator[object]:
         for number in range(CIRCUITS):
             links = self._bot(bytes([30, *divmod(number % LINKS, 250), 1]))
-            self.held[number] = self._build(links, Request.LISTEN, os.urandom(CLAIM_SIZE))
+            self.held[number] = self._build(links, ServiceRequest.LISTEN, os.urandom(CLAIM_SIZE))
             yield
 
     def rekey(self) -> Iterator[object]:
@@ -179,7 +185,7 @@ class Siege:
 
     def extend(self, listed: list[Relay]) -> Iterator[object]:
         for links, other in zip(self._bots.values(), listed, strict=False):
-            circuit = self._build(links, Request.LISTEN, b"", other)
+            circuit = self._build(links, ServiceRequest.LISTEN, b"", other)
             yield self._host.timer(circuit.close, time.monotonic() + 0.3)
 
     def half_open(self) -> Iterator[object]:
@@ -206,7 +212,7 @@ class Siege:
         host.outbox = SimpleNamespace(append=lambda sent: self._socket.sendmsg([sent[0]], source, 0, ADDRESS))
         return Links(host, identity=key, ceiling=1e7)
 
-    def _build(self, links: Links, request: Request, body: bytes, *beyond: Relay) -> Circuit:
+    def _build(self, links: Links, request: ServiceRequest, body: bytes, *beyond: Relay) -> Circuit:
         now, path = time.monotonic(), [self._victim.relay, *beyond]
         uri = links.connect(ADDRESS, path[0].key, now)
         return Circuit(links.host, NOBODY, uri, path, bytes([request]) + body, now, ignore, ignore, ignore)

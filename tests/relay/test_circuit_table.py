@@ -10,8 +10,8 @@ from lab import MBIT
 from lab.rigs.onion import MEET, SAY, Bed
 from lanternfish.host import ignore
 from lanternfish.link import Kind
-from lanternfish.onion import Closed
-from lanternfish.onion.layers import core
+from lanternfish.onion import CloseReason
+from lanternfish.onion.layers import encode_cell_plaintext
 from lanternfish.relay import admission, replays
 from lanternfish.relay.circuit_table import DRAIN_TIME_S
 from lanternfish.relay.forwarding import ForwardingHop
@@ -39,7 +39,7 @@ def test_one_address_has_a_limit_that_spares_others(monkeypatch):
     monkeypatch.setattr(admission, "USER_LIMITS", admission.SourceLimits(20, 100, 100))
     bed = Bed()
     attempts = many(bed, 30)
-    assert (still_open(attempts), attempts[-1].why) == (20, Closed.BUSY)
+    assert (still_open(attempts), attempts[-1].why) == (20, CloseReason.BUSY)
     assert bed.build(user=bed.add_user("other")).circuit.is_open
 
 
@@ -82,7 +82,7 @@ def test_a_crowded_uplink_refuses_new_circuits():
         flood(bed.sim.now)
         bed.sim.run(2)
     assert 10 <= still_open(attempts) <= 25
-    assert attempts[-1].why is Closed.BUSY
+    assert attempts[-1].why is CloseReason.BUSY
 
 
 def test_abandoned_circuits_are_forgotten():
@@ -97,11 +97,11 @@ def test_a_draining_relay_closes_circuits_gradually_and_takes_no_more():
     bed = Bed()
     attempts = many(bed, 40, path=(0, 1, 2))
     bed.machines[1].node.circuit_table.drain(bed.sim.now)
-    assert bed.build().why is Closed.BUSY
+    assert bed.build().why is CloseReason.BUSY
     bed.sim.run(DRAIN_TIME_S / 4)
     assert 15 <= still_open(attempts) <= 35
     bed.sim.run(DRAIN_TIME_S)
-    assert {attempt.why for attempt in attempts} == {Closed.DESTROYED}
+    assert {attempt.why for attempt in attempts} == {CloseReason.DESTROYED}
     assert bed.held == [0, 0, 0]
 
 
@@ -111,7 +111,11 @@ def _tamper(inner):
 
 @pytest.mark.parametrize(
     ("misdeed", "arrive"),
-    [(_tamper, 0), (lambda inner: [inner] * 3, 1), (lambda inner: [core(SAY, b"forged"), inner], 1)],
+    [
+        (_tamper, 0),
+        (lambda inner: [inner] * 3, 1),
+        (lambda inner: [encode_cell_plaintext(SAY, b"forged"), inner], 1),
+    ],
 )
 def test_what_a_hostile_guard_alters_replays_or_injects_dies_at_the_middle(monkeypatch, misdeed, arrive):
     bed = Bed()
@@ -138,10 +142,10 @@ def test_what_a_hostile_middle_sends_back_never_reaches_the_user_and_ends_the_ci
     attempt = bed.build()
     (hop,) = bed.machines[1].node.circuit_table._admission.hops
     bed.say(attempt, b"real")
-    hop._backward(Kind.DATA, core(SAY, b"forged").ljust(2000, b"\0"), bed.sim.now)
+    hop._backward(Kind.DATA, encode_cell_plaintext(SAY, b"forged").ljust(2000, b"\0"), bed.sim.now)
     bed.sim.run(1.5)
     assert attempt.cells == [b"real"]
-    assert attempt.why is Closed.FORGED and bed.held == [0, 0, 0]
+    assert attempt.why is CloseReason.FORGED and bed.held == [0, 0, 0]
     assert not bed.user.paths.shunned and not bed.user.paths.lost_guards
 
 
@@ -150,11 +154,11 @@ def test_a_cell_that_a_hop_sends_back_twice_ends_the_circuit():
     attempt = bed.build()
     (hop,) = bed.machines[1].node.circuit_table._admission.hops
     (last,) = bed.machines[2].node.circuit_table._admission.hops
-    cell = last._sealer.seal(core(SAY, b"once"))
+    cell = last._sealer.seal(encode_cell_plaintext(SAY, b"once"))
     for _ in range(2):
         hop._backward(Kind.DATA, cell, bed.sim.now)
     bed.sim.run(1.5)
-    assert attempt.cells == [b"once"] and attempt.why is Closed.FORGED
+    assert attempt.cells == [b"once"] and attempt.why is CloseReason.FORGED
 
 
 def test_nobody_off_the_path_can_end_a_circuit_with_a_forged_cell():
@@ -186,7 +190,7 @@ def test_nobody_off_the_path_can_end_a_circuit_with_a_forged_cell():
 def test_a_replayed_create_is_not_acted_on_again():
     bed = Bed()
     attempt = bed.begin()
-    create, link = attempt.circuit._proposal.create, attempt.circuit._link
+    create, link = attempt.circuit._handshake.create, attempt.circuit._link
     bed.sim.run(2)
     attempt.circuit.close(bed.sim.now)
     link.flow_queue(77).push(Kind.CREATE, create, bed.sim.now)

@@ -42,5 +42,5 @@ def test_hostile_neighbours_leave_nothing_behind(seed):
         attempt.circuit.close(bed.sim.now)
     bed.sim.run(CIRCUIT_IDLE_TIMEOUT_S + 5)
     assert bed.held == [0] * 4
-    assert not bed.user.circuits.busy
+    assert not bed.user.circuits.circuits_per_relay
     assert not any(link.circuits for node in nodes for link in links_of(node))

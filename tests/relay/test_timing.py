@@ -9,7 +9,7 @@ from lab.rigs.onion import ECHO, SAY, Bed
 from lanternfish.host import ignore
 from lanternfish.link import Kind, Link
 from lanternfish.link.outgoing import DummyLink
-from lanternfish.onion import Closed, lane_delay
+from lanternfish.onion import CloseReason, lane_delay
 from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.relay import next_hops, padding
 
@@ -146,7 +146,7 @@ def test_a_guard_makes_up_for_its_silence_with_copies_of_destroy():
     (hop,) = bed.machines[0].node.circuit_table._admission.hops
     hop.destroy(bed.sim.now)
     bed.sim.run(0.5)
-    assert attempt.why is Closed.DESTROYED
+    assert attempt.why is CloseReason.DESTROYED
 
 
 def test_a_link_outlasts_a_handshake_whose_circuit_sent_nothing_on_it():

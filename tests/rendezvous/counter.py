@@ -5,8 +5,14 @@ from random import Random
 from lanternfish.host import Host
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.descriptors import intro_circuit_id
-from lanternfish.rendezvous.introduction import MIN_INTRODUCTION
-from lanternfish.rendezvous.messages import Announcement, Command, Page, Receipt, Request
+from lanternfish.rendezvous.introduction import MIN_INTRODUCTION_BYTES
+from lanternfish.rendezvous.messages import (
+    Announcement,
+    AnnouncementReceipt,
+    DescriptorPage,
+    ServiceCommand,
+    ServiceRequest,
+)
 from lanternfish.rendezvous.relay import services
 from lanternfish.rendezvous.topic import SEALED_SIZE
 from lanternfish.wire import Reader
@@ -53,20 +59,20 @@ class Counter:
         sealed = (who if text is None else text).to_bytes(SEALED_SIZE)
         proof = proof_of_work.Proof(salt, score.to_bytes(8))
         reply = self.ask(
-            Request.ANNOUNCE,
+            ServiceRequest.ANNOUNCE,
             Announcement(position, who.to_bytes(16), lifetime, proof, sealed, public).encode(),
         )
-        return reply and Receipt.read(Reader(reply))
+        return reply and AnnouncementReceipt.read(Reader(reply))
 
     def read_all(self, position=HERE):
         end = End()
-        page = Page.read(Reader(self.ask(Request.LOOK_UP, position, end)))
+        page = DescriptorPage.read(Reader(self.ask(ServiceRequest.LOOK_UP, position, end)))
         found = list(page.descriptors)
         while page.through < page.latest:
-            end.on_cell(Command.POLL, page.through.to_bytes(4), self.now)
+            end.on_cell(ServiceCommand.POLL, page.through.to_bytes(4), self.now)
             self.wait(0.1)
             for _, payload in end.sent:
-                page = Page.read(Reader(payload))
+                page = DescriptorPage.read(Reader(payload))
                 found += page.descriptors
             end.sent.clear()
         end.on_close(self.now)
@@ -74,5 +80,5 @@ class Counter:
 
     def introduce(self, number, score=0, salt=proof_of_work.NO_SALT):
         proof = proof_of_work.Proof(salt, score.to_bytes(8))
-        body = intro_circuit_id(CLAIM) + proof.encode() + sized(number.to_bytes(MIN_INTRODUCTION))
-        return self.ask(Request.INTRODUCE, body)
+        body = intro_circuit_id(CLAIM) + proof.encode() + sized(number.to_bytes(MIN_INTRODUCTION_BYTES))
+        return self.ask(ServiceRequest.INTRODUCE, body)

@@ -13,7 +13,7 @@ from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous import SeederDescriptor
-from lanternfish.rendezvous.client import Finder
+from lanternfish.rendezvous.client import SeederLookup
 from lanternfish.rendezvous.service import Listener, Offer
 
 SLOWEST, FASTEST, PARETO_SHAPE = 5 * MBIT, 150 * MBIT, 0.8
@@ -92,8 +92,8 @@ class User:
             host, self.node.circuits(Side.SEED), self.node.directory_client, host.random.randbytes(32), public
         )
 
-    def search(self, uri: ShareUri, on_descriptor, now: float) -> Finder:
-        return Finder(
+    def search(self, uri: ShareUri, on_descriptor, now: float) -> SeederLookup:
+        return SeederLookup(
             self.machine.host,
             self.node.circuits(Side.DOWNLOAD),
             self.node.directory_client,

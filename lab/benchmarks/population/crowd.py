@@ -48,7 +48,7 @@ class Fan(User):
 
     def _opened(self, connection, now: float) -> None:
         self.connection_s = now - self.started
-        self._finder.eager = False
+        self._finder.wants_more_seeders = False
         connection.circuit.close(now)
         if self.machine.host.random.random() < SEEDING:
             offer(self.listen(public=False), URI, False, now)

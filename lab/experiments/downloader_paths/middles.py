@@ -12,15 +12,15 @@ from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector, path_selection, weights
 from lanternfish.directory.client.lanes import Lanes
 from lanternfish.node.user import UserNode
-from lanternfish.onion import Circuits
+from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.client.rendezvous_circuit import RendezvousCircuit
-from lanternfish.rendezvous.service.lane_keeper import LaneKeeper
+from lanternfish.rendezvous.service.lane_tester import LaneTester
 
 
 @contextmanager
 def no_middle() -> Iterator[None]:
     """Four relays to a hidden seeder. Lookups, introductions and public seeders keep three hops."""
-    choose, suits = PathSelector.choose, RendezvousCircuit.suits
+    choose, suits = PathSelector.choose, RendezvousCircuit.is_usable_for
 
     def shortened(self, now, *, last=None, last_side=None, busy=path_selection.NO_OPEN_CIRCUITS):
         path = choose(self, now, last=last, last_side=last_side, busy=busy)
@@ -32,7 +32,7 @@ def no_middle() -> Iterator[None]:
 
     with (
         patch.object(PathSelector, "choose", shortened),
-        patch.object(RendezvousCircuit, "suits", long_enough),
+        patch.object(RendezvousCircuit, "is_usable_for", long_enough),
         patch.object(weights, "GUARD_TRAFFIC_FRACTION", 1 / 4),
     ):
         yield
@@ -45,14 +45,14 @@ def lanes() -> Iterator[None]:
     Lanes are drawn for each collection, so that two downloads share no middles. This serves one download at a
     time, which is all that the workloads ask of a user.
     """
-    get, build = UserNode.get, Circuits.build
+    get, build = UserNode.get, CircuitManager.build
 
     def get_along_lanes(self, uri, destination, now, **options):
         circuits = self.circuits(Side.DOWNLOAD)
         name = "lanes-" + derive(self.host.secret("lanes"), uri.info_hash, 8).hex()
         circuits.paths._lanes = Lanes(self.host, name, self.directory_client.periods)
         circuits.paths._review_at = -math.inf
-        LaneKeeper(self.host, circuits).start(now)
+        LaneTester(self.host, circuits).start(now)
         return get(self, uri, destination, now, **options)
 
     def build_unpadded(self, *arguments, **options):
@@ -60,7 +60,7 @@ def lanes() -> Iterator[None]:
 
     with (
         patch.object(UserNode, "get", get_along_lanes),
-        patch.object(Circuits, "build", build_unpadded),
+        patch.object(CircuitManager, "build", build_unpadded),
         patch.object(weights, "LANE_MIDDLE_TRAFFIC_FRACTION", 2 * weights.LANE_MIDDLE_TRAFFIC_FRACTION),
     ):
         yield

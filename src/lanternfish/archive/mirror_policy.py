@@ -16,7 +16,7 @@ from random import Random
 from statistics import fmean, median_high
 from typing import Generic, TypeVar
 
-from lanternfish.rendezvous.messages import Tally
+from lanternfish.rendezvous.messages import TopicTally
 
 # journal/mirrors.md has the measurements behind these constants.
 ENOUGH_SEEDERS = 2
@@ -82,7 +82,7 @@ class DemandEstimate:
     public: int = 0
     usual_seeders: float | None = None
 
-    def update(self, tallies: Sequence[Tally], *, seeding: bool, public: bool) -> None:
+    def update(self, tallies: Sequence[TopicTally], *, seeding: bool, public: bool) -> None:
         """Updates the estimate with the counts from each ring replica. Call this once per period."""
         if not tallies:
             return

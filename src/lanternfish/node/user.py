@@ -10,7 +10,7 @@ from lanternfish.directory.client import DirectoryClient, PathSelector
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.onion import Circuits, SeedGuards
+from lanternfish.onion import CircuitManager, SeedGuards
 from lanternfish.rendezvous.client import PreemptiveCircuits
 from lanternfish.rendezvous.service import Listener, seeder_keys_of
 from lanternfish.store import Destination, PieceSource
@@ -39,7 +39,7 @@ class UserNode:
         self.host = host
         self.links = Links(host, testing=network.testing)
         self.receive = self.links.receive
-        self._circuits: dict[Side, Circuits] = {}
+        self._circuits: dict[Side, CircuitManager] = {}
         self._seed_guards = SeedGuards(host)
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
         # The seeder's listeners, keyed by whether the listener is public and by its key slot.
@@ -54,16 +54,16 @@ class UserNode:
         self._shares: list[Seeding] = []
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
 
-    def circuits(self, side: Side) -> Circuits:
+    def circuits(self, side: Side) -> CircuitManager:
         """Returns the circuit builder for downloading or for seeding.
 
         It is created on first use, because a user who only downloads must never contact a seed-side guard.
         """
         if side not in self._circuits:
             paths = PathSelector(self.host, self.directory_client, side)
-            circuits = self._circuits[side] = Circuits(self.host, self.links, paths, self._seed_guards)
+            circuits = self._circuits[side] = CircuitManager(self.host, self.links, paths, self._seed_guards)
             if side is Side.SEED:
-                self._seed_guards.follow(paths, circuits.busy)
+                self._seed_guards.track(paths, circuits.circuits_per_relay)
         return self._circuits[side]
 
     def use_sides(self, sides: list[Side], now: float) -> None:

@@ -9,28 +9,32 @@ from lanternfish.crypto import Opener, Sealer
 from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
 from lanternfish.link import DATA, Kind, Link
-from lanternfish.onion.handshake import Progress, Proposal, Report, Verdict
+from lanternfish.onion.handshake import CreatedStatus, HopReport, HopVerdict, OriginatorHandshake
 from lanternfish.onion.lane_delay import DelayedLink
-from lanternfish.onion.layers import CARRY, KEEPALIVE, PING, PONG, core, layer_size
+from lanternfish.onion.layers import CARRY, CIRCUIT_KEEPALIVE_S, PING, PONG, encode_cell_plaintext, layer_size
 from lanternfish.onion.outbound import OutboundCircuit, destroy_copies
 
 # A CREATE and its answer cross six lossy links. Waiting out a round trip to learn of a loss would double
 # the build, so copies are sent before any could be missed. journal/circuit-building.md has the figures.
-SECOND_COPY_AFTER = 0.03
-REPEAT_EVERY = 0.4
-SPARING_REPEAT_EVERY = 0.8  # used instead, with no second copy, while relays are refusing circuits
-GUARD_TIMEOUT = 3.0  # without any cell from the guard, which answers every repeat if it is alive
-BUILD_TIMEOUT = 8.0  # hops give up on each other sooner, so only a faulty guard lets this run out
+CREATE_SECOND_COPY_DELAY_S = 0.03
+CREATE_RETRANSMIT_INTERVAL_S = 0.4
+LOW_RETRY_CREATE_INTERVAL_S = 0.8  # used instead, with no second copy, while relays are refusing circuits
+GUARD_TIMEOUT_S = 3.0  # without any cell from the guard, which answers every repeat if it is alive
+BUILD_TIMEOUT_S = 8.0  # hops give up on each other sooner, so only a faulty guard lets this run out
 
 # A ping fails one time in four on the worst links, so this many in a row fail once in 50,000.
-PINGS = 8
-MIN_PING_GAP = 0.4
-FIRST_PING_RTTS = 1.25  # Most pings are answered, so the first is not repeated for this many round trips.
+MAX_UNANSWERED_PINGS = 8
+MIN_PING_INTERVAL_S = 0.4
+FIRST_PING_TIMEOUT_RTTS = (
+    1.25  # Most pings are answered, so the first is not repeated for this many round trips.
+)
 
-VOUCHES_FOR = 0.6  # a good delay report from the first hop clears it of suspicion for this long
+GUARD_HEALTH_REPORT_VALID_S = (
+    0.6  # a good delay report from the first hop clears it of suspicion for this long
+)
 
 
-class Closed(Enum):
+class CloseReason(Enum):
     """Why a circuit ended. The values are for people."""
 
     BUSY = "a relay is too busy"
@@ -47,36 +51,36 @@ class Closed(Enum):
 
 
 _NEXT_HOP_FAILURES = {
-    Verdict.NEXT_BUSY: Closed.BUSY,
-    Verdict.NEXT_UNREACHABLE: Closed.UNREACHABLE,
-    Verdict.NEXT_NOT_LISTED: Closed.NOT_LISTED,
+    HopVerdict.NEXT_BUSY: CloseReason.BUSY,
+    HopVerdict.NEXT_UNREACHABLE: CloseReason.UNREACHABLE,
+    HopVerdict.NEXT_NOT_LISTED: CloseReason.NOT_LISTED,
 }
 
 
-class Owner(Protocol):
+class CircuitOwner(Protocol):
     def opened(self, circuit: "Circuit", now: float) -> None: ...
 
     def measured(self, circuit: "Circuit", rate: float, now: float) -> None: ...
 
-    def ended(self, circuit: "Circuit", why: Closed | None, now: float) -> None: ...
+    def ended(self, circuit: "Circuit", why: CloseReason | None, now: float) -> None: ...
 
 
 class Circuit:
     def __init__(
         self,
         host: Host,
-        owner: Owner,
+        owner: CircuitOwner,
         link: Link,
         path: Sequence[Relay],
         request: bytes,
         now: float,
         on_open: Callable[[bytes, float], object],
         on_cell: Callable[[int, bytes, float], object],
-        on_close: Callable[[Closed, float], object],
+        on_close: Callable[[CloseReason, float], object],
         *,
         padded: bool = False,
-        sparingly: bool = False,
-        lane: DelayedLink | None = None,
+        low_retry: bool = False,
+        delayed_link: DelayedLink | None = None,
     ) -> None:
         self.path = tuple(path)
         self.is_open = self.has_opened = False
@@ -92,28 +96,33 @@ class Circuit:
         self._owner = owner
         self._on_open = on_open
         self._on_confirmed: Callable[[bytes, float], object] | None = None  # while we wait for that PONG
-        self._proposal: Proposal | None = Proposal(path, request, host.random, padded)
+        self._handshake: OriginatorHandshake | None = OriginatorHandshake(path, request, host.random, padded)
         self._sealers: list[Sealer] = []  # innermost first
         self._openers: list[Opener] = []  # outermost first
         self._size = layer_size(len(path) - 1)
         self._started_at = self._heard_at = self._sent_at = now
-        self._quiet_allowed = KEEPALIVE
-        self._pings = 0  # since the last hop was heard
+        self._ping_after_s = CIRCUIT_KEEPALIVE_S
+        self._unanswered_pings = 0  # since the last hop was heard
         self._pinged_at = now
 
         self._link = link
-        self._lane_delay = lane.delay if lane else 0.0
+        self._secret_delay_s = delayed_link.delay if delayed_link else 0.0
         outbound = OutboundCircuit(
-            partial(lane.receive, self._receive) if lane else self._receive, self._lose_link
+            partial(delayed_link.receive, self._receive) if delayed_link else self._receive,
+            self._on_link_lost,
         )
-        self._id = outbound.attach(link, host.random, silent=lane is not None)
-        self._flow_queue = link.flow_queue(self._id, through=lane)
-        self._flow_queue.push(Kind.CREATE, self._proposal.create, now)
-        self._repeat_every = SPARING_REPEAT_EVERY if sparingly else REPEAT_EVERY
-        self._timer = host.timer(self._expire, now + (self._repeat_every if sparingly else SECOND_COPY_AFTER))
+        self._id = outbound.attach(link, host.random, silent=delayed_link is not None)
+        self._flow_queue = link.flow_queue(self._id, through=delayed_link)
+        self._flow_queue.push(Kind.CREATE, self._handshake.create, now)
+        self._retransmit_interval_s = (
+            LOW_RETRY_CREATE_INTERVAL_S if low_retry else CREATE_RETRANSMIT_INTERVAL_S
+        )
+        self._timer = host.timer(
+            self._on_timer, now + (self._retransmit_interval_s if low_retry else CREATE_SECOND_COPY_DELAY_S)
+        )
 
     @property
-    def blamed(self) -> Relay | None:
+    def failed_relay(self) -> Relay | None:
         return None if self.failed_at is None else self.path[self.failed_at]
 
     @property
@@ -125,9 +134,9 @@ class Circuit:
     def weight(self, weight: float) -> None:
         self._flow_queue.weight = weight
 
-    def suspects(self, now: float) -> tuple[Relay, ...]:
+    def suspect_hops(self, now: float) -> tuple[Relay, ...]:
         """The hops that may be at fault. The first is left out if our own link to it is doing well."""
-        return self.path[1:] if now < self._link.healthy_at + VOUCHES_FOR else self.path
+        return self.path[1:] if now < self._link.healthy_at + GUARD_HEALTH_REPORT_VALID_S else self.path
 
     def send(self, command: int, payload: bytes, now: float) -> None:
         """Sends one cell, unreliably. It does nothing unless the circuit is open."""
@@ -150,9 +159,9 @@ class Circuit:
         self._on_confirmed = on_confirmed
         self._ping(now)
 
-    def watch(self, interval: float, now: float) -> None:
+    def set_ping_interval(self, interval: float, now: float) -> None:
         """Pings the last hop after this much silence, and closes the circuit if it stays silent."""
-        self._quiet_allowed = interval
+        self._ping_after_s = interval
         if self.is_open:
             self._timer.set_by(max(now, self._heard_at + interval))
 
@@ -163,54 +172,56 @@ class Circuit:
     def close(self, now: float) -> None:
         self._end(None, now)
 
-    def abort(self, why: Closed, now: float) -> None:
+    def abort(self, why: CloseReason, now: float) -> None:
         """Closes the circuit and, unlike `close`, calls `on_close`."""
         self._end(why, now)
 
-    def _expire(self, now: float) -> None:
-        if self._proposal is None:
+    def _on_timer(self, now: float) -> None:
+        if self._handshake is None:
             self._check_alive(now)
-        elif now - max(self._started_at, self._link.heard_at) > GUARD_TIMEOUT:
-            self._lose_link(now)
-        elif now - self._started_at > BUILD_TIMEOUT:
-            self._end(Closed.TIMED_OUT, now)
+        elif now - max(self._started_at, self._link.heard_at) > GUARD_TIMEOUT_S:
+            self._on_link_lost(now)
+        elif now - self._started_at > BUILD_TIMEOUT_S:
+            self._end(CloseReason.TIMED_OUT, now)
         else:
             # Until the link opens, or the last copy has left, more would only pile up behind it.
-            if not self._flow_queue.waiting and (self._link.is_open or now - self._started_at < REPEAT_EVERY):
-                self._flow_queue.push(Kind.CREATE, self._proposal.create, now)
-            self._timer.set(now + self._repeat_every)
+            if not self._flow_queue.waiting and (
+                self._link.is_open or now - self._started_at < CREATE_RETRANSMIT_INTERVAL_S
+            ):
+                self._flow_queue.push(Kind.CREATE, self._handshake.create, now)
+            self._timer.set(now + self._retransmit_interval_s)
 
     def _receive(self, kind: Kind, body: bytes, now: float) -> None:
         if kind is DATA and self.is_open:
             self._unwrap(body, now)
         elif kind is Kind.DESTROY:
-            self._end(Closed.DESTROYED, now)
-        elif kind is Kind.CREATED and self._proposal is not None:
-            if body[0] == Progress.ANSWERED:
-                self._finish(self._proposal.read(body[1:]), now)
-            elif body[0] == Progress.BUSY:
-                self._fail(Closed.BUSY, 0, now)
+            self._end(CloseReason.DESTROYED, now)
+        elif kind is Kind.CREATED and self._handshake is not None:
+            if body[0] == CreatedStatus.ANSWERED:
+                self._on_created(self._handshake.read(body[1:]), now)
+            elif body[0] == CreatedStatus.BUSY:
+                self._fail(CloseReason.BUSY, 0, now)
 
-    def _finish(self, reports: list[Report], now: float) -> None:
-        verdict = reports[-1].verdict if reports else Verdict.ACCEPTED
-        if verdict is Verdict.REFUSED:
-            self._end(Closed.REFUSED, now)
+    def _on_created(self, reports: list[HopReport], now: float) -> None:
+        verdict = reports[-1].verdict if reports else HopVerdict.ACCEPTED
+        if verdict is HopVerdict.REFUSED:
+            self._end(CloseReason.REFUSED, now)
         elif len(reports) < len(self.path):
-            self._fail(_NEXT_HOP_FAILURES.get(verdict, Closed.GARBLED), len(reports), now)
+            self._fail(_NEXT_HOP_FAILURES.get(verdict, CloseReason.GARBLED), len(reports), now)
         else:
             self._open(reports, now)
 
-    def _open(self, reports: list[Report], now: float) -> None:
-        self._proposal = None
+    def _open(self, reports: list[HopReport], now: float) -> None:
+        self._handshake = None
         self._sealers = [Sealer(report.keys.send) for report in reversed(reports)]
         self._openers = [Opener(report.keys.receive) for report in reports]
         # The build's own time includes link handshakes and repeats, so it is only a cap on the hops' reports.
-        reported = self._link.rtt + self._lane_delay + sum(report.rtt for report in reports)
+        reported = self._link.rtt + self._secret_delay_s + sum(report.rtt for report in reports)
         self.rtt = min(reported, now - self._started_at)
         self.is_open = self.has_opened = True
         self._heard_at = self._sent_at = now
         self._flow_queue.source = self._pull
-        self._timer.set(now + min(self._quiet_allowed, KEEPALIVE))
+        self._timer.set(now + min(self._ping_after_s, CIRCUIT_KEEPALIVE_S))
         self._owner.opened(self, now)
         on_open, self._on_open = self._on_open, ignore
         on_open(reports[-1].inner, now)
@@ -223,7 +234,7 @@ class Circuit:
 
     def _wrap(self, command: int, payload: bytes, now: float) -> bytes:
         self._sent_at = now
-        body = core(command, payload)
+        body = encode_cell_plaintext(command, payload)
         for sealer in self._sealers:
             body = sealer.seal(body)
         return body
@@ -237,60 +248,64 @@ class Circuit:
                 # own hops forged this. Closing at once stops it from using a pattern of forgeries as a
                 # signal.
                 self._host.drops["layer forged or replayed"] += 1
-                self._end(Closed.FORGED, now)
+                self._end(CloseReason.FORGED, now)
                 return
             body = inner
         self._heard_at = now
         if self._on_confirmed is None:
-            self._pings = 0
+            self._unanswered_pings = 0
         if body[0] != PONG:
             self.on_cell(body[0], body[1:], now)
         elif self._on_confirmed is not None:
             on_confirmed, self._on_confirmed = self._on_confirmed, None
-            self._pings = 0
+            self._unanswered_pings = 0
             on_confirmed(body[1:], now)
 
     def _check_alive(self, now: float) -> None:
-        due = min(self._heard_at + self._quiet_allowed, self._sent_at + KEEPALIVE)
-        if self._pings:
-            due = self._pinged_at + self._ping_gap() + (self.rtt if self._pings == PINGS else 0)
+        due = min(self._heard_at + self._ping_after_s, self._sent_at + CIRCUIT_KEEPALIVE_S)
+        if self._unanswered_pings:
+            due = (
+                self._pinged_at
+                + self._ping_interval_s()
+                + (self.rtt if self._unanswered_pings == MAX_UNANSWERED_PINGS else 0)
+            )
         if now < due:
             self._timer.set(due)
-        elif self._pings == PINGS:
-            self._end(Closed.SILENT, now)
+        elif self._unanswered_pings == MAX_UNANSWERED_PINGS:
+            self._end(CloseReason.SILENT, now)
         else:
             self._ping(now)
 
     def _ping(self, now: float) -> None:
-        self._pings += 1
+        self._unanswered_pings += 1
         self._pinged_at = now
-        self._timer.set(now + self._ping_gap())
+        self._timer.set(now + self._ping_interval_s())
         self.send(PING, b"", now)
 
-    def _ping_gap(self) -> float:
-        if self._on_confirmed is not None or self._pings == 1:
-            return max(MIN_PING_GAP, FIRST_PING_RTTS * self.rtt)
-        return max(MIN_PING_GAP, self.rtt / 2, self._quiet_allowed / (2 * PINGS))
+    def _ping_interval_s(self) -> float:
+        if self._on_confirmed is not None or self._unanswered_pings == 1:
+            return max(MIN_PING_INTERVAL_S, FIRST_PING_TIMEOUT_RTTS * self.rtt)
+        return max(MIN_PING_INTERVAL_S, self.rtt / 2, self._ping_after_s / (2 * MAX_UNANSWERED_PINGS))
 
-    def _lose_link(self, now: float) -> None:
-        self._fail(Closed.GUARD_LOST, 0, now)
+    def _on_link_lost(self, now: float) -> None:
+        self._fail(CloseReason.GUARD_LOST, 0, now)
 
-    def _fail(self, why: Closed, position: int, now: float) -> None:
+    def _fail(self, why: CloseReason, position: int, now: float) -> None:
         self.failed_at = position
         self._end(why, now)
 
-    def _end(self, why: Closed | None, now: float) -> None:
+    def _end(self, why: CloseReason | None, now: float) -> None:
         if self.closed:
             return
         self.closed, self.is_open = True, False
         self._timer.cancel()
         self._link.circuits.pop(self._id, None)
-        if why is not Closed.DESTROYED:
+        if why is not CloseReason.DESTROYED:
             for _ in range(destroy_copies(self._id)):
                 self._flow_queue.push(Kind.DESTROY, b"", now)
         self._flow_queue.close()
         on_close = self.on_close
-        self._proposal = self._on_confirmed = self.source = self._flow_queue.source = None
+        self._handshake = self._on_confirmed = self.source = self._flow_queue.source = None
         self._on_open = self.on_cell = self.on_close = ignore
         self._owner.ended(self, why, now)
         if why is not None:

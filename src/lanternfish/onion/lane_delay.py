@@ -19,7 +19,7 @@ MAX_DELAYED_CELLS = 8192
 T = TypeVar("T")
 
 
-class _Line(Generic[T]):
+class _FixedDelayQueue(Generic[T]):
     """Holds cells for a fixed time, and delivers them in order."""
 
     def __init__(self, host: Host, delay: float) -> None:
@@ -51,8 +51,8 @@ class DelayedLink:
     def __init__(self, host: Host, link: Link, delay: float) -> None:
         self.link = link
         self.delay = delay  # of a round trip
-        self._outward: _Line[int] = _Line(host, delay / 2)
-        self._inward: _Line[Kind] = _Line(host, delay / 2)
+        self._outward: _FixedDelayQueue[int] = _FixedDelayQueue(host, delay / 2)
+        self._inward: _FixedDelayQueue[Kind] = _FixedDelayQueue(host, delay / 2)
 
     @property
     def is_open(self) -> bool:

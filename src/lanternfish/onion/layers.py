@@ -8,7 +8,7 @@ PING = 1
 PONG = 2
 
 # An originator sends something at least this often, so relays can forget circuits that have been abandoned.
-KEEPALIVE = 30.0
+CIRCUIT_KEEPALIVE_S = 30.0
 
 
 def layer_size(depth: int) -> int:
@@ -16,7 +16,7 @@ def layer_size(depth: int) -> int:
     return 1 + sizes.PAYLOAD + (depth + 1) * sizes.LAYER
 
 
-def core(command: int, payload: bytes) -> bytes:
+def encode_cell_plaintext(command: int, payload: bytes) -> bytes:
     """What the innermost layer seals."""
     if len(payload) > sizes.PAYLOAD:
         raise ValueError("the payload does not fit in a cell")

@@ -15,35 +15,35 @@ from dataclasses import dataclass
 from lanternfish.host import trim
 
 # Circuits a second while nothing fails, which is what three guards allow. Each strike halves it.
-FULL_RATE = 120.0
-BURST_TIME = 1.0
+MAX_CIRCUITS_PER_S = 120.0
+BUDGET_BURST_S = 1.0
 
 # A refusal is two strikes. An open circuit takes back half of one, so the budget shrinks once a fifth fail.
 STRIKES_PER_REFUSAL = 2.0
-STRIKES_PER_SILENT_HOP = 0.5  # a later hop that does not answer is more often dead than busy
-MAX_REFUSALS = 10.0  # a circuit in eight seconds
-FORGIVEN_BY_SUCCESS = 0.5
-FORGIVEN_PER_SECOND = 1 / 6  # so the budget is whole again within a minute
+STRIKES_PER_LATER_HOP_TIMEOUT = 0.5  # a later hop that does not answer is more often dead than busy
+MAX_STRIKES = 10.0  # a circuit in eight seconds
+STRIKES_REMOVED_PER_SUCCESS = 0.5
+STRIKE_DECAY_PER_S = 1 / 6  # so the budget is whole again within a minute
 
 # Silence is a strike too. As with TCP's retransmission timer, the first answer takes them all back, because
 # it may have been our own line that was down.
-MAX_SILENCES = 5
+MAX_FIRST_HOP_TIMEOUT_STRIKES = 5
 
-STRAINED_ABOVE = 1.5  # strikes
-MAX_FIRST_HOPS = 16  # a public seeder has many, and the least recently used is forgotten
+BACKOFF_THRESHOLD_STRIKES = 1.5  # strikes
+MAX_TRACKED_FIRST_HOPS = 16  # a public seeder has many, and the least recently used is forgotten
 
 
 @dataclass(slots=True)
 class _Strikes:
     refusals: float = 0.0
     refused_at: float = 0.0
-    silences: int = 0
+    timeouts: int = 0
 
     def recent_refusals(self, now: float) -> float:
-        return max(0.0, self.refusals - (now - self.refused_at) * FORGIVEN_PER_SECOND)
+        return max(0.0, self.refusals - (now - self.refused_at) * STRIKE_DECAY_PER_S)
 
     def add_refusals(self, count: float, now: float) -> None:
-        self.refusals = min(max(0.0, self.recent_refusals(now) + count), MAX_REFUSALS)
+        self.refusals = min(max(0.0, self.recent_refusals(now) + count), MAX_STRIKES)
         self.refused_at = now
 
 
@@ -51,13 +51,13 @@ class RetryBudget:
     def __init__(self) -> None:
         self._strikes: dict[bytes, _Strikes] = {}  # by the first hop's id
         self._best = _Strikes()
-        self._balance = FULL_RATE * BURST_TIME
+        self._balance = MAX_CIRCUITS_PER_S * BUDGET_BURST_S
         self._balanced_at = -math.inf
 
     def wait(self, now: float) -> float:
         """Seconds until something new may be begun."""
-        rate = FULL_RATE / 2 ** self._strikes_against(self._best, now)
-        self._balance = min(rate * BURST_TIME, self._balance + (now - self._balanced_at) * rate)
+        rate = MAX_CIRCUITS_PER_S / 2 ** self._strikes_against(self._best, now)
+        self._balance = min(rate * BUDGET_BURST_S, self._balance + (now - self._balanced_at) * rate)
         self._balanced_at = now
         return max(0.0, -self._balance / rate)
 
@@ -65,26 +65,26 @@ class RetryBudget:
         self.wait(now)
         self._balance -= 1
 
-    def strained(self, now: float) -> bool:
+    def is_backing_off(self, now: float) -> bool:
         """Relays are turning us away, so nothing should be sent twice merely to save time."""
-        return self._best.recent_refusals(now) > STRAINED_ABOVE
+        return self._best.recent_refusals(now) > BACKOFF_THRESHOLD_STRIKES
 
     def opened(self, first_hop: bytes, now: float) -> None:
-        self._record(first_hop).add_refusals(-FORGIVEN_BY_SUCCESS, now)
+        self._strikes_for(first_hop).add_refusals(-STRIKES_REMOVED_PER_SUCCESS, now)
         for strikes in self._strikes.values():
-            strikes.silences = 0
+            strikes.timeouts = 0
 
     def refused(self, first_hop: bytes, now: float) -> None:
-        self._record(first_hop).add_refusals(STRIKES_PER_REFUSAL, now)
+        self._strikes_for(first_hop).add_refusals(STRIKES_PER_REFUSAL, now)
 
-    def fell_silent(self, first_hop: bytes, now: float) -> None:
-        self._record(first_hop).add_refusals(STRIKES_PER_SILENT_HOP, now)
+    def later_hop_timed_out(self, first_hop: bytes, now: float) -> None:
+        self._strikes_for(first_hop).add_refusals(STRIKES_PER_LATER_HOP_TIMEOUT, now)
 
-    def unanswered(self, first_hop: bytes) -> None:
-        strikes = self._record(first_hop)
-        strikes.silences = min(strikes.silences + 1, MAX_SILENCES)
+    def first_hop_timed_out(self, first_hop: bytes) -> None:
+        strikes = self._strikes_for(first_hop)
+        strikes.timeouts = min(strikes.timeouts + 1, MAX_FIRST_HOP_TIMEOUT_STRIKES)
 
-    def follow(self, first_hops: Iterable[bytes], now: float) -> None:
+    def select_best_first_hop(self, first_hops: Iterable[bytes], now: float) -> None:
         """Sets the pace by the best of the first hops that are open to us."""
         self.wait(now)
         self._best = min(
@@ -98,11 +98,11 @@ class RetryBudget:
         """Those used lately."""
         return list(self._strikes)
 
-    def _record(self, first_hop: bytes) -> _Strikes:
+    def _strikes_for(self, first_hop: bytes) -> _Strikes:
         strikes = self._strikes[first_hop] = self._strikes.pop(first_hop, _Strikes())
-        trim(self._strikes, MAX_FIRST_HOPS)
+        trim(self._strikes, MAX_TRACKED_FIRST_HOPS)
         return strikes
 
     @staticmethod
     def _strikes_against(strikes: _Strikes, now: float) -> float:
-        return min(strikes.recent_refusals(now) + strikes.silences, MAX_REFUSALS)
+        return min(strikes.recent_refusals(now) + strikes.timeouts, MAX_STRIKES)

@@ -10,7 +10,7 @@ from functools import partial
 from lanternfish.directory import Relay
 from lanternfish.directory.client import PathSelector
 from lanternfish.host import Host
-from lanternfish.onion.circuit import Circuit, Closed
+from lanternfish.onion.circuit import Circuit, CloseReason
 
 
 class SeedGuards:
@@ -23,25 +23,25 @@ class SeedGuards:
     def __contains__(self, relay: Relay) -> bool:
         return relay.id in self._relays
 
-    def follow(self, paths: PathSelector, busy: Mapping[bytes, int]) -> None:
+    def track(self, paths: PathSelector, circuits_per_relay: Mapping[bytes, int]) -> None:
         self._paths = paths
-        paths.on_guards = partial(self._update, busy)
+        paths.on_guards = partial(self._update, circuits_per_relay)
 
     def current(self, now: float) -> list[Relay]:
         if self._paths is not None:
             self._paths.guards(now)
         return list(self._relays.values())
 
-    def watch(self, circuit: Circuit) -> None:
+    def close_if_last_hop_becomes_guard(self, circuit: Circuit) -> None:
         """Closes this circuit, which leads to a public seeder, if its last hop later becomes our guard."""
         self._watched = [other for other in self._watched if not other.closed] + [circuit]
 
-    def _update(self, busy: Mapping[bytes, int], in_use: list[Relay], now: float) -> None:
+    def _update(self, circuits_per_relay: Mapping[bytes, int], in_use: list[Relay], now: float) -> None:
         new = {relay.id: relay for relay in in_use if relay not in self}
         # A guard that is no longer in use still counts while it carries any of our circuits.
         self._relays = {
-            id: relay for id, relay in self._relays.items() if relay in in_use or id in busy
+            id: relay for id, relay in self._relays.items() if relay in in_use or id in circuits_per_relay
         } | new
         for circuit in self._watched if new else ():
             if circuit.path[-1].id in new:
-                self._host.timer(partial(circuit.abort, Closed.OWN_GUARD), now)
+                self._host.timer(partial(circuit.abort, CloseReason.OWN_GUARD), now)

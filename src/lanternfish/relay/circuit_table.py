@@ -11,9 +11,9 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.link import Kind, Link, Links
 from lanternfish.onion import Service
-from lanternfish.onion.handshake import DEEPEST, Progress, Proposed, Verdict
-from lanternfish.onion.outbound import SILENT
-from lanternfish.onion.unknown_circuits import UnknownCircuits
+from lanternfish.onion.handshake import GUARD_DEPTH, CreatedStatus, HopHandshake, HopVerdict
+from lanternfish.onion.outbound import SILENT_CIRCUIT_ID_FLAG
+from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
 from lanternfish.relay.admission import Admission, Refusal
 from lanternfish.relay.closed_hops import ClosedHops
 from lanternfish.relay.forwarding import ForwardingHop
@@ -53,10 +53,10 @@ class CircuitTable:
         self._replays = ReplayCache()
         self._next_hops = NextHops(links)
         self._delay_line = DelayLine(host)
-        self._unknown_circuits = UnknownCircuits(links)
+        self._unknown_circuits = UnknownCircuitResponder(links)
         # BUSY answers have their own rate limit, because they make users reduce their load and must not be
         # crowded out.
-        self._refusals = UnknownCircuits(links)
+        self._refusals = UnknownCircuitResponder(links)
         self._admitted = 0
         self._refused: Counter[str] = Counter()
         self._sweeper = host.timer(self._sweep)
@@ -112,17 +112,17 @@ class CircuitTable:
             self.host.drops["no such circuit"] += 1
             if kind is Kind.DESTROY or not self.answers_unknown_circuits(link):
                 return
-            if circuit_id & SILENT:
+            if circuit_id & SILENT_CIRCUIT_ID_FLAG:
                 self.closed_hops.repeat_destroy(link, circuit_id, now)
             else:
-                self._unknown_circuits.disown(link, kind, circuit_id, body, now)
+                self._unknown_circuits.answer_with_destroy(link, kind, circuit_id, body, now)
 
     def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
         self._sweeper.set_by(now + SWEEP_INTERVAL_S)
         source = self._admission.consider(link, now)
         if isinstance(source, Refusal):
             self._refused[source.value] += 1
-            self._refusals.answer(link, circuit_id, Kind.CREATED, Progress.BUSY.to_bytes(), now)
+            self._refusals.answer(link, circuit_id, Kind.CREATED, CreatedStatus.BUSY.to_bytes(), now)
             return
         proposed = self._open(create)
         if proposed is None:
@@ -138,14 +138,16 @@ class CircuitTable:
                 else ForwardingHop(self, link, circuit_id, proposed, now)
             )
             self._admission.add(transit, source, now)
-            self._extend(transit, proposed.next_id, link.address if proposed.depth == DEEPEST else None, now)
+            self._extend(
+                transit, proposed.next_id, link.address if proposed.depth == GUARD_DEPTH else None, now
+            )
         else:
             last = LastHop(self, link, circuit_id, proposed, now)
             self._admission.add(last, source, now)
             service = self._services.get(proposed.inner[0]) if proposed.inner else None
             last.serve(service, proposed.inner[1:], now)
 
-    def _open(self, create: bytes) -> Proposed | None:
+    def _open(self, create: bytes) -> HopHandshake | None:
         """Decrypts a CREATE cell by trying each of the relay's onion keys.
 
         A CREATE does not say which key it uses, because that would show the previous hop how old the user's
@@ -153,7 +155,7 @@ class CircuitTable:
         """
         for key in self._onion_keys:
             with suppress(Malformed):
-                return Proposed(key, create)
+                return HopHandshake(key, create)
         return None
 
     def _extend(self, transit: ForwardingHop, relay_id: bytes, user: Address | None, now: float) -> None:
@@ -165,7 +167,7 @@ class CircuitTable:
         listed = self._directory_client.current
         relay = listed.find(relay_id) if listed is not None else None
         if relay is None:
-            transit.give_up(Verdict.NEXT_NOT_LISTED, now)
+            transit.give_up(HopVerdict.NEXT_NOT_LISTED, now)
         elif not relay.outbound_only:
             transit.extend(*self._next_hops.reach(relay, user, now), now)
         elif user and (link := self.links.standing.get(relay.key)):
@@ -173,7 +175,7 @@ class CircuitTable:
             # about other users.
             transit.extend(link, Handshake(now, link.rtt), now)
         else:
-            transit.give_up(Verdict.NEXT_UNREACHABLE, now)
+            transit.give_up(HopVerdict.NEXT_UNREACHABLE, now)
 
     def _sweep(self, now: float) -> None:
         for hop in list(self._admission.hops):

@@ -1,7 +1,7 @@
 """Extends a circuit from a guard or middle relay to the next relay, and then forwards its cells."""
 
 from lanternfish.link import DATA, FlowQueue, Kind, Link
-from lanternfish.onion.handshake import DEEPEST, Progress, Proposed, Verdict
+from lanternfish.onion.handshake import GUARD_DEPTH, CreatedStatus, HopHandshake, HopVerdict
 from lanternfish.onion.outbound import OutboundCircuit, destroy_copies
 from lanternfish.relay.hop import Hop, HopTable
 from lanternfish.relay.next_hops import Handshake
@@ -29,7 +29,9 @@ class ForwardingHop(Hop):
     _next_id: int
     _next_link: Link
 
-    def __init__(self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
+    def __init__(
+        self, table: HopTable, link: Link, circuit_id: int, proposed: HopHandshake, now: float
+    ) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
         self._next_flow_queue: FlowQueue | None = None
         self._copies = 0
@@ -39,7 +41,7 @@ class ForwardingHop(Hop):
 
     def extend(self, next_link: Link, handshake: Handshake, now: float) -> None:
         self._next_link, self._handshake = next_link, handshake
-        is_guard = self._proposed is not None and self._proposed.depth == DEEPEST
+        is_guard = self._proposed is not None and self._proposed.depth == GUARD_DEPTH
         outbound = OutboundCircuit(self._backward, self._lose_next)
         self._next_id = outbound.attach(next_link, self._table.host.random, silent=is_guard)
         self._next_flow_queue = next_link.flow_queue(self._next_id)
@@ -63,7 +65,7 @@ class ForwardingHop(Hop):
         alive = self._extending and self._next_link.is_open and self._next_link.heard_at > self.heard_at
         timeout = LIVE_HOP_TIMEOUT_S[self._proposed.depth] if alive else SILENT_HOP_TIMEOUT_S
         if waited > timeout and self._copies >= COPIES_BEFORE_GIVING_UP:
-            self.give_up(Verdict.NEXT_UNREACHABLE, now)
+            self.give_up(HopVerdict.NEXT_UNREACHABLE, now)
             return
         self._copies += 1
         # While the link is still opening, only two copies of the CREATE are queued, because more would be
@@ -71,7 +73,7 @@ class ForwardingHop(Hop):
         if self._extending and (self._next_link.is_open or self._copies <= 2):
             self._next_flow_queue.push(Kind.CREATE, self._proposed.inner, now)
         if waited > WAITING_NOTICE_AFTER_S:
-            self._flow_queue.push(Kind.CREATED, Progress.WAITING.to_bytes(), now)
+            self._flow_queue.push(Kind.CREATED, CreatedStatus.WAITING.to_bytes(), now)
 
     def _forward(self, inner: bytes, now: float) -> None:
         assert self._next_flow_queue is not None
@@ -88,14 +90,14 @@ class ForwardingHop(Hop):
             self._lose_next(now)
 
     def _hear_progress(self, body: bytes, now: float) -> None:
-        if body[0] == Progress.ANSWERED:
+        if body[0] == CreatedStatus.ANSWERED:
             if self._proposed is not None:
-                self._conclude(Verdict.ACCEPTED, self._rtt(), body[1:], now)
+                self._conclude(HopVerdict.ACCEPTED, self._rtt(), body[1:], now)
             else:
                 # The next relay retransmitted its CREATED, so this relay retransmits its own.
                 self._repeat(now)
-        elif body[0] == Progress.BUSY and self._proposed is not None:
-            self.give_up(Verdict.NEXT_BUSY, now)
+        elif body[0] == CreatedStatus.BUSY and self._proposed is not None:
+            self.give_up(HopVerdict.NEXT_BUSY, now)
 
     def _rtt(self) -> float:
         """Returns the round-trip time of the link handshake made for this circuit's user.
@@ -106,11 +108,11 @@ class ForwardingHop(Hop):
 
     def _lose_next(self, now: float) -> None:
         if self._proposed is not None:
-            self.give_up(Verdict.NEXT_UNREACHABLE, now)
+            self.give_up(HopVerdict.NEXT_UNREACHABLE, now)
         else:
             self.destroy(now)
 
-    def give_up(self, verdict: Verdict, now: float) -> None:
+    def give_up(self, verdict: HopVerdict, now: float) -> None:
         self._release(now)
         self._conclude(verdict, 0, b"", now)
 

@@ -10,14 +10,14 @@ from lanternfish.crypto import Opener, Sealer
 from lanternfish.crypto.sealing import CELLS_PER_KEY
 from lanternfish.host import Host
 from lanternfish.link import DATA, Kind, Link, Links
-from lanternfish.onion.handshake import Proposed, Verdict
-from lanternfish.onion.layers import KEEPALIVE, layer_size
-from lanternfish.onion.outbound import SILENT, SILENT_DESTROYS
+from lanternfish.onion.handshake import HopHandshake, HopVerdict
+from lanternfish.onion.layers import CIRCUIT_KEEPALIVE_S, layer_size
+from lanternfish.onion.outbound import SILENT_CIRCUIT_DESTROY_COPIES, SILENT_CIRCUIT_ID_FLAG
 from lanternfish.relay.closed_hops import ClosedHops
 
 # A relay keeps its CREATED answer for this long, which is longer than any originator retransmits its CREATE.
 CREATED_RETENTION_S = 12.0
-CIRCUIT_IDLE_TIMEOUT_S = 3 * KEEPALIVE
+CIRCUIT_IDLE_TIMEOUT_S = 3 * CIRCUIT_KEEPALIVE_S
 
 
 class HopTable(Protocol):
@@ -55,7 +55,9 @@ class Hop:
         "heard_at",
     )
 
-    def __init__(self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
+    def __init__(
+        self, table: HopTable, link: Link, circuit_id: int, proposed: HopHandshake, now: float
+    ) -> None:
         # The time of the last cell from the originator. Cells in the other direction do not keep a circuit
         # alive.
         self.heard_at = now
@@ -67,7 +69,7 @@ class Hop:
         self._repeated = False
         self._size = layer_size(proposed.depth)
         # The decrypted CREATE request, kept until this relay has answered it.
-        self._proposed: Proposed | None = proposed
+        self._proposed: HopHandshake | None = proposed
         # This relay's CREATED answer, kept while it may need to be retransmitted.
         self._answer: bytes | None = None
         # The ciphers for this relay's onion layer, which exist only while the circuit is open.
@@ -113,15 +115,17 @@ class Hop:
         self._proposed = self._answer = self._opener = self._sealer = None
         self._link.circuits.pop(self._circuit_id, None)
         if tell_previous:
-            if self._circuit_id & SILENT:
+            if self._circuit_id & SILENT_CIRCUIT_ID_FLAG:
                 self._table.closed_hops.add(self._link, self._circuit_id)
-            for _ in range(1 if self._table.answers_unknown_circuits(self._link) else SILENT_DESTROYS):
+            for _ in range(
+                1 if self._table.answers_unknown_circuits(self._link) else SILENT_CIRCUIT_DESTROY_COPIES
+            ):
                 self._flow_queue.push(Kind.DESTROY, b"", now)
         self._flow_queue.close()
         self._table.forget(self)
         self._release(now)
 
-    def _conclude(self, verdict: Verdict, rtt: float, inner: bytes, now: float) -> None:
+    def _conclude(self, verdict: HopVerdict, rtt: float, inner: bytes, now: float) -> None:
         """Answers the CREATE with a CREATED cell.
 
         After a refusal, the hop remains without keys, only so that it can retransmit that answer.
@@ -129,7 +133,7 @@ class Hop:
         assert self._proposed is not None
         keys, self._answer = self._proposed.answer(verdict, rtt, inner, self._table.host.random)
         self._proposed = None
-        if verdict is Verdict.ACCEPTED:
+        if verdict is HopVerdict.ACCEPTED:
             self._opener, self._sealer = Opener(keys.receive), Sealer(keys.send)
         self._flow_queue.push(Kind.CREATED, self._answer, now)
 

@@ -5,8 +5,8 @@ from collections.abc import Callable
 from lanternfish.host import ignore
 from lanternfish.link import DATA, Link
 from lanternfish.onion import CircuitEnd, Service
-from lanternfish.onion.handshake import Proposed, Verdict
-from lanternfish.onion.layers import PING, PONG, core
+from lanternfish.onion.handshake import HopHandshake, HopVerdict
+from lanternfish.onion.layers import PING, PONG, encode_cell_plaintext
 from lanternfish.relay.hop import Hop, HopTable
 
 
@@ -19,7 +19,9 @@ class LastHop(Hop):
 
     __slots__ = ("_pong", "end", "partner")
 
-    def __init__(self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float) -> None:
+    def __init__(
+        self, table: HopTable, link: Link, circuit_id: int, proposed: HopHandshake, now: float
+    ) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
         # The service's handle on this circuit, or None once the service has closed it.
         self.end: ServiceEnd | None = None
@@ -33,7 +35,7 @@ class LastHop(Hop):
         reply = service(self.end, request, now) if service else None
         if self.closed:
             return
-        self._conclude(Verdict.REFUSED if reply is None else Verdict.ACCEPTED, 0, reply or b"", now)
+        self._conclude(HopVerdict.REFUSED if reply is None else HopVerdict.ACCEPTED, 0, reply or b"", now)
         if reply is None or self.end is None:
             self.end = self._opener = self._sealer = None
 
@@ -54,7 +56,7 @@ class LastHop(Hop):
             action, self.end.on_confirmed = self.end.on_confirmed, None
             self._pong = action(now)
         if inner[0] == PING:
-            self.send_back(core(PONG, self._pong), now)
+            self.send_back(encode_cell_plaintext(PONG, self._pong), now)
         elif self.partner is not None:
             self.partner.send_back(inner, now)
         elif self.end is not None:
@@ -84,7 +86,7 @@ class ServiceEnd:
         self.on_confirmed: Callable[[float], bytes] | None = None
 
     def send(self, command: int, payload: bytes, now: float) -> None:
-        self._hop.send_back(core(command, payload), now)
+        self._hop.send_back(encode_cell_plaintext(command, payload), now)
 
     def splice(self, other: CircuitEnd) -> None:
         assert isinstance(other, ServiceEnd)

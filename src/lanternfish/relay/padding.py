@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from lanternfish.host import Host, budget
 from lanternfish.link import Kind, Link
-from lanternfish.onion.handshake import Proposed
+from lanternfish.onion.handshake import HopHandshake
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import HopTable
 
@@ -58,7 +58,13 @@ class PaddedForwardingHop(ForwardingHop):
     __slots__ = ("_delay", "_line")
 
     def __init__(
-        self, table: HopTable, link: Link, circuit_id: int, proposed: Proposed, now: float, line: DelayLine
+        self,
+        table: HopTable,
+        link: Link,
+        circuit_id: int,
+        proposed: HopHandshake,
+        now: float,
+        line: DelayLine,
     ) -> None:
         super().__init__(table, link, circuit_id, proposed, now)
         self._line = line

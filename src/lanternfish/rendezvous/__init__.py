@@ -9,6 +9,6 @@ The modules here are the formats that all three share.
 
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import DESCRIPTOR_SIZE, SeederDescriptor
-from lanternfish.rendezvous.introduction import MAX_GREETING, MAX_HELLO
+from lanternfish.rendezvous.introduction import MAX_GREETING_BYTES, MAX_HELLO_BYTES
 
-__all__ = ["DESCRIPTOR_SIZE", "MAX_GREETING", "MAX_HELLO", "Connection", "SeederDescriptor"]
+__all__ = ["DESCRIPTOR_SIZE", "MAX_GREETING_BYTES", "MAX_HELLO_BYTES", "Connection", "SeederDescriptor"]

@@ -11,19 +11,19 @@ from lanternfish.directory.versions import PROTOCOLS, Protocols
 from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed, Reader, parity
 
-INTRO_CIRCUITS = 3
+INTRO_CIRCUITS_PER_DESCRIPTOR = 3
 INTRO_CIRCUIT_ID_SIZE = 12
 VERSION_SIZE = 6
 # These bytes are signed but not read. Ring relays store descriptors of one size only, so room for later
 # versions is reserved now.
 RESERVED_SIZE = 4
-_INTRO_CIRCUITS_SIZE = INTRO_CIRCUITS * (ID_SIZE + INTRO_CIRCUIT_ID_SIZE)
+_INTRO_CIRCUITS_SIZE = INTRO_CIRCUITS_PER_DESCRIPTOR * (ID_SIZE + INTRO_CIRCUIT_ID_SIZE)
 DESCRIPTOR_SIZE = (
     2 * KEY_SIZE + VERSION_SIZE + 1 + _INTRO_CIRCUITS_SIZE + len(PROTOCOLS) + RESERVED_SIZE + SIGNATURE_SIZE
 )
 
 _PUBLIC, _COMPLETE, _PARITY, _BUNDLES = 1, 2, 4, 8
-_CONTEXT = b"lanternfish peer"
+_SIGNATURE_CONTEXT = b"lanternfish peer"
 _NO_RELAY = bytes(ID_SIZE)
 
 
@@ -77,11 +77,11 @@ class SeederDescriptor:
         version, flags = reader.uint(VERSION_SIZE), reader.uint(1)
         places = [
             IntroCircuitAddress(reader.take(ID_SIZE), reader.take(INTRO_CIRCUIT_ID_SIZE))
-            for _ in range(INTRO_CIRCUITS)
+            for _ in range(INTRO_CIRCUITS_PER_DESCRIPTOR)
         ]
         protocols, _ = Protocols.read(reader), reader.take(RESERVED_SIZE)
         signature = reader.take(SIGNATURE_SIZE)
-        signed = _CONTEXT + encoded[: DESCRIPTOR_SIZE - SIGNATURE_SIZE]
+        signed = _SIGNATURE_CONTEXT + encoded[: DESCRIPTOR_SIZE - SIGNATURE_SIZE]
         if not verify(key, signed, signature):
             raise Malformed("a peer's record is not signed")
         intro_circuits = tuple(
@@ -120,4 +120,4 @@ class SeederKeys:
             + bytes([public * _PUBLIC | complete * _COMPLETE | parity.AVAILABLE * _PARITY | _BUNDLES])
         )
         body = body + places.ljust(_INTRO_CIRCUITS_SIZE, b"\0") + PROTOCOLS.encode() + bytes(RESERVED_SIZE)
-        return SeederDescriptor.decode(body + self._signer.sign(_CONTEXT + body))
+        return SeederDescriptor.decode(body + self._signer.sign(_SIGNATURE_CONTEXT + body))

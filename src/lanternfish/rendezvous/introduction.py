@@ -21,10 +21,10 @@ from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
 LABEL_SIZE = 8
-MAX_HELLO = 500
-MAX_GREETING = 600
-MIN_INTRODUCTION = LABEL_SIZE + HANDSHAKE_OVERHEAD + 4 + ID_SIZE + COOKIE_SIZE
-MAX_INTRODUCTION = MIN_INTRODUCTION + MAX_HELLO
+MAX_HELLO_BYTES = 500
+MAX_GREETING_BYTES = 600
+MIN_INTRODUCTION_BYTES = LABEL_SIZE + HANDSHAKE_OVERHEAD + 4 + ID_SIZE + COOKIE_SIZE
+MAX_INTRODUCTION_BYTES = MIN_INTRODUCTION_BYTES + MAX_HELLO_BYTES
 
 _BUNDLE_LABEL = bytes(LABEL_SIZE)
 _PROLOGUE = b"lanternfish connection 1"
@@ -34,14 +34,16 @@ def label(uri: ShareUri, peer_key: bytes) -> bytes:
     return derive(uri.info_hash, b"lanternfish label" + peer_key, LABEL_SIZE)
 
 
-def initiate(
+def initiate_handshake(
     uri: ShareUri, peer_key: bytes, connection_key: bytes, invitation: bytes, random: Random
 ) -> Initiator:
     """The downloader's side of the handshake."""
     return Initiator(connection_key, _PROLOGUE + peer_key, invitation, random, _psk(uri))
 
 
-def respond(uri: ShareUri, peer_key: bytes, connection_key: PrivateKey, message: bytes) -> Responder:
+def respond_to_handshake(
+    uri: ShareUri, peer_key: bytes, connection_key: PrivateKey, message: bytes
+) -> Responder:
     """The seeder's side."""
     return Responder(connection_key, _PROLOGUE + peer_key, message, _psk(uri))
 
@@ -52,7 +54,7 @@ def _psk(uri: ShareUri) -> bytes:
 
 
 def bundle(introductions: Sequence[bytes]) -> bytes:
-    """Joins introductions. The result can be delivered only if it is no longer than `MAX_INTRODUCTION`."""
+    """Packs introductions into one bundle, which must not exceed `MAX_INTRODUCTION_BYTES` to be delivered."""
     if len(introductions) == 1:
         return introductions[0]
     return _BUNDLE_LABEL + b"".join(map(sized, introductions))
@@ -73,12 +75,12 @@ def unbundle(delivered: bytes) -> list[bytes]:
     except Malformed:
         return []
     # A bid is weighed by length, so shorter entries would cost the seeder more than was paid for.
-    return introductions if all(len(each) >= MIN_INTRODUCTION for each in introductions) else []
+    return introductions if all(len(each) >= MIN_INTRODUCTION_BYTES for each in introductions) else []
 
 
-def weight(introduction: bytes) -> int:
+def bid_divisor(introduction: bytes) -> int:
     """What a bid is divided by, since a long introduction takes the room of several short ones."""
-    return len(introduction) // MIN_INTRODUCTION
+    return len(introduction) // MIN_INTRODUCTION_BYTES
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 
 from lanternfish.host import Host
-from lanternfish.onion import Circuit, CircuitEnd, Closed, Service
-from lanternfish.rendezvous.proof_of_work import Price, Proof
+from lanternfish.onion import Circuit, CircuitEnd, CloseReason, Service
+from lanternfish.rendezvous.proof_of_work import BidQuote, Proof
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
 from lanternfish.wire import Malformed, Reader, sizes
 
@@ -16,17 +16,17 @@ COOKIE_SIZE = 16  # a secret by which a rendezvous point matches two circuits
 # A guard can record a CREATE and deliver it again, or for the first time, days later. So a request whose
 # effect others could see ends with this byte, which asks the relay to act only once the originator has
 # confirmed the circuit. Earlier releases neither send nor read it.
-DEFERRED = b"\1"
+DEFER_UNTIL_CONFIRMED = b"\1"
 
-ADMISSION_SCORE = 16  # the least work behind any announcement
-ALARM_LASTS = 20.0  # longer than the interval at which origins announce to a full topic
+MIN_ANNOUNCEMENT_POW_SCORE = 16  # the least work behind any announcement
+ALARM_DURATION_S = 20.0  # longer than the interval at which origins announce to a full topic
 DESCRIPTORS_PER_REPLY = 3
-MAX_TALLIES = 30  # in one request, which has room for no more positions
-PAGE_HEADER = 3 * 4 + 2  # three serial numbers, the hot flag and a count
-DESCRIPTORS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER) // SEALED_SIZE
+MAX_TALLIES_PER_REQUEST = 30  # in one request, which has room for no more positions
+PAGE_HEADER_BYTES = 3 * 4 + 2  # three serial numbers, the hot flag and a count
+DESCRIPTORS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER_BYTES) // SEALED_SIZE
 
 
-class Request(IntEnum):
+class ServiceRequest(IntEnum):
     """The first byte of the request that a circuit is built with."""
 
     ANNOUNCE = 1
@@ -38,7 +38,7 @@ class Request(IntEnum):
     TALLY = 7
 
 
-class Command(IntEnum):
+class ServiceCommand(IntEnum):
     """Cells on an open circuit."""
 
     POLL = 16
@@ -47,8 +47,8 @@ class Command(IntEnum):
     GREETING = 19
 
 
-class Delivery(IntEnum):
-    """The reply to `Request.INTRODUCE`. A price follows, if there is an introduction circuit."""
+class IntroduceStatus(IntEnum):
+    """The reply to `ServiceRequest.INTRODUCE`. A price follows, if there is an introduction circuit."""
 
     ACCEPTED = 0
     NO_INTRO_CIRCUIT = 1
@@ -69,19 +69,22 @@ def service(host: Host, handle: Callable[[CircuitEnd, Reader, float], bytes | No
 def act_when_confirmed(
     circuit_end: CircuitEnd, rest_of_request: Reader, action: Callable[[float], bytes], now: float
 ) -> bytes:
-    """Runs a request's action now, or once the circuit is confirmed if the request ends with `DEFERRED`.
+    """Runs a request's action, either now or when the originator has confirmed the circuit.
 
-    Returns the reply for the CREATED, which is empty if the action was deferred.
+    The action waits if the request ends with `DEFER_UNTIL_CONFIRMED`. Returns the reply for the CREATED cell,
+    which is empty if the action was deferred.
     """
-    if not rest_of_request.rest().startswith(DEFERRED):
+    if not rest_of_request.rest().startswith(DEFER_UNTIL_CONFIRMED):
         return action(now)
     circuit_end.on_confirmed = action
     return b""
 
 
-def last_hop_failed(circuit: Circuit, why: Closed) -> bool:
+def last_hop_failed(circuit: Circuit, why: CloseReason) -> bool:
     """Whether another path to the same last hop would fail too. A busy relay may soon accept."""
-    return why is Closed.REFUSED or (why is not Closed.BUSY and circuit.failed_at == len(circuit.path) - 1)
+    return why is CloseReason.REFUSED or (
+        why is not CloseReason.BUSY and circuit.failed_at == len(circuit.path) - 1
+    )
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,24 +108,24 @@ class Announcement:
 
 
 @dataclass(frozen=True, slots=True)
-class Receipt:
+class AnnouncementReceipt:
     """The reply to an announcement."""
 
     stored: bool
     hot: bool
-    price: Price  # a score of 0 while there is room for all
+    price: BidQuote  # a score of 0 while there is room for all
     alarm: bool = False  # a downloader has lately reported that no seeder here serves it
 
     def encode(self) -> bytes:
         return bytes([self.stored, self.hot]) + self.price.encode() + bytes([self.alarm])
 
     @classmethod
-    def read(cls, reader: Reader) -> "Receipt":
-        return cls(bool(reader.uint(1)), bool(reader.uint(1)), Price.read(reader), bool(reader.uint(1)))
+    def read(cls, reader: Reader) -> "AnnouncementReceipt":
+        return cls(bool(reader.uint(1)), bool(reader.uint(1)), BidQuote.read(reader), bool(reader.uint(1)))
 
 
 @dataclass(frozen=True, slots=True)
-class Page:
+class DescriptorPage:
     """A topic's announcements with serial numbers above `after`, up to and including `through`."""
 
     after: int
@@ -136,7 +139,7 @@ class Page:
         return serials + bytes([self.hot, len(self.descriptors)]) + b"".join(self.descriptors)
 
     @classmethod
-    def read(cls, reader: Reader) -> "Page":
+    def read(cls, reader: Reader) -> "DescriptorPage":
         after, through, latest, hot = reader.uint(4), reader.uint(4), reader.uint(4), bool(reader.uint(1))
         return cls(
             after, through, latest, hot, tuple(reader.take(SEALED_SIZE) for _ in range(reader.uint(1)))
@@ -144,7 +147,7 @@ class Page:
 
 
 @dataclass(frozen=True, slots=True)
-class Tally:
+class TopicTally:
     """What one ring relay says of one topic."""
 
     seeders: int  # its slots, which any lookup could count
@@ -156,5 +159,5 @@ class Tally:
         return bytes([self.seeders, self.public]) + downloads.to_bytes(2, signed=True)
 
     @classmethod
-    def read(cls, reader: Reader) -> "Tally":
+    def read(cls, reader: Reader) -> "TopicTally":
         return cls(reader.uint(1), reader.uint(1), int.from_bytes(reader.take(2), signed=True))

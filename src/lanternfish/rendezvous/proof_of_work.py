@@ -18,15 +18,15 @@ from lanternfish.wire import Reader
 SALT_SIZE = 8
 NONCE_SIZE = 8
 NO_SALT = bytes(SALT_SIZE)
-MAX_SCORE = 2**32 - 1
-SALT_PERIOD = 60.0  # a salt is honoured in its own period and the next
+MAX_POW_SCORE = 2**32 - 1
+SALT_PERIOD_S = 60.0  # a salt is honoured in its own period and the next
 
-TRIES_PER_JOB = 256  # some 25 ms, so that a long search does not hold up a short one
+HASHES_PER_JOB = 256  # some 25 ms, so that a long search does not hold up a short one
 
 
 def score(subject: bytes, salt: bytes, nonce: bytes) -> int:
     digest = hashlib.scrypt(subject + nonce, salt=salt, n=32, r=8, p=1, dklen=8)
-    return min(2**64 // (int.from_bytes(digest) + 1), MAX_SCORE)
+    return min(2**64 // (int.from_bytes(digest) + 1), MAX_POW_SCORE)
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,7 +43,7 @@ class Proof:
 
 
 @dataclass(frozen=True, slots=True)
-class Price:
+class BidQuote:
     """What the others are bidding, and the salt to bid with."""
 
     salt: bytes
@@ -53,32 +53,32 @@ class Price:
         return self.salt + self.score.to_bytes(4)
 
     @classmethod
-    def read(cls, reader: Reader) -> "Price":
+    def read(cls, reader: Reader) -> "BidQuote":
         return cls(reader.take(SALT_SIZE), reader.uint(4))
 
 
-class Salts:
+class SaltIssuer:
     """Issues a relay's salts, and says whether one is still good."""
 
     def __init__(self, host: Host) -> None:
         self._secret = host.random.randbytes(32)
 
     def current(self, now: float) -> bytes:
-        return self._salt(int(now // SALT_PERIOD))
+        return self._salt(int(now // SALT_PERIOD_S))
 
-    def lapses_at(self, salt: bytes, now: float) -> float:
+    def expires_at(self, salt: bytes, now: float) -> float:
         """When bids with this salt stop counting: `now`, if they have already or never did."""
-        period = int(now // SALT_PERIOD)
+        period = int(now // SALT_PERIOD_S)
         for issued in (period, period - 1):
             if salt == self._salt(issued):
-                return (issued + 2) * SALT_PERIOD
+                return (issued + 2) * SALT_PERIOD_S
         return now
 
     def _salt(self, period: int) -> bytes:
         return hmac.digest(self._secret, period.to_bytes(8, signed=True), "sha256")[:SALT_SIZE]
 
 
-class Search:
+class ProofSearch:
     """Looks for a proof away from the network loop. All of a node's searches take turns on one core."""
 
     def __init__(
@@ -100,7 +100,7 @@ class Search:
         self._host.run("work", partial(self._try_from, first), self._tried)
 
     def _try_from(self, first: int) -> bytes | None:
-        for number in range(first, first + TRIES_PER_JOB):
+        for number in range(first, first + HASHES_PER_JOB):
             nonce = number.to_bytes(NONCE_SIZE)
             if score(self._subject, self._salt, nonce) >= self._target:
                 return nonce

@@ -11,20 +11,20 @@ from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.descriptors import DESCRIPTOR_SIZE
 from lanternfish.wire import Malformed, sizes
 
-DAY = 86_400
-CLOCK_SLACK = 2 * 3600 + 600  # a seeder an hour slow, a downloader an hour fast, and time to announce
+DAY_S = 86_400
+MAX_CLOCK_SKEW_S = 2 * 3600 + 600  # a seeder an hour slow, a downloader an hour fast, and time to announce
 POSITION_SIZE = 32
 NONCE_SIZE = 12
 SEALED_SIZE = NONCE_SIZE + DESCRIPTOR_SIZE + sizes.TAG
 
 REPLICAS = 4
-RESERVES = 4  # the next relays on the ring, which stand in for replicas that do not answer
-HOT_REPLICAS = 32
+RESERVE_REPLICAS = 4  # the next relays on the ring, which stand in for replicas that do not answer
+HOT_TOPIC_REPLICAS = 32
 
 
 def day_of(uri: ShareUri, unix_time: float) -> int:
     """The collection's day. Each has its own midnight, so that they do not all move at once."""
-    return int(unix_time + int.from_bytes(derive(uri.info_hash, b"lanternfish midnight", 4)) % DAY) // DAY
+    return int(unix_time + int.from_bytes(derive(uri.info_hash, b"lanternfish midnight", 4)) % DAY_S) // DAY_S
 
 
 @dataclass(frozen=True, slots=True)

@@ -14,8 +14,8 @@ from lanternfish.crypto import KEY_SIZE, Keys
 from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
 from lanternfish.link import WIRE_BYTES, Links
-from lanternfish.onion import CARRY, Circuit, Closed
-from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.onion import CARRY, Circuit, CloseReason
+from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
 from lanternfish.transport import Downlink, Receiver, Sender
 from lanternfish.transport.downlink import Member
 from lanternfish.wire.reader import sized
@@ -61,7 +61,7 @@ class BandwidthTrial:
         self._circuits: list[Circuit] = []
         self._ends: list[Sender | Receiver] = []
         self._timer = host.timer(self._finish)
-        self._build(path, bytes([Request.WAIT]) + self._cookie, self._join, now)
+        self._build(path, bytes([ServiceRequest.WAIT]) + self._cookie, self._join, now)
 
     def opened(self, circuit: Circuit, *_: object) -> None:
         """Ignores circuit events.
@@ -80,7 +80,7 @@ class BandwidthTrial:
         )
 
     def _join(self, reply: bytes, now: float) -> None:
-        request = bytes([Request.JOIN]) + self._cookie + sized(b"")
+        request = bytes([ServiceRequest.JOIN]) + self._cookie + sized(b"")
         self._build(self._circuits[0].path[-1:], request, self._start, now)
 
     def _start(self, reply: bytes, now: float) -> None:
@@ -118,7 +118,7 @@ class BandwidthTrial:
     def _count(self, message: bytes, now: float) -> None:
         self._cells += now > self._counts_from
 
-    def _fail(self, why: Closed, now: float) -> None:
+    def _fail(self, why: CloseReason, now: float) -> None:
         self._timer.set(now)
 
     def _finish(self, now: float) -> None:

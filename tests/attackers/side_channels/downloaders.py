@@ -19,9 +19,9 @@ from lab.world import Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.periods import HOUR
 from lanternfish.host import ignore
-from lanternfish.onion import Circuits
+from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.client import RendezvousCircuit
-from lanternfish.rendezvous.messages import Request
+from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.rendezvous.service import Listener
 from tests.attackers.side_channels.rig import Setting, Spy, running
 from tests.attackers.side_channels.round_trips import agreement, distance
@@ -40,20 +40,20 @@ def draws(seed: int) -> str:
         original = Original.make("film", [100_000_000])
         world.seeder(original, up=4 * MBIT)
         world.settle()
-        build = Circuits.build
+        build = CircuitManager.build
 
         def counted(self, path, request, *arguments, **options):
             built[request[0]] += self.paths.side is Side.DOWNLOAD
             return build(self, path, request, *arguments, **options)
 
         with (
-            patch.object(Circuits, "build", counted),
+            patch.object(CircuitManager, "build", counted),
             nullcontext() if answers else patch.object(Listener, "_answer", ignore),
         ):
             world.downloader(original)
             world.sim.run(WATCHED_FOR)
         waits, introductions = (
-            built[kind] * HOUR / WATCHED_FOR for kind in (Request.WAIT, Request.INTRODUCE)
+            built[kind] * HOUR / WATCHED_FOR for kind in (ServiceRequest.WAIT, ServiceRequest.INTRODUCE)
         )
         return f"{waits:.0f} rendezvous circuits and {introductions:.0f} introductions an hour"
 

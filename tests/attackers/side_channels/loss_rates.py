@@ -15,7 +15,7 @@ from lab.rigs.lanes import mesh
 from lanternfish.directory import Relay, Side
 from lanternfish.link import Kind
 from lanternfish.onion import CARRY
-from lanternfish.rendezvous.service.join import MIN_GREETING_GAP
+from lanternfish.rendezvous.service.join import INITIAL_GREETING_RETRANSMIT_S
 from tests.attackers.side_channels.rig import Hunt, Result, Setting, running
 
 CONNECTIONS, CELLS_PER_S = 120, 800
@@ -34,7 +34,7 @@ class Meter:
         self.middle = middle
         self.rtt = None
         self.came = self.sent = 0
-        self._started = now + MIN_GREETING_GAP
+        self._started = now + INITIAL_GREETING_RETRANSMIT_S
 
     def on_cell(self, kind, body, now) -> None:
         self.hop.on_cell(kind, body, now)

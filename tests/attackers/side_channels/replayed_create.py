@@ -22,7 +22,7 @@ from lanternfish.link import Kind
 from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.replays import ReplayCache
-from lanternfish.rendezvous.client import lookup, survey
+from lanternfish.rendezvous.client import lookup, tally_query
 from lanternfish.rendezvous.service import announcer
 from lanternfish.rendezvous.topic import day_of
 from tests.attackers.side_channels.rig import Net, Result, Setting, running
@@ -43,7 +43,7 @@ def attack(setting: Setting, seeding: bool) -> Result:
 
     with running(setting) as net, ExitStack() as patches:
         for module in () if setting.fixed else (announcer, lookup):
-            patches.enter_context(patch.object(module, "DEFERRED", b""))
+            patches.enter_context(patch.object(module, "DEFER_UNTIL_CONFIRMED", b""))
         sim, uris = net.sim, [uri_for(number) for number in range(COLLECTIONS)]
         secret = sim.random.choice(uris)
         victim = Seeder(net) if seeding else Downloader(net, secret)
@@ -81,10 +81,10 @@ def _ask(net: Net, uris, then: float) -> dict:
     """The tallies of each collection's topic of that earlier time."""
     asker, found = Downloader(net), []
     with (
-        patch.object(survey, "day_of", lambda uri, _: day_of(uri, then)),
-        patch.object(survey, "CIRCUITS_PER_SECOND", 20),
+        patch.object(tally_query, "day_of", lambda uri, _: day_of(uri, then)),
+        patch.object(tally_query, "TALLY_CIRCUITS_PER_S", 20),
     ):
-        survey.Survey(
+        tally_query.TallyQuery(
             asker.host,
             asker.circuits,
             asker.node.directory_client,

@@ -27,9 +27,9 @@ from lanternfish.directory.relay.standing_links import StandingLinks
 from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.node.relay import RelayNode
-from lanternfish.onion import Circuit, Closed
-from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
-from lanternfish.rendezvous.service.join import MIN_GREETING_GAP
+from lanternfish.onion import Circuit, CloseReason
+from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
+from lanternfish.rendezvous.service.join import INITIAL_GREETING_RETRANSMIT_S
 from lanternfish.store import Destination, SharedPath
 from tests.attackers.hostile_peer import Stalker
 
@@ -164,7 +164,9 @@ class Spy:
 
     def _time(self, hop, middle: Relay, now: float) -> "_Stopwatch":
         # Once its circuit opens, a seeder waits and then greets. A downloader closes an introduction's.
-        sign, pause = (Kind.DATA, MIN_GREETING_GAP) if self._side is Side.SEED else (Kind.DESTROY, 0)
+        sign, pause = (
+            (Kind.DATA, INITIAL_GREETING_RETRANSMIT_S) if self._side is Side.SEED else (Kind.DESTROY, 0)
+        )
         return _Stopwatch(hop, sign, now + pause, self.round_trips[middle])
 
 
@@ -213,7 +215,7 @@ class Hunt:
 class Prober(Actor):
     """An ordinary client, which builds whatever circuits it likes and times them."""
 
-    sparingly = False  # with no second copy of a CREATE
+    low_retry = False  # with no second copy of a CREATE
 
     def time(
         self,
@@ -230,15 +232,15 @@ class Prober(Actor):
                 self.host.timer(circuit.close, then)
             done(then - now)
 
-        def failed(why: Closed, _then: float) -> None:
-            if why is Closed.BUSY:
+        def failed(why: CloseReason, _then: float) -> None:
+            if why is CloseReason.BUSY:
                 on_busy()
             done(math.inf)
 
         link = self.node.links.connect(path[0].address, path[0].key, now)
-        request = bytes([Request.WAIT]) + self.host.random.randbytes(COOKIE_SIZE)
+        request = bytes([ServiceRequest.WAIT]) + self.host.random.randbytes(COOKIE_SIZE)
         circuit = Circuit(
-            self.host, _Nobody, link, path, request, now, opened, ignore, failed, sparingly=self.sparingly
+            self.host, _Nobody, link, path, request, now, opened, ignore, failed, low_retry=self.low_retry
         )
 
     def dial(self, relays: Sequence[Relay]) -> None:

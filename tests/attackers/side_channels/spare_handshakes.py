@@ -36,7 +36,7 @@ def attack(setting: Setting) -> Result:
             addresses = math.ceil(rationed / USER_LIMITS.handshakes_per_second)
             for _ in range(addresses):
                 prober = Prober(net)
-                prober.sparingly = True
+                prober.low_retry = True
                 ask(prober, relay, addresses / (PACE * rationed), sim.now)
         sim.run(FILLING)
         opened.clear()

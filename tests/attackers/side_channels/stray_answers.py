@@ -22,12 +22,12 @@ from lanternfish.directory.relays import ONION_KEY
 from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.onion import unknown_circuits
-from lanternfish.onion.handshake import Proposal
+from lanternfish.onion.handshake import OriginatorHandshake
 from lanternfish.onion.outbound import OutboundCircuit
-from lanternfish.onion.unknown_circuits import UnknownCircuits
-from lanternfish.rendezvous.client import Introducers
-from lanternfish.rendezvous.introduction import Invitation, initiate, label
-from lanternfish.rendezvous.messages import COOKIE_SIZE, Request
+from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
+from lanternfish.rendezvous.client import IntroductionBatcher
+from lanternfish.rendezvous.introduction import Invitation, initiate_handshake, label
+from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import sizes
 from tests.attackers.side_channels.rig import Hunt, Net, Prober, Result, Setting, running
@@ -43,13 +43,20 @@ OTHER_STRAYS_PER_S = 2  # at the middle, from other users, so that its periods b
 
 
 def part_of_one_link(middle: Relay) -> int:
-    cells = middle.capacity * unknown_circuits.UPLINK_FRACTION * unknown_circuits.PERIOD / sizes.CELL
-    return math.ceil(min(max(cells, unknown_circuits.MIN_ALLOWED), unknown_circuits.MAX_ALLOWED) / 2)
+    cells = (
+        middle.capacity
+        * unknown_circuits.ANSWER_UPLINK_FRACTION
+        * unknown_circuits.ANSWER_LIMIT_PERIOD_S
+        / sizes.CELL
+    )
+    return math.ceil(
+        min(max(cells, unknown_circuits.MIN_ANSWERS_PER_PERIOD), unknown_circuits.MAX_ANSWERS_PER_PERIOD) / 2
+    )
 
 
 @contextmanager
 def half_for_each_link() -> Iterator[None]:
-    answer = UnknownCircuits.answer
+    answer = UnknownCircuitResponder.answer
 
     def answer_within_half(self, link, circuit_id, kind, body, now) -> None:
         spent = sum(other is link for other, _ in self._answered)
@@ -57,9 +64,9 @@ def half_for_each_link() -> Iterator[None]:
             answer(self, link, circuit_id, kind, body, now)
 
     with (
-        patch.object(UnknownCircuits, "answer", answer_within_half),
-        patch("lanternfish.onion.unknown_circuits.SILENT", 0),
-        patch("lanternfish.relay.circuit_table.SILENT", 0),
+        patch.object(UnknownCircuitResponder, "answer", answer_within_half),
+        patch("lanternfish.onion.unknown_circuits.SILENT_CIRCUIT_ID_FLAG", 0),
+        patch("lanternfish.relay.circuit_table.SILENT_CIRCUIT_ID_FLAG", 0),
     ):
         yield
 
@@ -69,11 +76,13 @@ class Inviter(Downloader):
 
     def invite(self, descriptor, point: Relay, count: int, hello: bytes = b"") -> None:
         now, random = self.sim.now, self.host.random
-        introducers, bundles = Introducers(self.host, self.circuits), {}
+        introducers, bundles = IntroductionBatcher(self.host, self.circuits), {}
         for _ in range(count):
             day = day_of(URI, self.host.unix_time(now))
             invitation = Invitation(day, point.id, random.randbytes(COOKIE_SIZE), hello)
-            initiator = initiate(URI, descriptor.key, descriptor.connection_key, invitation.encode(), random)
+            initiator = initiate_handshake(
+                URI, descriptor.key, descriptor.connection_key, invitation.encode(), random
+            )
             introduction = label(URI, descriptor.key) + initiator.message
             introducer = introducers.send(descriptor, introduction, ignore, now)
             self.host.timer(partial(introducer.withdraw, introduction), now + 3)
@@ -87,7 +96,7 @@ class Gatekeeper:
 
     def __init__(self, net: Net, spy: Relay) -> None:
         node = net.machines[spy].node
-        node.circuit_table._services = {Request.JOIN: lambda *_: b""}
+        node.circuit_table._services = {ServiceRequest.JOIN: lambda *_: b""}
         self.host = node.host
         self.waiting: defaultdict[Relay, dict] = defaultdict(dict)  # by middle
         self._net = net
@@ -116,7 +125,7 @@ def probe(prober: Prober, guard: Relay, middle: Relay, times: dict[Relay, float]
     link = prober.node.links.connect(guard.address, guard.key, now)
     answered = OutboundCircuit(lambda kind, body, then: times.setdefault(guard, then - now), ignore)
     circuit_id = answered.attach(link, prober.host.random)
-    create = Proposal([guard, wrong_key, guard], b"", prober.host.random).create
+    create = OriginatorHandshake([guard, wrong_key, guard], b"", prober.host.random).create
     link.send(Kind.CREATE, circuit_id, create, now)
     prober.host.timer(lambda _: link.circuits.pop(circuit_id, None), now + 3)
 

@@ -2,10 +2,10 @@
 
 from lab import Weather
 from lab.world import Original, World
-from lanternfish.onion import Circuits
+from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous import descriptors
 from lanternfish.rendezvous.introduction import bundle, unbundle
-from lanternfish.rendezvous.messages import Request
+from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.rendezvous.service.intro_circuits import _OwnIntroCircuit
 from lanternfish.wire.reader import sized
 
@@ -18,31 +18,33 @@ def circuits_of_a_start(monkeypatch) -> dict[int, list]:
     world.seeder(FILM)
     world.settle()
     reader = world.downloader(FILM)
-    paths, build = {request: [] for request in Request}, Circuits.build
+    paths, build = {request: [] for request in ServiceRequest}, CircuitManager.build
 
     def noting(circuits, path, request, now, **options):
         if circuits._host is reader.machine.host:
             paths[request[0]].append(path)
         return build(circuits, path, request, now, **options)
 
-    monkeypatch.setattr(Circuits, "build", noting)
+    monkeypatch.setattr(CircuitManager, "build", noting)
     world.sim.run_until(lambda: len(reader.download.fetch.pool.connections) == 6, 3)
     return paths
 
 
 def test_six_invitations_to_one_seeder_take_five_circuits(monkeypatch):
-    assert len(circuits_of_a_start(monkeypatch)[Request.INTRODUCE]) == 5
+    assert len(circuits_of_a_start(monkeypatch)[ServiceRequest.INTRODUCE]) == 5
 
 
 def test_a_seeder_of_an_earlier_release_gets_each_introduction_alone(monkeypatch):
     monkeypatch.setattr(descriptors, "_BUNDLES", 0)
-    assert len(circuits_of_a_start(monkeypatch)[Request.INTRODUCE]) == 12
+    assert len(circuits_of_a_start(monkeypatch)[ServiceRequest.INTRODUCE]) == 12
 
 
 def test_first_introductions_show_the_seeder_no_middle_but_those_of_the_lookups(monkeypatch):
     paths = circuits_of_a_start(monkeypatch)
-    assert {path[:2] for path in paths[Request.INTRODUCE]} <= {path[:2] for path in paths[Request.LOOK_UP]}
-    assert all(len(set(path)) == 3 for path in paths[Request.INTRODUCE])
+    assert {path[:2] for path in paths[ServiceRequest.INTRODUCE]} <= {
+        path[:2] for path in paths[ServiceRequest.LOOK_UP]
+    }
+    assert all(len(set(path)) == 3 for path in paths[ServiceRequest.INTRODUCE])
 
 
 def test_a_bundle_is_read_back_whole_or_not_at_all():

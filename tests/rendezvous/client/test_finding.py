@@ -9,10 +9,10 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import introducer
-from lanternfish.rendezvous.introduction import Invitation, initiate, label
-from lanternfish.rendezvous.messages import Page, Request
+from lanternfish.rendezvous.introduction import Invitation, initiate_handshake, label
+from lanternfish.rendezvous.messages import DescriptorPage, ServiceRequest
 from lanternfish.rendezvous.relay import descriptor_store
-from lanternfish.rendezvous.topic import DAY, day_of
+from lanternfish.rendezvous.topic import DAY_S, day_of
 from lanternfish.wire import Malformed, Reader
 from tests.rendezvous.counter import End
 
@@ -103,25 +103,32 @@ def test_an_invitation_follows_a_seeder_to_its_new_intro_circuits():
     renewed = seeder.offer()
     world.sim.run_until(lambda: renewed.descriptor)
     world.sim.run(1)
-    rendezvous.follow(renewed.descriptor, world.sim.now)
+    rendezvous.update_descriptor(renewed.descriptor, world.sim.now)
     world.sim.run_until(lambda: downloader.connections, 5)
 
 
 def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
-    monkeypatch.setattr(descriptor_store, "HOT_READERS", 1)
+    monkeypatch.setattr(descriptor_store, "HOT_TOPIC_READERS", 1)
     world, _, offer = seeded(14, relays=16)
     readers = [Downloader(world).search() for _ in range(4)]
     world.sim.run_until(lambda: all(reader.peers for reader in readers), 10)
     # Readers count only once they have confirmed their circuits, so a crowd is sent away a round trip later.
-    world.sim.run_until(lambda: any(sum(reader.circuits.busy.values()) < 9 for reader in readers), 1)
-    replicas = [machine.node.circuit_table._services[Request.LOOK_UP] for machine in ring_of(world)]
+    world.sim.run_until(
+        lambda: any(sum(reader.circuits.circuits_per_relay.values()) < 9 for reader in readers), 1
+    )
+    replicas = [machine.node.circuit_table._services[ServiceRequest.LOOK_UP] for machine in ring_of(world)]
     position = topic_of(world).position
-    assert any(Page.read(Reader(look_up(End(), position, world.sim.now))).hot for look_up in replicas)
-    monkeypatch.setattr(descriptor_store, "HOT_READERS", -1)
+    assert any(
+        DescriptorPage.read(Reader(look_up(End(), position, world.sim.now))).hot for look_up in replicas
+    )
+    monkeypatch.setattr(descriptor_store, "HOT_TOPIC_READERS", -1)
     world.sim.run(45)
     further = ring_of(world, 16)[4:]
-    stores = [machine.node.circuit_table._services[Request.LOOK_UP] for machine in further]
-    pages = [Page.read(Reader(look_up(End(), topic_of(world).position, world.sim.now))) for look_up in stores]
+    stores = [machine.node.circuit_table._services[ServiceRequest.LOOK_UP] for machine in further]
+    pages = [
+        DescriptorPage.read(Reader(look_up(End(), topic_of(world).position, world.sim.now)))
+        for look_up in stores
+    ]
     assert all(
         SeederDescriptor.decode(topic_of(world).open(page.descriptors[0])) == offer.descriptor
         for page in pages
@@ -129,7 +136,7 @@ def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
 
 
 def test_relays_that_answer_with_noise_harm_nobody(monkeypatch):
-    monkeypatch.setattr(introducer, "MAX_BID", 16)  # noise quotes enormous prices
+    monkeypatch.setattr(introducer, "MAX_INTRODUCTION_BID", 16)  # noise quotes enormous prices
     world = World(15, ROUGH_WITHOUT_JITTER, relays=8)
     random = world.sim.random
 
@@ -144,7 +151,7 @@ def test_relays_that_answer_with_noise_harm_nobody(monkeypatch):
         return noise()
 
     for relay in world.relays:
-        relay.node.circuit_table._services.update(dict.fromkeys(Request, rave))
+        relay.node.circuit_table._services.update(dict.fromkeys(ServiceRequest, rave))
     seeder, downloader = Seeder(world), Downloader(world).search()
     offer = seeder.offer(complete=False)
     world.sim.run(3)
@@ -171,7 +178,7 @@ def test_a_seeder_that_left_is_forgotten():
 def test_clocks_an_hour_off_in_opposite_directions_across_midnight(sign):
     world = World(9, ROUGH_WITHOUT_JITTER, relays=8)
     time = world.authorities[0].host.unix_time(world.sim.now)
-    links = (uri_for(n) for n in range(DAY))
+    links = (uri_for(n) for n in range(DAY_S))
     uri = next(each for each in links if day_of(each, time - 600) != day_of(each, time + 600))
     seeder = Seeder(world, clock_error=sign * 3600)
     offer = seeder.offer(uri)
@@ -200,7 +207,9 @@ def test_one_ephemeral_key_does_not_show_that_two_collections_have_one_seeder():
     for uri, offer in offers.items():
         day = day_of(uri, seeder.host.unix_time(world.sim.now))
         invitation = Invitation(day, rendezvous.id, bytes(16), b"hello").encode()
-        message = initiate(uri, offer.key, offer.descriptor.connection_key, invitation, Random(1)).message
+        message = initiate_handshake(
+            uri, offer.key, offer.descriptor.connection_key, invitation, Random(1)
+        ).message
         offer.introduce(label(uri, offer.key) + message, world.sim.now)
     assert len(seeder.hellos) == 2
 
@@ -234,7 +243,7 @@ def test_closing_leaves_no_circuit_behind():
     offer.close(world.sim.now)
     downloader.finder.close(world.sim.now)
     world.sim.run(40)
-    assert not seeder.circuits.busy and not downloader.circuits.busy
+    assert not seeder.circuits.circuits_per_relay and not downloader.circuits.circuits_per_relay
 
 
 def test_a_large_seeder_soon_tries_again_for_a_collection_that_is_stored_nowhere(monkeypatch):
@@ -242,7 +251,7 @@ def test_a_large_seeder_soon_tries_again_for_a_collection_that_is_stored_nowhere
     world = World(1, relays=10)
     seeder = Seeder(world)
     with monkeypatch.context() as broken:
-        broken.setattr("lanternfish.rendezvous.service.announcer.Receipt.read", refuse_to_read)
+        broken.setattr("lanternfish.rendezvous.service.announcer.AnnouncementReceipt.read", refuse_to_read)
         seeder.offer()
         world.sim.run(20)
     assert not seeder.findable

@@ -11,7 +11,7 @@ from lab.rigs.directory import made_up
 from lab.rigs.onion import NotedPaths
 from lab.world import Original, World
 from lanternfish.directory import Side
-from lanternfish.onion import Circuits
+from lanternfish.onion import CircuitManager
 from lanternfish.onion.retry_budget import RetryBudget
 from lanternfish.rendezvous.client import CircuitPool
 from lanternfish.rendezvous.client.introducer import Introducer
@@ -28,7 +28,7 @@ def seeded(**line: float) -> World:
 
 
 def strain(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(RetryBudget, "strained", lambda *_: True)
+    monkeypatch.setattr(RetryBudget, "is_backing_off", lambda *_: True)
 
 
 @pytest.mark.parametrize("why", ["slow connections", "refusals"])
@@ -66,7 +66,7 @@ def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
         link = links.connect.return_value
         link.heard_at, link.flow_queue.return_value.waiting = math.inf, 0
         host, due = Mock(random=Random(1)), [0.0]
-        Circuits(host, links, NotedPaths()).build(
+        CircuitManager(host, links, NotedPaths()).build(
             path, b"", 0, on_open=Mock(), on_cell=Mock(), on_close=Mock()
         )
         expire, due[0] = host.timer.call_args.args
@@ -85,5 +85,5 @@ def test_the_spare_that_shares_fewest_relays_with_open_circuits_is_taken():
     relays = [Mock(id=id) for id in range(6)]
     alike, apart = (Mock(circuit=Mock(path=path)) for path in (relays[1:4], relays[3:]))
     pool = CircuitPool(Mock(), Mock())
-    pool._seed_side, pool._ready = {alike: False, apart: False}, {alike: 0, apart: 0}
+    pool._spares, pool._ready_since = {alike: False, apart: False}, {alike: 0, apart: 0}
     assert pool.take(Mock(), [Mock(path=relays[:3])], 0) is apart

@@ -1,7 +1,7 @@
 import pytest
 
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.messages import Command, Delivery, Page, Request
+from lanternfish.rendezvous.messages import DescriptorPage, IntroduceStatus, ServiceCommand, ServiceRequest
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
@@ -44,17 +44,19 @@ def test_a_large_store_is_swept_in_steps(relay, monkeypatch):
         relay.announce(n, position=n.to_bytes(32), lifetime=5)
 
     def count_stored():
-        pages = [Page.read(Reader(relay.ask(Request.LOOK_UP, n.to_bytes(32)))) for n in range(50)]
+        pages = [
+            DescriptorPage.read(Reader(relay.ask(ServiceRequest.LOOK_UP, n.to_bytes(32)))) for n in range(50)
+        ]
         return sum(len(page.descriptors) for page in pages)
 
-    relay.wait(descriptor_store.SWEEP_INTERVAL)
+    relay.wait(descriptor_store.EXPIRY_SWEEP_INTERVAL_S)
     assert count_stored() == 30
     relay.wait(1)
     assert count_stored() == 0
 
 
 def test_a_full_topic_keeps_its_seniors_and_bidders_and_the_rest_take_turns(relay):
-    limit, seniors = descriptor_store.MAX_SLOTS_PER_TOPIC, descriptor_store.SENIOR_SLOTS
+    limit, seniors = descriptor_store.MAX_SLOTS_PER_TOPIC, descriptor_store.PROTECTED_OLDEST_SLOTS
     salt = [relay.announce(n) for n in range(limit)][-1].price.salt
     relay.announce(20, salt=salt)
     relay.announce(21, score=10**6)  # unsalted, so it could have been saved up
@@ -68,7 +70,7 @@ def test_bids_lapse_with_their_salt(relay):
         relay.announce(n, 5000, salt)
     refusal = relay.announce(1000, 4000, salt)
     assert (refusal.stored, refusal.price.score) == (False, 5000)
-    relay.wait(2 * proof_of_work.SALT_PERIOD)
+    relay.wait(2 * proof_of_work.SALT_PERIOD_S)
     receipt = relay.announce(1000)
     assert (receipt.stored, receipt.price.score) == (True, 1)
 
@@ -94,14 +96,14 @@ def test_readers_share_a_bounded_stream_of_pages_evenly(relay):
         relay.announce(n)
     readers = [End() for _ in range(50)]
     for end in readers:
-        relay.ask(Request.LOOK_UP, HERE, end)
+        relay.ask(ServiceRequest.LOOK_UP, HERE, end)
     for _ in range(1000):
         for end in readers[1:]:
-            end.on_cell(Command.POLL, bytes(4), relay.now)
+            end.on_cell(ServiceCommand.POLL, bytes(4), relay.now)
         relay.wait(0.002)
     assert (
         sum(len(end.sent) for end in readers)
-        <= 2 * descriptor_store.PAGES_PER_SECOND + descriptor_store.PAGE_BURST + 1
+        <= 2 * descriptor_store.PAGES_PER_S + descriptor_store.PAGE_BURST + 1
     )
     assert len(readers[0].sent) >= 3  # its even share
 
@@ -110,7 +112,7 @@ def test_many_lookups_make_a_topic_hot_for_a_while(relay):
     assert not relay.announce(1).hot
     for _ in range(150):
         end = End()
-        relay.ask(Request.LOOK_UP, HERE, end)
+        relay.ask(ServiceRequest.LOOK_UP, HERE, end)
         end.on_close(relay.now)
     assert relay.announce(1).hot
     assert not relay.announce(1, position=THERE).hot
@@ -119,57 +121,57 @@ def test_many_lookups_make_a_topic_hot_for_a_while(relay):
 
 
 def test_introductions_share_cells_and_follow_the_newest_circuit(relay):
-    assert relay.introduce(1) == bytes([Delivery.NO_INTRO_CIRCUIT])
+    assert relay.introduce(1) == bytes([IntroduceStatus.NO_INTRO_CIRCUIT])
     old, new = End(), End()
-    relay.ask(Request.LISTEN, CLAIM, old)
-    relay.ask(Request.LISTEN, CLAIM, new)
+    relay.ask(ServiceRequest.LISTEN, CLAIM, old)
+    relay.ask(ServiceRequest.LISTEN, CLAIM, new)
     old.on_close(relay.now)
-    assert all(relay.introduce(n)[0] == Delivery.ACCEPTED for n in range(40))
+    assert all(relay.introduce(n)[0] == IntroduceStatus.ACCEPTED for n in range(40))
     relay.wait(2)
     assert (delivered(new), len(new.sent), old.sent) == (list(range(40)), 4, [])
     new.on_close(relay.now)
-    assert relay.introduce(1) == bytes([Delivery.NO_INTRO_CIRCUIT])
+    assert relay.introduce(1) == bytes([IntroduceStatus.NO_INTRO_CIRCUIT])
 
 
 def test_a_bid_jumps_a_full_intro_circuit_once(relay):
     end = End()
-    relay.ask(Request.LISTEN, CLAIM, end)
+    relay.ask(ServiceRequest.LISTEN, CLAIM, end)
     replies = [relay.introduce(n) for n in range(500)]
     assert [reply[0] for reply in replies].count(
-        Delivery.ACCEPTED
-    ) == introduction_point.MAX_WAITING_PER_INTRO_CIRCUIT
-    salt = proof_of_work.Price.read(Reader(replies[-1][1:])).salt
-    assert relay.introduce(999, 100, salt)[0] == Delivery.ACCEPTED
-    assert relay.introduce(999, 100, salt)[0] == Delivery.BUSY
+        IntroduceStatus.ACCEPTED
+    ) == introduction_point.MAX_QUEUED_PER_INTRO_CIRCUIT
+    salt = proof_of_work.BidQuote.read(Reader(replies[-1][1:])).salt
+    assert relay.introduce(999, 100, salt)[0] == IntroduceStatus.ACCEPTED
+    assert relay.introduce(999, 100, salt)[0] == IntroduceStatus.BUSY
     relay.wait(0.1)
     assert delivered(end)[0] == 999
 
 
 def test_whoever_is_let_in_behind_bidders_is_told_their_price(relay):
-    relay.ask(Request.LISTEN, CLAIM)
-    price = proof_of_work.Price.read(Reader(relay.introduce(0)[1:]))
+    relay.ask(ServiceRequest.LISTEN, CLAIM)
+    price = proof_of_work.BidQuote.read(Reader(relay.introduce(0)[1:]))
     for n in range(20):
         relay.introduce(n, 500 + n, price.salt)
     relay.wait(0.1)
     reply = relay.introduce(99)
-    assert (price.score, reply[0], proof_of_work.Price.read(Reader(reply[1:])).score) == (
+    assert (price.score, reply[0], proof_of_work.BidQuote.read(Reader(reply[1:])).score) == (
         0,
-        Delivery.ACCEPTED,
+        IntroduceStatus.ACCEPTED,
         507,
     )
 
 
 def test_a_cookie_joins_two_circuits_and_no_third(relay):
     downloader, seeder = End(), End()
-    assert relay.ask(Request.JOIN, CLAIM + sized(b"hi")) is None
-    assert relay.ask(Request.WAIT, CLAIM, downloader) == b""
-    assert relay.ask(Request.WAIT, CLAIM) is None
-    assert relay.ask(Request.JOIN, CLAIM + sized(b"hi"), seeder) == b""
-    assert downloader.partner is seeder and (Command.GREETING, sized(b"hi")) in downloader.sent
-    assert relay.ask(Request.JOIN, CLAIM + sized(b"hi")) is None
+    assert relay.ask(ServiceRequest.JOIN, CLAIM + sized(b"hi")) is None
+    assert relay.ask(ServiceRequest.WAIT, CLAIM, downloader) == b""
+    assert relay.ask(ServiceRequest.WAIT, CLAIM) is None
+    assert relay.ask(ServiceRequest.JOIN, CLAIM + sized(b"hi"), seeder) == b""
+    assert downloader.partner is seeder and (ServiceCommand.GREETING, sized(b"hi")) in downloader.sent
+    assert relay.ask(ServiceRequest.JOIN, CLAIM + sized(b"hi")) is None
 
 
-@pytest.mark.parametrize("request_", list(Request))
+@pytest.mark.parametrize("request_", list(ServiceRequest))
 def test_a_short_request_is_refused_and_counted(relay, request_):
     assert relay.ask(request_, b"short") is None
     assert relay.host.drops["malformed rendezvous request"] == 1

@@ -7,9 +7,14 @@ import pytest
 
 from lanternfish.directory.periods import REAL
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.messages import MAX_TALLIES, Page, Request, Tally
+from lanternfish.rendezvous.messages import (
+    MAX_TALLIES_PER_REQUEST,
+    DescriptorPage,
+    ServiceRequest,
+    TopicTally,
+)
 from lanternfish.rendezvous.relay import demand
-from lanternfish.rendezvous.relay.descriptor_store import MAX_SLOTS_PER_TOPIC, PUBLIC_SLOTS
+from lanternfish.rendezvous.relay.descriptor_store import MAX_SLOTS_PER_TOPIC, PREFERRED_PUBLIC_SLOTS
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
 from tests.rendezvous.counter import HERE, THERE, Counter, End
@@ -24,12 +29,12 @@ def relay(monkeypatch):
 
 
 def tally(relay, position=HERE):
-    return Tally.read(Reader(relay.ask(Request.TALLY, sized(position))))
+    return TopicTally.read(Reader(relay.ask(ServiceRequest.TALLY, sized(position))))
 
 
 def look_up(relay, first=False):
     end = End()
-    page = Page.read(Reader(relay.ask(Request.LOOK_UP, HERE + bytes([False, first]), end)))
+    page = DescriptorPage.read(Reader(relay.ask(ServiceRequest.LOOK_UP, HERE + bytes([False, first]), end)))
     end.on_close(relay.now)
     return [int.from_bytes(descriptor) for descriptor in page.descriptors]
 
@@ -41,7 +46,7 @@ def test_a_download_shows_only_in_the_next_period_and_asking_again_tells_nothing
         assert tally(relay) == before
     relay.wait(REAL.demand)
     told = tally(relay).downloads
-    assert 80 <= told <= 120 and told % demand.ROUNDING == 0
+    assert 80 <= told <= 120 and told % demand.COUNT_ROUNDING_MULTIPLE == 0
     assert abs(tally(relay, THERE).downloads) <= 20
     look_up(relay, first=True)
     assert tally(relay).downloads == told
@@ -53,10 +58,10 @@ def test_a_topic_that_nobody_wants_is_told_with_noise_too(relay):
     assert len({tally(relay, n.to_bytes(32)).downloads for n in range(100)}) >= 3
 
 
-@pytest.mark.parametrize("padding", range(demand.ROUNDING + 1))
+@pytest.mark.parametrize("padding", range(demand.COUNT_ROUNDING_MULTIPLE + 1))
 def test_a_spy_who_pads_the_count_cannot_see_one_more_reader(padding):
     chances = [(n + 0.5) / 100_000 for n in range(100_000)]
-    without, with_one = ([demand.blurred(padding + n, chance) for chance in chances] for n in (0, 1))
+    without, with_one = ([demand.noisy_count(padding + n, chance) for chance in chances] for n in (0, 1))
     assert fmean(with_one) == pytest.approx(padding + 1, abs=0.15)
     a, b = Histogram(without), Histogram(with_one)
     assert all(1 / 1.7 < a[figure] / b[figure] < 1.7 for figure in a | b if a[figure] + b[figure] > 200)
@@ -66,7 +71,9 @@ def test_a_tally_counts_slots_and_a_request_has_only_so_many(relay):
     for n in range(5):
         relay.announce(n, public=n < 2)
     assert (tally(relay).seeders, tally(relay).public) == (5, 2)
-    assert len(relay.ask(Request.TALLY, sized(HERE * 100))) == MAX_TALLIES * len(tally(relay).encode())
+    assert len(relay.ask(ServiceRequest.TALLY, sized(HERE * 100))) == MAX_TALLIES_PER_REQUEST * len(
+        tally(relay).encode()
+    )
 
 
 @pytest.mark.parametrize("hot", [False, True])
@@ -84,7 +91,7 @@ def test_a_new_public_seeder_is_named_to_every_reader_among_hundreds(relay, hot)
 def test_a_claim_to_be_public_buries_nobody(relay, hot):
     for n in [*range(100), *FAKES, *range(100, 200)]:
         relay.announce(n, public=n in FAKES)
-    assert sum(n not in FAKES for n in set(relay.read_all())) == MAX_SLOTS_PER_TOPIC - PUBLIC_SLOTS
+    assert sum(n not in FAKES for n in set(relay.read_all())) == MAX_SLOTS_PER_TOPIC - PREFERRED_PUBLIC_SLOTS
     replies = [look_up(relay) for _ in range(400 if hot else 20)]
     assert all(any(n not in FAKES for n in reply) for reply in replies[:20])
     assert fmean(n not in FAKES for reply in replies for n in reply) > 0.55

@@ -19,8 +19,8 @@ def small_topics(monkeypatch):
 
 def test_more_origins_than_slots_do_next_to_no_work_and_all_become_known():
     with Throng.of(16, relays=8) as throng:
-        throng.tries_per_second(proof_of_work.SALT_PERIOD / 2)
-        assert throng.tries_per_second(proof_of_work.SALT_PERIOD) < IDLE
+        throng.tries_per_second(proof_of_work.SALT_PERIOD_S / 2)
+        assert throng.tries_per_second(proof_of_work.SALT_PERIOD_S) < IDLE
         assert throng.known_to_a_reader((60,)) == [(16, 4)]
 
 
@@ -30,5 +30,5 @@ def test_an_alarm_sets_them_to_work_and_they_stop_when_it_does():
         throng.tries_per_second(30)
         throng.raise_alarm(60)
         assert throng.tries_per_second(60) > 10 * IDLE
-        throng.tries_per_second(3 * proof_of_work.SALT_PERIOD)
-        assert throng.tries_per_second(2 * proof_of_work.SALT_PERIOD) < IDLE
+        throng.tries_per_second(3 * proof_of_work.SALT_PERIOD_S)
+        assert throng.tries_per_second(2 * proof_of_work.SALT_PERIOD_S) < IDLE

@@ -22,7 +22,7 @@ class Rig(SimpleNamespace):
     def add(self, connection, *path: str, has_work: bool = True):
         connection.measure = Mock()
         connection.circuit.path = path or ("guard", "middle", "last")
-        connection.circuit.suspects.return_value = path[1:]
+        connection.circuit.suspect_hops.return_value = path[1:]
         if has_work:
             connection.outstanding = 10
             connection.had_work_at = 1000
@@ -38,14 +38,14 @@ class Rig(SimpleNamespace):
 
     @property
     def circuits_wanted(self) -> int:
-        return sum(self.spares.stock.call_args.args[:2])
+        return sum(self.spares.replenish.call_args.args[:2])
 
 
 @pytest.fixture
 def rig(monkeypatch) -> Rig:
     rig = Rig(host=Mock(random=Random(1), trace=None), finder=Mock(), spares=MagicMock())
-    rig.circuits = Mock(**{"budget.strained.return_value": False})
-    monkeypatch.setattr(connection_pool, "Finder", rig.finder)
+    rig.circuits = Mock(**{"budget.is_backing_off.return_value": False})
+    monkeypatch.setattr(connection_pool, "SeederLookup", rig.finder)
     uri = Mock(manifest_size=100)
     owner = Mock(**{"wants_manifest.return_value": False, "first_piece_request.return_value": None})
     rig.pool = ConnectionPool(rig.host, rig.circuits, Mock(), uri, owner, 0, circuit_pool=rig.spares)
@@ -112,7 +112,7 @@ def test_a_silent_connection_counts_against_those_of_its_relays_that_carry_no_so
 def test_spare_circuits_through_a_suspect_guard_are_given_up_and_other_guards_are_not_blamed(rig, connect):
     silent = rig.add(connect(20), "dead guard", "other guard", "last")
     rig.add(connect(20), "other guard", "middle", "other last")
-    silent.circuit.suspects.return_value = silent.circuit.path
+    silent.circuit.suspect_hops.return_value = silent.circuit.path
     silent.receiver.heard_at = 0
     rig.review(2)
     rig.spares.avoid.assert_called_once_with("dead guard", 2)

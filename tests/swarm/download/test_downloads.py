@@ -7,7 +7,7 @@ import pytest
 from lab import MBIT, Weather
 from lab.weather import HEAVY_REORDERING, REORDERING, ROUGH
 from lab.world import OUT, Original, User, World
-from lanternfish.rendezvous.client.lookup import EAGER_INTERVAL
+from lanternfish.rendezvous.client.lookup import FAST_POLL_INTERVAL_S
 from lanternfish.store.disk import EntryKind, walk
 from lanternfish.swarm.download import piece_writer
 from lanternfish.wire.sizes import CHUNK
@@ -118,7 +118,7 @@ def test_a_wait_says_when_the_next_attempt_is_due():
     reader = world.downloader(ATLAS)
     world.sim.run(10)
     told, status = reader.machine.reported("waiting")[-1], reader.download.status(world.sim.now)["waiting"]
-    assert (told["stage"], told["retry_s"]) == ("lookup", EAGER_INTERVAL)
+    assert (told["stage"], told["retry_s"]) == ("lookup", FAST_POLL_INTERVAL_S)
     assert status.items() <= told.items()
 
 

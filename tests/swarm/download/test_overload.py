@@ -4,7 +4,7 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.world import Original, World
-from lanternfish.onion import Circuits
+from lanternfish.onion import CircuitManager
 from lanternfish.relay.admission import Admission, Refusal
 
 LOSSY = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05))
@@ -44,7 +44,7 @@ def builds_while_refused(monkeypatch: pytest.MonkeyPatch, refusing: int | None) 
     world = slow_network(1)
     reader, built = world.downloader(NOTE), []
     pool = reader.download.fetch.pool
-    build, consider = Circuits.build, Admission.consider
+    build, consider = CircuitManager.build, Admission.consider
 
     def counting(circuits, *args, **options):
         built.extend([world.sim.now] * (circuits is pool._circuits))
@@ -57,7 +57,7 @@ def builds_while_refused(monkeypatch: pytest.MonkeyPatch, refusing: int | None) 
             return Refusal.UPLINK
         return consider(admission, link, now)
 
-    monkeypatch.setattr(Circuits, "build", counting)
+    monkeypatch.setattr(CircuitManager, "build", counting)
     monkeypatch.setattr(Admission, "consider", refuse)
     return world, reader, built
 

@@ -22,7 +22,7 @@ class Alarm(StallRecovery):
     """With a retry budget that lets it invite nobody."""
 
     def __init__(self) -> None:
-        circuits = SimpleNamespace(wait=lambda now: 1.0)
+        circuits = SimpleNamespace(build_delay_s=lambda now: 1.0)
         super().__init__(None, circuits, 0, invite=None, on_unanswered=None)
 
     def rings(self, peers, connections, now):
@@ -50,7 +50,7 @@ def test_it_rings_when_the_ring_names_nobody():
 
 def test_the_search_starts_slowly_with_complete_peers_and_then_speeds_up(monkeypatch):
     monkeypatch.setattr(stall_recovery, "RendezvousCircuit", MagicMock())
-    circuits = Mock(**{"wait.return_value": 0, "budget.strained.return_value": False})
+    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": False})
     recovery = StallRecovery(Mock(), circuits, 0, invite=Mock(), on_unanswered=None)
     peers = [PeerState(Mock(complete=number >= 195)) for number in range(200)]
     for second in range(7):
@@ -63,7 +63,7 @@ def test_the_search_starts_slowly_with_complete_peers_and_then_speeds_up(monkeyp
 
 def test_earlier_peers_are_asked_again_but_seldom_while_a_connection_that_seems_sound_withholds(monkeypatch):
     monkeypatch.setattr(stall_recovery, "RendezvousCircuit", MagicMock())
-    circuits = Mock(**{"wait.return_value": 0, "budget.strained.return_value": False})
+    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": False})
     recovery = StallRecovery(Mock(), circuits, 0, invite=Mock(), on_unanswered=None)
     earlier = [PeerState(Mock(complete=True), last_rate=50) for _ in range(20)]
     withholder = Idle(peer=PeerState(Mock()), opened_at=0, delivered=1000, state=State.ACTIVE)

@@ -34,7 +34,9 @@ class PointerAnnouncer:
         self._on_news = on_news
         announcer = Announcer(user.host, user.circuits(Side.SEED), user.directory_client, public=False)
         secret, topic = derive(user.host.secret(SECRET), pointer.key), CatalogueUri(pointer.key).topic
-        self._published = PublishedDescriptor(announcer, topic, secret, True, self._on_stored, vigilant=True)
+        self._published = PublishedDescriptor(
+            announcer, topic, secret, True, self._on_stored, bids_without_alarm=True
+        )
         self._published.publish(pointer, now)
         self._directory_client.listeners.append(self._published.review)
 

@@ -21,7 +21,7 @@ from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous.messages import Tally
+from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.store import StoreError
 from lanternfish.swarm.download import store_queue
 
@@ -148,7 +148,7 @@ class Curator:
         self._withdrawn = None
         self._report(event)
 
-    def _learn(self, tallies: dict[ShareUri, list[Tally]]) -> None:
+    def _learn(self, tallies: dict[ShareUri, list[TopicTally]]) -> None:
         known, started = self._policy.estimates, self._holder.started
         saved = b"" if known else self._host.recall(self._memory) or b""
         rows = _REMEMBERED.iter_unpack(saved if len(saved) % _REMEMBERED.size == 0 else b"")

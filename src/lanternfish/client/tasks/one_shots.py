@@ -15,8 +15,8 @@ from lanternfish.library import requests
 from lanternfish.library.validation import absolute_path, catalogue_link, share_link
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous.client import Survey
-from lanternfish.rendezvous.messages import Tally
+from lanternfish.rendezvous.client import TallyQuery
+from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import Destination
 from lanternfish.swarm.download import OnDemandFetcher, store_queue
@@ -67,11 +67,13 @@ async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:
     await one_shot.host.forever()
 
 
-async def query_tallies(user: UserNode, side: Side, uris: Sequence[ShareUri]) -> dict[ShareUri, list[Tally]]:
+async def query_tallies(
+    user: UserNode, side: Side, uris: Sequence[ShareUri]
+) -> dict[ShareUri, list[TopicTally]]:
     """What the ring says of each collection."""
     host, circuits = user.host, user.circuits(side)
     return await host.called_back(
-        lambda done: Survey(host, circuits, user.directory_client, uris, host.now, done)
+        lambda done: TallyQuery(host, circuits, user.directory_client, uris, host.now, done)
     )
 
 

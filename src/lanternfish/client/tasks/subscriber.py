@@ -92,7 +92,7 @@ class Subscriber:
             self.heard = pointer
             unremembered.append(pointer)
             self._heard_at = min(self._heard_at, now)
-            lookup.eager = not self._seed
+            lookup.wants_more_seeders = not self._seed
             self.news.notify()
 
         unremembered: list[Pointer] = []

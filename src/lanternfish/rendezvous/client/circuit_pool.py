@@ -8,56 +8,60 @@ from collections.abc import Callable, Iterable
 
 from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
-from lanternfish.onion import Circuit, Circuits
+from lanternfish.onion import Circuit, CircuitManager
 from lanternfish.rendezvous.client.rendezvous_circuit import RendezvousCircuit
 from lanternfish.rendezvous.descriptors import SeederDescriptor
 
-MAX_BUILDING = 12
+MAX_CONCURRENT_BUILDS = 12
 
 # A spare circuit is closed after this long, since keeping it alive costs relays as much as building another.
-MAX_IDLE_TIME = 20.0
+MAX_SPARE_IDLE_S = 20.0
 
 # The wait after a failure, so that a dead network is not asked in a tight loop.
-PAUSE = 0.25
+BUILD_FAILURE_BACKOFF_S = 0.25
 
 # A build that takes longer is probably stuck at a relay in trouble, so another is begun beside it.
-SLOW_BUILD = 2.0
+SLOW_BUILD_THRESHOLD_S = 2.0
 
 # Or the guard that answers first would get every connection. A spare that is still being built is waited for
 # if it shares this many hops fewer.
-WORTH_A_WAIT = 2.5
+UNFINISHED_CIRCUIT_PENALTY_HOPS = 2.5
 
-JUST_CHOSEN = 0.7  # a path this new was chosen with the present trouble in mind
+FRESH_PATH_AGE_S = 0.7  # a path this new was chosen with the present trouble in mind
 
 
 class CircuitPool:
-    def __init__(self, host: Host, circuits: Circuits) -> None:
+    def __init__(self, host: Host, circuits: CircuitManager) -> None:
         self._host = host
         self._circuits = circuits
         self.on_ready: Callable[[float], None] = ignore
         self.on_failed: Callable[[RendezvousCircuit, float], None] = ignore  # for one that was taken
-        self._seed_side: dict[RendezvousCircuit, bool] = {}  # every spare, ready or not
-        self._ready: dict[RendezvousCircuit, float] = {}  # since when
+        self._spares: dict[RendezvousCircuit, bool] = {}  # every spare, ready or not
+        self._ready_since: dict[RendezvousCircuit, float] = {}  # since when
         self._resume_at = 0.0
 
     def __len__(self) -> int:
-        return len(self._ready)
+        return len(self._ready_since)
 
-    def stock(
-        self, for_public: int, for_hidden: int, now: float, max_idle_time: float = MAX_IDLE_TIME
+    def replenish(
+        self, for_public: int, for_hidden: int, now: float, max_idle_time: float = MAX_SPARE_IDLE_S
     ) -> None:
-        for rendezvous, since in list(self._ready.items()):
+        for rendezvous, since in list(self._ready_since.items()):
             if now > since + max_idle_time:
                 self._discard(rendezvous, now)
         counted = [
             side
-            for rendezvous, side in self._seed_side.items()
-            if rendezvous in self._ready or now < rendezvous.begun_at + SLOW_BUILD
+            for rendezvous, side in self._spares.items()
+            if rendezvous in self._ready_since or now < rendezvous.begun_at + SLOW_BUILD_THRESHOLD_S
         ]
         for seed_side, wanted in (True, for_public), (False, for_hidden):
             for _ in range(wanted - counted.count(seed_side)):
-                building = len(self._seed_side) - len(self._ready)
-                if now >= self._resume_at and building < MAX_BUILDING and not self._circuits.wait(now):
+                building = len(self._spares) - len(self._ready_since)
+                if (
+                    now >= self._resume_at
+                    and building < MAX_CONCURRENT_BUILDS
+                    and not self._circuits.build_delay_s(now)
+                ):
                     rendezvous = RendezvousCircuit(
                         self._host,
                         self._circuits,
@@ -66,61 +70,62 @@ class CircuitPool:
                         on_ready=self._became_ready,
                         on_failed=self._failed,
                     )
-                    self._seed_side[rendezvous] = seed_side
+                    self._spares[rendezvous] = seed_side
 
-    def freshen(self, now: float) -> None:
+    def reset_idle_times(self, now: float) -> None:
         """Restarts every spare circuit's idle time."""
-        self._ready = dict.fromkeys(self._ready, now)
+        self._ready_since = dict.fromkeys(self._ready_since, now)
 
-    def watch(self, interval: float, now: float) -> None:
-        for rendezvous in self._ready:
-            rendezvous.circuit.watch(interval, now)
+    def set_ping_interval(self, interval: float, now: float) -> None:
+        for rendezvous in self._ready_since:
+            rendezvous.circuit.set_ping_interval(interval, now)
 
     def suitable(self, descriptor: SeederDescriptor, now: float) -> list[RendezvousCircuit]:
         """The spares for that seeder that are ready, or soon will be."""
         return [
             spare
-            for spare in self._seed_side
-            if spare.suits(descriptor) and (spare in self._ready or now < spare.begun_at + SLOW_BUILD)
+            for spare in self._spares
+            if spare.is_usable_for(descriptor)
+            and (spare in self._ready_since or now < spare.begun_at + SLOW_BUILD_THRESHOLD_S)
         ]
 
     def take(
-        self, descriptor: SeederDescriptor, beside: Iterable[Circuit], now: float
+        self, descriptor: SeederDescriptor, in_use: Iterable[Circuit], now: float
     ) -> RendezvousCircuit | None:
         """The spare that has least in common with those circuits, so that one relay's death takes few."""
-        used = Counter(relay.id for circuit in beside for relay in circuit.path)
+        used = Counter(relay.id for circuit in in_use for relay in circuit.path)
 
         def cost(spare: RendezvousCircuit) -> float:
             shared = sum(used[relay.id] for relay in spare.circuit.path)
-            return shared + (0 if spare in self._ready else WORTH_A_WAIT)
+            return shared + (0 if spare in self._ready_since else UNFINISHED_CIRCUIT_PENALTY_HOPS)
 
         best = min(self.suitable(descriptor, now), key=cost, default=None)
-        if best is None or best not in self._ready:
+        if best is None or best not in self._ready_since:
             return None
-        del self._ready[best], self._seed_side[best]
+        del self._ready_since[best], self._spares[best]
         return best
 
     def avoid(self, relay: Relay, now: float) -> None:
-        for rendezvous in [rendezvous for rendezvous in self._seed_side if rendezvous.crosses(relay)]:
-            if now > rendezvous.begun_at + JUST_CHOSEN:
+        for rendezvous in [rendezvous for rendezvous in self._spares if rendezvous.passes_through(relay)]:
+            if now > rendezvous.begun_at + FRESH_PATH_AGE_S:
                 self._discard(rendezvous, now)
 
     def close(self, now: float) -> None:
-        for rendezvous in list(self._seed_side):
+        for rendezvous in list(self._spares):
             self._discard(rendezvous, now)
 
     def _discard(self, rendezvous: RendezvousCircuit, now: float) -> None:
-        del self._seed_side[rendezvous]
-        self._ready.pop(rendezvous, None)
+        del self._spares[rendezvous]
+        self._ready_since.pop(rendezvous, None)
         rendezvous.close(now)
 
     def _became_ready(self, rendezvous: RendezvousCircuit, now: float) -> None:
-        self._ready[rendezvous] = now
+        self._ready_since[rendezvous] = now
         self.on_ready(now)
 
     def _failed(self, rendezvous: RendezvousCircuit, now: float) -> None:
-        if rendezvous in self._seed_side:
+        if rendezvous in self._spares:
             self._discard(rendezvous, now)
-            self._resume_at = now + PAUSE
+            self._resume_at = now + BUILD_FAILURE_BACKOFF_S
         else:
             self.on_failed(rendezvous, now)

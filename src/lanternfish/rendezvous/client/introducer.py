@@ -10,29 +10,29 @@ from functools import partial
 
 from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
-from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederDescriptor
-from lanternfish.rendezvous.introduction import MAX_INTRODUCTION, bundle, weight
-from lanternfish.rendezvous.messages import Delivery, Request, last_hop_failed
-from lanternfish.rendezvous.proof_of_work import NO_SALT, Price, Proof, Search
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES, bid_divisor, bundle
+from lanternfish.rendezvous.messages import IntroduceStatus, ServiceRequest, last_hop_failed
+from lanternfish.rendezvous.proof_of_work import NO_SALT, BidQuote, Proof, ProofSearch
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
 # The last leg, from the introduction point to the seeder, is one cell that nobody repeats. A bundle of more
 # introductions than this gets one more copy, since its loss would hold up most of a download's connections.
-COPIES = 2
-ACCEPTANCE_LASTS = 2.0  # if the seeder has not come by then, the introduction was lost or outbid
-MIN_BID = 16
+INTRODUCTION_COPIES = 2
+ACCEPTED_INTRODUCTION_WAIT_S = 2.0  # if the seeder has not come by then, the introduction was lost or outbid
+MIN_INTRODUCTION_BID = 16
 # This takes under a second of one core. Yet ten cores cannot outbid it for all that an introduction circuit
 # carries.
-MAX_BID = 2**13
+MAX_INTRODUCTION_BID = 2**13
 
 
 class Introducer:
     """Delivers one introduction or one bundle, for as long as any of its invitations is waiting."""
 
-    def __init__(self, host: Host, circuits: Circuits, descriptor: SeederDescriptor) -> None:
-        self.reached_a_point = False
+    def __init__(self, host: Host, circuits: CircuitManager, descriptor: SeederDescriptor) -> None:
+        self.reached_intro_point = False
         self._host = host
         self._circuits = circuits
         self._takes_bundles = descriptor.takes_bundles
@@ -44,13 +44,13 @@ class Introducer:
         self._intro_circuits = host.random.sample(
             list(dict.fromkeys(descriptor.intro_circuits)), len(set(descriptor.intro_circuits))
         )
-        self._attempts: dict[IntroCircuitAddress, Circuit | Search] = {}
+        self._attempts: dict[IntroCircuitAddress, Circuit | ProofSearch] = {}
         self._accepted_at = -math.inf
         self._bid = 0
 
     def has_room_for(self, introduction: bytes) -> bool:
         size = len(bundle([*self._on_undeliverable, introduction]))
-        return self._first_send.armed and self._takes_bundles and size <= MAX_INTRODUCTION
+        return self._first_send.armed and self._takes_bundles and size <= MAX_INTRODUCTION_BYTES
 
     def add(self, introduction: bytes, on_undeliverable: Callable[[float], None]) -> None:
         self._on_undeliverable[introduction] = on_undeliverable
@@ -64,22 +64,22 @@ class Introducer:
         self._warm_paths = list(warm_paths)
         self._first_send.set(now)
 
-    def send(self, now: float, copies: int = COPIES) -> None:
+    def send(self, now: float, copies: int = INTRODUCTION_COPIES) -> None:
         """Sends copies of the introduction, to each of the introduction circuits in turn."""
         self._first_send.cancel()
-        if self._circuits.budget.strained(now):
+        if self._circuits.budget.is_backing_off(now):
             copies = 0 if self._attempts else 1
         for intro_circuit in [
             intro_circuit for intro_circuit in self._intro_circuits if intro_circuit not in self._attempts
         ]:
-            if copies and self._post(intro_circuit, Proof(), now):
+            if copies and self._send_to(intro_circuit, Proof(), now):
                 copies -= 1
         self._warm_paths = []
         if not self._intro_circuits and self._accepted_at == -math.inf:
             for on_undeliverable in list(self._on_undeliverable.values()):
                 on_undeliverable(now)
 
-    def follow(self, descriptor: SeederDescriptor, now: float) -> None:
+    def update_descriptor(self, descriptor: SeederDescriptor, now: float) -> None:
         """Takes a newer descriptor, in which the seeder may have other introduction circuits."""
         added = [
             intro_circuit
@@ -101,16 +101,16 @@ class Introducer:
             return
         self._first_send.cancel()
         for attempt in self._attempts.values():
-            if isinstance(attempt, Search):
+            if isinstance(attempt, ProofSearch):
                 attempt.cancel()
             else:
                 attempt.close(now)
         self._attempts.clear()
 
     def _send_first(self, now: float) -> None:
-        self.send(now, COPIES + (len(self._on_undeliverable) > COPIES))
+        self.send(now, INTRODUCTION_COPIES + (len(self._on_undeliverable) > INTRODUCTION_COPIES))
 
-    def _post(self, intro_circuit: IntroCircuitAddress, proof: Proof, now: float) -> bool:
+    def _send_to(self, intro_circuit: IntroCircuitAddress, proof: Proof, now: float) -> bool:
         self._intro_circuits.remove(intro_circuit)
         relay = self._circuits.paths.listed(intro_circuit.relay_id)
         path = None if relay is None else self._path_to(relay, now)
@@ -119,11 +119,11 @@ class Introducer:
         self._intro_circuits.append(intro_circuit)
         self._attempts[intro_circuit] = self._circuits.build(
             path,
-            bytes([Request.INTRODUCE]) + intro_circuit.id + proof.encode() + sized(self._introduction),
+            bytes([ServiceRequest.INTRODUCE]) + intro_circuit.id + proof.encode() + sized(self._introduction),
             now,
-            on_open=partial(self._answered, intro_circuit, 0 if proof.salt == NO_SALT else self._bid),
+            on_open=partial(self._on_reply, intro_circuit, 0 if proof.salt == NO_SALT else self._bid),
             on_cell=ignore,
-            on_close=partial(self._broke, intro_circuit),
+            on_close=partial(self._on_circuit_failed, intro_circuit),
             padded=True,
         )
         return True
@@ -133,47 +133,47 @@ class Introducer:
         while self._warm_paths:
             if path := paths.redirect(self._warm_paths.pop(0), point, now):
                 return path
-        return paths.choose(now, last=point, busy=self._circuits.busy)
+        return paths.choose(now, last=point, busy=self._circuits.circuits_per_relay)
 
-    def _answered(self, intro_circuit: IntroCircuitAddress, bid: int, reply: bytes, now: float) -> None:
-        self._finish(intro_circuit, now)
-        self.reached_a_point = True
+    def _on_reply(self, intro_circuit: IntroCircuitAddress, bid: int, reply: bytes, now: float) -> None:
+        self._close_attempt(intro_circuit, now)
+        self.reached_intro_point = True
         reader = Reader(reply)
         try:
             delivery = reader.uint(1)
-            price = Price.read(reader) if delivery != Delivery.NO_INTRO_CIRCUIT else None
+            price = BidQuote.read(reader) if delivery != IntroduceStatus.NO_INTRO_CIRCUIT else None
         except Malformed:
             self._host.drops["malformed delivery report"] += 1
-            delivery, price = Delivery.NO_INTRO_CIRCUIT, None
+            delivery, price = IntroduceStatus.NO_INTRO_CIRCUIT, None
         if price is None:
             self._give_up_on(intro_circuit, now)
-        elif delivery == Delivery.ACCEPTED and price.score <= bid:
+        elif delivery == IntroduceStatus.ACCEPTED and price.score <= bid:
             self._accepted_at = now
         else:
-            self._outbid(intro_circuit, price, now)
+            self._raise_bid(intro_circuit, price, now)
 
-    def _outbid(self, intro_circuit: IntroCircuitAddress, price: Price, now: float) -> None:
+    def _raise_bid(self, intro_circuit: IntroCircuitAddress, price: BidQuote, now: float) -> None:
         # We bid only if no copy has been accepted or is on its way. An honest crowd fills introduction
         # circuits too, and must not raise the price for the sake of second copies.
-        if self._attempts or now < self._accepted_at + ACCEPTANCE_LASTS:
+        if self._attempts or now < self._accepted_at + ACCEPTED_INTRODUCTION_WAIT_S:
             return
-        self._bid = min(MAX_BID, max(MIN_BID, 2 * price.score, 2 * self._bid))
-        subject, target = intro_circuit.id + self._introduction, self._bid * weight(self._introduction)
-        self._attempts[intro_circuit] = Search(
-            self._host, subject, price.salt, target, partial(self._proved, intro_circuit)
+        self._bid = min(MAX_INTRODUCTION_BID, max(MIN_INTRODUCTION_BID, 2 * price.score, 2 * self._bid))
+        subject, target = intro_circuit.id + self._introduction, self._bid * bid_divisor(self._introduction)
+        self._attempts[intro_circuit] = ProofSearch(
+            self._host, subject, price.salt, target, partial(self._on_proof_found, intro_circuit)
         )
 
-    def _proved(self, intro_circuit: IntroCircuitAddress, proof: Proof, now: float) -> None:
+    def _on_proof_found(self, intro_circuit: IntroCircuitAddress, proof: Proof, now: float) -> None:
         del self._attempts[intro_circuit]
-        if not self._post(intro_circuit, proof, now):
+        if not self._send_to(intro_circuit, proof, now):
             self.send(now, copies=1)
 
-    def _broke(self, intro_circuit: IntroCircuitAddress, why: Closed, now: float) -> None:
-        circuit = self._finish(intro_circuit, now)
+    def _on_circuit_failed(self, intro_circuit: IntroCircuitAddress, why: CloseReason, now: float) -> None:
+        circuit = self._close_attempt(intro_circuit, now)
         if last_hop_failed(circuit, why):
             self._give_up_on(intro_circuit, now)
 
-    def _finish(self, intro_circuit: IntroCircuitAddress, now: float) -> Circuit:
+    def _close_attempt(self, intro_circuit: IntroCircuitAddress, now: float) -> Circuit:
         circuit = self._attempts.pop(intro_circuit)
         assert isinstance(circuit, Circuit)
         circuit.close(now)
@@ -184,11 +184,11 @@ class Introducer:
         self.send(now, copies=1)
 
 
-class Introducers:
+class IntroductionBatcher:
     """Gives one download's invitations their introducers, so that those made together share one."""
 
     def __init__(
-        self, host: Host, circuits: Circuits, warm_paths: Callable[[], Sequence[Sequence[Relay]]] = list
+        self, host: Host, circuits: CircuitManager, warm_paths: Callable[[], Sequence[Sequence[Relay]]] = list
     ) -> None:
         """`warm_paths` must name only padded circuits of the same download.
 

@@ -7,25 +7,25 @@ from lanternfish.crypto import Initiator
 from lanternfish.directory import Relay, Side
 from lanternfish.host import Host, ignore
 from lanternfish.manifest import ShareUri
-from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.client.introducer import Introducer, Introducers
+from lanternfish.onion import Circuit, CircuitManager, CloseReason
+from lanternfish.rendezvous.client.introducer import Introducer, IntroductionBatcher
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import SeederDescriptor
-from lanternfish.rendezvous.introduction import MAX_HELLO, Invitation, initiate, label
-from lanternfish.rendezvous.messages import COOKIE_SIZE, Command, Request
+from lanternfish.rendezvous.introduction import MAX_HELLO_BYTES, Invitation, initiate_handshake, label
+from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceCommand, ServiceRequest
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
-WATCH_INTERVAL = 12.0  # longer than an invitation waits, so that only a spare circuit is pinged
-NO_PATH_PAUSE = 0.5  # so that an owner who tries again at once does not spin
+SPARE_PING_INTERVAL_S = 12.0  # longer than an invitation waits, so that only a spare circuit is pinged
+NO_PATH_BACKOFF_S = 0.5  # so that an owner who tries again at once does not spin
 
 # An answer crosses up to twelve links, and usually takes one to two seconds.
-RETRY_AFTER = 3.0
-INTRODUCTION_TIMEOUT = 10.0
+INTRODUCTION_RETRY_S = 3.0
+INTRODUCTION_TIMEOUT_S = 10.0
 
 
 @dataclass(frozen=True, slots=True, repr=False)
-class _Invited:
+class _PendingInvitation:
     initiator: Initiator
     hello: bytes
     introduction: bytes
@@ -39,7 +39,7 @@ class RendezvousCircuit:
     def __init__(
         self,
         host: Host,
-        circuits: Circuits,
+        circuits: CircuitManager,
         now: float,
         *,
         seed_side: bool,
@@ -54,28 +54,35 @@ class RendezvousCircuit:
         self._on_ready = on_ready
         self._on_failed = on_failed
         self._cookie = host.random.randbytes(COOKIE_SIZE)
-        self._invited: _Invited | None = None
+        self._invited: _PendingInvitation | None = None
         self._deadline = host.timer(self._fail)
         self._retry = host.timer(self._send_again)
-        ours = circuits.seed_guards.current(now) if seed_side else []
-        last = circuits.paths.pick(now, side=Side.SEED, avoid=ours) if ours else None
-        self._only_guards = bool(ours) and last is None  # the network has no other `seed` relay
+        own_guards = circuits.seed_guards.current(now) if seed_side else []
+        last = circuits.paths.pick(now, side=Side.SEED, avoid=own_guards) if own_guards else None
+        self._only_own_guards_available = (
+            bool(own_guards) and last is None
+        )  # the network has no other `seed` relay
         last_side = Side.SEED if seed_side else None
-        path = circuits.paths.choose(now, last=last, last_side=last_side, busy=circuits.busy)
+        path = circuits.paths.choose(now, last=last, last_side=last_side, busy=circuits.circuits_per_relay)
         if path is None:
-            self._deadline.set(now + NO_PATH_PAUSE)
+            self._deadline.set(now + NO_PATH_BACKOFF_S)
             return
         path = circuits.paths.with_outbound_middle(path, now)
-        request = bytes([Request.WAIT]) + self._cookie
+        request = bytes([ServiceRequest.WAIT]) + self._cookie
         self._circuit = circuits.build(
-            path, request, now, on_open=self._opened, on_cell=self._receive, on_close=self._broke
+            path,
+            request,
+            now,
+            on_open=self._on_circuit_open,
+            on_cell=self._receive,
+            on_close=self._on_circuit_failed,
         )
         self.circuit.spare = True
-        self.circuit.watch(WATCH_INTERVAL, now)
+        self.circuit.set_ping_interval(SPARE_PING_INTERVAL_S, now)
 
     @property
     def circuit(self) -> Circuit:
-        """The circuit, which exists by the time of `on_ready`, and whenever `suits` is true."""
+        """The circuit, which exists by the time of `on_ready`, and whenever `is_usable_for` is true."""
         assert self._circuit is not None
         return self._circuit
 
@@ -87,9 +94,9 @@ class RendezvousCircuit:
     @property
     def is_delivered(self) -> bool:
         """Whether the invitation has reached one of the peer's introduction points."""
-        return self._invited is not None and self._invited.introducer.reached_a_point
+        return self._invited is not None and self._invited.introducer.reached_intro_point
 
-    def suits(self, descriptor: SeederDescriptor) -> bool:
+    def is_usable_for(self, descriptor: SeederDescriptor) -> bool:
         """Whether that peer may be invited here.
 
         A public seeder is next to the rendezvous point, which must be on the `seed` side, and not one of our
@@ -98,9 +105,11 @@ class RendezvousCircuit:
         if self._circuit is None or not descriptor.public:
             return self._circuit is not None
         point = self.circuit.path[-1]
-        return point.side is Side.SEED and (self._only_guards or point not in self._circuits.seed_guards)
+        return point.side is Side.SEED and (
+            self._only_own_guards_available or point not in self._circuits.seed_guards
+        )
 
-    def crosses(self, relay: Relay) -> bool:
+    def passes_through(self, relay: Relay) -> bool:
         return self._circuit is not None and relay in self._circuit.path
 
     def invite(
@@ -111,21 +120,21 @@ class RendezvousCircuit:
         now: float,
         *,
         via: Callable[[bytes, float], object] | None = None,
-        introducers: Introducers | None = None,
+        introducers: IntroductionBatcher | None = None,
         on_open: Callable[[Connection, float], object],
     ) -> None:
         """Invites a peer, through its introduction circuits or `via` a connection to it.
 
         It may be called before `on_ready`. Invitations with the same `introducers` may share circuits.
         """
-        assert self._invited is None and len(hello) <= MAX_HELLO
+        assert self._invited is None and len(hello) <= MAX_HELLO_BYTES
         self.circuit.spare = False
-        if descriptor.public and not self._only_guards:
-            self._circuits.seed_guards.watch(self.circuit)
+        if descriptor.public and not self._only_own_guards_available:
+            self._circuits.seed_guards.close_if_last_hop_becomes_guard(self.circuit)
         day = day_of(uri, self._host.unix_time(now))
         invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
         try:
-            initiator = initiate(
+            initiator = initiate_handshake(
                 uri, descriptor.key, descriptor.connection_key, invitation, self._host.random
             )
         except Malformed:
@@ -134,51 +143,53 @@ class RendezvousCircuit:
             return
         introduction = label(uri, descriptor.key) + initiator.message
         self.cause = "the seeder does not answer"
-        self._deadline.set(now + INTRODUCTION_TIMEOUT)
+        self._deadline.set(now + INTRODUCTION_TIMEOUT_S)
         if via is None:
-            self._retry.set(now + RETRY_AFTER)
-            introducers = introducers or Introducers(self._host, self._circuits)
-            introducer = introducers.send(descriptor, introduction, self._undeliverable, now)
+            self._retry.set(now + INTRODUCTION_RETRY_S)
+            introducers = introducers or IntroductionBatcher(self._host, self._circuits)
+            introducer = introducers.send(descriptor, introduction, self._on_undeliverable, now)
         else:
             introducer = Introducer(self._host, self._circuits, descriptor)
-            introducer.add(introduction, self._undeliverable)
-            self._retry.set(now + 2 * RETRY_AFTER)  # a connection repairs its own losses, unless it is dead
+            introducer.add(introduction, self._on_undeliverable)
+            self._retry.set(
+                now + 2 * INTRODUCTION_RETRY_S
+            )  # a connection repairs its own losses, unless it is dead
             via(introduction, now)
-        self._invited = _Invited(initiator, hello, introduction, introducer, on_open)
+        self._invited = _PendingInvitation(initiator, hello, introduction, introducer, on_open)
         self.invited_at = now
 
-    def post(self, now: float) -> None:
+    def resend_via_intro_points(self, now: float) -> None:
         """Sends the invitation through the introduction circuits too, as its connection may be failing."""
         if self.is_pending:
             self._retry.set(now)
 
-    def follow(self, descriptor: SeederDescriptor, now: float) -> None:
+    def update_descriptor(self, descriptor: SeederDescriptor, now: float) -> None:
         """Takes a newer descriptor of the invited peer, which may have other introduction circuits."""
         if self._invited is not None and self.is_pending:
-            self._invited.introducer.follow(descriptor, now)
+            self._invited.introducer.update_descriptor(descriptor, now)
 
     def close(self, now: float) -> None:
         self._stop(now)
         if self._circuit is not None:
             self.circuit.close(now)
 
-    def _opened(self, _reply: bytes, now: float) -> None:
+    def _on_circuit_open(self, _reply: bytes, now: float) -> None:
         self._on_ready(self, now)
 
     def _send_again(self, now: float) -> None:
         assert self._invited is not None
-        if self._deadline.due > now + 2 * RETRY_AFTER:
-            self._retry.set(now + RETRY_AFTER)
-        if not self._circuits.wait(now):
+        if self._deadline.due > now + 2 * INTRODUCTION_RETRY_S:
+            self._retry.set(now + INTRODUCTION_RETRY_S)
+        if not self._circuits.build_delay_s(now):
             self._invited.introducer.send(now)
 
-    def _undeliverable(self, now: float) -> None:
+    def _on_undeliverable(self, now: float) -> None:
         self.cause = "the seeder has left its introduction points"
         self._deadline.set(now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         invited = self._invited
-        if command != Command.GREETING or invited is None:
+        if command != ServiceCommand.GREETING or invited is None:
             return  # any data that overtook the greeting will be sent again
         try:
             keys, greeting = invited.initiator.finish(Reader(payload).sized())
@@ -190,7 +201,7 @@ class RendezvousCircuit:
         self.circuit.on_close = ignore
         invited.on_open(Connection(self.circuit, keys, invited.hello, greeting), now)
 
-    def _broke(self, why: Closed, now: float) -> None:
+    def _on_circuit_failed(self, why: CloseReason, now: float) -> None:
         self.cause = why.value
         self._fail(now)
 

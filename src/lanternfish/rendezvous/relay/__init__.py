@@ -3,7 +3,7 @@
 from lanternfish.directory.periods import REAL
 from lanternfish.host import Host
 from lanternfish.onion import Service
-from lanternfish.rendezvous.messages import Request, service
+from lanternfish.rendezvous.messages import ServiceRequest, service
 from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
 from lanternfish.rendezvous.relay.introduction_point import IntroductionPoint
 from lanternfish.rendezvous.relay.rendezvous_point import RendezvousPoint
@@ -14,11 +14,11 @@ def services(host: Host, demand_period: float = REAL.demand) -> dict[int, Servic
     store = DescriptorStore(host, demand_period)
     introductions, rendezvous = IntroductionPoint(host), RendezvousPoint(host)
     return {
-        Request.ANNOUNCE: service(host, store.announce),
-        Request.LOOK_UP: service(host, store.look_up),
-        Request.TALLY: service(host, store.tally),
-        Request.LISTEN: service(host, introductions.listen),
-        Request.INTRODUCE: service(host, introductions.introduce),
-        Request.WAIT: service(host, rendezvous.wait),
-        Request.JOIN: service(host, rendezvous.join),
+        ServiceRequest.ANNOUNCE: service(host, store.announce),
+        ServiceRequest.LOOK_UP: service(host, store.look_up),
+        ServiceRequest.TALLY: service(host, store.tally),
+        ServiceRequest.LISTEN: service(host, introductions.listen),
+        ServiceRequest.INTRODUCE: service(host, introductions.introduce),
+        ServiceRequest.WAIT: service(host, rendezvous.wait),
+        ServiceRequest.JOIN: service(host, rendezvous.join),
     }

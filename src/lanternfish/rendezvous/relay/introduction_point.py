@@ -12,22 +12,22 @@ from lanternfish.host import Host, TokenBucket, budget, trim
 from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.descriptors import INTRO_CIRCUIT_ID_SIZE, intro_circuit_id
-from lanternfish.rendezvous.introduction import MAX_INTRODUCTION, MIN_INTRODUCTION, weight
-from lanternfish.rendezvous.messages import CLAIM_SIZE, Command, Delivery, act_when_confirmed
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES, MIN_INTRODUCTION_BYTES, bid_divisor
+from lanternfish.rendezvous.messages import CLAIM_SIZE, IntroduceStatus, ServiceCommand, act_when_confirmed
 from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
-CELLS_PER_SECOND = 4.0
-CELL_BURST = 4.0
+INTRO_CELLS_PER_S = 4.0
+INTRO_CELL_BURST = 4.0
 
 # At either limit, a newcomer displaces the introduction circuit's lowest bid if it bids more, and is refused
 # otherwise.
-MAX_WAITING_PER_INTRO_CIRCUIT = 48
+MAX_QUEUED_PER_INTRO_CIRCUIT = 48
 # The limit over all introduction circuits. Each may always hold one introduction, or a flood of the others
 # would block it.
-MAX_WAITING = budget.INTRODUCTIONS.entries
+MAX_QUEUED_INTRODUCTIONS = budget.INTRODUCTIONS.entries
 # remembered so that each bids only once; the oldest are forgotten
-SPENT_PROOFS_KEPT = budget.SPENT_PROOFS.entries
+MAX_REMEMBERED_PROOFS = budget.SPENT_PROOFS.entries
 
 
 class _IntroCircuit:
@@ -37,14 +37,14 @@ class _IntroCircuit:
         self.circuit_end = circuit_end
         self.waiting: list[tuple[int, bytes]] = []  # the highest bid first, then the oldest
         self.price = 0  # the highest bid that the last cell had no room for
-        self.bucket = TokenBucket(CELL_BURST)
+        self.bucket = TokenBucket(INTRO_CELL_BURST)
         self.timer = host.timer(partial(point._deliver, self))
 
 
 class IntroductionPoint:
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._salts = proof_of_work.Salts(host)
+        self._salts = proof_of_work.SaltIssuer(host)
         self._intro_circuits: dict[bytes, _IntroCircuit] = {}
         self._spent: dict[proof_of_work.Proof, None] = {}
         self.waiting_count = 0
@@ -68,46 +68,48 @@ class IntroductionPoint:
             proof_of_work.Proof.read(request),
             request.sized(),
         )
-        if not MIN_INTRODUCTION <= len(introduction) <= MAX_INTRODUCTION:
+        if not MIN_INTRODUCTION_BYTES <= len(introduction) <= MAX_INTRODUCTION_BYTES:
             raise Malformed("not the size of an introduction")
         intro_circuit = self._intro_circuits.get(id)
         if intro_circuit is None:
-            return bytes([Delivery.NO_INTRO_CIRCUIT])
+            return bytes([IntroduceStatus.NO_INTRO_CIRCUIT])
         waiting, bid = intro_circuit.waiting, self._bid(id, proof, introduction, now)
-        price = proof_of_work.Price(self._salts.current(now), intro_circuit.price).encode()
-        if len(waiting) >= MAX_WAITING_PER_INTRO_CIRCUIT or (waiting and self.waiting_count >= MAX_WAITING):
+        price = proof_of_work.BidQuote(self._salts.current(now), intro_circuit.price).encode()
+        if len(waiting) >= MAX_QUEUED_PER_INTRO_CIRCUIT or (
+            waiting and self.waiting_count >= MAX_QUEUED_INTRODUCTIONS
+        ):
             self._host.drops["introduction outbid"] += 1
             if bid <= waiting[-1][0]:
-                return bytes([Delivery.BUSY]) + price
+                return bytes([IntroduceStatus.BUSY]) + price
             waiting.pop()
             self.waiting_count -= 1
         insort(waiting, (bid, introduction), key=lambda entry: -entry[0])
         self.waiting_count += 1
         intro_circuit.timer.set_by(now)
-        return bytes([Delivery.ACCEPTED]) + price
+        return bytes([IntroduceStatus.ACCEPTED]) + price
 
     def _bid(self, id: bytes, proof: proof_of_work.Proof, introduction: bytes, now: float) -> int:
         if (
             proof.salt == proof_of_work.NO_SALT
             or proof in self._spent
-            or self._salts.lapses_at(proof.salt, now) <= now
+            or self._salts.expires_at(proof.salt, now) <= now
         ):
             return 0
         self._spent[proof] = None
-        trim(self._spent, SPENT_PROOFS_KEPT)
-        return proof_of_work.score(id + introduction, proof.salt, proof.nonce) // weight(introduction)
+        trim(self._spent, MAX_REMEMBERED_PROOFS)
+        return proof_of_work.score(id + introduction, proof.salt, proof.nonce) // bid_divisor(introduction)
 
     def _deliver(self, intro_circuit: _IntroCircuit, now: float) -> None:
-        if intro_circuit.bucket.left(CELLS_PER_SECOND, now) > 0:
+        if intro_circuit.bucket.left(INTRO_CELLS_PER_S, now) > 0:
             intro_circuit.bucket.spend()
             payload, waiting = b"", intro_circuit.waiting
             while waiting and len(payload) + 2 + len(waiting[0][1]) <= sizes.PAYLOAD:
                 payload += sized(waiting.pop(0)[1])
                 self.waiting_count -= 1
             intro_circuit.price = waiting[0][0] if waiting else 0
-            intro_circuit.circuit_end.send(Command.INTRODUCTIONS, payload, now)
+            intro_circuit.circuit_end.send(ServiceCommand.INTRODUCTIONS, payload, now)
         if intro_circuit.waiting:
-            intro_circuit.timer.set(now + 1 / CELLS_PER_SECOND)
+            intro_circuit.timer.set(now + 1 / INTRO_CELLS_PER_S)
 
     def _circuit_closed(self, id: bytes, circuit_end: CircuitEnd, now: float) -> None:
         intro_circuit = self._intro_circuits.get(id)

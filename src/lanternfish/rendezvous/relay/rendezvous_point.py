@@ -7,7 +7,7 @@ from functools import partial
 
 from lanternfish.host import Host
 from lanternfish.onion import CircuitEnd
-from lanternfish.rendezvous.messages import COOKIE_SIZE, Command
+from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceCommand
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
 
@@ -35,7 +35,7 @@ class RendezvousPoint:
             self._host.drops["nobody at the meeting"] += 1
             return None
         for _ in range(GREETING_COPIES):
-            downloader.send(Command.GREETING, sized(reply), now)
+            downloader.send(ServiceCommand.GREETING, sized(reply), now)
         downloader.splice(circuit_end)
         return b""
 

@@ -18,48 +18,57 @@ from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host, ignore
 from lanternfish.manifest import ShareUri
-from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.descriptors import Descriptor
 from lanternfish.rendezvous.messages import (
-    ADMISSION_SCORE,
-    ALARM_LASTS,
+    ALARM_DURATION_S,
     CLAIM_SIZE,
-    DEFERRED,
+    DEFER_UNTIL_CONFIRMED,
+    MIN_ANNOUNCEMENT_POW_SCORE,
     Announcement,
-    Receipt,
-    Request,
+    AnnouncementReceipt,
+    ServiceRequest,
     last_hop_failed,
 )
-from lanternfish.rendezvous.proof_of_work import NO_SALT, Price, Proof, Search
-from lanternfish.rendezvous.topic import CLOCK_SLACK, HOT_REPLICAS, REPLICAS, RESERVES, Topic, day_of
+from lanternfish.rendezvous.proof_of_work import NO_SALT, BidQuote, Proof, ProofSearch
+from lanternfish.rendezvous.topic import (
+    HOT_TOPIC_REPLICAS,
+    MAX_CLOCK_SKEW_S,
+    REPLICAS,
+    RESERVE_REPLICAS,
+    Topic,
+    day_of,
+)
 from lanternfish.wire import Malformed, Reader
 
 # Repeats refill a ring relay that has restarted. A large seeder spaces them out to stay within its budget.
-MIN_INTERVAL = 30.0
-REPEATS_PER_SECOND = 0.75
+MIN_REANNOUNCE_INTERVAL_S = 30.0
+REANNOUNCEMENTS_PER_S = 0.75
 INTERVALS_PER_LIFETIME = 3
-MAX_LIFETIME = 2**16 - 1  # what the field holds; a ring relay may grant less
-MAX_IN_FLIGHT = 32  # the rest wait their turn; each placement waits at most once
-DAY_CHECK_INTERVAL = 300.0
+MAX_REQUESTED_LIFETIME_S = 2**16 - 1  # what the field holds; a ring relay may grant less
+MAX_CONCURRENT_ANNOUNCEMENTS = 32  # the rest wait their turn; each placement waits at most once
+DAY_CHECK_INTERVAL_S = 300.0
 
-HOT_EXTRAS = 2  # further relays of a hot topic that a seeder adds; an origin or a public seeder adds all
-CONTESTED_INTERVAL = 15.0
-BIDDING_PAUSE = CONTESTED_INTERVAL / 3
-OUTBID_PAUSE = 1.0
-FIRST_RETRY = 0.25  # doubles with each failure
-TOKEN_BID = 4 * ADMISSION_SCORE
-MIN_BID = 2 * TOKEN_BID
-MAX_BID = 2**17  # some twelve seconds of one core
+HOT_TOPIC_EXTRA_REPLICAS = (
+    2  # further relays of a hot topic that a seeder adds; an origin or a public seeder adds all
+)
+FULL_TOPIC_REANNOUNCE_S = 15.0
+BIDDING_REANNOUNCE_S = FULL_TOPIC_REANNOUNCE_S / 3
+NEW_BID_PAUSE_S = 1.0
+INITIAL_RETRY_BACKOFF_S = 0.25  # doubles with each failure
+NOMINAL_SLOT_BID = 4 * MIN_ANNOUNCEMENT_POW_SCORE
+MIN_SLOT_BID = 2 * NOMINAL_SLOT_BID
+MAX_SLOT_BID = 2**17  # some twelve seconds of one core
 # An origin that is refused from the start, or for this long, bids without an alarm. This is so seldom that
 # even hundreds of origins do not keep a topic's price up, and shut each other out again.
-OUTBID_BACKOFF = 1200.0
+OUTBID_BACKOFF_S = 1200.0
 
 
 class Announcer:
     """Sends the announcements of all a seeder's descriptors, within one budget."""
 
     def __init__(
-        self, host: Host, circuits: Circuits, directory_client: DirectoryClient, public: bool
+        self, host: Host, circuits: CircuitManager, directory_client: DirectoryClient, public: bool
     ) -> None:
         self.host = host
         self.circuits = circuits
@@ -72,25 +81,25 @@ class Announcer:
 
     @property
     def interval(self) -> float:
-        return max(MIN_INTERVAL, self.placement_count / REPEATS_PER_SECOND)
+        return max(MIN_REANNOUNCE_INTERVAL_S, self.placement_count / REANNOUNCEMENTS_PER_S)
 
     def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self.public and relay.side is Side.SEED:
             return (relay,)
-        return self.circuits.paths.choose(now, last=relay, busy=self.circuits.busy)
+        return self.circuits.paths.choose(now, last=relay, busy=self.circuits.circuits_per_relay)
 
     def enqueue(self, placement: "_Placement", now: float) -> None:
         self._queue.append(placement)
         self._timer.set_by(now)
 
-    def landed(self, now: float) -> None:
+    def announcement_finished(self, now: float) -> None:
         self._in_flight -= 1
         self._timer.set_by(now)
 
     def _start_some(self, now: float) -> None:
-        while self._queue and self._in_flight < MAX_IN_FLIGHT:
-            if wait := self.circuits.wait(now):
-                self._timer.set(now + max(wait, FIRST_RETRY))
+        while self._queue and self._in_flight < MAX_CONCURRENT_ANNOUNCEMENTS:
+            if wait := self.circuits.build_delay_s(now):
+                self._timer.set(now + max(wait, INITIAL_RETRY_BACKOFF_S))
                 return
             self._in_flight += self._queue.popleft().start(now)
 
@@ -106,16 +115,20 @@ class PublishedDescriptor:
         origin: bool,
         on_stored: Callable[[float], None],
         *,
-        vigilant: bool = False,
+        bids_without_alarm: bool = False,
     ) -> None:
-        """A `vigilant` origin bids without an alarm, because its readers could not tell when to raise one."""
+        """Sets up the publication.
+
+        `bids_without_alarm` is for descriptors, such as catalogue pointers, whose readers cannot tell that
+        they have been given only fakes, and so never raise an alarm.
+        """
         self.announcer = announcer
         self.secret = secret
         self.origin = origin
         self._on_stored = on_stored
         self._uri = uri
-        self._vigilant = vigilant
-        self._patient_until = -math.inf
+        self._bids_without_alarm = bids_without_alarm
+        self._await_alarm_until = -math.inf
         self._descriptor: Descriptor | None = None
         self._topics: dict[Topic, bytes] = {}  # each with the descriptor sealed for it
         self._placements: dict[tuple[Topic, bytes], _Placement] = {}
@@ -125,9 +138,9 @@ class PublishedDescriptor:
     def is_stored(self) -> bool:
         """Whether a lookup at three of the four replicas would find it, or it is wherever it can be."""
         for topic in self._topics:
-            places = [each for each in self._placements.values() if each.topic == topic]
-            stored = sum(each.stored for each in places)
-            if stored < 2 and not (stored and all(each.stored or each.failing for each in places)):
+            placements = [each for each in self._placements.values() if each.topic == topic]
+            stored = sum(each.stored for each in placements)
+            if stored < 2 and not (stored and all(each.stored or each.failing for each in placements)):
                 return False
         return bool(self._topics)
 
@@ -136,24 +149,24 @@ class PublishedDescriptor:
 
         It takes two relays' word, or any ring relay could make its seeders work in vain.
         """
-        places = [each for each in self._placements.values() if each.topic == topic]
-        if sum(each.contested for each in places) < 2:
+        placements = [each for each in self._placements.values() if each.topic == topic]
+        if sum(each.contested for each in placements) < 2:
             return False
-        shut_out = sum(each.stored for each in places) < 2 <= sum(each.refused for each in places)
-        alarmed = sum(now < each.alarm_until for each in places) >= 2
-        return self._vigilant or alarmed or (shut_out and now >= self._patient_until)
+        shut_out = sum(each.stored for each in placements) < 2 <= sum(each.refused for each in placements)
+        alarmed = sum(now < each.alarm_until for each in placements) >= 2
+        return self._bids_without_alarm or alarmed or (shut_out and now >= self._await_alarm_until)
 
-    def rouse(self, topic: Topic, now: float) -> None:
+    def reannounce_to_full_relays(self, topic: Topic, now: float) -> None:
         """Announces to the topic's other full relays now, to learn their prices without delay."""
         for each in self._placements.values():
             if each.topic == topic and each.contested and not each.bidding:
                 each.renew(now)
 
-    def take_stock(self, now: float) -> None:
+    def on_announcement_result(self, now: float) -> None:
         """Called when a ring relay has answered, or has failed to."""
         self.review(now)
         if self.is_stored:
-            self._patient_until = now + OUTBID_BACKOFF
+            self._await_alarm_until = now + OUTBID_BACKOFF_S
         self._on_stored(now)
 
     def publish(self, descriptor: Descriptor, now: float) -> None:
@@ -185,12 +198,14 @@ class PublishedDescriptor:
     def _check_days(self, now: float) -> None:
         assert self._descriptor is not None
         host = self.announcer.host
-        days = sorted({day_of(self._uri, host.unix_time(now) + s) for s in (-CLOCK_SLACK, CLOCK_SLACK)})
+        days = sorted(
+            {day_of(self._uri, host.unix_time(now) + s) for s in (-MAX_CLOCK_SKEW_S, MAX_CLOCK_SKEW_S)}
+        )
         topics = [Topic.of(self._uri, day) for day in days]
         self._topics = {
             t: self._topics.get(t) or t.seal(self._descriptor.encode(), host.random) for t in topics
         }
-        self._timer.set(now + DAY_CHECK_INTERVAL)
+        self._timer.set(now + DAY_CHECK_INTERVAL_S)
         self.review(now)
 
     def _relays_for(self, topic: Topic) -> list[Relay]:
@@ -198,17 +213,19 @@ class PublishedDescriptor:
         if relays is None:
             return []
         chosen: list[Relay] = []
-        sound, hot = 0, False
-        for relay in relays.ring(topic.day, topic.position, REPLICAS + RESERVES):
-            if sound < REPLICAS:
+        working, hot = 0, False
+        for relay in relays.ring(topic.day, topic.position, REPLICAS + RESERVE_REPLICAS):
+            if working < REPLICAS:
                 placement = self._placements.get((topic, relay.id))
                 chosen.append(relay)
-                sound += placement is None or not placement.failing
+                working += placement is None or not placement.failing
                 hot |= placement is not None and placement.hot
         if hot:
-            further = relays.ring(topic.day, topic.position, HOT_REPLICAS)[REPLICAS:]
-            further.sort(key=lambda relay: derive(self.secret, b"extra" + relay.id))
-            chosen += further if self.origin or self.announcer.public else further[:HOT_EXTRAS]
+            overflow = relays.ring(topic.day, topic.position, HOT_TOPIC_REPLICAS)[REPLICAS:]
+            overflow.sort(key=lambda relay: derive(self.secret, b"extra" + relay.id))
+            chosen += (
+                overflow if self.origin or self.announcer.public else overflow[:HOT_TOPIC_EXTRA_REPLICAS]
+            )
         return chosen
 
 
@@ -223,45 +240,47 @@ class _Placement:
         self.hot = False
         self.contested = False
         self.refused = False
-        self.alarm_until = self._modest_until = now
+        self.alarm_until = self._nominal_bids_paused_until = now
         self._published = published
         self._announcer = published.announcer
         self._claim = derive(published.secret, b"claim" + topic.position + relay.id, CLAIM_SIZE)
         self._proof: Proof | None = None
-        self._salt, self._target = NO_SALT, ADMISSION_SCORE
+        self._salt, self._target = NO_SALT, MIN_ANNOUNCEMENT_POW_SCORE
         self._failures = 0
         self._sent = b""
-        self._search: Search | None = None
+        self._search: ProofSearch | None = None
         self._circuit: Circuit | None = None
         self._closed = False
-        self._rest = self._announcer.host.timer(self._prepare, now)
+        self._timer = self._announcer.host.timer(self._prepare, now)
         self._announcer.placement_count += 1
 
     @property
     def bidding(self) -> bool:
-        return self._target > TOKEN_BID
+        return self._target > NOMINAL_SLOT_BID
 
     def renew(self, now: float) -> None:
         """Announces again now. One that is under way finishes first, or it could arrive after the new one."""
-        if self._rest.armed:
-            self._rest.set(now)
+        if self._timer.armed:
+            self._timer.set(now)
 
     def close(self, now: float) -> None:
         self._closed = True
         self._announcer.placement_count -= 1
-        self._rest.cancel()
+        self._timer.cancel()
         if self._search is not None:
             self._search.cancel()
-        self._land(now)
+        self._close_circuit(now)
 
     def _prepare(self, now: float) -> None:
         if self._proof is not None:
             self._announcer.enqueue(self, now)
         else:
             subject = self.topic.position + self._claim
-            self._search = Search(self._announcer.host, subject, self._salt, self._target, self._proved)
+            self._search = ProofSearch(
+                self._announcer.host, subject, self._salt, self._target, self._on_proof_found
+            )
 
-    def _proved(self, proof: Proof, now: float) -> None:
+    def _on_proof_found(self, proof: Proof, now: float) -> None:
         self._proof, self._search = proof, None
         self._announcer.enqueue(self, now)
 
@@ -275,27 +294,32 @@ class _Placement:
             self._fail(True, now)
             return False
         self._sent = self._published.sealed(self.topic)
-        lifetime = min(int(announcer.interval * INTERVALS_PER_LIFETIME), MAX_LIFETIME)
+        lifetime = min(int(announcer.interval * INTERVALS_PER_LIFETIME), MAX_REQUESTED_LIFETIME_S)
         announcement = Announcement(
             self.topic.position, self._claim, lifetime, self._proof, self._sent, announcer.public
         )
-        request = bytes([Request.ANNOUNCE]) + announcement.encode() + DEFERRED
+        request = bytes([ServiceRequest.ANNOUNCE]) + announcement.encode() + DEFER_UNTIL_CONFIRMED
         self._circuit = announcer.circuits.build(
-            path, request, now, on_open=self._opened, on_cell=ignore, on_close=self._broke
+            path,
+            request,
+            now,
+            on_open=self._on_circuit_open,
+            on_cell=ignore,
+            on_close=self._on_circuit_failed,
         )
         return True
 
-    def _opened(self, reply: bytes, now: float) -> None:
+    def _on_circuit_open(self, reply: bytes, now: float) -> None:
         assert self._circuit is not None
         if reply:  # a relay of an earlier release stores the announcement at once
-            self._answered(reply, now)
+            self._on_receipt(reply, now)
         else:
-            self._circuit.confirm(now, self._answered)
+            self._circuit.confirm(now, self._on_receipt)
 
-    def _answered(self, reply: bytes, now: float) -> None:
-        self._land(now)
+    def _on_receipt(self, reply: bytes, now: float) -> None:
+        self._close_circuit(now)
         try:
-            receipt = Receipt.read(Reader(reply))
+            receipt = AnnouncementReceipt.read(Reader(reply))
         except Malformed:
             self._announcer.host.drops["malformed receipt"] += 1
             self._fail(True, now)
@@ -303,62 +327,66 @@ class _Placement:
         self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
         pause = self._announcer.interval * self._announcer.host.random.uniform(0.75, 1.25)
         self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
-        self.alarm_until = now + ALARM_LASTS * receipt.alarm
+        self.alarm_until = now + ALARM_DURATION_S * receipt.alarm
         if not (self._published.origin and self.contested):
-            self._target = ADMISSION_SCORE
+            self._target = MIN_ANNOUNCEMENT_POW_SCORE
         elif self._published.must_bid(self.topic, now):
             if not self.bidding:
-                self._published.rouse(self.topic, now)
+                self._published.reannounce_to_full_relays(self.topic, now)
             pause = self._bid(receipt.price)
         else:
-            pause = self._take_turns(receipt.price, now)
-        self._rest.set(now + pause if self._sent == self._published.sealed(self.topic) else now)
-        self._published.take_stock(now)
+            pause = self._make_nominal_bid(receipt.price, now)
+        self._timer.set(now + pause if self._sent == self._published.sealed(self.topic) else now)
+        self._published.on_announcement_result(now)
 
-    def _take_turns(self, price: Price, now: float) -> float:
+    def _make_nominal_bid(self, price: BidQuote, now: float) -> float:
         """Makes a token bid, which keeps an origin's slot while origins are few.
 
         Returns the pause to take.
         """
-        self._target = TOKEN_BID
+        self._target = NOMINAL_SLOT_BID
         if price.score > 1:  # most slots are bid for
             if self.refused:  # all of them are, so we stop bidding for a while
-                self._modest_until = now + OUTBID_BACKOFF
-        elif self._salt != price.salt and (self.refused or now >= self._modest_until):
+                self._nominal_bids_paused_until = now + OUTBID_BACKOFF_S
+        elif self._salt != price.salt and (self.refused or now >= self._nominal_bids_paused_until):
             self._salt, self._proof = price.salt, None
-            return OUTBID_PAUSE
-        return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
+            return NEW_BID_PAUSE_S
+        return FULL_TOPIC_REANNOUNCE_S if self.stored else BIDDING_REANNOUNCE_S
 
-    def _bid(self, price: Price) -> float:
+    def _bid(self, price: BidQuote) -> float:
         """Stays above the median bid, and doubles whenever that was not enough. Returns the pause to take."""
         lost_a_bid = not self.stored and self._salt == price.salt
         # The lowest bid is usually about half the median, and beating that soon may be all that is needed.
         needed = price.score + 1 if self.bidding else price.score // 2
-        target = min(MAX_BID, max(MIN_BID, needed, 2 * self._target * lost_a_bid))
-        enough = self._target >= MAX_BID or (self.stored and self._target > price.score)
+        target = min(MAX_SLOT_BID, max(MIN_SLOT_BID, needed, 2 * self._target * lost_a_bid))
+        enough = self._target >= MAX_SLOT_BID or (self.stored and self._target > price.score)
         if enough and self._salt == price.salt:
-            return CONTESTED_INTERVAL if self.stored else BIDDING_PAUSE
-        pause = BIDDING_PAUSE if self.stored and self.bidding else OUTBID_PAUSE
+            return FULL_TOPIC_REANNOUNCE_S if self.stored else BIDDING_REANNOUNCE_S
+        pause = BIDDING_REANNOUNCE_S if self.stored and self.bidding else NEW_BID_PAUSE_S
         self._salt, self._target, self._proof = price.salt, target, None
         return pause
 
-    def _broke(self, why: Closed, now: float) -> None:
+    def _on_circuit_failed(self, why: CloseReason, now: float) -> None:
         assert self._circuit is not None
-        its_fault = last_hop_failed(self._circuit, why)
-        self._land(now)
-        self._fail(its_fault or (self._failures > 0 and why is not Closed.GUARD_LOST), now)
+        relay_at_fault = last_hop_failed(self._circuit, why)
+        self._close_circuit(now)
+        self._fail(relay_at_fault or (self._failures > 0 and why is not CloseReason.GUARD_LOST), now)
 
-    def _fail(self, its_fault: bool, now: float) -> None:
+    def _fail(self, relay_at_fault: bool, now: float) -> None:
         self._failures += 1
-        self.failing |= its_fault
+        self.failing |= relay_at_fault
         # A large seeder's interval is hours, and a collection that nobody can find yet cannot wait that long.
         dispensable = self.failing and self._published.is_stored
-        patience = self._announcer.interval / MIN_INTERVAL if dispensable else 1.0
-        self._rest.set(now + patience * min(MIN_INTERVAL / 2, FIRST_RETRY * 2 ** min(self._failures, 8)))
-        self._published.take_stock(now)
+        backoff_factor = self._announcer.interval / MIN_REANNOUNCE_INTERVAL_S if dispensable else 1.0
+        self._timer.set(
+            now
+            + backoff_factor
+            * min(MIN_REANNOUNCE_INTERVAL_S / 2, INITIAL_RETRY_BACKOFF_S * 2 ** min(self._failures, 8))
+        )
+        self._published.on_announcement_result(now)
 
-    def _land(self, now: float) -> None:
+    def _close_circuit(self, now: float) -> None:
         if self._circuit is not None:
             self._circuit.close(now)
             self._circuit = None
-            self._announcer.landed(now)
+            self._announcer.announcement_finished(now)

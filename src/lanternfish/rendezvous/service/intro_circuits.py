@@ -5,38 +5,52 @@ from collections.abc import Callable
 
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
-from lanternfish.onion import Circuit, Circuits, Closed
-from lanternfish.rendezvous.descriptors import INTRO_CIRCUITS, IntroCircuitAddress, intro_circuit_id
+from lanternfish.onion import Circuit, CircuitManager, CloseReason
+from lanternfish.rendezvous.descriptors import (
+    INTRO_CIRCUITS_PER_DESCRIPTOR,
+    IntroCircuitAddress,
+    intro_circuit_id,
+)
 from lanternfish.rendezvous.introduction import unbundle
-from lanternfish.rendezvous.messages import CLAIM_SIZE, DEFERRED, Command, Request, last_hop_failed
+from lanternfish.rendezvous.messages import (
+    CLAIM_SIZE,
+    DEFER_UNTIL_CONFIRMED,
+    ServiceCommand,
+    ServiceRequest,
+    last_hop_failed,
+)
 from lanternfish.wire import Malformed, Reader
 
-WATCH_INTERVAL = 5.0
-TRIES_PER_POINT = 3  # a new point must be announced, so we first retry the old one
-DRAWS = 8  # attempts to draw a relay that is not one of our points already
-AVOIDED = 1000  # in path selection, each hop of one introduction circuit counts as this many circuits
-MAX_PAUSE = 5.0
-MIN_PAUSE = 1.0  # between builds, or a relay that closes each at once would make us spin
+INTRO_CIRCUIT_PING_INTERVAL_S = 5.0
+MAX_ATTEMPTS_PER_INTRO_POINT = 3  # a new point must be announced, so we first retry the old one
+MAX_INTRO_POINT_DRAWS = 8  # attempts to draw a relay that is not one of our points already
+SHARED_HOP_PENALTY_CIRCUITS = (
+    1000  # in path selection, each hop of one introduction circuit counts as this many circuits
+)
+NO_PATH_BACKOFF_S = 5.0
+MIN_REBUILD_INTERVAL_S = 1.0  # between builds, or a relay that closes each at once would make us spin
 
 
-class IntroCircuits:
+class IntroCircuitSet:
     def __init__(
         self,
         host: Host,
-        circuits: Circuits,
+        circuits: CircuitManager,
         public: bool,
         now: float,
         *,
         on_introduction: Callable[[bytes, float], None],
-        on_change: Callable[["IntroCircuits", float], None],
+        on_change: Callable[["IntroCircuitSet", float], None],
     ) -> None:
         self._host = host
         self._circuits = circuits
         self._public = public
         self._on_introduction = on_introduction
         self._on_change = on_change  # called when an introduction circuit has opened or moved
-        self.spells = 0  # how often an introduction circuit has opened while no other was open
-        self._members = [_OwnIntroCircuit(self, now) for _ in range(INTRO_CIRCUITS)]
+        self.times_became_reachable = (
+            0  # how often an introduction circuit has opened while no other was open
+        )
+        self._members = [_OwnIntroCircuit(self, now) for _ in range(INTRO_CIRCUITS_PER_DESCRIPTOR)]
 
     @property
     def current(self) -> tuple[IntroCircuitAddress, ...]:
@@ -64,7 +78,7 @@ class IntroCircuits:
     def _path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public:
             return (relay,)
-        return self._circuits.paths.choose(now, last=relay, busy=self._crowding())
+        return self._circuits.paths.choose(now, last=relay, busy=self._selection_counts())
 
     def _path_to_new_point(self, now: float) -> tuple[Relay, ...] | None:
         taken = [member.relay for member in self._members if member.relay is not None]
@@ -72,26 +86,28 @@ class IntroCircuits:
             relay = self._circuits.paths.pick(now, side=Side.SEED, avoid=taken)
             return None if relay is None else (relay,)
         usable = None
-        for _ in range(DRAWS):
-            path = self._circuits.paths.choose(now, busy=self._crowding())
+        for _ in range(MAX_INTRO_POINT_DRAWS):
+            path = self._circuits.paths.choose(now, busy=self._selection_counts())
             if path is not None and all(path[-1].id != relay.id for relay in taken):
                 usable = path
-                if path[-1].id not in self._crossed():
+                if path[-1].id not in self._relays_in_use():
                     break
         return usable
 
-    def _crossed(self) -> list[bytes]:
+    def _relays_in_use(self) -> list[bytes]:
         return [relay.id for member in self._members if member.circuit for relay in member.circuit.path]
 
-    def _crowding(self) -> Counter[bytes]:
+    def _selection_counts(self) -> Counter[bytes]:
         """Counts for path selection that keep these circuits apart, so that one failure leaves the others."""
-        return self._circuits.busy + Counter(dict.fromkeys(self._crossed(), AVOIDED))
+        return self._circuits.circuits_per_relay + Counter(
+            dict.fromkeys(self._relays_in_use(), SHARED_HOP_PENALTY_CIRCUITS)
+        )
 
 
 class _OwnIntroCircuit:
     """One introduction circuit at its seeder: the introduction point, the claim, and the circuit."""
 
-    def __init__(self, owner: IntroCircuits, now: float) -> None:
+    def __init__(self, owner: IntroCircuitSet, now: float) -> None:
         self.relay: Relay | None = None
         self.claim = b""
         self.circuit: Circuit | None = None
@@ -118,53 +134,62 @@ class _OwnIntroCircuit:
 
     def _build(self, now: float) -> None:
         owner = self._owner
-        if wait := owner._circuits.wait(now):
-            self._timer.set(now + max(wait, MIN_PAUSE / 4))
+        if wait := owner._circuits.build_delay_s(now):
+            self._timer.set(now + max(wait, MIN_REBUILD_INTERVAL_S / 4))
             return
         path = None
-        if self.relay is not None and self._failures < TRIES_PER_POINT:
+        if self.relay is not None and self._failures < MAX_ATTEMPTS_PER_INTRO_POINT:
             path = owner._path_to(self.relay, now)
         if path is None:
             path = owner._path_to_new_point(now)
             if path is None:
                 self._failures = 0  # there is nowhere better, so the old one gets another chance
-                self._timer.set(now + MAX_PAUSE)
+                self._timer.set(now + NO_PATH_BACKOFF_S)
                 return
             self.relay, self.claim, self._failures = path[-1], owner._host.random.randbytes(CLAIM_SIZE), 0
         self._built_at = now
         self._confirmed = False
-        request = bytes([Request.LISTEN]) + self.claim + DEFERRED
+        request = bytes([ServiceRequest.LISTEN]) + self.claim + DEFER_UNTIL_CONFIRMED
         self.circuit = owner._circuits.build(
-            path, request, now, on_open=self._opened, on_cell=self._receive, on_close=self._broke
+            path,
+            request,
+            now,
+            on_open=self._on_circuit_open,
+            on_cell=self._receive,
+            on_close=self._on_circuit_failed,
         )
-        self.circuit.watch(WATCH_INTERVAL, now)
+        self.circuit.set_ping_interval(INTRO_CIRCUIT_PING_INTERVAL_S, now)
         owner._on_change(owner, now)
 
-    def _opened(self, _reply: bytes, now: float) -> None:
+    def _on_circuit_open(self, _reply: bytes, now: float) -> None:
         assert self.circuit is not None
-        self.circuit.confirm(now, self._registered)
+        self.circuit.confirm(now, self._on_registered)
 
-    def _registered(self, _reply: bytes, now: float) -> None:
+    def _on_registered(self, _reply: bytes, now: float) -> None:
         owner = self._owner
         self._confirmed = True
         self._failures = 0
-        owner.spells += not any(member.is_open for member in owner._members if member is not self)
+        owner.times_became_reachable += not any(
+            member.is_open for member in owner._members if member is not self
+        )
         owner._on_change(owner, now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         reader = Reader(payload)
         try:
-            while command == Command.INTRODUCTIONS and reader.remaining > 2 and (each := reader.sized()):
+            while (
+                command == ServiceCommand.INTRODUCTIONS and reader.remaining > 2 and (each := reader.sized())
+            ):
                 for introduction in unbundle(each):
                     self._owner._on_introduction(introduction, now)
         except Malformed:
             self._owner._host.drops["malformed introductions"] += 1
 
-    def _broke(self, why: Closed, now: float) -> None:
+    def _on_circuit_failed(self, why: CloseReason, now: float) -> None:
         assert self.circuit is not None
         if last_hop_failed(self.circuit, why):
-            self._failures = TRIES_PER_POINT
-        elif why is not Closed.GUARD_LOST:
+            self._failures = MAX_ATTEMPTS_PER_INTRO_POINT
+        elif why is not CloseReason.GUARD_LOST:
             self._failures += 1
         self.circuit = None
-        self._timer.set(max(now, self._built_at + MIN_PAUSE))
+        self._timer.set(max(now, self._built_at + MIN_REBUILD_INTERVAL_S))

@@ -6,37 +6,39 @@ from functools import partial
 from lanternfish.crypto import Keys
 from lanternfish.directory import Relay
 from lanternfish.host import Host, ignore
-from lanternfish.onion import Circuit, Circuits, Closed
+from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.introduction import Invitation
-from lanternfish.rendezvous.messages import Command, Request, last_hop_failed
+from lanternfish.rendezvous.messages import ServiceCommand, ServiceRequest, last_hop_failed
 from lanternfish.wire.reader import sized
 
-BUILDS = 3
+MAX_BUILD_ATTEMPTS = 3
 
 # A build that has taken this long is probably stuck at a relay that is dying or throttled. Its verdict would
 # take seconds more, so another route is tried beside it. The rendezvous point takes whichever comes first.
-SECOND_ROUTE_AFTER = 1.5
-BUSY_PAUSE = 1.0
-BUDGET_SLACK = 0.05  # so that the joins that wait for the retry budget do not all wake for every circuit
-JOIN_TIMEOUT = 8.0  # by then the downloader will have left
-GREETING_REPEATS = 6  # after these, the connection's own timeout applies
-MIN_GREETING_GAP = 0.5
-GREETING_GAP_GROWTH = 1.5
+PARALLEL_BUILD_DELAY_S = 1.5
+BUSY_RELAY_BACKOFF_S = 1.0
+RETRY_BUDGET_SLACK_S = (
+    0.05  # so that the joins that wait for the retry budget do not all wake for every circuit
+)
+JOIN_TIMEOUT_S = 8.0  # by then the downloader will have left
+MAX_GREETING_RETRANSMITS = 6  # after these, the connection's own timeout applies
+INITIAL_GREETING_RETRANSMIT_S = 0.5
+GREETING_BACKOFF_FACTOR = 1.5
 
 
-class Join:
+class RendezvousJoin:
     def __init__(
         self,
         host: Host,
-        circuits: Circuits,
+        circuits: CircuitManager,
         route: Callable[[float], tuple[Relay, ...] | None],
         invitation: Invitation,
         keys: Keys,
         reply: bytes,
         greeting: bytes,
         now: float,
-        done: Callable[["Join", Connection | None, float], None],
+        done: Callable[["RendezvousJoin", Connection | None, float], None],
     ) -> None:
         self._circuits = circuits
         self._route = route
@@ -45,27 +47,27 @@ class Join:
         self._reply = reply  # the handshake's second message, which holds the greeting
         self._greeting = greeting
         self._done = done
-        self._deadline = now + JOIN_TIMEOUT
+        self._deadline = now + JOIN_TIMEOUT_S
         self._builds = self._repeats = 0
         self._building: dict[int, Circuit] = {}
         self._circuit: Circuit | None = None
-        self._builder = host.timer(self._build, now)
-        self._greeter = host.timer(self._greet)
+        self._build_timer = host.timer(self._build, now)
+        self._greeting_timer = host.timer(self._retransmit_greeting)
 
     def abandon(self, now: float) -> None:
-        self._builder.cancel()
+        self._build_timer.cancel()
         for circuit in self._building.values():
             circuit.close(now)
 
     def _build(self, now: float) -> None:
-        if wait := self._circuits.wait(now):
+        if wait := self._circuits.build_delay_s(now):
             if now + wait < self._deadline:
-                self._builder.set(now + wait + BUDGET_SLACK)
+                self._build_timer.set(now + wait + RETRY_BUDGET_SLACK_S)
             elif not self._building:
                 self._done(self, None, now)
             return
         for circuit in self._building.values():
-            self._circuits.doubt(circuit, now)
+            self._circuits.penalise_suspect_hops(circuit, now)
         path = self._route(now)
         if path is None:
             if not self._building:
@@ -74,37 +76,41 @@ class Join:
         self._builds += 1
         self._building[self._builds] = self._circuits.build(
             path,
-            bytes([Request.JOIN]) + self._invitation.cookie + sized(self._reply),
+            bytes([ServiceRequest.JOIN]) + self._invitation.cookie + sized(self._reply),
             now,
-            on_open=partial(self._opened, self._builds),
+            on_open=partial(self._on_circuit_open, self._builds),
             on_cell=ignore,
-            on_close=partial(self._broke, self._builds),
+            on_close=partial(self._on_circuit_failed, self._builds),
         )
-        if len(path) > 1 and self._builds < BUILDS:
-            self._builder.set(now + SECOND_ROUTE_AFTER * self._builds)
+        if len(path) > 1 and self._builds < MAX_BUILD_ATTEMPTS:
+            self._build_timer.set(now + PARALLEL_BUILD_DELAY_S * self._builds)
 
-    def _broke(self, build: int, why: Closed, now: float) -> None:
+    def _on_circuit_failed(self, build: int, why: CloseReason, now: float) -> None:
         if last_hop_failed(self._building.pop(build), why):
-            self._builds = BUILDS
-            self._builder.cancel()
-        if self._builds < BUILDS:
-            self._builder.set(now + (BUSY_PAUSE if why is Closed.BUSY else 0))
+            self._builds = MAX_BUILD_ATTEMPTS
+            self._build_timer.cancel()
+        if self._builds < MAX_BUILD_ATTEMPTS:
+            self._build_timer.set(now + (BUSY_RELAY_BACKOFF_S if why is CloseReason.BUSY else 0))
         elif not self._building:
             self._done(self, None, now)
 
-    def _opened(self, build: int, _reply: bytes, now: float) -> None:
+    def _on_circuit_open(self, build: int, _reply: bytes, now: float) -> None:
         self._circuit = self._building.pop(build)
         self.abandon(now)
         self._circuit.on_close = ignore
-        self._greeter.set(now + MIN_GREETING_GAP)
+        self._greeting_timer.set(now + INITIAL_GREETING_RETRANSMIT_S)
         hello = self._invitation.hello
         self._done(
-            self, Connection(self._circuit, self._keys, hello, self._greeting, self._greeter.cancel), now
+            self,
+            Connection(self._circuit, self._keys, hello, self._greeting, self._greeting_timer.cancel),
+            now,
         )
 
-    def _greet(self, now: float) -> None:
+    def _retransmit_greeting(self, now: float) -> None:
         assert self._circuit is not None
         self._repeats += 1
-        if self._circuit.is_open and self._repeats < GREETING_REPEATS:
-            self._greeter.set(now + MIN_GREETING_GAP * GREETING_GAP_GROWTH**self._repeats)
-        self._circuit.send(Command.GREETING, sized(self._reply), now)
+        if self._circuit.is_open and self._repeats < MAX_GREETING_RETRANSMITS:
+            self._greeting_timer.set(
+                now + INITIAL_GREETING_RETRANSMIT_S * GREETING_BACKOFF_FACTOR**self._repeats
+            )
+        self._circuit.send(ServiceCommand.GREETING, sized(self._reply), now)

@@ -9,27 +9,29 @@ from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.client.client import NO_RELAY_ANSWERS
 from lanternfish.host import Host, trim
 from lanternfish.manifest import ShareUri
-from lanternfish.onion import Circuits
+from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import SeederDescriptor, SeederKeys
-from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, respond
+from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, respond_to_handshake
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
-from lanternfish.rendezvous.service.intro_circuits import IntroCircuits
-from lanternfish.rendezvous.service.join import Join
-from lanternfish.rendezvous.service.lane_keeper import LaneKeeper
+from lanternfish.rendezvous.service.intro_circuits import IntroCircuitSet
+from lanternfish.rendezvous.service.join import RendezvousJoin
+from lanternfish.rendezvous.service.lane_tester import LaneTester
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
 # Collections that share introduction circuits can be seen to have one seeder, but every set of circuits costs
 # traffic while idle.
 MAX_INTRO_CIRCUIT_SETS = 4
-INTRODUCTIONS_REMEMBERED = 32_768  # against replays; the oldest are forgotten
-MAX_JOINS = 1024  # circuits still on their way to a rendezvous point; further introductions are ignored
+REPLAY_CACHE_INTRODUCTIONS = 32_768  # against replays; the oldest are forgotten
+MAX_PENDING_JOINS = (
+    1024  # circuits still on their way to a rendezvous point; further introductions are ignored
+)
 
-Admit = Callable[[bytes, float], bytes | None]
+AdmitCallback = Callable[[bytes, float], bytes | None]
 
 # Our circuits have failed already, so a shorter silence than usual shows that we are cut off.
-SILENCE_EXPLAINS_AFTER = 3.0
+OFFLINE_SILENCE_THRESHOLD_S = 3.0
 
 
 def _secret_for(secret: bytes, public: bool) -> bytes:
@@ -44,7 +46,12 @@ def seeder_keys_of(secret: bytes, uri: ShareUri) -> list[bytes]:
 
 class Listener:
     def __init__(
-        self, host: Host, circuits: Circuits, directory_client: DirectoryClient, secret: bytes, public: bool
+        self,
+        host: Host,
+        circuits: CircuitManager,
+        directory_client: DirectoryClient,
+        secret: bytes,
+        public: bool,
     ) -> None:
         self._host = host
         self._circuits = circuits
@@ -52,11 +59,11 @@ class Listener:
         self._secret = _secret_for(secret, public)
         self._public = public
         self._announcer = Announcer(host, circuits, directory_client, public)
-        self._lane_keeper = LaneKeeper(host, circuits)
+        self._lane_tester = LaneTester(host, circuits)
         self._offers: dict[bytes, Offer] = {}  # by label
-        self._sets: dict[IntroCircuits, list[Offer]] = {}
-        self._seen: dict[bytes, None] = {}
-        self._joins: dict[Join, Offer] = {}
+        self._sets: dict[IntroCircuitSet, list[Offer]] = {}
+        self._replay_cache: dict[bytes, None] = {}
+        self._joins: dict[RendezvousJoin, Offer] = {}
         directory_client.listeners.append(self._list_changed)
 
     def offer(
@@ -65,7 +72,7 @@ class Listener:
         complete: bool,
         now: float,
         *,
-        admit: Admit,
+        admit: AdmitCallback,
         on_open: Callable[[Connection, float], object],
         on_findable: Callable[[float], object],
     ) -> "Offer":
@@ -81,10 +88,10 @@ class Listener:
         assert offer._label not in self._offers, "offered twice"
         self._offers[offer._label] = offer
         self._sets[intro_circuits].append(offer)
-        self._lane_keeper.start(now)
+        self._lane_tester.start(now)
         return offer
 
-    def _open_intro_circuits(self, now: float) -> IntroCircuits:
+    def _open_intro_circuits(self, now: float) -> IntroCircuitSet:
         def deliver(introduction: bytes, now: float) -> None:
             # We answer only for collections that name these circuits, or we would show that others have the
             # same seeder.
@@ -94,7 +101,7 @@ class Listener:
             else:
                 self._host.drops["introduction for no offer"] += 1
 
-        intro_circuits = IntroCircuits(
+        intro_circuits = IntroCircuitSet(
             self._host,
             self._circuits,
             self._public,
@@ -105,7 +112,7 @@ class Listener:
         self._sets[intro_circuits] = []
         return intro_circuits
 
-    def _intro_circuits_changed(self, intro_circuits: IntroCircuits, now: float) -> None:
+    def _intro_circuits_changed(self, intro_circuits: IntroCircuitSet, now: float) -> None:
         for offer in self._sets[intro_circuits]:
             offer._timer.set(now)
 
@@ -121,13 +128,15 @@ class Listener:
         message = introduction[LABEL_SIZE:]
         # The mark includes the label. Otherwise replaying one ephemeral key to two collections would show
         # that they have one seeder.
-        mark = offer._label + message[:KEY_SIZE]
-        if mark in self._seen:
+        replay_key = offer._label + message[:KEY_SIZE]
+        if replay_key in self._replay_cache:
             return "introduction repeated"
-        if len(self._joins) >= MAX_JOINS:
+        if len(self._joins) >= MAX_PENDING_JOINS:
             return "too many meetings at once"
         try:
-            responder = respond(offer._uri, offer.key, offer._seeder_keys.connection_key, message)
+            responder = respond_to_handshake(
+                offer._uri, offer.key, offer._seeder_keys.connection_key, message
+            )
             invitation = Invitation.read(Reader(responder.payload))
         except Malformed:
             return "malformed introduction"
@@ -138,8 +147,8 @@ class Listener:
         if rendezvous_point is None or (self._public and rendezvous_point.side is not Side.SEED):
             return "meeting relay not allowed"
 
-        self._seen[mark] = None
-        trim(self._seen, INTRODUCTIONS_REMEMBERED)
+        self._replay_cache[replay_key] = None
+        trim(self._replay_cache, REPLAY_CACHE_INTRODUCTIONS)
         greeting = offer._admit(invitation.hello, now)
         if greeting is None:
             return "introduction not admitted"
@@ -148,16 +157,20 @@ class Listener:
         except Malformed:
             return "malformed introduction"
         route = partial(self._path_to, rendezvous_point)
-        join = Join(self._host, self._circuits, route, invitation, keys, reply, greeting, now, self._joined)
+        join = RendezvousJoin(
+            self._host, self._circuits, route, invitation, keys, reply, greeting, now, self._joined
+        )
         self._joins[join] = offer
         return None
 
     def _path_to(self, rendezvous_point: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public:
             return (rendezvous_point,)
-        return self._circuits.paths.path_to_rendezvous(rendezvous_point, now, self._circuits.busy)
+        return self._circuits.paths.path_to_rendezvous(
+            rendezvous_point, now, self._circuits.circuits_per_relay
+        )
 
-    def _joined(self, join: Join, connection: Connection | None, now: float) -> None:
+    def _joined(self, join: RendezvousJoin, connection: Connection | None, now: float) -> None:
         offer = self._joins.pop(join)
         if connection is not None:
             offer._on_open(connection, now)
@@ -172,7 +185,7 @@ class Listener:
             del self._sets[offer._intro_circuits]
             offer._intro_circuits.close(now)
         if not self._offers:
-            self._lane_keeper.stop(now)
+            self._lane_tester.stop(now)
 
 
 class Offer:
@@ -181,11 +194,11 @@ class Offer:
     def __init__(
         self,
         listener: Listener,
-        intro_circuits: IntroCircuits,
+        intro_circuits: IntroCircuitSet,
         uri: ShareUri,
         complete: bool,
         now: float,
-        admit: Admit,
+        admit: AdmitCallback,
         on_open: Callable[[Connection, float], object],
         on_findable: Callable[[float], object],
     ) -> None:
@@ -215,7 +228,7 @@ class Offer:
         if directory_client.current is None or directory_client.waiting:
             return directory_client.waiting
         if not self._intro_circuits.is_open:
-            if directory_client.silent_for >= SILENCE_EXPLAINS_AFTER:
+            if directory_client.silent_for >= OFFLINE_SILENCE_THRESHOLD_S:
                 return NO_RELAY_ANSWERS
             return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"
         return None if self._published.is_stored else "too few relays have taken the announcement"
@@ -242,7 +255,7 @@ class Offer:
     def _update(self, now: float) -> None:
         intro_circuits, listener = self._intro_circuits.current, self._listener
         # After an outage the descriptor may say nothing new, but it tells waiting downloaders to try again.
-        state = intro_circuits, self._complete, max(1, self._intro_circuits.spells)
+        state = intro_circuits, self._complete, max(1, self._intro_circuits.times_became_reachable)
         if intro_circuits and state != self._announced:
             self._announced = state
             unix_time = listener._host.unix_time(now)

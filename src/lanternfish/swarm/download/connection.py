@@ -288,7 +288,7 @@ class DownloadConnection:
         )
         self.circuit.source = self.receiver.poll
         self.circuit.weight = ACKNOWLEDGEMENT_WEIGHT
-        self.circuit.watch(CIRCUIT_PING_AFTER_S, now)
+        self.circuit.set_ping_interval(CIRCUIT_PING_AFTER_S, now)
         established.attach(self.receiver.receive, lambda now: on_close(self, now))
 
     @property

@@ -13,9 +13,9 @@ from lanternfish.crypto import derive
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
-from lanternfish.onion import Circuit, Circuits
+from lanternfish.onion import Circuit, CircuitManager
 from lanternfish.rendezvous import Connection, SeederDescriptor
-from lanternfish.rendezvous.client import CircuitPool, Finder, Introducers, RendezvousCircuit
+from lanternfish.rendezvous.client import CircuitPool, IntroductionBatcher, RendezvousCircuit, SeederLookup
 from lanternfish.swarm import messages
 from lanternfish.swarm.download.connection import (
     MAX_BACKOFF_WITHOUT_CONNECTIONS_S,
@@ -85,7 +85,7 @@ class ConnectionPool:
     def __init__(
         self,
         host: Host,
-        circuits: Circuits,
+        circuits: CircuitManager,
         directory_client: DirectoryClient,
         uri: ShareUri,
         owner: PoolOwner,
@@ -120,10 +120,10 @@ class ConnectionPool:
         self._stall_recovery = StallRecovery(
             host, circuits, now, invite=self._send_invitation, on_unanswered=self._on_unanswered
         )
-        self._finder = Finder(host, circuits, directory_client, uri, now, self._on_descriptor)
+        self._finder = SeederLookup(host, circuits, directory_client, uri, now, self._on_descriptor)
         # Only the first introductions reuse the lookup circuits. Later ones use new middle relays, so that
         # colluding seeders cannot recognise the download.
-        self._introducers = Introducers(
+        self._introducers = IntroductionBatcher(
             host, circuits, lambda: [] if self.connections else self._finder.paths()
         )
         self._peer_list = PeerList(self._finder.forget)
@@ -138,7 +138,7 @@ class ConnectionPool:
 
     def allows_redundant_requests(self, now: float) -> bool:
         """Whether to send redundant requests, which save a round trip but waste bandwidth on busy relays."""
-        return self.multipath.relays_have_room and not self._circuits.budget.strained(now)
+        return self.multipath.relays_have_room and not self._circuits.budget.is_backing_off(now)
 
     def waiting(self, now: float) -> Wait:
         """Returns the most likely reason why no data is arriving, for display to the user."""
@@ -147,9 +147,9 @@ class ConnectionPool:
         if self._directory_client.current is None:
             cause = self._directory_client.waiting or "asking the directories"
             return Wait("relay list", cause, self._directory_client.retry_in(now))
-        if self._circuits.budget.strained(now):
+        if self._circuits.budget.is_backing_off(now):
             cause = "the network is busy, and relays are asking us to wait our turn"
-            return Wait("busy", cause, self._circuits.wait(now))
+            return Wait("busy", cause, self._circuits.build_delay_s(now))
         if not self._peer_list.peers:
             return Wait("lookup", self._finder.waiting, self._finder.interval)
         if not self.connections:
@@ -160,7 +160,7 @@ class ConnectionPool:
 
     def review(self, chunks_left: int, now: float) -> None:
         self._observe(now)
-        strained = self._circuits.budget.strained(now)
+        strained = self._circuits.budget.is_backing_off(now)
         self.multipath.update(self._in_state(State.ACTIVE), chunks_left, strained, now)
         self._trace.review(self.multipath, self.connections, chunks_left, strained, now)
         for connection in self._surplus(now):
@@ -183,7 +183,7 @@ class ConnectionPool:
             self._signal(connection, connection.observe(0, now), now)
         self._stall_recovery.rest(now)
         self._finder.alarmed = False
-        self._finder.eager = False
+        self._finder.wants_more_seeders = False
 
     def hand_to(self, owner: PoolOwner, now: float) -> None:
         self._owner = owner
@@ -219,7 +219,7 @@ class ConnectionPool:
             self._invite_soon.set(now)
         peer = self._peer_list.learn(descriptor)
         for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
-            rendezvous.follow(descriptor, now)
+            rendezvous.update_descriptor(descriptor, now)
 
     def _in_state(self, state: State) -> list[DownloadConnection]:
         return [connection for connection in self.connections if connection.state is state]
@@ -304,7 +304,7 @@ class ConnectionPool:
         ]
         guard = bad.circuit.path[0]
         other_guards = [each.circuit.path[0] for each in self.connections if each.circuit.path[0] != guard]
-        for relay in bad.circuit.suspects(now):
+        for relay in bad.circuit.suspect_hops(now):
             # A relay that is the guard of another connection is judged only by the connections that start at
             # it.
             if relay in other_guards or any(relay in connection.circuit.path for connection in sound):
@@ -335,7 +335,7 @@ class ConnectionPool:
         """
         size = self.multipath.size
         vacancies = size - len(self.connections) - len(self._invited)
-        if self.multipath.fixed or self._circuits.budget.strained(now):
+        if self.multipath.fixed or self._circuits.budget.is_backing_off(now):
             return vacancies
         states = Counter(connection.state for connection in self.connections)
         leaving = len(self._late_invitations(now)) + states[State.SUSPECT] + states[State.DRAINING]
@@ -346,7 +346,7 @@ class ConnectionPool:
         return lasting + [rendezvous.circuit for rendezvous in self._invited]
 
     def _candidates(self, now: float) -> list[PeerState]:
-        stranded = not self.connections and not self._circuits.budget.strained(now)
+        stranded = not self.connections and not self._circuits.budget.is_backing_off(now)
         return rank(self._peer_list.peers.values(), stranded, self.multipath, self._host.random, now)
 
     def _invite(self, now: float) -> None:
@@ -365,15 +365,15 @@ class ConnectionPool:
         known = [peer for peer in self._peer_list.peers.values() if not peer.banned]
         vacancies = max(0, self._vacancies(now))
         wanted = min(self.multipath.size // self._tuning.connections_per_spare, self._tuning.max_spares)
-        if self._candidates(now) or not (known or self._circuits.budget.strained(now)):
+        if self._candidates(now) or not (known or self._circuits.budget.is_backing_off(now)):
             wanted += min(vacancies, MAX_INVITATIONS)
         # A public seeder needs a rendezvous point on the seed side. Such a rendezvous point also suits a
         # hidden seeder.
         public = any(peer.descriptor.public for peer in known)
         for_public = wanted * public if known else wanted // 2
-        self._circuit_pool.stock(for_public, wanted - for_public, now)
-        self._finder.eager = self._all_idle()
-        self._finder.crowded = self.multipath.crowded
+        self._circuit_pool.replenish(for_public, wanted - for_public, now)
+        self._finder.wants_more_seeders = self._all_idle()
+        self._finder.congested = self.multipath.crowded
 
     def _send_invitation(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
         hello = Hello(
@@ -404,7 +404,7 @@ class ConnectionPool:
             on_open=on_open,
         )
         if via and any(connection.state is State.SUSPECT for connection in peer.connections):
-            rendezvous.post(now)
+            rendezvous.resend_via_intro_points(now)
 
     def _is_enclosed(self, peer: PeerState) -> bool:
         """Whether the peer's greeting will contain the manifest without being asked for it."""
@@ -419,7 +419,7 @@ class ConnectionPool:
             peer.unanswered(now)
             # The descriptor is kept if busy relays refused the introduction, because waiting will help and
             # another lookup will not.
-            was_refused = self._circuits.budget.strained(now) and not rendezvous.is_delivered
+            was_refused = self._circuits.budget.is_backing_off(now) and not rendezvous.is_delivered
             if peer.failures >= FAILURES_BEFORE_DESCRIPTOR_REFRESH and not was_refused:
                 self._finder.forget(peer.descriptor.key)
 

@@ -5,7 +5,7 @@ from dataclasses import asdict
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
-from lanternfish.onion import Circuits
+from lanternfish.onion import CircuitManager
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool
 from lanternfish.swarm.wait import Wait
@@ -27,7 +27,7 @@ class Pinger:
     def __init__(
         self,
         host: Host,
-        circuits: Circuits,
+        circuits: CircuitManager,
         directory_client: DirectoryClient,
         uri: ShareUri,
         interval: float,

@@ -10,7 +10,7 @@ import math
 from collections.abc import Callable, Iterable
 
 from lanternfish.host import Host
-from lanternfish.onion import Circuits
+from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_state import State
@@ -48,7 +48,7 @@ class StallRecovery:
     def __init__(
         self,
         host: Host,
-        circuits: Circuits,
+        circuits: CircuitManager,
         now: float,
         *,
         invite: Callable[[RendezvousCircuit, PeerState, float], None],
@@ -130,7 +130,7 @@ class StallRecovery:
             waiting = untried or (waiting[:1] if is_due else [])
         allowed = int(min(now - self._sent_at, 1) * trials_per_second)
         for peer in waiting[:allowed]:
-            if self._circuits.wait(now) or self._circuits.budget.strained(now):
+            if self._circuits.build_delay_s(now) or self._circuits.budget.is_backing_off(now):
                 break
             if len(self._building) + len(self._invited) + len(connections) >= MAX_CONCURRENT_TRIALS:
                 if self._invited and now > self._invited[0].invited_at + SILENT_PEER_TIMEOUT_S:
@@ -152,7 +152,7 @@ class StallRecovery:
 
     def _ready(self, rendezvous: RendezvousCircuit, now: float) -> None:
         peer = self._building.pop(rendezvous)
-        if rendezvous.suits(peer.descriptor):
+        if rendezvous.is_usable_for(peer.descriptor):
             self._invited.append(rendezvous)
             self._invite(rendezvous, peer, now)
         else:

@@ -10,7 +10,7 @@ from lab.world import Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client.lanes import LANE_STAYS_WARM_S
 from lanternfish.host import ignore
-from lanternfish.onion import Closed
+from lanternfish.onion import CloseReason
 from lanternfish.relay.admission import Refusal
 from lanternfish.rendezvous.service import announcer
 
@@ -30,7 +30,7 @@ def warm_guards(world, seeder):
 
 
 def test_an_idle_seeder_keeps_every_lane_warm(monkeypatch):
-    monkeypatch.setattr(announcer, "MIN_INTERVAL", 3600)
+    monkeypatch.setattr(announcer, "MIN_REANNOUNCE_INTERVAL_S", 3600)
     world, seeder, _ = seeded(1)
     world.sim.run(LANE_STAYS_WARM_S + 10)
     assert len(warm_guards(world, seeder)) == 3
@@ -59,9 +59,11 @@ def test_circuits_that_a_peer_makes_fail_bring_in_no_stand_in():
     circuits, sim = seeder.circuits, world.sim
     guards = circuits.paths.guards(sim.now)
     for _ in range(40):
-        path = circuits.paths.path_to_rendezvous(guards[0], sim.now, circuits.busy)
+        path = circuits.paths.path_to_rendezvous(guards[0], sim.now, circuits.circuits_per_relay)
         circuit = circuits.build(path, b"", sim.now, on_open=ignore, on_cell=ignore, on_close=ignore)
-        circuit._fail(Closed.UNREACHABLE, 1, sim.now)  # as when a last hop's DESTROY overtakes its CREATED
+        circuit._fail(
+            CloseReason.UNREACHABLE, 1, sim.now
+        )  # as when a last hop's DESTROY overtakes its CREATED
         sim.run(0.5)
         assert circuits.paths.guards(sim.now) == guards
 
@@ -90,5 +92,6 @@ def test_new_connections_avoid_a_lane_whose_middle_has_become_slow():
     machine_of(world, slow.id).up.rate = 0.4 * MBIT
     sim.run(8)
     assert all(
-        circuits.paths.path_to_rendezvous(slow, sim.now, circuits.busy)[1].id != slow.id for _ in range(20)
+        circuits.paths.path_to_rendezvous(slow, sim.now, circuits.circuits_per_relay)[1].id != slow.id
+        for _ in range(20)
     )
