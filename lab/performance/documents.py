@@ -42,6 +42,7 @@ def render(results: Results, root: Path = ROOT) -> dict[Path, str]:
         "tor": pictures["beside-tor.png"] + tables.beside_tor(results),
         "crowd": tables.crowd(results),
         "many-machines": tables.many_machines(results),
+        "scale": tables.readme_scale(results),
         "comparison": tables.readme_comparison(results, other_systems),
     }
     texts = {

@@ -55,7 +55,7 @@ README_ROWS = [
 ]  # fmt: skip
 README_FEATURES = [
     ["Built for", "sharing archives", "any TCP application", "any application", "BitTorrent"],
-    ["Lost packets are repaired by", "the two ends", "each link", "each link and the ends", "the two ends"],
+    ["Lost packets are repaired by", "the two ends", "each hop", "each hop and the ends", "the two ends"],
     ["Verified, resumable downloads", "yes", "left to the application", "yes, with I2PSnark", "yes"],
     ["Public network in long use", "no", "yes", "yes", "yes"],
 ]
@@ -216,6 +216,22 @@ def against_earlier(results: Results) -> str:
         for commit, runs in group(earlier + ours.get(name, []), lambda run: run.fields["commit"][:7]).items()
     ]
     return table(["workload", "commit", "seeds", *labels(fields), "machine"], rows)
+
+
+def readme_scale(results: Results) -> str:
+    """Two sentences about the largest runs on many machines. Smaller rehearsals are left out."""
+    most = max(values(results.many_machines, "relays"), default=0)
+    runs = [run for run in results.many_machines if (run.value("relays") or 0) >= 0.9 * most]
+    if not runs:
+        return "This version has not yet been measured on a large network of real machines."
+    figure = {field: span(values(runs, field), field) for field in MANY_MACHINES.split()}
+    count = "one run" if len(runs) == 1 else f"{len(runs)} runs"
+    return (
+        f"The largest test ran {figure['relays']} relays and {figure['users_online']} users on "
+        f"{figure['machines']} machines, with {figure['most_downloads_at_once']} downloads at once.\n"
+        f"In {count}, the slowest downloads took {figure['ratio_p95']} times the ideal, and the checks found "
+        f"{figure['violation_count']} violations ([details](docs/performance.md#on-many-machines))."
+    )
 
 
 def readme_comparison(results: Results, other_systems: dict[str, dict[str, list[float]]]) -> str:

@@ -76,3 +76,16 @@ def test_another_commits_figures_stay_off_the_page(publish, tmp_path):
 def test_a_run_must_say_where_it_ran(publish):
     with pytest.raises(ValueError, match=r"runs\.jsonl:1 lacks machine, load"):
         publish({"name": "peak", "commit": "abc1234"})
+
+
+def test_the_readme_reports_the_largest_runs_on_many_machines_with_their_violations(publish):
+    large = OURS | {"name": "population", "machines": 160, "relays": 3000, "users_online": 40_000}
+    large |= {"most_downloads_at_once": 2000, "ratio_p95": 2.4, "violation_count": 0}
+    failed = large | {"seed": 2, "ratio_p95": 2.9, "violation_count": 3, "violations": ["a relay crashed"]}
+    readme, page = publish(
+        OURS | {"ratio_p95": 2.5}, large, failed, large | {"relays": 300, "ratio_p95": 1.1}
+    )
+    assert (
+        "In 2 runs, the slowest downloads took 2.40-2.90 times the ideal, and the checks found 0-3" in readme
+    )
+    assert "| 2.40 | 1.10 | 2.90 |" in page and "a relay crashed" in page
