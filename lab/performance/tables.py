@@ -123,13 +123,13 @@ def summary(results: Results) -> str:
         text += f"\nOf these, {transcribed} were transcribed from an earlier table, so some cells are empty."
     if results.earlier:
         text += f"\n[A separate table](../{folder}/earlier.md) compares this commit with an earlier one."
-    failed = [run for run in runs if run.fields.get("violations")]
+    failed = [run for run in runs + results.tor if run.fields.get("violations")]
     if not failed:
         return text + "\n\nNo run recorded a violation of a promise, or a download that missed its deadline."
     text += "\n\n**These runs recorded violations:**\n"
     for run in failed:
         violations = " ".join("; ".join(run.fields["violations"][:3]).split())
-        text += f"\n- `{run.workload}`, seed {run.fields['seed']}: {violations}"
+        text += f"\n- `{run.workload}`, seed {run.fields['seed']}, {run.system}: {violations}"
     return text
 
 
@@ -239,12 +239,13 @@ def readme_comparison(results: Results, other_systems: dict[str, dict[str, list[
     rows = list(README_FEATURES)
     for workload, field, label in README_ROWS:
         best = max if field.startswith("goodput") else min
+        ours = group(results.ours).get(workload, [])
         recorded = other_systems.get(workload, {})
         tor_runs = group(group(results.tor).get(workload, []), lambda run: run.system).values()
         tor = best(filter(None, (values(runs, field) for runs in tor_runs)), key=median, default=[])
-        # Each column is its figures, and a mark if they are from an earlier measurement.
+        # Each column is its figures, and the mark of a footnote.
         columns = [
-            (values(group(results.ours).get(workload, []), field), ""),
+            (values(ours, field), "†" * any(run.overloaded for run in ours)),
             (tor, "") if tor else (recorded.get("tor", []), "\\*"),
             (recorded.get("i2p", []), "\\*"),
             (recorded.get("tribler", []), "\\*"),

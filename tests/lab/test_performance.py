@@ -55,7 +55,7 @@ def test_misses_overload_and_unfinished_downloads_are_all_shown(publish):
         OURS | {"seed": 3, "ratio_p95": None, "violations": ["3 of 40 downloads were not saved"]},
     )
     assert "| 2.00, **3.00**†, **unfinished** | 1 of 3 |" in page
-    assert "`duel-busy`, seed 3: 3 of 40 downloads were not saved" in page
+    assert "`duel-busy`, seed 3, Lanternfish: 3 of 40 downloads were not saved" in page
 
 
 def test_the_readme_shows_tor_at_its_best_even_where_it_wins(publish, tmp_path):
