@@ -1,11 +1,15 @@
 """The simulator's internet, applied in user space to a real node's real socket. It needs no root.
 
-A sender holds each datagram for its uplink's queue and the route's delay; a receiver, for its downlink's
-queue. Programs that are not the lab's, such as a person's own `lanternfish get`, have their route applied at
-the lab's end in both directions.
+The sender works out when its uplink's queue and the route would deliver each datagram, and transmits the
+datagram at once with that time appended. The receiver holds the datagram until that time, and then for its
+own downlink's queue. A sender that waits for a processor therefore delays nothing that it has already sent,
+as on a real network. The machines' clocks must agree to about 20 ms.
+
+Programs that are not the lab's, such as a person's own `lanternfish get`, have their route applied at the
+lab's end in both directions.
 """
 
-import math
+import struct
 from collections import Counter
 from collections.abc import Callable, Container
 from heapq import heappop, heappush
@@ -17,7 +21,7 @@ from lab.internet import HEADERS, MBIT, Fifo, Route, Weather
 from lab.workload import Member
 from lanternfish.host import Host, Node
 from lanternfish.runtime.udp import Udp
-from lanternfish.wire import Address
+from lanternfish.wire import Address, sizes
 
 # Datagrams are released on a grid of this many seconds, because waking a process costs more than a cell.
 TICK = 0.002
@@ -25,6 +29,7 @@ LATE = 0.02  # a machine that often releases datagrams later than this is too bu
 # A driver reads at once all that came while it rested, which has in truth been queueing since.
 RESTED = 0.005  # so a wait in the downlink as short as this is not served again
 MAX_ROUTES = 20_000  # forgetting a route is harmless: it is drawn again, the same
+ARRIVAL_TIME = struct.Struct("!d")  # The Unix time that follows each datagram between two of the lab's nodes.
 
 Datagrams = list[tuple[bytes, Address]]
 
@@ -62,6 +67,8 @@ class DelayLine:
 class EmulatedUdp(Udp):
     """Stands in for the driver's sockets. `attach` gives what must stand in for its node."""
 
+    datagram_bytes = sizes.CELL + ARRIVAL_TIME.size
+
     def __init__(self, address: Address, member: Member, weather: Weather, seed: int) -> None:
         super().__init__(address)
         self.up = Fifo(member.up_mbit * MBIT, member.buffer_ms / 1000)
@@ -73,10 +80,18 @@ class EmulatedUdp(Udp):
         self._seed = seed
         self._routes: dict[Address, Route] = {}
 
-    def attach(self, node: Node, lab_ports: Container[int]) -> Node:
+    def attach(self, node: Node, lab_ports: Container[int], *, stamped: bool = False) -> Node:
+        """Datagrams to and from `lab_ports` carry their time of arrival if they are `stamped`.
+
+        Otherwise their sender holds them, which also suits a lab in which some nodes have ordinary sockets.
+        """
         transmit, drops = super().send, node.host.drops
-        self.outgoing = DelayLine(node.host, lambda batch, _: transmit(batch, drops))
-        return _Behind(self, node, lab_ports)
+        self._host = node.host
+        self.stamped_ports = lab_ports if stamped else ()
+        self._unstamped = DelayLine(node.host, lambda batch, _: transmit(batch, drops))
+        behind = _Behind(self, node, lab_ports)
+        self.in_transit = behind.in_transit
+        return behind
 
     def shape(self, up_mbit: float, down_mbit: float) -> None:
         self.is_cut = not up_mbit
@@ -94,13 +109,20 @@ class EmulatedUdp(Udp):
     def send(self, outbox: Datagrams, drops: Counter[str]) -> None:
         if self.is_cut:
             return
-        now, up, line, routes, chance = monotonic(), self.up, self.outgoing, self._routes, self.chance
-        for addressed in outbox:
-            datagram, address = addressed
-            if up.admit(len(datagram) + HEADERS, now) is not None:
-                arrival = (routes.get(address) or self.route(address)).carry(up.idle_at, chance)
-                if arrival is not None:
-                    line.hold(addressed, arrival)
+        now, up, routes, chance = monotonic(), self.up, self._routes, self.chance
+        stamped = []
+        for datagram, address in outbox:
+            if up.admit(len(datagram) + HEADERS, now) is None:
+                continue
+            arrival = (routes.get(address) or self.route(address)).carry(up.idle_at, chance)
+            if arrival is None:
+                continue
+            if address[1] in self.stamped_ports:
+                stamped.append((datagram + ARRIVAL_TIME.pack(arrival + self._host.unix_offset), address))
+            else:
+                self._unstamped.hold((datagram, address), arrival)
+        if stamped:
+            super().send(stamped, drops)
 
 
 class _Behind:
@@ -111,21 +133,34 @@ class _Behind:
         self._udp = udp
         self._node = node
         self._lab_ports = lab_ports
+        self.in_transit = DelayLine(node.host, self._arrive)
         self._incoming = DelayLine(node.host, self._deliver)
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        if source[1] not in self._lab_ports:
+            route = self._udp.route(source)
+            if self._udp.chance.random() >= route.loss:
+                self.in_transit.hold((datagram, source), now + route.delay)
+        elif source[1] not in self._udp.stamped_ports:
+            self._enter_downlink(datagram, source, now)
+        elif len(datagram) >= ARRIVAL_TIME.size:
+            [arrival] = ARRIVAL_TIME.unpack(datagram[-ARRIVAL_TIME.size :])
+            self.in_transit.hold((datagram[: -ARRIVAL_TIME.size], source), arrival - self.host.unix_offset)
+
+    def _arrive(self, batch: Datagrams, now: float) -> None:
+        for datagram, source in batch:
+            self._enter_downlink(datagram, source, now)
+
+    def _enter_downlink(self, datagram: bytes, source: Address, now: float) -> None:
         udp = self._udp
         due = None if udp.is_cut else udp.down.admit(len(datagram) + HEADERS, now)
         if due is None:
             return
-        if source[1] not in self._lab_ports:
-            route = udp.route(source)
-            due = math.inf if udp.chance.random() < route.loss else due + route.delay
         if due < now + RESTED + self.host.lag:
             if self._incoming.waiting:  # or this one would wait a turn behind them, and the next behind it
                 self._incoming.release(due + TICK, now)
             self._node.receive(datagram, source, now)
-        elif due < math.inf:
+        else:
             self._incoming.hold((datagram, source), due)
 
     def status(self, now: float) -> dict[str, Any]:

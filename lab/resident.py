@@ -62,7 +62,7 @@ class Resident:
         self._shape_timer = self._driver.host.timer(self._shape, self._driver.now())
 
     def run(self) -> None:
-        self._driver.run(self._udp.attach(self._node, PORTS))
+        self._driver.run(self._udp.attach(self._node, PORTS, stamped=True))
         self._sample(self._driver.now())
 
     def _assemble(self, address: Address, now: float) -> Node:
@@ -118,8 +118,8 @@ class Resident:
             cpu_s=time.process_time(),
             sent=udp.up.bytes,
             received=udp.down.bytes,
-            released=udp.outgoing.released,
-            late=udp.outgoing.late,
+            released=udp.in_transit.released,
+            late=udp.in_transit.late,
             drops=self._driver.host.drops,
             status=self._node.status(now) if self._member.role != "idler" else {},
         )

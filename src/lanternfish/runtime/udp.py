@@ -32,9 +32,6 @@ BUFFER_BYTES = budget.SOCKET_BUFFERS.entries
 # At most this many datagrams, a few milliseconds of work, are read from a socket before timers run.
 MAX_RECEIVE_BATCH = 192
 
-# Reads ask for one byte more than a cell, so that a longer datagram is not truncated and mistaken for a cell.
-_READ_BYTES = sizes.CELL + 1
-
 # The socket option for UDP segmentation offload, with which Linux splits a buffer of up to 64 KB into equal
 # datagrams. Python has no name for UDP_SEGMENT, which is 103.
 _SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if CAN_SEGMENT else []
@@ -57,6 +54,8 @@ _ADVICE = {
 
 class Udp:
     """A node's UDP sockets. The `sockets` dictionary is replaced whenever a socket opens or closes."""
+
+    datagram_bytes = sizes.CELL  # The lab's emulated sockets add a few bytes of their own to each cell.
 
     def __init__(self, listen: Address | None = None, listen6: Address | None = None) -> None:
         """Opens an IPv4 and an IPv6 socket. The operating system picks the port where no address is given."""
@@ -84,15 +83,16 @@ class Udp:
     def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
         """Returns up to `MAX_RECEIVE_BATCH` datagrams that are waiting on one socket."""
         sock = self.sockets[descriptor]
+        read_bytes = self.datagram_bytes + 1  # The extra byte shows that a datagram is longer than a cell.
         if _batches and sock is self._v4:
-            batch = _batches.receive(descriptor, MAX_RECEIVE_BATCH, _READ_BYTES)
+            batch = _batches.receive(descriptor, MAX_RECEIVE_BATCH, read_bytes)
             self.received += len(batch)
             return batch
         read = sock.recvfrom
         batch = []
         for _ in range(MAX_RECEIVE_BATCH):
             try:
-                batch.append(read(_READ_BYTES))
+                batch.append(read(read_bytes))
             except BlockingIOError:
                 break
             except OSError:
@@ -111,7 +111,7 @@ class Udp:
         """
         if _batches and self._v4:
             self.sent += len(outbox)
-            outbox = _batches.send(self._v4.fileno(), outbox, sizes.CELL if self.may_segment else 0)
+            outbox = _batches.send(self._v4.fileno(), outbox, self.datagram_bytes if self.may_segment else 0)
             self.sent -= len(outbox)
         refused = False
         runs: dict[Address, list[bytes]] = {}
