@@ -149,7 +149,7 @@ def test_a_draft_that_something_else_changes_while_we_run_is_not_saved(before, l
     shared_path = SharedPath.open(SHARED / "tape", disk=disk)
     store = Destination(shared_path.manifest.uri, OUT, disk=disk).open(shared_path.manifest)
     store.commit({piece: shared_path.read(piece) for piece in range(before)})
-    disk.write(store._places.draft, 0, b"y", length)
+    disk.write(store._locations.draft, 0, b"y", length)
     store.commit({piece: shared_path.read(piece) for piece in range(before, 3)})
     with pytest.raises(DamagedPieces) as damage:
         store.publish()
@@ -166,7 +166,7 @@ def test_nor_is_a_small_draft_that_is_written_over(audited):
     store.commit({0: shared_path.read(0)})
     if audited:
         assert not store.audit([0])
-    disk.write(store._places.draft / "b", 0, b"z" * 100, 100)
+    disk.write(store._locations.draft / "b", 0, b"z" * 100, 100)
     with pytest.raises(DamagedPieces):
         store.publish()
     store.commit({0: shared_path.read(0)})
