@@ -87,7 +87,7 @@ def encapsulate(public: bytes) -> tuple[bytes, bytes]:
     try:
         return MLKEM768PublicKey.from_public_bytes(public).encapsulate()
     except ValueError:  # The key has the wrong size or an out-of-range coefficient (FIPS 203, section 7.2).
-        raise Malformed("unusable encapsulation key") from None
+        raise Malformed("the handshake's ML-KEM encapsulation key is invalid") from None
 
 
 def decapsulate(seed: bytes, ciphertext: bytes) -> bytes:

@@ -30,7 +30,7 @@ class PrivateKey:
         try:
             return self._key.exchange(X25519PublicKey.from_public_bytes(public))
         except ValueError:  # The public key has the wrong size or is a point of small order.
-            raise Malformed("unusable public key") from None
+            raise Malformed("the other party's X25519 public key is invalid") from None
 
 
 @dataclass(frozen=True, slots=True)

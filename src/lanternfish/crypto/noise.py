@@ -85,6 +85,6 @@ def _write(state: SymmetricState, e: bytes, shared: bytes, payload: bytes) -> tu
 
 def _read(state: SymmetricState, key: PrivateKey, message: bytes) -> tuple[SymmetricState, bytes]:
     if len(message) < HANDSHAKE_OVERHEAD:
-        raise Malformed("handshake cut short")
+        raise Malformed("handshake message is shorter than the protocol requires")
     e, ciphertext = message[:KEY_SIZE], message[KEY_SIZE:]
     return state.mix_ephemeral(e).decrypt(key.exchange(e), ciphertext)

@@ -68,7 +68,7 @@ class SymmetricState:
         try:
             plaintext = AESGCM(k).decrypt(_FIRST_NONCE, ciphertext, self.h)
         except InvalidTag:
-            raise Malformed("handshake does not authenticate") from None
+            raise Malformed("handshake message failed authentication") from None
         return SymmetricState(ck, _hash(self.h, ciphertext), self.has_psk), plaintext
 
     def split(self) -> tuple[bytes, bytes]:

@@ -47,7 +47,7 @@ def read_address(reader: Reader, ipv6: bool) -> Address:
     # An IPv4 address written in IPv6 form is refused, because it would escape the limits on relays per
     # machine and per subnet.
     if not port or ip.is_unspecified or (isinstance(ip, IPv6Address) and ip.ipv4_mapped):
-        raise Malformed("nobody can listen there")
+        raise Malformed("address is unspecified, IPv4-mapped, or has port zero")
     return str(ip), port
 
 

@@ -126,10 +126,10 @@ class SignedHeader:
     def check(self, trusted: Network) -> None:
         members, signed = trusted.authorities, self.header.statement
         if self.header.network != trusted or len(self.signatures) < trusted.majority:
-            raise Malformed("not signed by a majority of our directories")
+            raise Malformed("consensus is not signed by a majority of the trusted authorities")
         for seat, signature in self.signatures.items():
             if seat >= len(members) or not members[seat].key.signed(signed, signature):
-                raise Malformed("bad signature")
+                raise Malformed("consensus has an invalid authority signature")
 
 
 @dataclass(frozen=True, slots=True)
@@ -197,10 +197,10 @@ class Consensus:
         signed = SignedHeader.read(reader)
         signed.check(trusted)
         if handovers and signed.header.serial <= serial:
-            raise Malformed("a list from before its signers' time")
+            raise Malformed("consensus is older than the handover to the authorities that signed it")
         records = apply_difference(self.records if reader.uint(1) else (), reader)
         if digest_records(records) != signed.header.records_digest:
-            raise Malformed("not the relays that were signed")
+            raise Malformed("relay records do not match the digest in the signed header")
         return self.followed_by(signed, records, tuple(handovers))
 
 

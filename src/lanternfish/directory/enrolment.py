@@ -28,11 +28,13 @@ class ListingRuling(Enum):
 
     CHECKING = "the directories are checking this relay"
     UNREACHABLE = "the directories cannot reach this relay: let its UDP port through the firewall and router"
-    WRONG_ADDRESS = "the directories see this relay at another address than the one it gives"
-    PRIVATE = "this relay's address is not a public one"
-    OTHER_SIDE = "this relay, its subnet or its family is on the other side, and sides never change"
-    CROWDED = "this address has as many relays as it may, or has started too many today"
-    FULL = "the directories have no room for another relay just now"
+    WRONG_ADDRESS = "the directories see this relay at another address than it announces: check --announce"
+    PRIVATE = "this relay's address is not a public one: give its public address with --announce"
+    OTHER_SIDE = (
+        "this relay, its subnet or its family is on the other side, which cannot change: check --side"
+    )
+    CROWDED = "this address has too many relays, or has started too many today: stop one, or wait a day"
+    FULL = "the directories have no room for another relay at present; this relay will keep applying"
     # This member must stay last, because it stands for every code that a later version may add.
     UNKNOWN = "the directories refuse this relay for a reason that only a newer Lanternfish knows: upgrade it"
 
@@ -95,9 +97,9 @@ def describe(relay: Relay, family_phrase: str | None) -> bytes:
 def read_description(reader: Reader) -> Relay:
     relay = self_declared_fields(decode_relay(reader.sized()))
     if relay.extensions.size > MAX_CLAIMS_SIZE:
-        raise Malformed("claims too much room in the list")
+        raise Malformed("relay's self-declared extensions exceed the size limit")
     if relay.outbound_only and relay != as_outbound_only(relay):
-        raise Malformed("not the record of an outbound-only relay")
+        raise Malformed("outbound-only relay's record has an invalid address or protocol range")
     # Probes do not use the onion key, so it is validated here by a key exchange with an arbitrary secret. No
     # circuit could be built through a relay with an invalid onion key.
     PrivateKey(bytes(KEY_SIZE)).exchange(relay.onion_key)
@@ -106,5 +108,5 @@ def read_description(reader: Reader) -> Relay:
         if family_name(public) != relay.family or not verify(
             public, _family_membership_statement(relay), signature
         ):
-            raise Malformed("not a member of that family")
+            raise Malformed("relay's proof of family membership is invalid")
     return relay

@@ -38,7 +38,7 @@ def accept_identities(host: Host, links: Links, identity: PrivateKey) -> None:
             if hmac.compare_digest(token, _token(identity.exchange(key), key)):
                 link.neighbour_key = key
         if link.neighbour_key != key:
-            raise Malformed("not that relay")
+            raise Malformed("IDENTITY message does not prove the key that it names")
         if standing:
             links.standing[key] = link
             link.send_message(MessageType.STANDING, b"", now)

@@ -83,7 +83,7 @@ class ConsensusRequest:
             reader.uint(1),
         )
         if count > MAX_PARTS_ASKED:
-            raise Malformed("asks for too much")
+            raise Malformed("ASK message requests too many parts")
         return cls(serial, digest, name, tuple(reader.uint(2) for _ in range(count)))
 
 
@@ -107,5 +107,5 @@ class ConsensusPart:
         echo, serial, name = reader.take(DOCUMENT_ID_SIZE), reader.uint(8), reader.take(DOCUMENT_ID_SIZE)
         count, number = reader.uint(2), reader.uint(2)
         if count > MAX_PARTS or number >= max(count, 1):
-            raise Malformed("no such part")
+            raise Malformed("PART message has an invalid part number or count")
         return cls(echo, serial, name, count, number, reader.rest())

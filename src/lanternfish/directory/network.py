@@ -49,7 +49,7 @@ class AuthorityInfo:
     def read(cls, reader: Reader) -> "AuthorityInfo":
         key, form = AuthorityKey(reader.take(KEY_SIZE), reader.take(KEY_SIZE)), reader.uint(1)
         if form > 2:
-            raise Malformed("unknown form of address")
+            raise Malformed("authority's address has an unknown format")
         return cls(key, read_address(reader, form == 1), read_address(reader, True) if form == 2 else None)
 
     def encode(self) -> bytes:
@@ -120,10 +120,10 @@ class Network:
     def read(cls, reader: Reader) -> "Network":
         testing, count = reader.uint(1), reader.uint(1)
         if testing > 1 or not 1 <= count <= MAX_AUTHORITIES:
-            raise Malformed("not a network")
+            raise Malformed("network has an invalid testing flag or number of authorities")
         members = tuple(AuthorityInfo.read(reader) for _ in range(count))
         if any(a.key.signing >= b.key.signing for a, b in pairwise(members)):
-            raise Malformed("directories out of order")
+            raise Malformed("authorities are not sorted by signing key")
         return cls(members, bool(testing))
 
     def encode(self) -> bytes:

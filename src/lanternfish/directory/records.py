@@ -62,7 +62,7 @@ def decode_relay(record: bytes) -> Relay:
     family = reader.take(FAMILY_SIZE if flags & FAMILY else 0)
     extensions = Extensions.read(reader, MAX_EXTENSIONS_SIZE)
     if reader.remaining or not capacity or (flags & IPV6 and address6):
-        raise Malformed("not a relay")
+        raise Malformed("relay record has trailing bytes, zero capacity, or two IPv6 addresses")
     return Relay(
         key=key,
         address=address,
@@ -136,9 +136,9 @@ def apply_difference(old: Records, reader: Reader) -> Records:
             before = kept[position := reader.uint(2)]
             kept[position] = before[:KEY_SIZE] + reader.take(5) + before[FLAGS_AND_CAPACITY_SLICE.stop :]
     except KeyError:
-        raise Malformed("no such relay") from None
+        raise Malformed("consensus diff refers to a record that is not in the base consensus") from None
     records = list(kept.values())
     records += [_take_record(reader) for _ in range(reader.uint(2))]
     if len(records) > MAX_RELAYS or len(by_key(records)) < len(records):
-        raise Malformed("too many relays, or one twice")
+        raise Malformed("consensus has too many relays, or lists one relay twice")
     return tuple(sorted(records))

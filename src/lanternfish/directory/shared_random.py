@@ -27,7 +27,7 @@ class SharedRandom:
     def read(cls, reader: Reader) -> "SharedRandom":
         count = reader.uint(1)
         if count > MAX_VALUES_IN_HEADER:
-            raise Malformed("too many shared random values")
+            raise Malformed("consensus header has too many shared random values")
         return cls(tuple((reader.uint(4), reader.take(VALUE_SIZE)) for _ in range(count)))
 
     def encode(self) -> bytes:

@@ -17,7 +17,7 @@ class Protocols(NamedTuple):
     def read(cls, reader: Reader) -> "Protocols":
         protocols = cls(reader.uint(1), reader.uint(1))
         if not 0 < protocols.oldest <= protocols.newest:
-            raise Malformed("speaks no protocol")
+            raise Malformed("range of protocol versions is empty or starts at zero")
         # Most relays share this one object, which saves memory.
         return PROTOCOLS if protocols == PROTOCOLS else protocols
 

@@ -136,7 +136,7 @@ class _Parser:
             if name <= previous:
                 raise _malformed()
             if (alike := collision_key(name).encode()) in seen:
-                raise _refused(path, "is the same as another on disks that ignore case")
+                raise _refused(path, "would collide with another name on disks that ignore case")
             if len(path) > MAX_PATH_DEPTH or length > MAX_PATH:
                 raise _refused(path, "is nested too deeply")
             self._entries += 1
@@ -144,7 +144,7 @@ class _Parser:
                 raise BadManifest(f"it has more than {MAX_ENTRIES:,} files and folders")
             self._weight += length + (NAME_WEIGHT - 1) * len(path)
             if self._weight > MAX_PATH_WEIGHT:
-                raise BadManifest("it has too many files for paths so long")
+                raise BadManifest("the total length of its files' paths is too large")
             seen.add(alike)
             previous = name
             if file := _FILE.match(self._encoded, self.at):
@@ -164,7 +164,7 @@ def _string(text: str) -> bytes:
 
 
 def _malformed() -> BadManifest:
-    return BadManifest("it is not a list of plain files")
+    return BadManifest("its list of files is not in a valid format")
 
 
 def _refused(path: tuple[str, ...], reason: str) -> BadManifest:

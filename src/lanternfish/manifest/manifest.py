@@ -85,7 +85,7 @@ class Manifest:
 
     def _run_of(self, piece: int) -> int:
         if not 0 <= piece < self.piece_count:
-            raise IndexError("no such piece")
+            raise IndexError("the piece number is outside the collection")
         return bisect_right(self._first_piece, piece) - 1
 
     def pieces_of(self, file_index: int) -> range:

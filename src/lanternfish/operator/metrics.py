@@ -22,31 +22,34 @@ SCRAPE_TIMEOUT_S = 5
 # For each metric: the path of its value in the relay's status, and its help text.
 GAUGES = {
     "circuits": ("circuits", "Circuits that pass through or end here."),
-    "draining": ("draining", "1 while leaving, or resting until the quota renews."),
-    "listed": ("registration.listed", "1 if the newest signed list has this relay."),
-    "list_age_seconds": ("list.age_s", "The age of that list."),
+    "draining": ("draining", "1 while the relay is shutting down, or is paused until its quota renews."),
+    "listed": ("registration.listed", "1 if the newest signed relay list includes this relay."),
+    "list_age_seconds": ("list.age_s", "The age of the newest signed relay list."),
     "links": ("links.links", "Links to neighbours."),
     "queued_cells": ("links.queued_cells", "Cells waiting for the uplink."),
-    "uplink_bytes_per_second": ("links.uplink_rate", "What the uplink is shaped to."),
-    "uplink_utilisation_ratio": ("links.uplink_utilisation", "How much of that is in use."),
-    "share_bytes_per_second": ("share", "What one more bulk circuit would get."),
-    "load_ratio": ("load", "The share of time in which the loop is busy."),
+    "uplink_bytes_per_second": ("links.uplink_rate", "The rate to which the relay limits its uplink."),
+    "uplink_utilisation_ratio": (
+        "links.uplink_utilisation",
+        "The fraction of the uplink's rate that is in use.",
+    ),
+    "share_bytes_per_second": ("share", "The rate that one more bulk circuit would get."),
+    "load_ratio": ("load", "The fraction of time for which the relay's event loop is busy."),
     "longest_pause_seconds": (
         "pauses.longest_s",
-        "The longest time in the last day that every cell had to wait.",
+        "The longest pause of the relay's event loop in the last day.",
     ),
-    "month_used_bytes": ("month.used_bytes", "Sent and received in this calendar month."),
+    "month_used_bytes": ("month.used_bytes", "Bytes sent and received in this calendar month."),
     "month_limit_bytes": ("month.limit_bytes", "The monthly quota."),
 }
 COUNTERS = {
     "sent_bytes": ("links.sent_bytes", "Bytes sent, with headers."),
     "received_datagrams": ("datagrams.received", "Datagrams received, junk included."),
-    "circuits_admitted": ("circuits_admitted", "Circuits taken on."),
+    "circuits_admitted": ("circuits_admitted", "Circuits accepted."),
 }
 COUNTERS_BY_REASON = {
     "circuits_refused": ("circuits_refused", "Requests for circuits that were answered with 'busy'."),
     "drops": ("drops", "Cells and datagrams dropped."),
-    "pauses": ("pauses.by_cause", "Times that every cell had to wait for 10 ms or more."),
+    "pauses": ("pauses.by_cause", "Pauses of the relay's event loop that lasted 10 ms or more."),
 }
 
 
@@ -89,7 +92,7 @@ class Metrics(Collector):
             self._server = make_server("127.0.0.1", port, make_wsgi_app(registry), _Server, _Handler)
         except OSError as error:
             raise Refused(
-                f"Cannot serve metrics on port {port}: {describe_os_error(error)}. Choose another."
+                f"Cannot serve metrics on port {port}: {describe_os_error(error)}. Choose another port."
             ) from None
         threading.Thread(target=self._serve, daemon=True).start()
 

@@ -103,7 +103,7 @@ def _refusal(error: Exception) -> dict[str, Any]:
     if isinstance(error, Refused):
         return {"error": str(error)}
     reason = describe_os_error(error) if isinstance(error, OSError) else describe_bug(error)
-    return {"error": f"That failed: {reason}."}
+    return {"error": f"The request failed: {reason}."}
 
 
 def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause: bool) -> None:

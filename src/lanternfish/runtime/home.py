@@ -94,7 +94,7 @@ class Home:
         """Raises Refused if `path` contains the home folder or is inside it."""
         path, home = Path(os.path.realpath(path)), self.path.resolve()
         if home.is_relative_to(path) or path.is_relative_to(home):
-            raise Refused(f"{path} holds this node's keys and history. Share only folders that do not.")
+            raise Refused(f"{path} holds this node's keys and history. Share a different folder.")
 
     def memory(self, role: str) -> SavedState:
         return SavedState(self.folder() / f"{role}.db")

@@ -50,7 +50,7 @@ class SavedState:
             intact = False
         if not intact:
             set_aside(
-                self._path, "What was sound in it is kept, and the rest will be learnt or chosen again."
+                self._path, "Its intact entries were kept, and the rest will be fetched or chosen again."
             )
             self.note(values)
             self.save()
@@ -104,7 +104,9 @@ class SavedState:
             except (*DATABASE_ERRORS, OSError) as error:
                 if not self._failing:
                     log.warning(
-                        "Cannot save to %s: %s. Carrying on, and trying again later.", self._path, error
+                        "Cannot save to %s: %s. Lanternfish continues, and will try again later.",
+                        self._path,
+                        error,
                     )
                 self._failing = True
                 with self._noting:

@@ -61,7 +61,7 @@ class Udp:
         """Opens an IPv4 and an IPv6 socket. The operating system picks the port where no address is given."""
         if listen6 and (":" not in listen6[0] or not listen or ":" in listen[0]):
             raise Refused(
-                "To listen in both families, give --listen an IPv4 address and --listen6 an IPv6 one."
+                "To listen on IPv4 and IPv6, give --listen an IPv4 address and --listen6 an IPv6 one."
             )
         self.sent = 0  # The numbers of datagrams sent and received.
         self.received = 0

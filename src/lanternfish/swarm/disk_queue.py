@@ -12,10 +12,12 @@ DISK_RETRY_INTERVAL_S = 3.0
 
 _ADVICE = {
     **dict.fromkeys([errno.EACCES, errno.EPERM, errno.EROFS], "make the folder writable"),
-    **dict.fromkeys([errno.EINVAL, errno.EILSEQ, errno.ENAMETOOLONG], "save to a disk that takes such names"),
+    **dict.fromkeys(
+        [errno.EINVAL, errno.EILSEQ, errno.ENAMETOOLONG], "save to a disk that allows these names"
+    ),
     errno.ENODEV: "reconnect the disk. If the folder was emptied on purpose, `get` it again",
     **dict.fromkeys([errno.EAGAIN, errno.EBUSY, errno.EMFILE, errno.ENFILE], "it will be tried again"),
-    errno.EFBIG: "save to a disk that takes such large files",
+    errno.EFBIG: "save to a disk that allows files this large",
 }
 
 

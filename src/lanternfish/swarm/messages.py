@@ -91,7 +91,7 @@ def read_spans(reader: Reader) -> list[tuple[int, int]]:
     while reader.remaining:
         number, start, count = reader.uint(3), reader.uint(1), reader.uint(1) + 1
         if start + count > CHUNKS_IN_PARCEL:
-            raise Malformed("span beyond any parcel")
+            raise Malformed("range of chunks extends beyond the largest possible parcel")
         spans.append((number, bits.first(count) << start))
     return spans
 

@@ -135,4 +135,4 @@ def _put(path: Path, content: bytes | None) -> None:
 def _run(*command: str | Path) -> None:
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     if done.returncode:
-        raise OSError(None, done.stderr.strip() or "it failed", str(command[0]))
+        raise OSError(None, done.stderr.strip() or "the command failed", str(command[0]))

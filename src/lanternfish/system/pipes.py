@@ -57,7 +57,7 @@ class Channel:
     def _finish(self, operation: Any) -> None:
         if _winapi.WaitForSingleObject(operation.event, int(1000 * self._timeout)) == _winapi.WAIT_TIMEOUT:
             _cancel(operation)
-            raise TimeoutError("timed out")
+            raise TimeoutError("the control pipe timed out")
         operation.GetOverlappedResult(True)
 
 
@@ -74,7 +74,7 @@ class Listener:
     def accept(self, timeout: float) -> Channel:
         with self._lock:
             if (handle := self._waiting) is None:
-                raise ConnectionAbortedError("closed")
+                raise ConnectionAbortedError("the control pipe has been closed")
             try:
                 connecting = _winapi.ConnectNamedPipe(handle, overlapped=True)
             except BrokenPipeError:  # The client connected and has already disconnected.
@@ -83,7 +83,7 @@ class Listener:
             connecting.GetOverlappedResult(True)
         with self._lock:
             if self._waiting is None:
-                raise ConnectionAbortedError("closed")
+                raise ConnectionAbortedError("the control pipe has been closed")
             # A pipe's name exists only while an instance is open, so the next instance is created before this
             # one can be closed.
             self._waiting = self._instance()
@@ -114,11 +114,11 @@ class Listener:
 def connect(path: Path, timeout: float) -> Channel:
     name = windows.read(path, 0, 256).decode(errors="replace")
     if not (name.startswith(_PREFIX) and name.removeprefix(_PREFIX).isalnum()):
-        raise ConnectionRefusedError("it names no pipe")
+        raise ConnectionRefusedError(f"{path} does not contain the name of a Lanternfish pipe")
     handle = _open(name, time.monotonic() + timeout)
     if not win32.is_ours(handle):
         _winapi.CloseHandle(handle)
-        raise ConnectionRefusedError("somebody else has taken the pipe's name")
+        raise ConnectionRefusedError("the control pipe's name has been taken by another user")
     return Channel(handle, timeout)
 
 
@@ -128,12 +128,12 @@ def _open(name: str, deadline: float) -> int:
         try:
             return _winapi.CreateFile(name, access, 0, 0, _winapi.OPEN_EXISTING, flags | _NO_IMPERSONATION, 0)
         except FileNotFoundError:
-            raise ConnectionRefusedError("its process has ended") from None
+            raise ConnectionRefusedError("the process that owned the control pipe has ended") from None
         except OSError as error:
             if error.winerror != _winapi.ERROR_PIPE_BUSY:
                 raise
         time.sleep(_BUSY_RETRY_AFTER_S)
-    raise TimeoutError("timed out")
+    raise TimeoutError("the control pipe timed out")
 
 
 def _cancel(operation: Any) -> None:

@@ -129,7 +129,7 @@ def lock(path: Path) -> Callable[[], None]:
         file = held.enter_context(open(path, "ab"))
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         if not os.fstat(file.fileno()).st_nlink:
-            raise BlockingIOError(errno.EAGAIN, "its last owner has just removed the lock")
+            raise BlockingIOError(errno.EAGAIN, "the lock file has just been removed by its last owner")
         return held.pop_all().close
 
 

@@ -174,10 +174,12 @@ def lock(path: Path) -> Callable[[], None]:
             win32.LockFile(file, 0, 1, 1, 0)
         except OSError as error:
             if error.winerror == _LOCK_VIOLATION:
-                raise BlockingIOError(errno.EAGAIN, "it is locked", str(path)) from None
+                raise BlockingIOError(
+                    errno.EAGAIN, "the file is locked by another process", str(path)
+                ) from None
             raise
         if not native(path).exists():
-            raise BlockingIOError(errno.EAGAIN, "its last owner has just removed the lock")
+            raise BlockingIOError(errno.EAGAIN, "the lock file has just been removed by its last owner")
         return held.pop_all().close
 
 

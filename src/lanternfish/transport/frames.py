@@ -100,7 +100,7 @@ class Ack:
         reader = Reader(plaintext)
         kind, micros, end, max_rate, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
         if kind not in (ACK, KEEPALIVE) or mark_count > MARKS or not max_rate >= 0:
-            raise Malformed("not an acknowledgement")
+            raise Malformed("acknowledgement frame has an invalid format")
         marks = _MARK.iter_unpack(reader.take(mark_count * _MARK.size))
         messages = tuple([reader.sized() for _ in range(count)])
         return cls(

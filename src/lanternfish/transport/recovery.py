@@ -140,7 +140,7 @@ class Flight:
         while self._skipped and self._skipped[0] <= top:
             age = top - self._skipped.popleft()
             if age < len(bits) and bits[age] == "1":
-                raise Malformed("acknowledged a cell that was never sent")
+                raise Malformed("the receiver acknowledged a cell that was never sent")
 
     def _check_late_arrivals(self, top: int, bits: str) -> None:
         for loss in list(self._watched_losses):

@@ -270,7 +270,7 @@ class Sender:
 
     def _process_ack(self, ack: Ack, now: float) -> None:
         if ack.end > self._sealer.count:
-            raise Malformed("acknowledged a cell that was never sent")
+            raise Malformed("the receiver acknowledged a cell that was never sent")
         self._controller.allow(ack.max_rate)
         flight = self._flight
         reported, arrived = flight.reported, flight.arrived

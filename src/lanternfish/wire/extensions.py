@@ -30,7 +30,7 @@ class Extensions(Mapping[int, bytes]):
             values[kind] = reader.take(reader.uint(1))
             size += OVERHEAD + len(values[kind])
             if kind <= last or size > max_size:
-                raise Malformed("extensions out of order, or too long")
+                raise Malformed("extension fields are out of order or exceed their size limit")
             last = kind
         return cls(values) if values else NO_EXTENSIONS
 

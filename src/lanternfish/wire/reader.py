@@ -23,7 +23,7 @@ class Reader:
 
     def take(self, size: int) -> bytes:
         if size > self.remaining:
-            raise Malformed("cut short")
+            raise Malformed("message ends before all of its fields have been read")
         self._at += size
         return self._data[self._at - size : self._at]
 

@@ -121,7 +121,10 @@ class Gossip:
             return None
         self._clock_reported_at = now
         how = "ahead of" if lead > 0 else "behind"
-        return f"this clock is {abs(lead):.0f} s {how} the other directories': set it, to take part again"
+        return (
+            f"this machine's clock is {abs(lead):.0f} s {how} the other directories':"
+            " correct it, so that this directory can vote again"
+        )
 
     def _on_message(self, link: Link, reader: Reader, now: float) -> None:
         network = self._directory_client.network
@@ -136,7 +139,7 @@ class Gossip:
             or subject not in tuple(SignatureSubject)
             or not number < count <= MAX_FRAGMENTS
         ):
-            raise Malformed("no such seat, subject or fragment")
+            raise Malformed("gossip message has an invalid authority number, subject or fragment number")
         unfinished = self._fragments.setdefault(sender, {})
         if our_seat is None or number in unfinished.get(label, ()):
             return  # The fragment is a duplicate, or this node is no longer an authority.
@@ -145,7 +148,7 @@ class Gossip:
             _bytes_to_sign(network.authorities[our_seat], content),
         )
         if not self._verifier.is_genuine(key, addressed, signature, link.address, now):
-            raise Malformed("not from that directory")
+            raise Malformed("gossip message is not signed by the authority that it names as sender")
         self._clock_offsets[sender] = self._host.unix_time(now) - clock, now
         self.on_heard(now)
         fragments = unfinished.setdefault(label, {})
@@ -177,5 +180,5 @@ def _parse_and_verify(label: bytes, body: bytes, network: Network) -> SignedMess
     if not whole or not network.authorities[author].key.signed(
         signed_message.statement(network), signed_message.signature
     ):
-        raise Malformed("not what its author signed")
+        raise Malformed("vote or signature does not match what its author signed")
     return signed_message

@@ -345,7 +345,7 @@ class ReachabilityTester:
             return
         relay = read_description(reader) if reader.remaining else None
         if relay and (relay.key, relay.address) != (key, target.address):
-            raise Malformed("describes another relay")
+            raise Malformed("description names a different relay from the one that was probed")
         if relay and target.outbound_only:
             if reader.take(NONCE_SIZE) != target.nonce or (link, link.address) != target.nonce_sent_to:
                 return

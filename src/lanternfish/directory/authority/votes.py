@@ -71,7 +71,7 @@ class Vote:
     def decode(cls, encoded: bytes, base: Consensus) -> "Vote":
         reader = Reader(encoded)
         if (reader.uint(8), reader.take(DIGEST_SIZE)) != base.rank:
-            raise Malformed("builds on another list")
+            raise Malformed("vote is based on a different consensus from ours")
         reveal, commitment, successor = (
             reader.take(RANDOM_COMMITMENT_SIZE),
             reader.take(RANDOM_COMMITMENT_SIZE),

@@ -58,7 +58,7 @@ CUT_OFF_AFTER_S = 10.0
 
 UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
-    " lift a block, so try another network; `lanternfish doctor` also checks the network file and the line"
+    " lift a block, so try another network; `lanternfish doctor` also checks the network file and connection"
 )
 NO_RELAY_ANSWERS = f"no circuit can be built, as no relay answers: {UDP_BLOCKED_ADVICE}"
 

@@ -245,7 +245,7 @@ class PathSelector:
             self._warned_at = now
             message = (
                 f"Entry relay {guard.id.hex()[:8]} fails most circuits, while your others do not. It may be "
-                "overloaded, or trying to steer your paths. It now gets fewer of them."
+                "overloaded, or trying to steer your paths. It now gets fewer circuits."
             )
             self._host.report("warning", message=message)
 

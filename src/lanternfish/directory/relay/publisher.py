@@ -84,15 +84,15 @@ NO_ANSWER = (
 )
 CHECKING_OUTBOUND = "the directories cannot reach this relay, and are checking it over its own links instead"
 CANNOT_BE_CALLED = (
-    "Nobody can call this relay, so it carries downloads over links that it opens itself; if you forward UDP"
-    " port {port} to it, it can also be an entry relay, carry seeders' traffic, and help people to find"
-    " collections."
+    "This relay cannot be reached from the internet, so it carries downloads only over links that it opens"
+    " itself. If you forward UDP port {port} to it, it can also be an entry relay, carry seeders' traffic,"
+    " and help people to find collections."
 )
 MOVED_TO_OTHER_SIDE = (
     "This relay has moved to a subnet of the other side, so it carries downloads over links that it opens"
-    " itself; to be an entry relay again it needs a new home folder, and loses its standing."
+    " itself. To make it an entry relay again, give it a new home folder, which resets its uptime history."
 )
-CAN_BE_CALLED = "The directories can call this relay now, so it serves in every position."
+CAN_BE_CALLED = "The directories can reach this relay now, so it can serve in every position of a circuit."
 
 
 @dataclass(slots=True)
@@ -464,7 +464,7 @@ class RelayPublisher:
         _, contact = self._authenticate(link, reader, now)
         circuit_id, cells = reader.uint(3), reader.uint(3)
         if contact is None:
-            raise Malformed("not from a directory")
+            raise Malformed("request for a packet train is not signed by an authority")
         recent = [(id, then) for id, then in contact.trains if now - then < self._periods.remeasure]
         if len(recent) < MAX_TRAINS_PER_AUTHORITY and all(id != circuit_id for id, _ in recent):
             contact.trains = [*recent, (circuit_id, now)]

@@ -148,7 +148,7 @@ class ConnectionPool:
             cause = self._directory_client.waiting or "asking the directories"
             return Wait("relay list", cause, self._directory_client.retry_in(now))
         if self._circuits.budget.is_backing_off(now):
-            cause = "the network is busy, and relays are asking us to wait our turn"
+            cause = "the network is busy, and relays are refusing new circuits for now"
             return Wait("busy", cause, self._circuits.build_delay_s(now))
         if not self._peer_list.peers:
             return Wait("lookup", self._finder.waiting, self._finder.interval)

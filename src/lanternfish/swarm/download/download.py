@@ -247,7 +247,7 @@ class Download:
         self.saved = path
         self._stop_fetching(now)
         if self.store and (kept := self.store.replaced):
-            message = f"What the new edition changed or left out, and any edits of yours, are kept in {kept}"
+            message = f"Files that the new edition changed or removed, and your own edits, are kept in {kept}"
             self._report("set_aside", path=str(kept), message=message)
         if self.store and self.store.part:
             self._report("saved", path=str(path), part=self.store.part)

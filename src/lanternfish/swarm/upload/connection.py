@@ -188,7 +188,7 @@ class UploadConnection:
                 parcel >= self._piece_reader.everything.bit_length()
                 or len(self._wanted) >= MAX_WANTED_PARCELS
             ):
-                raise Malformed("request beyond the collection or the limit")
+                raise Malformed("request names a parcel outside the collection, or too many parcels")
             self._wanted[number] = self._wanted.get(number, 0) | chunks
             if number in self._cancelled:
                 self._cancelled[number] &= ~chunks

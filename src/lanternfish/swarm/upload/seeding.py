@@ -300,6 +300,6 @@ class Seeding:
         if pieces := self._damaged_pieces - self._piece_reader.recovered:
             message = (
                 f"{pieces} of {self.manifest.piece_count} pieces of {self.manifest.name} are damaged on disk,"
-                " and not offered until they are mended. `lanternfish verify` names the files."
+                " and are not offered until they are repaired. `lanternfish verify` names the files."
             )
             self._report("damaged", pieces=pieces, message=message)
