@@ -28,8 +28,10 @@ class ListingRuling(Enum):
 
     CHECKING = "the directories are checking this relay"
     UNREACHABLE = "the directories cannot reach this relay: let its UDP port through the firewall and router"
-    WRONG_ADDRESS = "the directories see this relay at another address than it announces: check --announce"
-    PRIVATE = "this relay's address is not a public one: give its public address with --announce"
+    WRONG_ADDRESS = (
+        "the directories see this relay at another address than it announces: if this lasts, set --announce"
+    )
+    PRIVATE = "this relay's address is not a public one: if this lasts, give the public one with --announce"
     OTHER_SIDE = (
         "this relay, its subnet or its family is on the other side, which cannot change: check --side"
     )
