@@ -76,12 +76,10 @@ class ConsensusRequest:
 
     @classmethod
     def read(cls, reader: Reader) -> "ConsensusRequest":
-        serial, digest, name, count = (
-            reader.uint(8),
-            reader.take(32),
-            reader.take(DOCUMENT_ID_SIZE),
-            reader.uint(1),
-        )
+        serial = reader.uint(8)
+        digest = reader.take(32)
+        name = reader.take(DOCUMENT_ID_SIZE)
+        count = reader.uint(1)
         if count > MAX_PARTS_ASKED:
             raise Malformed("ASK message requests too many parts")
         return cls(serial, digest, name, tuple(reader.uint(2) for _ in range(count)))

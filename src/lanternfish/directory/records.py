@@ -19,11 +19,9 @@ MAX_RELAYS = 12_000
 FAMILY_SIZE = 8
 MAX_CAPACITY = 2**32 - 1
 
-FIRST_AUTHORITY_EXTENSION_TYPE = (
-    # Extension types below this number are declared by the relay itself. The other types are assigned by the
-    # authorities.
-    128
-)
+# Extension types below this number are declared by the relay itself. The other types are assigned by the
+# authorities.
+FIRST_AUTHORITY_EXTENSION_TYPE = 128
 # The limit on a relay's self-declared extensions. With 3,000 relays all at the limit, the consensus is still
 # under 400 KB.
 MAX_CLAIMS_SIZE = 76

@@ -17,11 +17,9 @@ ONION_KEY = 1  # The type number of the record extension that holds a relay's on
 # The type number of the record extension that holds the subnet from which the authorities see an
 # outbound-only relay.
 SUBNET = 128
-MIN_RING_RELAYS = (
-    # The hash ring needs this many relays, for one collection's replicas and their reserves. If there are
-    # fewer stable relays, unstable relays make up the number.
-    8
-)
+# The hash ring needs this many relays, for one collection's replicas and their reserves. If there are fewer
+# stable relays, unstable relays make up the number.
+MIN_RING_RELAYS = 8
 
 
 class Side(Enum):

@@ -103,10 +103,14 @@ class LinkAcceptor:
         self._reset_key = derive(identity.secret, b"lanternfish reset")
         self._cookie_key = host.random.randbytes(32)
         self._netblocks: dict[str, TokenBucket] = {}
-        self._unproven, self._proven = TokenBucket(HANDSHAKE_BURST), TokenBucket(HANDSHAKE_BURST)
+        self._unproven = TokenBucket(HANDSHAKE_BURST)
+        self._proven = TokenBucket(HANDSHAKE_BURST)
         # The token buckets for each kind of answer. Their burst sizes are in cells.
-        self._unproven_replies, self._proven_replies = TokenBucket(128), TokenBucket(64)
-        self._cookies, self._resets, self._idle_pongs = TokenBucket(32), TokenBucket(32), TokenBucket(128)
+        self._unproven_replies = TokenBucket(128)
+        self._proven_replies = TokenBucket(64)
+        self._cookies = TokenBucket(32)
+        self._resets = TokenBucket(32)
+        self._idle_pongs = TokenBucket(128)
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
         index = datagram[:INDEX_SIZE]

@@ -52,11 +52,9 @@ class Link(ABC):
         self, dispatcher: LinkDispatcher, uplink: Uplink, address: Address, outgoing: bool, now: float
     ) -> None:
         self.address = address
-        self.outgoing = (
-            # Whether this node opened the link. Only the opener may create circuits on a link, unless it is a
-            # standing link.
-            outgoing
-        )
+        # Whether this node opened the link. Only the opener may create circuits on a link, unless it is a
+        # standing link.
+        self.outgoing = outgoing
         # Whether this node opened the link and keeps it open, so that the neighbour can create circuits on it
         # too.
         self.standing = False

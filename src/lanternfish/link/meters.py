@@ -98,8 +98,10 @@ class DelayMeter:
         self._stamp = self._echo = self._their_echo = 0
         # The timestamps that await an echo, oldest first. They are packed into bytes to save memory, because
         # a neighbour that never echoes keeps these records at their limit.
-        self._tags, self._marks = b"", b""
-        self._inward, self._outward = Baseline(), Baseline()
+        self._tags = b""
+        self._marks = b""
+        self._inward = Baseline()
+        self._outward = Baseline()
 
     @property
     def is_behind(self) -> bool:
@@ -115,10 +117,8 @@ class DelayMeter:
         at = tags.find(tag)
         if at >= 0 or len(tags) == MAX_MARKS:
             at = max(at, 0)
-            tags, marks = (
-                tags[:at] + tags[at + 1 :],
-                marks[: at * _MARK.size] + marks[(at + 1) * _MARK.size :],
-            )
+            tags = tags[:at] + tags[at + 1 :]
+            marks = marks[: at * _MARK.size] + marks[(at + 1) * _MARK.size :]
         self._tags, self._marks = tags + tag.to_bytes(), marks + _MARK.pack(now, sent_cells)
 
     def read(self, report: int, stamped: bool, now: float) -> tuple[float, int, float | None] | None:

@@ -104,7 +104,8 @@ class OutgoingLink(SealedLink):
         self._creating_since = now
         self._low_retry = low_retry
         if low_retry:
-            self._ping_rounds, self._round_time = LOW_RETRY_PING_ROUNDS, LOW_RETRY_PING_ROUND_S
+            self._ping_rounds = LOW_RETRY_PING_ROUNDS
+            self._round_time = LOW_RETRY_PING_ROUND_S
         self._hello_round = 0
         self._keyed_at = now
         self._timer = self._host.timer(self._on_timer, now)

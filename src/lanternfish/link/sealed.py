@@ -124,7 +124,8 @@ class SealedLink(Link):
         # The sessions whose cells are accepted: the current one, and at most one other during a rekey.
         self._sessions: list[Session] = []
         self._control = self.flow_queue(0)
-        self._control.weight, self._control.head_start = CONTROL_QUEUE_WEIGHT, CREDIT
+        self._control.weight = CONTROL_QUEUE_WEIGHT
+        self._control.head_start = CREDIT
         self._pongs = TokenBucket(sum(PING_ROUNDS))
         self.meter = DelayMeter(self._host.random)
         self._their_report = 0

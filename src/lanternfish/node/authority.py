@@ -35,7 +35,8 @@ class AuthorityNode:
         )
         self.links.is_relay = self._is_listed
         self.authority = Authority(host, self.links, network, keys, bandwidth, now, advice)
-        directory_client, history = self.authority.directory_client, self.authority.reachability.history
+        directory_client = self.authority.directory_client
+        history = self.authority.reachability.history
         self.links.is_outbound_relay = directory_client.lists_key
         self.scanner = Scanner(host, self.links, directory_client, history, bandwidth, now)
         host.report("ready")

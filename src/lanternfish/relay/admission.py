@@ -73,9 +73,8 @@ DOMINANT_RELAY_TABLE_FRACTION = 1 / 4
 # A user with fewer circuits than this is admitted even when other relays have filled the circuit table.
 GUARANTEED_HOPS_PER_USER = 64
 
-MIN_UPLINK_CELLS_PER_S = (
-    500.0  # A relay with a slower uplink than this still allows as many handshakes as a relay of this speed.
-)
+# A relay with a slower uplink than this still allows as many handshakes as a relay of this speed.
+MIN_UPLINK_CELLS_PER_S = 500.0
 
 # A source that has used this many seconds' worth of its handshake allowance immediately counts as active.
 # Otherwise a flood would not be limited until the next sweep.

@@ -8,11 +8,9 @@ from lanternfish.host import budget
 
 # The replay cache keeps two generations of this many entries. When the newer is full, the older is discarded.
 ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.entries // 2
-_FINGERPRINT_BYTES = (
-    # A CREATE is remembered by this many bytes of its ephemeral key. An attacker cannot aim for a collision
-    # with a key that it has not seen.
-    8
-)
+# A CREATE is remembered by this many bytes of its ephemeral key. An attacker cannot aim for a collision with
+# a key that it has not seen.
+_FINGERPRINT_BYTES = 8
 
 
 class ReplayCache:

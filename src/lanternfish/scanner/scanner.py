@@ -74,8 +74,11 @@ class Scanner:
         now: float,
     ) -> None:
         """`bandwidth` is the speed of the authority's own connection, in bytes per second."""
-        self._host, self._links, self._directory_client = host, links, directory_client
-        self._history, self._bandwidth = history, bandwidth
+        self._host = host
+        self._links = links
+        self._directory_client = directory_client
+        self._history = history
+        self._bandwidth = bandwidth
         self._scans: dict[bytes, _Scan] = {}  # The test schedule of each listed relay, by relay key.
         # The rate of the latest test of each recently tested relay, by relay key.
         self._recent: dict[bytes, float] = {}

@@ -52,7 +52,9 @@ class BandwidthTrial:
 
         If a circuit breaks, the remaining time counts as having delivered nothing.
         """
-        self._host, self._links, self._on_done = host, links, on_done
+        self._host = host
+        self._links = links
+        self._on_done = on_done
         self._pace = pace / WIRE_BYTES
         self._cookie = host.random.randbytes(COOKIE_SIZE)
         self._duration = host.random.uniform(*TRIAL_DURATION_RANGE_S)

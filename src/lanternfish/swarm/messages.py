@@ -171,12 +171,10 @@ class Hello:
     @classmethod
     def decode(cls, encoded: bytes) -> "Hello":
         reader = Reader(encoded)
-        token, fair_rate, tenths, flags = (
-            reader.take(DOWNLOAD_TOKEN_SIZE),
-            reader.uint(2),
-            reader.uint(2),
-            reader.uint(1),
-        )
+        token = reader.take(DOWNLOAD_TOKEN_SIZE)
+        fair_rate = reader.uint(2)
+        tenths = reader.uint(2)
+        flags = reader.uint(1)
         piece, part = (reader.uint(3), reader.uint(1)) if reader.remaining >= 4 else (0, 0)
         share = FirstPieceShare(piece, part) if 1 <= part <= FIRST_PIECE_SHARES else None
         return cls(token, fair_rate, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4), share)

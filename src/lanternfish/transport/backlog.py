@@ -63,16 +63,14 @@ MIN_SAMPLE_CELL_SECONDS = 1.5
 MAX_BACKLOG_S = 1.5
 SPARE_CELLS = 16
 
-MAX_RTT_S = (
-    4.0  # A round-trip time above this many seconds does not enlarge the congestion window any further.
-)
+# A round-trip time above this many seconds does not enlarge the congestion window any further.
+MAX_RTT_S = 4.0
 
 # A drain of the backlog is lengthened by this many seconds, to allow for error in the rate estimate.
 DRAIN_MARGIN_S = 0.08
 
-MAX_HISTORY_SAMPLES = (
-    256  # At most this many samples, and as many application-limited pauses, are remembered.
-)
+# At most this many samples, and as many application-limited pauses, are remembered.
+MAX_HISTORY_SAMPLES = 256
 # Samples that are older than both this many seconds and this many cells are discarded, because no rate is
 # measured over so long an interval. A seeder has hundreds of slow connections, and a full history takes 50
 # KB.

@@ -35,7 +35,8 @@ class Authority:
         now: float,
         advice: UpgradeAdvice,
     ) -> None:
-        self._configured_network, self._key = network, secret.public
+        self._configured_network = network
+        self._key = secret.public
         self.directory_client = DirectoryClient(
             host, links, self._load_first_network(host), now, caches=None, authorities=self._other_authorities
         )

@@ -33,16 +33,12 @@ CLAIM_TOLERANCE_FACTOR = 1.5
 DOWNLINK_SATURATION_FRACTION = 0.6
 SATURATED_CLAIM_TOLERANCE_FACTOR = 4
 
-MAX_UNMEASURED_BACKLOG = (
-    # When more relays than this are waiting for their first measurement, new relays are listed without
-    # waiting for one.
-    64
-)
+# When more relays than this are waiting for their first measurement, new relays are listed without waiting
+# for one.
+MAX_UNMEASURED_BACKLOG = 64
 MIN_RATED_BYTES_PER_S = 8_000  # No relay is rated lower than this, however slow its measurements.
-RATING_HYSTERESIS_FACTOR = (
-    # A relay's bandwidth rating changes only by more than this factor, which keeps consensus diffs small.
-    1.25
-)
+# A relay's bandwidth rating changes only by more than this factor, which keeps consensus diffs small.
+RATING_HYSTERESIS_FACTOR = 1.25
 
 
 class PacketTrain:
@@ -77,7 +73,9 @@ class BandwidthRating:
     timer: Timer
 
     def __init__(self, address: Address, key: bytes, history_entry: RelayHistoryEntry) -> None:
-        self.address, self.key, self.history_entry = address, key, history_entry
+        self.address = address
+        self.key = key
+        self.history_entry = history_entry
         self.claim = history_entry.burst
         self.best = 0.0  # The highest rate measured in the current round of attempts.
         self.attempts = 0
@@ -101,7 +99,9 @@ class BandwidthScanner:
         """
         self._link_to = link_to
         self._signed_credential = sign_credential
-        self._host, self._periods, self._bandwidth = host, periods, bandwidth
+        self._host = host
+        self._periods = periods
+        self._bandwidth = bandwidth
         self._budget = min(periods.measure_budget, bandwidth / 3)
         # Relays that are due for a measurement wait in one of these two queues, at most once. Relays that
         # have never been measured go first.

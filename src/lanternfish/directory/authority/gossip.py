@@ -22,11 +22,9 @@ from lanternfish.wire import Address, Malformed, Reader
 
 COPIES_PER_MESSAGE = 4  # Each vote or signature is sent this many times, because nothing is acknowledged.
 RESEND_SPAN_STEP_FRACTION = 0.65  # All copies of a message are sent within this fraction of a voting step.
-GOSSIP_QUEUE_WEIGHT = (
-    # The fair-queueing weight of messages between authorities, relative to each client being served. The
-    # weight is high because a late vote is useless.
-    1000
-)
+# The fair-queueing weight of messages between authorities, relative to each client being served. The weight
+# is high because a late vote is useless.
+GOSSIP_QUEUE_WEIGHT = 1000
 FRAGMENT_SIZE = 1000
 MAX_FRAGMENTS = 97  # Enough fragments for a vote that contains the maximum number of changes.
 # When one authority has more partly received messages than this, the oldest is discarded.
@@ -65,7 +63,10 @@ class Gossip:
     ) -> None:
         self.on_signed_message: Callable[[SignedMessage, int, float], None] = ignore
         self.on_heard: Callable[[float], None] = ignore
-        self._host, self._links, self._directory_client, self._secret = host, links, directory_client, secret
+        self._host = host
+        self._links = links
+        self._directory_client = directory_client
+        self._secret = secret
         self._locate = locate
         self._verifier = RateLimitedVerifier()
         # Received message fragments, keyed by sender, then by message label, then by fragment number.
@@ -143,10 +144,8 @@ class Gossip:
         unfinished = self._fragments.setdefault(sender, {})
         if our_seat is None or number in unfinished.get(label, ()):
             return  # The fragment is a duplicate, or this node is no longer an authority.
-        key, addressed = (
-            network.authorities[sender].key,
-            _bytes_to_sign(network.authorities[our_seat], content),
-        )
+        key = network.authorities[sender].key
+        addressed = _bytes_to_sign(network.authorities[our_seat], content)
         if not self._verifier.is_genuine(key, addressed, signature, link.address, now):
             raise Malformed("gossip message is not signed by the authority that it names as sender")
         self._clock_offsets[sender] = self._host.unix_time(now) - clock, now
@@ -165,12 +164,10 @@ def _bytes_to_sign(receiver: AuthorityInfo, content: bytes) -> bytes:
 
 def _parse_and_verify(label: bytes, body: bytes, network: Network) -> SignedMessage:
     reader = Reader(label)
-    subject, author, _, serial = (
-        SignatureSubject(reader.uint(1)),
-        reader.uint(1),
-        reader.uint(1),
-        reader.uint(8),
-    )
+    subject = SignatureSubject(reader.uint(1))
+    author = reader.uint(1)
+    _ = reader.uint(1)
+    serial = reader.uint(8)
     signed_message = SignedMessage(subject, serial, author, reader.take(DIGEST_SIZE), reader.rest(), body)
     whole = (
         hashlib.sha256(body).digest() == signed_message.digest

@@ -41,7 +41,9 @@ class RelayHistory:
 
     def __init__(self, host: Host, periods: Periods, serving: Container[bytes], now: float) -> None:
         """`serving` is a live view of the keys of the relays that this authority currently votes for."""
-        self._host, self._interval, self._serving = host, periods.probe, serving
+        self._host = host
+        self._interval = periods.probe
+        self._serving = serving
         saved = _ENTRY.iter_unpack(host.recall(SAVED_HISTORY_KEY) or b"")
         self._entries = {key: RelayHistoryEntry(*figures) for key, *figures in saved}
         self._counted_at = self._saved_at = now

@@ -15,11 +15,9 @@ MAX_RELAYS_PER_MACHINE = 2
 # One machine may register only this many relays a day, because each new key costs the authorities a
 # measurement and escapes the old key's history.
 MAX_ADMISSIONS_PER_DAY = 8
-MAX_REMEMBERED_ENTRIES = (
-    # The size limit of the tables of past sides and admissions. When a table is full, its oldest entry is
-    # forgotten.
-    100_000
-)
+# The size limit of the tables of past sides and admissions. When a table is full, its oldest entry is
+# forgotten.
+MAX_REMEMBERED_ENTRIES = 100_000
 
 
 class KnownRelays:

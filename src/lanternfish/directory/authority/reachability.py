@@ -57,18 +57,14 @@ MAX_REMEMBERED_RULINGS = 4096  # When more refusals than this are remembered, th
 # The fraction of probes that are answered is averaged over about this many probes.
 ANSWER_RATE_WINDOW_PROBES = 32
 OVERLOADED_CPU_FRACTION = 0.9
-BACKLOG_PROBE_SLOWDOWN_FACTOR = (
-    # While the authority's uplink is backlogged, probes are this many times less frequent. With a larger
-    # factor, relays would conclude that the authority had forgotten them, and would register again.
-    2.5
-)
+# While the authority's uplink is backlogged, probes are this many times less frequent. With a larger factor,
+# relays would conclude that the authority had forgotten them, and would register again.
+BACKLOG_PROBE_SLOWDOWN_FACTOR = 2.5
 # A relay's IPv6 address is probed once with each routine probe, and is delisted after this many misses.
 MAX_IPV6_MISSED_PROBES = 5
-IPV6_BACKOFF_PROBES = (
-    # After this many misses, an IPv6 address is tried only once in this many probes, because the address may
-    # belong to an uninvolved third party.
-    16
-)
+# After this many misses, an IPv6 address is tried only once in this many probes, because the address may
+# belong to an uninvolved third party.
+IPV6_BACKOFF_PROBES = 16
 
 
 class ProbeTarget:
@@ -77,7 +73,9 @@ class ProbeTarget:
     timer: Timer
 
     def __init__(self, key: bytes, address: Address, credential: bytes, now: float) -> None:
-        self.key, self.address, self.credential = key, address, credential
+        self.key = key
+        self.address = address
+        self.credential = credential
         # The relay's bandwidth measurement, which exists only while the relay is admitted.
         self.rating: BandwidthRating | None = None
         self.link: Link | None = None
@@ -117,8 +115,12 @@ class ReachabilityTester:
     ) -> None:
         self._heard_at = -math.inf
         self._answer_rate = 1.0
-        self._host, self._links, self._directory_client, self._secret = host, links, directory_client, secret
-        self._periods, self._testing = directory_client.periods, directory_client.network.testing
+        self._host = host
+        self._links = links
+        self._directory_client = directory_client
+        self._secret = secret
+        self._periods = directory_client.periods
+        self._testing = directory_client.network.testing
         self._link_key = PrivateKey(secret.link_secret)
         self.calls = ReachabilityCalls(host, links)
         self._known_relays = KnownRelays(self._testing)
@@ -188,10 +190,8 @@ class ReachabilityTester:
             if (relay.key, relay.address) not in self._targets and relay.key not in self._known_relays.relays:
                 target = self._add_target(relay.key, relay.address, now)
                 target.timer.set(now + self._host.random.uniform(0, self._interval()))
-                target.address6, target.misses6 = (
-                    relay.address6,
-                    0 if relay.address6 else MAX_IPV6_MISSED_PROBES,
-                )
+                target.address6 = relay.address6
+                target.misses6 = 0 if relay.address6 else MAX_IPV6_MISSED_PROBES
                 target.subnet = relay.extensions.get(SUBNET)
                 self._known_relays.add_unchecked(self_declared_fields(relay))
                 self._rate(target, relay, now)
@@ -285,10 +285,8 @@ class ReachabilityTester:
             # relay is at another.
             destination = target.link, target.link.address
             if target.outbound_only and (not target.nonce or destination != target.nonce_sent_to):
-                target.nonce, target.nonce_sent_to = (
-                    self._host.random.randbytes(NONCE_SIZE),
-                    destination,
-                )
+                target.nonce = self._host.random.randbytes(NONCE_SIZE)
+                target.nonce_sent_to = destination
             target.link.send_message(MessageType.PROBE, probe + target.nonce, now)
         if (
             target.address6
@@ -370,10 +368,8 @@ class ReachabilityTester:
         if relay.address6 != target.address6 and (
             not relay.address6 or self._testing or is_public(relay.address6)
         ):
-            target.address6, target.misses6 = (
-                relay.address6,
-                max(target.misses6, MAX_IPV6_MISSED_PROBES),
-            )
+            target.address6 = relay.address6
+            target.misses6 = max(target.misses6, MAX_IPV6_MISSED_PROBES)
         self._admit_or_update(
             target,
             replace(relay, address6=target.address6 if target.misses6 < MAX_IPV6_MISSED_PROBES else None),

@@ -72,11 +72,9 @@ class Vote:
         reader = Reader(encoded)
         if (reader.uint(8), reader.take(DIGEST_SIZE)) != base.rank:
             raise Malformed("vote is based on a different consensus from ours")
-        reveal, commitment, successor = (
-            reader.take(RANDOM_COMMITMENT_SIZE),
-            reader.take(RANDOM_COMMITMENT_SIZE),
-            read_successor(reader),
-        )
+        reveal = reader.take(RANDOM_COMMITMENT_SIZE)
+        commitment = reader.take(RANDOM_COMMITMENT_SIZE)
+        successor = read_successor(reader)
         advice, extensions = UpgradeAdvice.read(reader), Extensions.read(reader, MAX_HEADER_EXTENSIONS_SIZE)
         records = apply_difference(base.records, reader)
         for record in set(records).difference(base.records):

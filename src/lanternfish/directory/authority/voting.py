@@ -47,9 +47,8 @@ FAILED_PERIODS_BEFORE_WARNING = 3
 SIGNATURE_WAIT_STEP_FRACTION = 0.5
 # A new network waits this many periods for all its authorities, and then starts without the missing ones.
 FOUNDING_TIMEOUT_PERIODS = 12
-EARLY_CONSENSUS_CHURN_FRACTION = (
-    0.01  # If this fraction of the relays has joined or left, the next consensus is made ahead of schedule.
-)
+# If this fraction of the relays has joined or left, the next consensus is made ahead of schedule.
+EARLY_CONSENSUS_CHURN_FRACTION = 0.01
 
 
 def _needs_early_consensus(listed: Records, opinion: Records) -> bool:
@@ -89,13 +88,13 @@ class Voting:
         successor: Callable[[], Network | None],
         advice: UpgradeAdvice,
     ) -> None:
-        self._host, self._gossip, self._directory_client, self._secret = (
-            host,
-            gossip,
-            directory_client,
-            secret,
-        )
-        self._opinion, self._successor, self._advice = opinion, successor, advice
+        self._host = host
+        self._gossip = gossip
+        self._directory_client = directory_client
+        self._secret = secret
+        self._opinion = opinion
+        self._successor = successor
+        self._advice = advice
         self._periods = directory_client.periods
         # An authority must never vote twice under one serial. Remembering only the highest serial would
         # ensure that, but one vote cast while the clock was a year ahead would then prevent voting for a

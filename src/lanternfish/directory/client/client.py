@@ -35,16 +35,12 @@ NEXT_LARGE_REQUEST_AFTER_S = 6.0
 MAX_FETCH_ROUND_S = MINUTE
 # Rounds of consensus requests are at least this far apart, however often `refresh_soon` is called.
 MIN_ROUND_INTERVAL_S = 0.5
-RELAY_POLL_SLOWDOWN_FACTOR = (
-    # Relays and authorities are notified of each new consensus, so they poll this many times less often than
-    # users.
-    3
-)
-IDLE_POLL_SLOWDOWN_FACTOR = (
-    # A user who is not building circuits polls this many times less often, because each poll costs a link
-    # handshake.
-    2
-)
+# Relays and authorities are notified of each new consensus, so they poll this many times less often than
+# users.
+RELAY_POLL_SLOWDOWN_FACTOR = 3
+# A user who is not building circuits polls this many times less often, because each poll costs a link
+# handshake.
+IDLE_POLL_SLOWDOWN_FACTOR = 2
 MIN_BUSY_BACKOFF_S, MAX_BUSY_BACKOFF_S = 4.0, 2 * MINUTE
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
 # When an authority is too busy to serve the consensus, a relay asks this many other relays instead.
@@ -94,7 +90,9 @@ class DirectoryClient:
         # Callbacks for any answer from a source, which proves that this node's own connection works.
         self.on_answer: list[Callable[[Address, float], None]] = []
         self.periods = periods(network)
-        self._host, self._links, self._caches = host, links, caches
+        self._host = host
+        self._links = links
+        self._caches = caches
         self._authorities = authorities or self.listed_authorities
         # Users and relays back off when an authority is busy. Authorities do not.
         self._backs_off_when_busy = authorities is None

@@ -18,11 +18,9 @@ from lanternfish.directory.periods import Periods
 from lanternfish.directory.relays import ID_SIZE, Relay
 from lanternfish.host import Host
 
-MAX_SECRET_DELAY_S = (
-    # Each lane adds a random delay of up to this much to its round trip. The range equals the spread of
-    # round-trip times on the links that the network is designed for.
-    0.22
-)
+# Each lane adds a random delay of up to this much to its round trip. The range equals the spread of
+# round-trip times on the links that the network is designed for.
+MAX_SECRET_DELAY_S = 0.22
 MIDDLE_REDRAW_BURST = 6
 
 # A guard repeats its link handshake with the middle relay for a user who has been away for four minutes, and

@@ -15,11 +15,9 @@ import math
 from lanternfish.host import trim
 
 SUCCESS_EWMA_WEIGHT = 0.1  # The weight of each new circuit in the moving average of a guard's success rate.
-FAILURE_DECAY_S = (
-    # A guard's failure rate decays by a factor of e in this time. Otherwise a guard that gets no circuits
-    # could never recover.
-    600.0
-)
+# A guard's failure rate decays by a factor of e in this time. Otherwise a guard that gets no circuits could
+# never recover.
+FAILURE_DECAY_S = 600.0
 MAX_TRACKED_GUARDS = 64  # When more guards than this are tracked, the least recently used is forgotten.
 
 # The user is warned about a guard whose circuit success rate is below this fraction of the best guard's.

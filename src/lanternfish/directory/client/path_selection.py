@@ -29,15 +29,12 @@ PATH_BIAS_WARNING_INTERVAL_S = 3600.0
 AVOID_FAILED_RELAY_S = 20.0
 # When more failed relays than this are being avoided, the oldest entry is forgotten.
 MAX_AVOIDED_RELAYS = 1024
-FAILED_RELAY_WEIGHT = (
-    # The weight factor of a relay that failed recently. It is not zero, because a tiny network may have no
-    # alternative.
-    1e-6
-)
+# The weight factor of a relay that failed recently. It is not zero, because a tiny network may have no
+# alternative.
+FAILED_RELAY_WEIGHT = 1e-6
 
-GUARD_RANKING_JITTER_FACTOR = (
-    1.25  # Each guard's score is multiplied by a random factor of up to this, to break near ties.
-)
+# Each guard's score is multiplied by a random factor of up to this, to break near ties.
+GUARD_RANKING_JITTER_FACTOR = 1.25
 
 Path = tuple[Relay, Relay, Relay]
 NO_OPEN_CIRCUITS: Mapping[bytes, int] = MappingProxyType({})
@@ -51,7 +48,9 @@ class PathSelector:
 
     def __init__(self, host: Host, directory_client: DirectoryClient, side: Side) -> None:
         self.side = side
-        self._host, self._random, self._directory_client = host, host.random, directory_client
+        self._host = host
+        self._random = host.random
+        self._directory_client = directory_client
         self._load_guards()
         self._guards = Guards()
         self._penalties = RelayPenalties()

@@ -43,10 +43,8 @@ MIDDLE_TRAFFIC_FRACTION = 1 / 5  # Downloaders' middle relays carry this fractio
 # is reserved, because unused reserved capacity stays idle, whereas circuits soon move away from an overloaded
 # relay.
 LANE_MIDDLE_TRAFFIC_FRACTION = 1 / 10
-MIN_SPARE_CAPACITY_FRACTION = (
-    # Even a heavily used guard keeps this fraction of its capacity as its weight for other path positions.
-    0.1
-)
+# Even a heavily used guard keeps this fraction of its capacity as its weight for other path positions.
+MIN_SPARE_CAPACITY_FRACTION = 0.1
 
 # After this many rejected random draws, the exact probability of every relay is computed instead.
 DRAWS_BEFORE_SCAN = 24

@@ -47,12 +47,10 @@ class DirectoryCache:
         self, host: Host, links: Links, directory_client: DirectoryClient, *, sheds_load: bool = False
     ) -> None:
         """With `sheds_load`, an overloaded cache refuses new transfers until those in progress finish."""
-        self._host, self._links, self._directory_client, self._sheds_load = (
-            host,
-            links,
-            directory_client,
-            sheds_load,
-        )
+        self._host = host
+        self._links = links
+        self._directory_client = directory_client
+        self._sheds_load = sheds_load
         self._history: dict[bytes, Records] = {}  # The relay records of recent consensuses, by header digest.
         # The serial and the parts of each encoded document, by document id.
         self._documents: dict[bytes, tuple[int, list[bytes]]] = {}

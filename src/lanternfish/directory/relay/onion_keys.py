@@ -22,11 +22,9 @@ ONION_KEY_LIFETIME_RANGE_S = (
     5 * DAY,
     9 * DAY,
 )
-OLD_KEY_GRACE_S = (
-    # The previous onion key stays valid for this long after the new key is listed, for users who have an
-    # older consensus.
-    DAY
-)
+# The previous onion key stays valid for this long after the new key is listed, for users who have an older
+# consensus.
+OLD_KEY_GRACE_S = DAY
 
 
 class OnionKeys:
@@ -34,7 +32,9 @@ class OnionKeys:
 
     def __init__(self, host: Host, directory_client: DirectoryClient, identity: PrivateKey) -> None:
         self.on_change: Callable[[], None] = ignore
-        self._host, self._directory_client, self._identity = host, directory_client, identity
+        self._host = host
+        self._directory_client = directory_client
+        self._identity = identity
         self._id = relay_id(identity.public)
         saved = host.recall(SAVED_ONION_KEYS_KEY) or b""
         # The serial of the first consensus that listed the newest key, or 0 if none has yet.
@@ -68,10 +68,8 @@ class OnionKeys:
             return
         serial = self._directory_client.consensus.serial
         if not self._listed_at:
-            self._listed_at, self._expires_at = (
-                serial,
-                serial + self._host.random.randint(*ONION_KEY_LIFETIME_RANGE_S),
-            )
+            self._listed_at = serial
+            self._expires_at = serial + self._host.random.randint(*ONION_KEY_LIFETIME_RANGE_S)
             self._save()
         if len(self._keys) > 1 and serial >= self._listed_at + OLD_KEY_GRACE_S:
             del self._keys[0]

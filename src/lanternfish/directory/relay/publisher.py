@@ -44,29 +44,21 @@ from lanternfish.wire import Address, Malformed, Reader
 SAVED_SIDE_KEY = "side"
 SAVED_SERVED_SIDE_KEY = "served-on-side"
 
-FORGOTTEN_AFTER_PROBE_INTERVALS = (
-    # After this many probe intervals without a probe, the relay assumes that the authority has forgotten it.
-    3
-)
-INITIAL_KNOCK_BACKOFF_S = (
-    # The first delay between a relay's requests to be listed. It doubles with each request, up to the limit
-    # below.
-    1.0
-)
+# After this many probe intervals without a probe, the relay assumes that the authority has forgotten it.
+FORGOTTEN_AFTER_PROBE_INTERVALS = 3
+# The first delay between a relay's requests to be listed. It doubles with each request, up to the limit
+# below.
+INITIAL_KNOCK_BACKOFF_S = 1.0
 MAX_KNOCK_BACKOFF_PROBE_INTERVALS = 5
-ADDRESS_RECHECK_PROBE_INTERVALS = (
-    # A listed relay that learned its address from the authorities asks them again after this many probe
-    # intervals.
-    5
-)
+# A listed relay that learned its address from the authorities asks them again after this many probe
+# intervals.
+ADDRESS_RECHECK_PROBE_INTERVALS = 5
 # A relay trusts a refusal only after this many requests. An authority repeats its last ruling while it tests
 # again, so the first few rulings may date from before the relay started.
 KNOCKS_BEFORE_TRUSTING_REFUSAL = 4
-CONSENSUS_PROPAGATION_DELAY_S = (
-    # After being listed, a relay waits this long before reporting that it is ready, so that other nodes can
-    # get the same consensus.
-    3.0
-)
+# After being listed, a relay waits this long before reporting that it is ready, so that other nodes can get
+# the same consensus.
+CONSENSUS_PROPAGATION_DELAY_S = 3.0
 # An unlisted relay waits this long before telling its operator why it is not listed.
 LISTING_REPORT_DELAY_S = 15.0
 # A relay sends at most this many packet trains to one authority in each `remeasure` period, so that a hostile
@@ -140,7 +132,9 @@ class RelayPublisher:
         address6: Address | None = None,
     ) -> None:
         """If `side` is None, the relay keeps its saved side, or derives a side from its public subnet."""
-        self._host, self._links, self._directory_client = host, links, directory_client
+        self._host = host
+        self._links = links
+        self._directory_client = directory_client
         self._periods = directory_client.periods
         self._identity = identity
         self._family = family

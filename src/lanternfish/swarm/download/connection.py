@@ -268,7 +268,8 @@ class DownloadConnection:
         # The last time that this connection's peer had a piece that the download needs.
         self.had_work_at = now
         self._drain_deadline = math.inf
-        self._counted, self._counted_at = 0, now
+        self._counted = 0
+        self._counted_at = now
         self._slow_start = slow_start
         # The rate estimate when a chunk last arrived. It ignores silences, which indicate a fault and not the
         # relays' load.

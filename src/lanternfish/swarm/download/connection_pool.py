@@ -40,11 +40,9 @@ MAX_INVITATIONS = 16
 # nothing.
 MAX_IDLE_CONNECTIONS = 8
 
-FAILURES_BEFORE_DESCRIPTOR_REFRESH = (
-    # After this many failed invitations, a peer's descriptor is presumed outdated, and any other descriptor
-    # of that peer is accepted.
-    4
-)
+# After this many failed invitations, a peer's descriptor is presumed outdated, and any other descriptor of
+# that peer is accepted.
+FAILURES_BEFORE_DESCRIPTOR_REFRESH = 4
 
 # While every connection is idle, peers are asked for their lists of pieces again at this interval. HAVE and
 # LACK messages can be reordered, which could otherwise leave the download believing for ever that a peer

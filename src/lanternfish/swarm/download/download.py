@@ -87,7 +87,8 @@ class Download:
         # nearly always necessary.
         self.fetch: Fetch | None = self._new_fetch(now)
         self._rate = 0.0
-        self._chunks_seen, self._moved_at = 0, now
+        self._chunks_seen = 0
+        self._moved_at = now
         self._waiting: Wait | None = None
         self._timer = host.timer(self._check_progress, now + PROGRESS_CHECK_INTERVAL_S)
         self._disk_queue.run(destination.stored_manifest, self._on_stored_manifest)

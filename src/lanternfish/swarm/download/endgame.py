@@ -14,11 +14,9 @@ from lanternfish.swarm.download.request_table import RequestTable
 # Redundant chunks are requested to cover the expected losses plus this many standard deviations.
 LOSS_MARGIN_SIGMAS = 3
 MIN_ASSUMED_LOSS, MAX_ASSUMED_LOSS = 0.17, 0.5
-MAX_SLOW_START_CHUNKS_PER_PARCEL = (
-    # A connection in slow start is asked for at most this many chunks of one parcel, which leaves some for
-    # connections that are about to open.
-    56
-)
+# A connection in slow start is asked for at most this many chunks of one parcel, which leaves some for
+# connections that are about to open.
+MAX_SLOW_START_CHUNKS_PER_PARCEL = 56
 # Without parity chunks, a parcel that lacks at most this many chunks has them requested from this many of the
 # fastest connections.
 MAX_DUPLICATED_CHUNKS, DUPLICATE_REQUEST_CONNECTIONS = (
@@ -39,11 +37,9 @@ MAX_URGENT_PARCELS = 3
 # fraction of the guess. If it could take none, it could never prove itself while a malicious peer held all
 # the remaining requests.
 STALLED_RATE_FRACTION = 0.125
-PARCEL_MAJORITY_FRACTION = (
-    # The fraction that counts as most of a parcel. It is over a half, so that a parcel cannot move back and
-    # forth between two connections.
-    0.6
-)
+# The fraction that counts as most of a parcel. It is over a half, so that a parcel cannot move back and forth
+# between two connections.
+PARCEL_MAJORITY_FRACTION = 0.6
 
 
 def end_game(

@@ -24,11 +24,9 @@ OVERDUE_SLACK_S = 10.0
 INITIAL_TURN_TIMEOUT_S = 8.0
 INITIAL_SILENCE_TIMEOUT_S = 3.0
 MAX_SILENCE_TIMEOUT_S = 24.0
-MAX_TIMEOUT_DOUBLINGS = (
-    # After this many doublings a turn lasts over two hours, which is enough for the largest manifest on a
-    # slow path.
-    10
-)
+# After this many doublings a turn lasts over two hours, which is enough for the largest manifest on a slow
+# path.
+MAX_TIMEOUT_DOUBLINGS = 10
 
 
 class ManifestDeadline:

@@ -12,9 +12,8 @@ from lanternfish.wire.sizes import CHUNK
 # data. Beyond that, the oldest are discarded.
 MAX_SUSPECT_CHUNKS = 512
 
-INITIAL_REFETCH_TIMEOUT_S = (
-    5.0  # A peer gets this long to resend a parcel that failed verification, before another peer is asked.
-)
+# A peer gets this long to resend a parcel that failed verification, before another peer is asked.
+INITIAL_REFETCH_TIMEOUT_S = 5.0
 
 
 class PartialPiece:

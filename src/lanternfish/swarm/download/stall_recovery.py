@@ -29,10 +29,8 @@ TRIAL_RATE_DOUBLING_S = 1.0
 MAX_TRIAL_RATE_DOUBLINGS = 4
 PEER_TRIAL_TIMEOUT_S = 4.0  # A peer's trial has failed if the peer delivers nothing within this time.
 INITIAL_TRIAL_BACKOFF_S, MAX_TRIAL_BACKOFF_S = 3.0, 60.0
-KNOWN_PEER_RETRY_INTERVAL_S = (
-    # While one connection still seems healthy, peers that were tried before are retried only this often.
-    12.0
-)
+# While one connection still seems healthy, peers that were tried before are retried only this often.
+KNOWN_PEER_RETRY_INTERVAL_S = 12.0
 
 # The flood alarm is raised after this long without progress. The alarm makes seeders compute proofs of work,
 # so a local fault must not raise it. A peer therefore counts as tried only once it has been invited, which

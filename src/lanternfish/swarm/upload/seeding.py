@@ -42,11 +42,9 @@ MIN_CONNECTION_WEIGHT = 0.2
 # A connection's weight in the uplink falls once this many acknowledgements are missing, because it is
 # probably dead. A false alarm only slows the connection briefly.
 TOLERATED_MISSED_ACKS = 1.2
-TOLERATED_MISSED_ACKS_PER_LOSS = (
-    # On lossy paths, the tolerated number of missing acknowledgements is this many times the best path's loss
-    # rate, because acknowledgements are lost as often as data.
-    10
-)
+# On lossy paths, the tolerated number of missing acknowledgements is this many times the best path's loss
+# rate, because acknowledgements are lost as often as data.
+TOLERATED_MISSED_ACKS_PER_LOSS = 10
 # One further missing acknowledgement multiplies the connection's weight by this factor.
 MISSED_ACK_WEIGHT_FACTOR = 0.02
 
