@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lab.rigs.rendezvous import Downloader
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.archive.pointer import CatalogueUri
@@ -195,3 +196,34 @@ def test_an_error_that_nobody_foresaw_fails_only_its_transfer(owner, monkeypatch
     with pytest.raises(Refused, match="AttributeError: no such thing"):
         owner.share("map")
     assert [task.running for task in owner.client.transfers.values()] == [True, False] and first.settled
+
+
+@pytest.mark.parametrize("public", [False, True])
+def test_a_share_is_public_only_if_its_owner_asked_for_that(world, owner, reader, public):
+    share = owner.share("tape", public=public)
+    stranger = Downloader(world, ShareUri.parse(share.link)).search()
+    world.sim.run_until(lambda: stranger.peers)
+    [descriptor] = stranger.peers.values()
+    assert descriptor.public is public
+
+    # A hidden seeder reaches a rendezvous point through its guards, and so contacts no other relay.
+    guards = {guard.address for guard in owner.client.user.circuits(Side.SEED).paths.guards(world.sim.now)}
+    others, contacted = {relay.address for relay in world.relays} - guards, set()
+    world.sim.taps.append(lambda sender, to, *_: contacted.add(to) if sender is owner.machine else None)
+    reader.get(share.link)
+    assert contacted.isdisjoint(others) is not public
+
+
+def test_a_file_that_is_put_back_is_served_again_without_waiting_for_the_next_retry(
+    owner, reader, monkeypatch
+):
+    monkeypatch.setattr("lanternfish.swarm.upload.piece_reader.UNREADABLE_RETRY_S", 3600)
+    share = owner.share("tape")
+    tape = owner.folder / "tape"
+    original = tape.read_bytes()
+    tape.write_bytes(bytes(len(original)))
+    reader.call("get", link=share.link, to=str(reader.folder))
+    reader.sim.run(20)
+    assert not (reader.folder / "tape").exists()
+    tape.write_bytes(original)
+    reader.sim.run_until((reader.folder / "tape").exists, 60, step=0.5)

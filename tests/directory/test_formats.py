@@ -124,6 +124,20 @@ def test_trust_follows_a_chain_of_handovers():
         consensus.read_next(consensus_of(RELAYS, 40, by="bc").document())
 
 
+@pytest.mark.parametrize("serial", [5, 10])
+def test_successors_cannot_sign_a_consensus_from_before_they_took_over(serial):
+    successors = network_of("abd")
+    handover = consensus_of(RELAYS, 10, by="ab", successor=successors)
+    genuine, backdated = (consensus_of(RELAYS, each, by="ad", network=successors) for each in (11, serial))
+
+    def with_handover(consensus: Consensus) -> bytes:
+        return b"\1" + handover.signed.encode() + consensus.document()[1:]
+
+    assert BLANK.read_next(with_handover(genuine)).serial == 11
+    with pytest.raises(Malformed):
+        BLANK.read_next(with_handover(backdated))
+
+
 def test_one_authority_cannot_appoint_successors():
     usurpers = network_of("axy")
     handover = consensus_of(RELAYS, 10, by="a", successor=usurpers)

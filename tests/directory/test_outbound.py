@@ -8,6 +8,8 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.rigs.directory import Federation, directory_client, key_of, listing, made_up, made_up_outbound
+from lab.rigs.onion import Attempt
+from lab.rigs.rendezvous import Downloader
 from lab.weather import ROUGH
 from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
@@ -101,6 +103,22 @@ def test_a_seeder_does_not_know_an_outbound_relay_as_a_rendezvous_point_and_its_
     assert not any(paths.listed(relay_id(key_of(relay))) for relay in hidden)
     anchors = {relay.address for relay in world.relays if relay.node.links.standing}
     assert anchors and anchors.isdisjoint(guard.address for guard in paths.guards(world.sim.now))
+
+
+def test_an_anchor_extends_to_an_outbound_relay_only_as_a_circuits_first_hop():
+    world, hidden = world_with_outbound_relays()
+    user = Downloader(world)
+    world.sim.run_until(lambda: outbound_listing(hidden[0], user.machine))
+    outbound = outbound_listing(hidden[0], user.machine)
+    listed = {relay.address: relay for relay in directory_client(user.machine).current.relays}
+    anchor = next(
+        listed[relay.address] for relay in world.relays if outbound.key in relay.node.links.standing
+    )
+    other = next(relay for relay in listed.values() if relay is not anchor)
+    for path, expected in ([other, anchor, outbound], 0), ([anchor, outbound, other], 1):
+        attempt = Attempt(user.circuits, path, b"", world.sim.now)
+        world.sim.run_until(lambda attempt=attempt: attempt.took, 10)
+        assert admitted(hidden[0]) == expected
 
 
 def test_a_last_hop_gives_an_outbound_relay_the_ration_of_a_relay():

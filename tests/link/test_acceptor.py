@@ -1,5 +1,7 @@
 from random import Random
 
+import pytest
+
 from lab import MBIT
 from lab.rigs.link import End, Rig, arrivals, cells_per_second
 from lanternfish.crypto import hybrid
@@ -74,6 +76,26 @@ def test_a_busy_relay_exchanges_no_keys_until_its_cookie_comes_back(monkeypatch)
     end = rig.circuit(user, relay)
     rig.run_until(lambda: end.link.is_open)
     assert len(exchanges) == 1 and exchanges[0] > 0.19
+
+
+@pytest.mark.parametrize(
+    ("source", "admitted"), [(("192.0.2.1", 1), True), (("192.0.2.1", 2), False), (("192.0.2.2", 1), False)]
+)
+def test_a_cookie_proves_only_the_address_that_it_was_sent_to(source, admitted):
+    rig, answers = Rig(), []
+    relay, random = rig.relay(100), Random(1)
+    relay.host.load = 1
+    rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
+    message = hybrid.Initiator(relay.key.public, handshake.PROLOGUE, random).message
+
+    def cookie_in_answer(cookie, source):
+        rig.inject(handshake.pad(handshake.hello(relay.key.public, message, cookie), random), source, relay)
+        rig.run(1)
+        return handshake.read_cookie(message, answers.pop())
+
+    cookie = cookie_in_answer(b"", ("192.0.2.1", 1))
+    assert cookie
+    assert (cookie_in_answer(cookie, source) is None) is admitted
 
 
 def test_a_damaged_hello_does_not_take_the_place_of_its_sound_copy():

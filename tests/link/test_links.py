@@ -234,6 +234,24 @@ def test_a_forged_source_cannot_aim_a_link_at_a_victim():
     assert 0 < len(answered) <= len(forged)
 
 
+def test_a_neighbour_cannot_aim_a_link_at_a_victim_by_answering_a_challenge_that_it_never_saw():
+    rig, user, relay = pair()
+    victim = rig.user()
+    end = rig.steady(user, relay, 10)
+    rig.run(3)
+
+    def forge_source(sender, to, datagram, now):
+        if sender is user:
+            rig.inject(datagram, victim.address, relay)
+        return sender is not user
+
+    rig.taps.append(forge_source)
+    for _ in range(5):
+        end.link.send(Kind.RESPONSE, 0, rig.random.randbytes(16), rig.now)
+        rig.run(0.2)
+    assert relay.node.sinks[end.id].link.address == user.address
+
+
 def test_a_user_keeps_its_nat_open_and_unused_links_expire():
     rig, user, relay = pair()
     end = rig.circuit(user, relay)

@@ -8,7 +8,7 @@ from lab.weather import WORST
 from lanternfish.directory import RelayList
 from lanternfish.link import Kind
 from lanternfish.onion import MAX_REQUEST_BYTES, CloseReason
-from lanternfish.onion.handshake import CreatedStatus
+from lanternfish.onion.handshake import CreatedStatus, HopHandshake
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S
 from lanternfish.relay.last_hop import LastHop
@@ -32,6 +32,17 @@ def test_warm_links_build_in_one_round_trip():
     cold, warm = bed.build(), bed.build()
     assert warm.took < 0.31
     assert cold.circuit.rtt == pytest.approx(0.3, abs=0.03)
+
+
+def test_relays_cannot_claim_a_longer_round_trip_than_the_build_took(monkeypatch):
+    """An inflated round trip would delay the pings that detect a dead circuit."""
+    answer = HopHandshake.answer
+    monkeypatch.setattr(
+        HopHandshake, "answer", lambda hop, verdict, rtt, *rest: answer(hop, verdict, 60, *rest)
+    )
+    attempt = Bed().build()
+    assert attempt.circuit.is_open
+    assert attempt.circuit.rtt <= attempt.took
 
 
 def test_builds_are_sure_on_the_worst_links():

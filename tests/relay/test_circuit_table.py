@@ -93,6 +93,40 @@ def test_abandoned_circuits_are_forgotten():
     assert bed.held == [0, 0, 0]
 
 
+def test_cells_from_later_hops_do_not_keep_an_abandoned_circuit_alive():
+    bed = Bed(relays=4)
+    abandoned, peer = bed.build(MEET + b"c"), bed.build(MEET + b"c", (3, 2), bed.add_user("peer"))
+    abandoned.circuit._timer.cancel()
+    (last,) = (
+        hop
+        for hop in bed.machines[2].node.circuit_table._admission.hops
+        if hop._link.address == bed.relays[1].address
+    )
+    until = bed.sim.now + CIRCUIT_IDLE_TIMEOUT_S + 5
+    while bed.sim.now < until:
+        last.heard_at = bed.sim.now  # A hostile last hop never gives the circuit up.
+        bed.say(peer, b"still here")
+    assert abandoned.cells
+    assert bed.held[:2] == [0, 0]
+
+
+@pytest.mark.parametrize("sender", ["user", "relay"])
+def test_a_relay_ends_a_circuit_whose_key_has_sealed_too_many_cells_in_either_direction(monkeypatch, sender):
+    monkeypatch.setattr("lanternfish.relay.hop.CELLS_PER_KEY", 10)
+    bed = Bed()
+    attempt = bed.build(MEET + b"nobody comes", path=(0,))
+    (hop,) = bed.machines[0].node.circuit_table._admission.hops
+    bed.sim.run(4)
+    assert attempt.circuit.is_open
+    for _ in range(11):
+        if sender == "user":
+            attempt.circuit.send(SAY, b"", bed.sim.now)
+        else:
+            hop._sealer.seal(b"")
+    bed.sim.run(4)
+    assert attempt.why is CloseReason.DESTROYED
+
+
 def test_a_draining_relay_closes_circuits_gradually_and_takes_no_more():
     bed = Bed()
     attempts = many(bed, 40, path=(0, 1, 2))

@@ -228,6 +228,19 @@ def test_a_receiver_that_acknowledges_late_to_feign_reordering_cannot_run_away(l
     assert path.connection.down.sent < 3 * 200 * 60
 
 
+def test_an_overtaken_acknowledgement_does_not_bring_back_an_old_allowance(lie):
+    path = Path()
+    path.run(5)
+    payloads = []
+    for allowance in 1, math.inf:
+        lie(lambda ack, allowance=allowance: {"max_rate": allowance})
+        path.receiver._acknowledge(path.world.now)
+        payloads.append(path.receiver.poll(path.world.now))
+    for payload in reversed(payloads):
+        path.sender.receive(payload, path.world.now)
+    assert path.sender.rate > 150
+
+
 def test_a_connection_ends_when_its_key_has_sealed_too_many_cells(monkeypatch):
     monkeypatch.setattr(sealing, "CELLS_PER_KEY", 1000)
     path = Path()

@@ -1,5 +1,6 @@
 """From `Listener.offer` to an open connection, through real relays on lossy links. Times are virtual."""
 
+from dataclasses import replace
 from random import Random
 
 import pytest
@@ -212,6 +213,19 @@ def test_one_ephemeral_key_does_not_show_that_two_collections_have_one_seeder():
         ).message
         offer.introduce(label(uri, offer.key) + message, world.sim.now)
     assert len(seeder.hellos) == 2
+
+
+def test_a_seeder_does_not_answer_for_one_collection_on_the_intro_circuits_of_another():
+    """An answer would show that the two collections have the same seeder."""
+    world, seeder, offer = seeded(10)
+    other = seeder.offer(uri_for(2))
+    world.sim.run_until(lambda: len(seeder.findable) == 2, 20)
+    stranger = Downloader(world)
+    world.sim.run_until(lambda: stranger.node.directory_client.current)
+    stranger.meet(replace(offer.descriptor, intro_circuits=other.descriptor.intro_circuits))
+    world.sim.run_until(lambda: stranger.failures or stranger.connections, 20)
+    assert seeder.host.drops["introduction for no offer"]
+    assert not seeder.hellos
 
 
 def test_an_introduction_needs_the_link():

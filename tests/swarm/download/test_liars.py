@@ -87,6 +87,23 @@ def test_sharing_blocks_with_a_liar_does_not_get_an_honest_seeder_dropped(seed):
     assert reader.machine.host.drops["lying seeder"] == 1
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_sharing_a_manifest_with_a_liar_does_not_get_an_honest_seeder_dropped(seed):
+    """A manifest has only one hash, which cannot show who sent the wrong part."""
+    world = World(seed, LOSSY)
+    scans = Original.make("scans", [10] * 6000)
+    forgery = shared_path_of(scans)
+    forgery.manifest = copy.copy(forgery.manifest)
+    forgery.manifest.encoded = bytes(len(forgery.manifest.encoded))
+    add_liar(world, forgery).machine.up.rate = 0.4 * MBIT
+    world.seeder(scans, up=1 * MBIT)
+    world.settle()
+    reader = world.downloader(scans)
+    world.sim.run_until(lambda: reader.machine.host.drops["wrong manifest"], 30)
+    assert not reader.machine.host.drops["lying seeder"]
+    world.sim.run_until(lambda: reader.machine.reported("manifest"))
+
+
 @pytest.mark.parametrize("one_in", [2, 50])
 def test_a_seeder_that_withholds_chunks_holds_nothing_hostage(one_in, monkeypatch):
     world = World(2, LOSSY)

@@ -147,3 +147,11 @@ def test_a_moments_fall_does_not_lower_what_is_expected_of_new_connections(conne
         connection.rate_when_heard = 10
     multipath.update(working, FAR, False, 11)
     assert multipath.typical_rate > 80
+
+
+def test_the_last_connection_to_a_peer_with_unique_pieces_is_kept_although_it_is_the_slowest(connect):
+    working = [connect(rate) for rate in (60, 30, 70, 50, 70, 60)]
+    working[1].peer.irreplaceable = True
+    multipath = steer(working, 2000)
+    multipath.update(working, 20_000, False, 10)
+    assert multipath.worst_surplus(working, True, 10) is working[3]

@@ -7,6 +7,8 @@ from unittest.mock import Mock
 from lab import MBIT, Weather
 from lab.world import Original, User, World
 from lanternfish.node.user import UserNode
+from lanternfish.swarm import bits
+from lanternfish.swarm.messages import DownloaderMessage, span_messages
 from lanternfish.swarm.upload import seeding
 from lanternfish.transport.sender import DEAD_AFTER_S
 
@@ -19,6 +21,21 @@ def seeded(up: float) -> tuple[World, User]:
     seeder = world.seeder(FILM, up=up)
     world.settle()
     return world, seeder
+
+
+def test_a_downloader_that_asks_for_too_many_parcels_at_once_loses_the_connection(monkeypatch):
+    world, seeder = seeded(MBIT)
+    reader = world.downloader(FILM, circuits=1)
+    world.sim.run_until(lambda: reader.verified)
+    monkeypatch.setattr("lanternfish.swarm.upload.connection.MAX_WANTED_PARCELS", 20)
+    world.sim.run(3)
+    assert not seeder.machine.host.drops["malformed request"]
+    [connection] = reader.download.fetch.pool.connections
+    [request] = span_messages(DownloaderMessage.WANT, [(parcel, bits.first(200)) for parcel in range(1, 41)])
+    connection.tell(DownloaderMessage.WANT, world.sim.now, request[1:])
+    world.sim.run(3)
+    assert seeder.machine.host.drops["malformed request"] == 1
+    assert connection not in reader.download.fetch.pool.connections
 
 
 def test_more_connections_buy_no_more_of_the_uplink():
