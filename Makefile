@@ -3,7 +3,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo playground test slow-test dist dist-test fuzz lint pins clean
+.PHONY: demo playground test slow-test dist dist-test fuzz mutations coverage lint pins clean
 
 ## Download through a small network on this machine, and lose a relay on the way.
 demo: .venv/installed
@@ -45,6 +45,19 @@ FUZZ_SEED ?= 1
 fuzz: .venv/installed-dev
 	$(BIN)/pip install -q --disable-pip-version-check atheris==3.0.0
 	$(BIN)/python -m tests.fuzz --seconds $(FUZZ_S) --seed $(FUZZ_SEED)
+
+## Put each bug of tests/mutations/mutations.toml into a copy of the source, and expect a test to fail.
+mutations: .venv/installed-dev
+	$(BIN)/python -m tests.mutations
+
+## The coverage of `make test` by package. The test that is left out would weigh the tracer's own memory.
+COVERAGE_PROCESSES ?= auto
+coverage: .venv/installed-dev
+	$(BIN)/pip install -q --disable-pip-version-check pytest-cov==7.1.0
+	$(BIN)/pytest -q -n $(COVERAGE_PROCESSES) --maxprocesses 16 --dist worksteal -m "not slow" \
+		-k "not test_stamps_that_are_never_echoed_weigh_little" \
+		--cov=src/lanternfish --cov-branch --cov-report=json:build/coverage.json
+	$(BIN)/python -m tests.branch_coverage build/coverage.json
 
 lint: .venv/installed-dev
 	$(BIN)/ruff format --check
