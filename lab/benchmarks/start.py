@@ -16,7 +16,7 @@ from lab.rigs.directory import NETWORK, Kiosk, Newcomer, consensus_of, made_up, 
 from lab.workload import percentile
 from lab.world import Original, World
 from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
-from lanternfish.directory.relays import ONION_KEY
+from lanternfish.directory.relays import ONION_KEY_EXTENSION
 from lanternfish.link import uplink
 from lanternfish.wire.extensions import Extensions
 
@@ -47,7 +47,7 @@ def download(sizes: list[int], whole: bool, public: bool, new_seeder: bool, seed
 
 
 def first_lists(count: int) -> list[float]:
-    relays = [made_up(n, extensions=Extensions({ONION_KEY: secret(-n)})) for n in range(3000)]
+    relays = [made_up(n, extensions=Extensions({ONION_KEY_EXTENSION: secret(-n)})) for n in range(3000)]
     document = consensus_of(relays).document()
     sim = Simulator(1, WEATHER)
     for name in "abc":

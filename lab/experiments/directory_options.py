@@ -43,7 +43,7 @@ def even_guard_duty():
         scale = total / max(1, sum(relay.capacity for relay in candidates))
         return {relay.id: relay.capacity * scale for relay in candidates}
 
-    return patch.object(weights, "_duty", duty)
+    return patch.object(weights, "_expected_traffic", duty)
 
 
 OPTIONS = {

@@ -17,7 +17,7 @@ from lab.options import new_parser
 from lab.workload import percentile
 from lab.world import Original, World
 from lanternfish.link import uplink
-from lanternfish.relay.next_hops import Handshake, NextHops
+from lanternfish.relay.next_hops import NextHopHandshake, NextHops
 
 RTT = 0.19
 SEEDER_UPLINK = 20 * MBIT
@@ -47,7 +47,7 @@ def download(option: str, seed: int) -> float:
 
     def reach_in_mesh(next_hops, relay, user, now):
         link, handshake = reach(next_hops, relay, user, now)
-        return link, Handshake(now - 1, RTT) if OPTIONS[option](user) else handshake
+        return link, NextHopHandshake(now - 1, RTT) if OPTIONS[option](user) else handshake
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(NextHops, "reach", reach_in_mesh)

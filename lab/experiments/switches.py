@@ -46,15 +46,21 @@ def edit(module: str, name: str, old: str, new: str) -> Switch:
 
 RULES: dict[str, Switch] = {
     "try-out": edit(
-        SCHEDULER, "Scheduler._distribute_requests", "self._probe_new_connection(connection, now)", "pass"
+        SCHEDULER,
+        "RequestScheduler._distribute_requests",
+        "self._probe_new_connection(connection, now)",
+        "pass",
     ),
     "stragglers": edit(
-        SCHEDULER, "Scheduler._distribute_requests", "self._report_losses_early(connection, now)", "pass"
+        SCHEDULER,
+        "RequestScheduler._distribute_requests",
+        "self._report_losses_early(connection, now)",
+        "pass",
     ),
     "youth": constant(SCHEDULER, "STARTUP_DEPTH_FACTOR", 1),
     "overdue": constant(SCHEDULER, "REQUEST_TIMEOUT_PIPELINES", math.inf),
     "overloaded": edit(
-        SCHEDULER, "Scheduler._reclaim_excess_requests", "if connection.outstanding >", "if 0 >"
+        SCHEDULER, "RequestScheduler._reclaim_excess_requests", "if connection.outstanding >", "if 0 >"
     ),
     "rarities": edit(PICKER, "PiecePicker.has_unique_pieces", "bool(self.in_swarm and", "bool(False and"),
     "taken": edit(UPLOAD, "UploadConnection._newly_taken", "self._watched", "False"),

@@ -13,7 +13,7 @@ from lab import MBIT
 from lab.rigs.directory import Federation, directory_client, listing, saturate
 from lab.simulator import Machine
 from lab.weather import ROUGH
-from lanternfish.directory.client.weights import Weights
+from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.messages import MessageType
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.link import Kind
@@ -46,7 +46,7 @@ def switch_scanners_off(federation: Federation) -> None:
 
 def is_guard_candidate(federation: Federation, relay: Machine) -> bool:
     listed = listing(relay, federation.a)
-    return listed in Weights(directory_client(federation.a).current).guards[listed.side].relays
+    return listed in PathWeights(directory_client(federation.a).current).guards[listed.side].relays
 
 
 def cheat(seed: int, scanner: bool) -> None:

@@ -11,11 +11,11 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, RelayList, Side, format_address, relay_id
 from lanternfish.directory.addresses import subnet
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.consensus import NO_COMMITMENT, Consensus, Header, SignedHeader
+from lanternfish.directory.consensus import NO_COMMITMENT, Consensus, ConsensusHeader, SignedHeader
 from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.records import digest_records, encode_relay
 from lanternfish.directory.relay import DirectoryCache
-from lanternfish.directory.relays import SUBNET
+from lanternfish.directory.relays import SUBNET_EXTENSION
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.node.authority import AuthorityNode
@@ -47,7 +47,7 @@ def made_up_outbound(number: int, capacity: int = 20 * MBIT) -> Relay:
 
 def seen_outbound(relay: Relay) -> Relay:
     """The relay as outbound-only, with the authorities' verdict on its subnet."""
-    seen_at = {SUBNET: subnet(relay.address, testing=False)}
+    seen_at = {SUBNET_EXTENSION: subnet(relay.address, testing=False)}
     return replace(as_outbound_only(relay), extensions=relay.extensions | seen_at)
 
 
@@ -57,7 +57,7 @@ def records_of(relays) -> tuple[bytes, ...]:
 
 def consensus_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK, successor=None, after=None):
     commitments = (NO_COMMITMENT,) * len((successor or network).authorities)
-    header = Header(serial, network, successor, commitments, digest_records(records_of(relays)))
+    header = ConsensusHeader(serial, network, successor, commitments, digest_records(records_of(relays)))
     signers = [AuthoritySecret(secret(name)) for name in by]
     signatures = {network.seat(signer.public): signer.sign(header.statement) for signer in signers}
     return (after or Consensus.blank(network)).followed_by(

@@ -118,7 +118,7 @@ class Attacker:
 
     def idle_seeders(self) -> Iterator[SeederDescriptor]:
         """They come to the rendezvous point, say that they have everything, and send nothing."""
-        greeting = messages.write_greeting(messages.EVERYTHING)
+        greeting = messages.write_greeting(messages.FULL_BITSET)
         listeners = [
             Listener(bot.host, bot.node.circuits(Side.SEED), bot.node.directory_client, b"", False)
             for bot in self.bots

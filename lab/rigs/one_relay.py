@@ -32,14 +32,14 @@ LINGER = 3.0  # as a seeder, after saving
 @contextmanager
 def without_sides() -> Iterator[None]:
     """Users take their guards from either side."""
-    weigh = weights.Weights.__init__
+    weigh = weights.PathWeights.__init__
 
     def weigh_carelessly(self, listed):
         weigh(self, listed)
         self.guards = dict.fromkeys(Side, self.others[None])
 
     with (
-        patch.object(weights.Weights, "__init__", weigh_carelessly),
+        patch.object(weights.PathWeights, "__init__", weigh_carelessly),
         patch.object(PathSelector, "_as_guard", lambda self, relay_id: self._listed.get(relay_id)),
     ):
         yield

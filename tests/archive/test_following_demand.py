@@ -94,7 +94,7 @@ def test_seeders_that_only_claim_to_have_a_collection_do_not_make_it_delete_the_
             MAPS.uri,
             True,
             world.sim.now,
-            admit=lambda hello, now: messages.write_greeting(messages.EVERYTHING, b""),
+            admit=lambda hello, now: messages.write_greeting(messages.FULL_BITSET, b""),
             on_open=lambda connection, now: None,
             on_findable=lambda now: None,
         )

@@ -11,7 +11,7 @@ from lanternfish.client.download_queue import MAX_AT_ONCE
 from lanternfish.client.tasks.download import LOOK_AGAIN
 from lanternfish.library.database import Database
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime import Refused, ask
+from lanternfish.runtime import Refused, call_method
 from lanternfish.runtime.disks import remember_disk
 from lanternfish.runtime.home import Home
 from lanternfish.store import mount_point, mounts
@@ -25,7 +25,7 @@ def link(archivist):
 
 
 def call(person, method, **params):
-    return ask(person.home / "run" / "daemon.sock", method, params)
+    return call_method(person.home / "run" / "daemon.sock", method, params)
 
 
 def stored_choices(person):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.runtime.control_socket import ask, daemon_socket
+from lanternfish.runtime.control_socket import call_method, daemon_socket
 from lanternfish.runtime.home import Home
 from lanternfish.store import Destination, SharedPath
 
@@ -32,7 +32,7 @@ def start_daemon(person, *options):
 
 
 def call(person, method, **params):
-    return ask(daemon_socket(Home(person.home)), method, params)
+    return call_method(daemon_socket(Home(person.home)), method, params)
 
 
 def states(person):

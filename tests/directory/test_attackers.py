@@ -16,7 +16,7 @@ from lanternfish.directory.authority.bandwidth import (
 )
 from lanternfish.directory.authority.gossip import SignedMessage as Signed
 from lanternfish.directory.authority.known_relays import MAX_ADMISSIONS_PER_DAY, KnownRelays
-from lanternfish.directory.consensus import SignatureSubject, statement
+from lanternfish.directory.consensus import SignatureSubject, statement_to_sign
 from lanternfish.directory.enrolment import encode_any_address
 from lanternfish.directory.keys import AuthorityKey
 from lanternfish.directory.messages import (
@@ -46,7 +46,9 @@ def variant(cheat, signed_message):
     """Another thing, as validly signed."""
     body = signed_message.body and signed_message.body[:56] + bytes(16) + signed_message.body[72:]
     digest = hashlib.sha256(body).digest()
-    signed = statement(signed_message.subject, directory_client(cheat).network, signed_message.serial, digest)
+    signed = statement_to_sign(
+        signed_message.subject, directory_client(cheat).network, signed_message.serial, digest
+    )
     signature = cheat.node.authority.voting._secret.sign(signed)
     return Signed(
         signed_message.subject, signed_message.serial, signed_message.author, digest, signature, body

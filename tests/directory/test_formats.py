@@ -10,8 +10,8 @@ from hypothesis import strategies as st
 from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of, secret
 from lanternfish.directory import Network, Relay, Side, parse_address, public_key_text, relay_id
 from lanternfish.directory.consensus import Consensus, SignedHeader, decode_records
-from lanternfish.directory.enrolment import describe, read_description
-from lanternfish.directory.records import apply_difference, decode_relay, difference, encode_relay
+from lanternfish.directory.enrolment import encode_description, read_description
+from lanternfish.directory.records import apply_difference, decode_relay, encode_difference, encode_relay
 from lanternfish.wire import Malformed, Reader
 
 RELAYS = [made_up(number) for number in range(5)]
@@ -76,14 +76,14 @@ lists = st.lists(relays, unique_by=lambda relay: relay.key)
 @settings(max_examples=60, deadline=None, derandomize=True)
 @given(lists, lists)
 def test_a_difference_turns_one_list_into_the_other(old, new):
-    records = apply_difference(records_of(old), Reader(difference(records_of(old), records_of(new))))
+    records = apply_difference(records_of(old), Reader(encode_difference(records_of(old), records_of(new))))
     assert list(map(decode_relay, records)) == sorted(new, key=lambda relay: relay.key)
 
 
 def test_a_difference_costs_only_what_changed():
     old = [made_up(number) for number in range(500)]
     new = [replace(old[0], capacity=1), *old[2:], made_up(500)]
-    assert len(difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 46
+    assert len(encode_difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 46
 
 
 def test_a_list_needs_a_majority_of_our_own_authorities():
@@ -146,9 +146,9 @@ def test_one_authority_cannot_appoint_successors():
 
 
 def test_nobody_joins_a_family_without_its_phrase():
-    description = describe(RELAYS[0], "our secret")
+    description = encode_description(RELAYS[0], "our secret")
     family = read_description(Reader(description)).family
-    assert family == read_description(Reader(describe(RELAYS[1], "our secret"))).family
+    assert family == read_description(Reader(encode_description(RELAYS[1], "our secret"))).family
     record = encode_relay(replace(RELAYS[2], family=family))
     with pytest.raises(Malformed):
         read_description(Reader(description[:2] + record + description[2 + len(record) :]))

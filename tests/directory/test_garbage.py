@@ -7,13 +7,13 @@ import pytest
 
 from lab.rigs.directory import Federation, directory_client, listing
 from lanternfish.directory.consensus import SignatureSubject
-from lanternfish.link import MAX_MESSAGE, Link
+from lanternfish.link import MAX_MESSAGE_BYTES, Link
 
 
 def damage(data: bytes, random: Random) -> bytes:
     at = random.randrange(len(data) + 1)
     patch = random.choice([b"", b"\0", b"\1", b"\xff\xff", random.randbytes(1), random.randbytes(40)])
-    return (data[:at] + patch + data[at + random.choice([len(patch), 0, 9999]) :])[:MAX_MESSAGE]
+    return (data[:at] + patch + data[at + random.choice([len(patch), 0, 9999]) :])[:MAX_MESSAGE_BYTES]
 
 
 @pytest.mark.parametrize(

@@ -22,7 +22,7 @@ from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.identities import identity_message
 from lanternfish.directory.messages import MessageType
 from lanternfish.directory.periods import MINUTE, REAL
-from lanternfish.directory.relays import SUBNET
+from lanternfish.directory.relays import SUBNET_EXTENSION
 from lanternfish.directory.versions import Protocols
 from lanternfish.link import links
 from lanternfish.link.outgoing import OutgoingLink
@@ -234,7 +234,9 @@ def test_a_real_network_relists_relays_that_move_and_limits_those_that_share_an_
     crowd = [federation.relay(nat="firewall", address=("50.0.9.9", 7000 + port)) for port in range(3)]
     sim.run(30 * MINUTE)
     listed = [relay for relay in crowd if outbound_listing(relay, a)]
-    assert [outbound_listing(relay, a).extensions[SUBNET] for relay in listed] == [bytes([50, 0])] * 2
+    assert [outbound_listing(relay, a).extensions[SUBNET_EXTENSION] for relay in listed] == [
+        bytes([50, 0])
+    ] * 2
     assert listing(seed_side, a) and listing(download_side, a)
 
     before = listing(moves, a)
@@ -438,7 +440,7 @@ def test_a_nonce_that_was_heard_at_one_address_does_not_vouch_for_a_link_from_an
     relay._move(("99.0.0.1", 7000))
     sim.run(3 * REAL.consensus)
     listed = outbound_listing(relay, federation.a)
-    assert not listed or listed.extensions[SUBNET] == bytes([99, 0])
+    assert not listed or listed.extensions[SUBNET_EXTENSION] == bytes([99, 0])
 
 
 @pytest.mark.parametrize("way", ["reachable", "outbound-only", "moved there"])

@@ -20,7 +20,7 @@ from lanternfish.directory import periods
 from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import MAX_PARTS_ASKED, NO_DOCUMENT_ID, ConsensusRequest, MessageType
-from lanternfish.directory.relays import ONION_KEY
+from lanternfish.directory.relays import ONION_KEY_EXTENSION
 from lanternfish.link import WIRE_BYTES, Links
 from lanternfish.wire import NO_EXTENSIONS
 
@@ -116,7 +116,7 @@ def test_more_relays_than_the_authorities_can_answer_are_listed_in_turn():
 def test_a_long_first_list_comes_in_growing_windows_that_a_thin_modem_can_bear(mbit, seconds):
     federation = Federation(1, Weather(rtt=0.19, loss=0.03), relays=0)
     sim, network = federation.sim, federation.network
-    relays = [made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY: secret(-n)}) for n in range(3000)]
+    relays = [made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION: secret(-n)}) for n in range(3000)]
     for name in "abc":
         federation.machines[name].memory = {
             SAVED_CONSENSUS_KEY: consensus_of(relays, network=network).document()
@@ -162,7 +162,9 @@ def test_a_relay_that_the_authorities_turn_away_gets_the_list_from_other_relays(
 def test_a_first_list_of_3000_relays_with_onion_keys_costs_under_400_kb(more):
     federation = Federation(relays=0)
     sim, network = federation.sim, federation.network
-    relays = [made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY: secret(-n)}, **more) for n in range(3000)]
+    relays = [
+        made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION: secret(-n)}, **more) for n in range(3000)
+    ]
     document = consensus_of(relays, network=network).document()
     for machine in federation.a, federation.b, federation.c:
         machine.memory = {SAVED_CONSENSUS_KEY: document}

@@ -16,9 +16,9 @@ from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
 from lanternfish.crypto.sealing import REPLAY_WINDOW
 from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.addresses import format_address, parse_address
-from lanternfish.directory.authority.votes import Vote, merge
+from lanternfish.directory.authority.votes import Vote, merge_votes
 from lanternfish.directory.consensus import Consensus, SignedHeader, decode_records
-from lanternfish.directory.enrolment import describe, read_description
+from lanternfish.directory.enrolment import encode_description, read_description
 from lanternfish.directory.messages import ConsensusPart, ConsensusRequest
 from lanternfish.directory.records import decode_relay, encode_relay
 from lanternfish.link import handshake
@@ -99,11 +99,11 @@ def _document(data: bytes) -> None:
 
 def _vote(data: bytes) -> None:
     honest = Vote(CONSENSUS.records, bytes(16), bytes(16))
-    _, records = merge(
+    _, records = merge_votes(
         CONSENSUS, {0: honest, 1: honest, 2: Vote.decode(data, CONSENSUS)}, CONSENSUS.serial + 1
     )
     assert records == CONSENSUS.records, "one vote changed the list"
-    decode_records(merge(CONSENSUS, dict.fromkeys((0, 1), Vote.decode(data, CONSENSUS)), 1)[1], {})
+    decode_records(merge_votes(CONSENSUS, dict.fromkeys((0, 1), Vote.decode(data, CONSENSUS)), 1)[1], {})
 
 
 def _descriptor(data: bytes) -> None:
@@ -144,7 +144,7 @@ directory_formats = _formats(
     (_stable(Network), NETWORK.encode()),
     (_stable(SignedHeader), HANDOVER.signed.encode()),
     *((_record, encode_relay(relay)) for relay in RELAYS),
-    (lambda data: read_description(Reader(data)), describe(RELAYS[0], "a family")),
+    (lambda data: read_description(Reader(data)), encode_description(RELAYS[0], "a family")),
     (_document, LATER.document(CONSENSUS.serial, CONSENSUS.records)),
     (lambda data: Consensus.blank(NETWORK).read_next(data), CONSENSUS.document()),
     (_vote, VOTE.encode(CONSENSUS)),

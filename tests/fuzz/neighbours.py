@@ -10,8 +10,8 @@ from lanternfish.directory import AuthoritySecret, Network, Relay, Side
 from lanternfish.directory.authority.gossip import _bytes_to_sign
 from lanternfish.directory.authority.votes import Vote
 from lanternfish.directory.client import client as following
-from lanternfish.directory.consensus import SignatureSubject, statement
-from lanternfish.directory.enrolment import credential, describe, encode_any_address
+from lanternfish.directory.consensus import SignatureSubject, statement_to_sign
+from lanternfish.directory.enrolment import credential_statement, encode_any_address, encode_description
 from lanternfish.directory.messages import (
     NO_DOCUMENT_ID,
     ConsensusPart,
@@ -20,7 +20,7 @@ from lanternfish.directory.messages import (
     document_id,
 )
 from lanternfish.host import Host
-from lanternfish.link import MAX_MESSAGE, Kind, Link, Links, handshake
+from lanternfish.link import MAX_MESSAGE_BYTES, Kind, Link, Links, handshake
 from lanternfish.link.cell import KIND_SHIFT, TIMESTAMP_FLAG
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
@@ -98,7 +98,7 @@ class Siege:
 
     def say(self, heading: MessageType, genuine: bytes) -> None:
         if link := self.link():
-            link.send_message(heading, self.script.spoil(genuine, MAX_MESSAGE), self.loop.now)
+            link.send_message(heading, self.script.spoil(genuine, MAX_MESSAGE_BYTES), self.loop.now)
 
     def play(self, *moves) -> None:
         self.script.play(*moves, self.wait, self.any_cell, self.answer_ask, then=self.loop.run)
@@ -230,7 +230,7 @@ def relay(script: Script) -> None:
         siege._send_layered(link, circuit_id, sealers)
 
     def as_authority() -> None:
-        badge = bytes([SEAT]) + SECRETS["c"].sign(credential(OURS.key))
+        badge = bytes([SEAT]) + SECRETS["c"].sign(credential_statement(OURS.key))
         heading = script.pick((MessageType.PROBE, MessageType.GAUGE, MessageType.RULING))
         siege.say(heading, badge * (heading is not MessageType.RULING) + script.take(8))
 
@@ -253,7 +253,7 @@ def authority(script: Script) -> None:
         address6 = script.pick((None, ("2001:db8::1", 1)))
         relay = replace(relay, capacity=script.number(4, 9), side=script.pick(list(Side)), address6=address6)
         heading = script.pick((MessageType.KNOCK, MessageType.DESCRIPTION))
-        siege.say(heading, name + describe(relay, None) * (script.byte() < 230))
+        siege.say(heading, name + encode_description(relay, None) * (script.byte() < 230))
 
     def train() -> None:
         link = siege.link()
@@ -277,7 +277,7 @@ def authority(script: Script) -> None:
         elif voting_round and voting_round.outcome and not script.flag():
             digest = voting_round.outcome[0].digest
         label = bytes([subject, seat, 1]) + serial.to_bytes(8) + digest
-        label += signer.sign(statement(subject, network, serial, digest))
+        label += signer.sign(statement_to_sign(subject, network, serial, digest))
         content = script.spoil(bytes([seat]) + script.number(8, serial).to_bytes(8) + label + b"\0" + body)
         siege.say(MessageType.GOSSIP, signer.sign(_bytes_to_sign(ours, content)) + content)
 

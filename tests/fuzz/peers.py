@@ -299,7 +299,7 @@ def downloader(script: Script, stage: Stage) -> None:
         loop.run(0.5)
 
     def greet() -> None:
-        greeting = script.spoil(messages.write_greeting(script.pick((messages.EVERYTHING, 0, 5))), 600)
+        greeting = script.spoil(messages.write_greeting(script.pick((messages.FULL_BITSET, 0, 5))), 600)
         for introducer in stage.built(ServiceRequest.INTRODUCE):
             message = Reader(introducer.request[29:]).sized()[LABEL_SIZE:]
             for seeder_keys in PERSONAS:

@@ -3,7 +3,7 @@ from itertools import pairwise
 import pytest
 
 from lab.rigs.link import Rig, arrivals
-from lanternfish.link import MAX_MESSAGE, Kind, incoming, outgoing
+from lanternfish.link import MAX_MESSAGE_BYTES, Kind, incoming, outgoing
 from lanternfish.wire import sizes
 
 
@@ -22,7 +22,7 @@ def test_cells_pushed_before_the_link_opens_arrive_one_round_trip_later():
 
 def test_messages_keep_their_length():
     rig, user, relay = pair()
-    heard, messages = [], [b"", b"a\0", b"b" * MAX_MESSAGE]
+    heard, messages = [], [b"", b"a\0", b"b" * MAX_MESSAGE_BYTES]
     relay.node.links.message_handlers[7] = lambda link, body, now: heard.append(body)
     link = user.node.links.connect(relay.address, relay.key.public, rig.now)
     for message in messages:

@@ -50,9 +50,11 @@ def test_a_flood_of_probes_is_not_amplified_and_takes_little_of_the_uplink():
     rig, answers = Rig(), []
     relay = rig.relay(20)
     rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
-    question = probe.question(relay.key.public, bytes(probe.NONCE_SIZE))
+    question = probe.encode_probe(relay.key.public, bytes(probe.NONCE_SIZE))
     for _ in range(1000):
         rig.inject(question, ("192.0.2.1", 1), relay)
     rig.run(1)
     assert 0 < len(answers) < 50
-    assert all(len(each) < len(question) and not probe.answer(relay.key.public, each) for each in answers)
+    assert all(
+        len(each) < len(question) and not probe.probe_answer(relay.key.public, each) for each in answers
+    )

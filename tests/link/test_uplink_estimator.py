@@ -7,7 +7,7 @@ from lab.rigs.link import Rig, cells_per_second, delays, neighbours
 from lab.world import Original, World
 from lanternfish.link import uplink
 from lanternfish.link.cell import LOSS_MASK
-from lanternfish.link.meters import WRAP, Baseline, LossMeter
+from lanternfish.link.meters import TIMESTAMP_MODULUS, Baseline, LossMeter
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -207,7 +207,7 @@ def test_stamps_read_late_after_a_pause_leave_no_phantom_queue(seconds):
     for tick in range(100):
         baseline.queued_s(100, tick / 50)
     for waited in range(round(seconds * 1000), 0, -20):
-        baseline.queued_s((100 + waited) % WRAP, 2 + seconds + (seconds - waited / 1000) / 300)
+        baseline.queued_s((100 + waited) % TIMESTAMP_MODULUS, 2 + seconds + (seconds - waited / 1000) / 300)
     assert [baseline.queued_s(100, 3 + seconds + tick / 50) for tick in range(100)] == [0] * 100
     assert baseline.queued_s(160, 6 + seconds) == 0.06
 

@@ -97,11 +97,11 @@ def gives_another_link() -> Patch:
 
 
 def queues_without_limit() -> Patch:
-    return patch.multiple(uplink, STALE_AFTER=math.inf, MAX_QUEUED_CELLS=math.inf)
+    return patch.multiple(uplink, MAX_QUEUE_DELAY_S=math.inf, MAX_QUEUED_CELLS=math.inf)
 
 
 def serves_round_robin() -> Patch:
-    return patch.multiple(uplink, CREDIT=0, MIN_CREDIT=0)
+    return patch.multiple(uplink, MAX_CREDIT_CELLS=0, MIN_CREDIT_CELLS=0)
 
 
 def enters_on_the_wrong_side() -> Patch:

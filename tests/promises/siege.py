@@ -107,7 +107,9 @@ class Victim:
     def _sign(self, network: Network, relays: list[Relay]) -> bytes:
         rows = tuple(sorted(map(records.encode_relay, relays)))
         digest = records.digest_records(rows)
-        header = consensus.Header(int(time.time()), network, None, (consensus.NO_COMMITMENT,), digest)
+        header = consensus.ConsensusHeader(
+            int(time.time()), network, None, (consensus.NO_COMMITMENT,), digest
+        )
         signer = keys.AuthoritySecret(bytes.fromhex((self._home / "directory.key").read_text()))
         return consensus.Consensus(
             consensus.SignedHeader(header, {0: signer.sign(header.statement)}), rows

@@ -278,13 +278,13 @@ def test_a_closed_circuit_is_freed_without_waiting_for_the_collector(closer, req
     assert not [each for each in gc.get_objects() if isinstance(each, Hop) and each._table is circuit_table]
 
 
-def neighbours(count: int) -> tuple[admission.Admission, list[SimpleNamespace]]:
+def neighbours(count: int) -> tuple[admission.AdmissionControl, list[SimpleNamespace]]:
     """A slow relay's admission, and links from that many listed relays."""
     bed = Bed(upload=5 * MBIT)
     node = bed.machines[0].node
     node.links.is_relay = lambda address: True
     links = [SimpleNamespace(address=(f"10.9.{number}.1", 7000)) for number in range(count)]
-    return admission.Admission(node.host, node.links), links
+    return admission.AdmissionControl(node.host, node.links), links
 
 
 def test_a_refusal_does_not_show_which_neighbour_has_just_sent_a_circuit():
@@ -295,7 +295,7 @@ def test_a_refusal_does_not_show_which_neighbour_has_just_sent_a_circuit():
     assert all(isinstance(table.consider(guard, 0), admission.CircuitSource) for _ in range(10))
 
 
-def full_table(monkeypatch, holdings: list[int]) -> tuple[admission.Admission, list[SimpleNamespace]]:
+def full_table(monkeypatch, holdings: list[int]) -> tuple[admission.AdmissionControl, list[SimpleNamespace]]:
     """A table that is full of hops from relays, each of which holds that many, and one more relay."""
     monkeypatch.setattr(admission, "MAX_HOPS", sum(holdings))
     table, links = neighbours(len(holdings) + 1)
@@ -308,12 +308,12 @@ def full_table(monkeypatch, holdings: list[int]) -> tuple[admission.Admission, l
 
 def test_a_full_table_does_not_show_which_neighbour_holds_many_circuits(monkeypatch):
     table, links = full_table(monkeypatch, [40, *[5] * 40])
-    assert {table.consider(link, 10) for link in links} == {admission.Refusal.MEMORY}
+    assert {table.consider(link, 10) for link in links} == {admission.CircuitRefusal.MEMORY}
 
 
 def test_a_relay_that_holds_a_large_part_of_a_full_table_gives_way_to_other_relays(monkeypatch):
     table, (hoarder, *_, newcomer) = full_table(monkeypatch, [100, *[5] * 20])
-    assert table.consider(hoarder, 10) is admission.Refusal.MEMORY
+    assert table.consider(hoarder, 10) is admission.CircuitRefusal.MEMORY
     table.add(Mock(), table.consider(newcomer, 10), 10)
     assert sorted(Counter(table.hops.values()).values()) == [1, *[5] * 20, 99]
 

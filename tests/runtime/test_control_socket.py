@@ -3,8 +3,13 @@ import threading
 
 import pytest
 
-from lanternfish.runtime import ControlServer, Home, Refused, ask
-from lanternfish.runtime.control_socket import MAX_CONTROL_CONNECTIONS, MAX_STREAMS, daemon_socket, listen
+from lanternfish.runtime import ControlServer, Home, Refused, call_method
+from lanternfish.runtime.control_socket import (
+    MAX_CONTROL_CONNECTIONS,
+    MAX_STREAMS,
+    daemon_socket,
+    stream_method,
+)
 
 
 def test_streams_leave_room_for_questions_and_end_with_their_readers(tmp_path):
@@ -22,13 +27,13 @@ def test_streams_leave_room_for_questions_and_end_with_their_readers(tmp_path):
 
     with contextlib.closing(ControlServer(home, "daemon", lambda m, _: "yes" if m == "ask" else stream(m))):
         path = daemon_socket(home)
-        readers = [listen(path, "endless", {}) for _ in range(MAX_STREAMS)]
+        readers = [stream_method(path, "endless", {}) for _ in range(MAX_STREAMS)]
         assert all([next(one), next(one)] == [{"n": 0}, {"n": 1}] for one in readers)
         for _ in range(MAX_CONTROL_CONNECTIONS + 1):
-            assert list(listen(path, "endless", {})) == [{"n": 0}, {"n": 1}]
-        assert ask(path, "ask") == "yes"
+            assert list(stream_method(path, "endless", {})) == [{"n": 0}, {"n": 1}]
+        assert call_method(path, "call_method") == "yes"
         with pytest.raises(Refused, match="no more"):
-            list(listen(path, "short", {}))
+            list(stream_method(path, "short", {}))
         for reader in readers:
             reader.close()
         assert all(ended.acquire(timeout=60) for _ in range(MAX_STREAMS + MAX_CONTROL_CONNECTIONS + 2))

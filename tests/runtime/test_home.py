@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from lanternfish import system
-from lanternfish.runtime import ControlServer, Home, Refused, SavedState, ask, running_commands
+from lanternfish.runtime import ControlServer, Home, Refused, SavedState, call_method, running_commands
 from lanternfish.system.sockets import Listener, connect
 from tests.store.rig import posix_only
 
@@ -77,7 +77,7 @@ def test_a_bad_request_gets_an_error_and_the_next_an_answer(tmp_path, line):
         with contextlib.closing(connect(tmp_path / "run" / "daemon.sock", 30)) as channel:
             channel.send(line + b"\n")
             assert channel.receive(1000).startswith(b'{"error"')
-        assert ask(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == {"a": 1}
+        assert call_method(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == {"a": 1}
 
 
 def test_a_key_restored_with_a_loose_mode_is_made_private(tmp_path):
@@ -98,5 +98,5 @@ def test_control_outlives_a_lack_of_descriptors_and_a_fault_in_one_answer(tmp_pa
     monkeypatch.setattr(Listener, "accept", unreliable)
     with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda method, params: params["a"])):
         with pytest.raises(Refused, match="KeyError"):
-            ask(tmp_path / "run" / "daemon.sock", "echo")
-        assert ask(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == 1
+            call_method(tmp_path / "run" / "daemon.sock", "echo")
+        assert call_method(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == 1

@@ -76,16 +76,16 @@ def test_a_wrong_block_from_two_senders_is_settled_by_the_right_one():
 def test_the_rarest_piece_comes_first_unless_one_is_preferred(seed):
     picker = PiecePicker(Random(seed), seeding=True)
     picker.unstarted = bits.first(4)
-    picker.count_availability([messages.EVERYTHING, bits.of([0, 1, 3]), bits.of([0, 3]), bits.of([3])])
+    picker.count_availability([messages.FULL_BITSET, bits.of([0, 1, 3]), bits.of([0, 3]), bits.of([3])])
     picker.preferred = bits.of([3])
     for expected in 3, 2, 1, 0:
-        assert picker.choose(messages.EVERYTHING) == expected
+        assert picker.choose(messages.FULL_BITSET) == expected
         picker.unstarted ^= 1 << expected
-    assert picker.choose(messages.EVERYTHING) is None
+    assert picker.choose(messages.FULL_BITSET) is None
 
 
 def test_a_greetings_length_tells_the_rendezvous_point_relay_nothing():
-    holdings = [messages.EVERYTHING, 0, 1, bits.first(3200)]
+    holdings = [messages.FULL_BITSET, 0, 1, bits.first(3200)]
     greetings = list(map(messages.write_greeting, holdings))
     assert list(map(messages.read_greeting, greetings)) == holdings
     assert len(set(map(len, greetings))) == 1

@@ -11,7 +11,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.archive import fixity
-from lanternfish.runtime import ControlServer, Home, ask, running_commands
+from lanternfish.runtime import ControlServer, Home, call_method, running_commands
 from lanternfish.store import LOCAL, SharedPath, saved_at
 from lanternfish.system.sockets import Listener, monotonic
 from tests.store.rig import contents, put, rot
@@ -67,13 +67,13 @@ def test_keys_and_the_control_channel_are_private_even_in_a_home_that_is_not(tmp
     home.secret("relay")
     with contextlib.closing(ControlServer(home, "daemon", lambda method, params: params)):
         assert all(system.is_private(home.path / name) for name in ("relay.key", "run", "run/daemon.sock"))
-        assert ask(home.path / "run/daemon.sock", "echo", large := {"a": "b" * 999_999}) == large
+        assert call_method(home.path / "run/daemon.sock", "echo", large := {"a": "b" * 999_999}) == large
 
 
 def test_a_channel_whose_listener_has_gone_is_swept_and_a_silent_one_times_out(tmp_path):
     run = Home(tmp_path).folder("run")
     with contextlib.closing(Listener(run / "get-1.sock")), pytest.raises(TimeoutError):
-        ask(run / "get-1.sock", "status", timeout=0.1)
+        call_method(run / "get-1.sock", "status", timeout=0.1)
     assert running_commands(Home(tmp_path)) == []
     assert not os.listdir(run)
 
@@ -142,5 +142,5 @@ def test_a_pipe_that_is_somebody_elses_is_told_nothing(tmp_path, monkeypatch):
     with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda *said: heard.append(said))):
         monkeypatch.setattr("lanternfish.system.win32.is_ours", lambda handle: False)
         with pytest.raises(ConnectionRefusedError):
-            ask(tmp_path / "run/daemon.sock", "get", {"link": "secret"})
+            call_method(tmp_path / "run/daemon.sock", "get", {"link": "secret"})
     assert not heard

@@ -7,9 +7,9 @@ import pytest
 from lab.rigs.directory import NETWORK, consensus_of, made_up, records_of, secret
 from lanternfish.crypto import SIGNATURE_SIZE, SigningKey, derive
 from lanternfish.directory import AuthoritySecret
-from lanternfish.directory.authority.votes import Vote, merge
+from lanternfish.directory.authority.votes import Vote, merge_votes
 from lanternfish.directory.consensus import Consensus, SignedHeader
-from lanternfish.directory.enrolment import describe, read_description
+from lanternfish.directory.enrolment import encode_description, read_description
 from lanternfish.directory.records import (
     FIRST_AUTHORITY_EXTENSION_TYPE,
     MAX_CLAIMS_SIZE,
@@ -42,7 +42,7 @@ def merged(base, *opinions):
         for seat, said in enumerate(opinions)
         if said
     }
-    header, [record] = merge(base, votes, base.serial + 1)
+    header, [record] = merge_votes(base, votes, base.serial + 1)
     return header, decode_relay(record)
 
 
@@ -74,11 +74,11 @@ def test_unknown_fields_cannot_be_changed_or_stripped():
 
 
 def test_a_relay_can_make_claims_but_award_itself_no_verdict():
-    heard = read_description(Reader(describe(LATER, "a family") + b"more to come"))
+    heard = read_description(Reader(encode_description(LATER, "a family") + b"more to come"))
     assert (heard.protocols, heard.unknown_flags, dict(heard.extensions)) == ((1, 3), 0, {CLAIM: b"a"})
     greedy = replace(PLAIN, extensions=Extensions({CLAIM: bytes(MAX_CLAIMS_SIZE - 1)}))
     with pytest.raises(Malformed):
-        read_description(Reader(describe(greedy, None)))
+        read_description(Reader(encode_description(greedy, None)))
 
 
 def advice(major):

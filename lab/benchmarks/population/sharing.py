@@ -8,7 +8,7 @@ from collections.abc import Callable
 from functools import lru_cache
 
 from lanternfish.directory.client import client, path_selection
-from lanternfish.directory.client.weights import Weights
+from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.consensus import Consensus
 from lanternfish.host import trim
 
@@ -35,4 +35,4 @@ def share_lists() -> None:
     )
     client.decode_records = _cached(client.decode_records, lambda records, known: id(records))
     client.RelayList = _cached(client.RelayList, lambda serial, *_: serial)
-    path_selection._weigh = lru_cache(KEPT)(Weights)
+    path_selection._weigh = lru_cache(KEPT)(PathWeights)

@@ -19,7 +19,7 @@ from lanternfish.cli.output import (
 from lanternfish.cli.process import NodeProcess
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event, ignore
-from lanternfish.runtime import Home, Refused, ask
+from lanternfish.runtime import Home, Refused, call_method
 from lanternfish.runtime.control_socket import daemon_socket
 from lanternfish.runtime.units import show_duration, show_size
 
@@ -157,7 +157,7 @@ def _amount(transfer: dict[str, Any]) -> str:
 
 def _complete(ctx: click.Context, _: click.Parameter, start: str) -> list[str]:
     try:
-        transfers = ask(daemon_socket(ctx.params.get("home") or Home()), "list", timeout=1)
+        transfers = call_method(daemon_socket(ctx.params.get("home") or Home()), "list", timeout=1)
     except (OSError, Refused):
         return []
     return [one["id"] for one in transfers["transfers"] if one["id"].startswith(start)]

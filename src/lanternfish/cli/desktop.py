@@ -13,7 +13,7 @@ from lanternfish.cli.options import LINK, CommonOptions, ParsedParameter, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.work import agree_on_network
 from lanternfish.daemon.remote import NO_DAEMON_ERRORS, DaemonClient
-from lanternfish.runtime import Home, Refused, ask
+from lanternfish.runtime import Home, Refused, call_method
 from lanternfish.runtime.control_socket import daemon_socket
 
 DAEMON_LOG_FILE = (
@@ -132,7 +132,7 @@ def stop(common: CommonOptions) -> None:
     running = DaemonClient(common.home).network() is not None
     if running:
         with contextlib.suppress(*NO_DAEMON_ERRORS):  # The daemon may exit before its reply arrives.
-            ask(daemon_socket(common.home), "stop")
+            call_method(daemon_socket(common.home), "stop")
         deadline = time.monotonic() + DAEMON_TIMEOUT_S
         while _daemon_holds_lock(common.home):
             if time.monotonic() > deadline:

@@ -5,8 +5,8 @@ import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
-from lanternfish.runtime import Home, Refused, ask
-from lanternfish.runtime.control_socket import daemon_socket, listen
+from lanternfish.runtime import Home, Refused, call_method
+from lanternfish.runtime.control_socket import daemon_socket, stream_method
 from lanternfish.runtime.home import FORMAT
 
 if TYPE_CHECKING:
@@ -32,12 +32,12 @@ class DaemonClient:
         The text is empty if the daemon has not joined a network. Returns None if no daemon is running.
         """
         with contextlib.suppress(*NO_DAEMON_ERRORS):
-            return str(ask(self._path, "network"))
+            return str(call_method(self._path, "network"))
         return None
 
     def call(self, method: str, **params: Any) -> Any:
         try:
-            return ask(self._path, method, params)
+            return call_method(self._path, method, params)
         except NO_DAEMON_ERRORS:
             home = self._home.path
             raise Refused(f"No daemon is running in {home}. Start one with `lanternfish daemon`.") from None
@@ -79,7 +79,7 @@ class DaemonClient:
             told = dict(latest)
             cause = None if method == "follow" else "it has stopped, or too many commands are waiting for it"
             try:
-                with contextlib.closing(listen(self._path, method, params)) as lines:
+                with contextlib.closing(stream_method(self._path, method, params)) as lines:
                     for line in lines:
                         if "over" in line:
                             return

@@ -16,8 +16,8 @@ from lanternfish.directory.records import (
     Records,
     apply_difference,
     decode_relay,
-    difference,
     digest_records,
+    encode_difference,
 )
 from lanternfish.directory.relays import Relay
 from lanternfish.directory.shared_random import NO_SHARED_RANDOM, SharedRandom
@@ -40,7 +40,7 @@ class SignatureSubject(IntEnum):
     LIST = 2
 
 
-def statement(subject: SignatureSubject, network: Network, serial: int, digest: bytes) -> bytes:
+def statement_to_sign(subject: SignatureSubject, network: Network, serial: int, digest: bytes) -> bytes:
     """Returns the bytes that an authority signs for a vote or a consensus.
 
     Two signed statements that differ only in `digest` prove that the authority equivocated.
@@ -57,7 +57,7 @@ def read_successor(reader: Reader) -> Network | None:
 
 
 @dataclass(frozen=True)
-class Header:
+class ConsensusHeader:
     """The part of a consensus that the authorities sign. It includes a hash of the relay records."""
 
     serial: int  # The Unix time at which this consensus's period began.
@@ -73,7 +73,7 @@ class Header:
     shared_random: SharedRandom = NO_SHARED_RANDOM
 
     @classmethod
-    def read(cls, reader: Reader) -> "Header":
+    def read(cls, reader: Reader) -> "ConsensusHeader":
         serial, network, successor = reader.uint(8), Network.read(reader), read_successor(reader)
         commitments = tuple(reader.take(RANDOM_COMMITMENT_SIZE) for _ in (successor or network).authorities)
         records_digest, advice = reader.take(DIGEST_SIZE), UpgradeAdvice.read(reader)
@@ -103,20 +103,20 @@ class Header:
 
     @property
     def statement(self) -> bytes:
-        return statement(SignatureSubject.LIST, self.network, self.serial, self.digest)
+        return statement_to_sign(SignatureSubject.LIST, self.network, self.serial, self.digest)
 
 
 @dataclass(frozen=True, slots=True)
 class SignedHeader:
     """A consensus header together with the authorities' signatures of it."""
 
-    header: Header
+    header: ConsensusHeader
     # The signatures, keyed by the signing authority's number.
     signatures: dict[int, bytes] = field(repr=False)
 
     @classmethod
     def read(cls, reader: Reader) -> "SignedHeader":
-        header = Header.read(reader)
+        header = ConsensusHeader.read(reader)
         return cls(header, {reader.uint(1): reader.take(SIGNATURE_SIZE) for _ in range(reader.uint(1))})
 
     def encode(self) -> bytes:
@@ -144,11 +144,13 @@ class Consensus:
     @classmethod
     def blank(cls, network: Network) -> "Consensus":
         """Returns the empty consensus that a node starts with, and that a new network's votes build on."""
-        header = Header(0, network, None, (NO_COMMITMENT,) * len(network.authorities), digest_records(()))
+        header = ConsensusHeader(
+            0, network, None, (NO_COMMITMENT,) * len(network.authorities), digest_records(())
+        )
         return cls(SignedHeader(header, {}), ())
 
     @property
-    def header(self) -> Header:
+    def header(self) -> ConsensusHeader:
         return self.signed.header
 
     @property
@@ -178,7 +180,7 @@ class Consensus:
         """Encodes this consensus for a node that holds the serial `since`, as a diff from `base` if given."""
         handovers = [signed for signed in self.handovers if since < signed.header.serial < self.serial]
         headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
-        return headers + bytes([base is not None]) + difference(base or (), self.records)
+        return headers + bytes([base is not None]) + encode_difference(base or (), self.records)
 
     def read_next(self, document: bytes) -> "Consensus":
         """Parses and verifies a consensus from an untrusted source.

@@ -13,7 +13,7 @@ from lanternfish.directory.records import (
     encode_relay,
     self_declared_fields,
 )
-from lanternfish.directory.relays import NO_ADDRESS, Relay
+from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, Relay
 from lanternfish.directory.versions import OUTBOUND_PROTOCOL, Protocols
 from lanternfish.wire import Address, Malformed, Reader
 from lanternfish.wire.reader import sized
@@ -56,7 +56,7 @@ def read_any_address(reader: Reader) -> Address:
     return read_address(reader, bool(reader.uint(1)))
 
 
-def credential(relay_key: bytes) -> bytes:
+def credential_statement(relay_key: bytes) -> bytes:
     """Returns the bytes that an authority signs to identify itself to a relay.
 
     A signature is needed because a link does not authenticate its initiator.
@@ -78,10 +78,10 @@ def as_outbound_only(relay: Relay) -> Relay:
     The record's protocol range hides the relay from users of older releases.
     """
     protocols = Protocols(max(relay.protocols.oldest, OUTBOUND_PROTOCOL), relay.protocols.newest)
-    return replace(relay, address=NO_ADDRESS[relay.side], address6=None, protocols=protocols)
+    return replace(relay, address=OUTBOUND_ONLY_ADDRESSES[relay.side], address6=None, protocols=protocols)
 
 
-def describe(relay: Relay, family_phrase: str | None) -> bytes:
+def encode_description(relay: Relay, family_phrase: str | None) -> bytes:
     """Encodes a relay's description of itself for the authorities.
 
     The family passphrase is turned into a signing key, so that a relay cannot join a family without knowing

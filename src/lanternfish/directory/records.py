@@ -27,7 +27,7 @@ FIRST_AUTHORITY_EXTENSION_TYPE = 128
 MAX_CLAIMS_SIZE = 76
 MAX_EXTENSIONS_SIZE = 112
 
-SEED, STABLE, IPV6, SECOND_ADDRESS, FAMILY = (1 << bit for bit in range(5))
+SEED_SIDE_FLAG, STABLE_FLAG, IPV6_FLAG, SECOND_ADDRESS_FLAG, FAMILY_FLAG = (1 << bit for bit in range(5))
 # These flag bits are reserved for later versions, which must not let them change a record's layout.
 UNKNOWN_FLAGS = (32, 64, 128)
 # The position in a record of the flags and the capacity, which are the only fields that change often.
@@ -38,11 +38,11 @@ Records = tuple[bytes, ...]
 
 def encode_relay(relay: Relay) -> bytes:
     flags = (
-        SEED * (relay.side is Side.SEED)
-        | STABLE * relay.stable
-        | IPV6 * is_ipv6(relay.address)
-        | SECOND_ADDRESS * (relay.address6 is not None)
-        | FAMILY * bool(relay.family)
+        SEED_SIDE_FLAG * (relay.side is Side.SEED)
+        | STABLE_FLAG * relay.stable
+        | IPV6_FLAG * is_ipv6(relay.address)
+        | SECOND_ADDRESS_FLAG * (relay.address6 is not None)
+        | FAMILY_FLAG * bool(relay.family)
         | relay.unknown_flags
     )
     rating = bytes([flags]) + relay.capacity.to_bytes(4)
@@ -55,19 +55,19 @@ def decode_relay(record: bytes) -> Relay:
     reader = Reader(record)
     key, flags, capacity = reader.take(KEY_SIZE), reader.uint(1), reader.uint(4)
     protocols = Protocols.read(reader)
-    address = read_address(reader, bool(flags & IPV6))
-    address6 = read_address(reader, True) if flags & SECOND_ADDRESS else None
-    family = reader.take(FAMILY_SIZE if flags & FAMILY else 0)
+    address = read_address(reader, bool(flags & IPV6_FLAG))
+    address6 = read_address(reader, True) if flags & SECOND_ADDRESS_FLAG else None
+    family = reader.take(FAMILY_SIZE if flags & FAMILY_FLAG else 0)
     extensions = Extensions.read(reader, MAX_EXTENSIONS_SIZE)
-    if reader.remaining or not capacity or (flags & IPV6 and address6):
+    if reader.remaining or not capacity or (flags & IPV6_FLAG and address6):
         raise Malformed("relay record has trailing bytes, zero capacity, or two IPv6 addresses")
     return Relay(
         key=key,
         address=address,
-        side=Side.SEED if flags & SEED else Side.DOWNLOAD,
+        side=Side.SEED if flags & SEED_SIDE_FLAG else Side.DOWNLOAD,
         capacity=capacity,
         family=family,
-        stable=bool(flags & STABLE),
+        stable=bool(flags & STABLE_FLAG),
         address6=address6,
         protocols=protocols,
         unknown_flags=flags & sum(UNKNOWN_FLAGS),
@@ -91,9 +91,12 @@ def self_declared_fields(relay: Relay) -> Relay:
 def _take_record(reader: Reader) -> bytes:
     start = reader.take(KEY_SIZE + 1)
     flags = start[-1]
-    addresses = (18 if flags & IPV6 else 6) + (18 if flags & SECOND_ADDRESS else 0)
+    addresses = (18 if flags & IPV6_FLAG else 6) + (18 if flags & SECOND_ADDRESS_FLAG else 0)
     fixed = (
-        FLAGS_AND_CAPACITY_SLICE.stop + len(PROTOCOLS) + addresses + (FAMILY_SIZE if flags & FAMILY else 0)
+        FLAGS_AND_CAPACITY_SLICE.stop
+        + len(PROTOCOLS)
+        + addresses
+        + (FAMILY_SIZE if flags & FAMILY_FLAG else 0)
     )
     return start + reader.take(fixed - len(start)) + Extensions.read(reader, MAX_EXTENSIONS_SIZE).encode()
 
@@ -106,7 +109,7 @@ def digest_records(records: Records) -> bytes:
     return hashlib.sha256(b"".join(records)).digest()
 
 
-def difference(old: Records, new: Records) -> bytes:
+def encode_difference(old: Records, new: Records) -> bytes:
     """Encodes the diff from `old` to `new`.
 
     The diff has three counted sections: the positions to remove, the positions with new flags or capacity,

@@ -13,10 +13,10 @@ from lanternfish.directory.versions import PROTOCOLS, Protocols
 from lanternfish.wire import NO_EXTENSIONS, Address, Extensions
 
 ID_SIZE = 16
-ONION_KEY = 1  # The type number of the record extension that holds a relay's onion key.
+ONION_KEY_EXTENSION = 1  # The type number of the record extension that holds a relay's onion key.
 # The type number of the record extension that holds the subnet from which the authorities see an
 # outbound-only relay.
-SUBNET = 128
+SUBNET_EXTENSION = 128
 # The hash ring needs this many relays, for one collection's replicas and their reserves. If there are fewer
 # stable relays, unstable relays make up the number.
 MIN_RING_RELAYS = 8
@@ -31,7 +31,7 @@ class Side(Enum):
 
 # The unroutable placeholder address in an outbound-only relay's record. Each side has a placeholder in a
 # different subnet, because every release requires all relays in one subnet to be on the same side.
-NO_ADDRESS: dict[Side, Address] = {Side.DOWNLOAD: ("240.0.0.1", 1), Side.SEED: ("240.1.0.1", 1)}
+OUTBOUND_ONLY_ADDRESSES: dict[Side, Address] = {Side.DOWNLOAD: ("240.0.0.1", 1), Side.SEED: ("240.1.0.1", 1)}
 
 
 def relay_id(key: bytes) -> bytes:
@@ -66,12 +66,12 @@ class Relay:
 
         A relay that lists no onion key uses its long-term key.
         """
-        return self.extensions.get(ONION_KEY, self.key)
+        return self.extensions.get(ONION_KEY_EXTENSION, self.key)
 
     @property
     def outbound_only(self) -> bool:
         """Whether the relay cannot accept incoming links, and so serves only over links that it opens."""
-        return self.address in NO_ADDRESS.values()
+        return self.address in OUTBOUND_ONLY_ADDRESSES.values()
 
     @property
     def addresses(self) -> tuple[Address, ...]:

@@ -47,7 +47,7 @@ from lanternfish.library.choices import (
 from lanternfish.library.database import DATABASE_FILE, digest_of
 from lanternfish.library.requests import Get, Mirror, Publish, Share, TransferRequest
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime.control_socket import ask, daemon_socket
+from lanternfish.runtime.control_socket import call_method, daemon_socket
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
@@ -109,7 +109,7 @@ def is_needed(home: Home) -> bool:
 def read(home: Home) -> tuple[Choices, dict[str, bytes]]:
     """Returns the choices stored in the old files, and the documents to which they refer."""
     with contextlib.suppress(OSError):
-        ask(daemon_socket(home), "network")
+        call_method(daemon_socket(home), "network")
         if not (home.path / DATABASE_FILE).exists():
             raise Refused(
                 "An earlier release's daemon is running in this home. End it with `lanternfish stop`."

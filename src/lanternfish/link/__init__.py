@@ -4,14 +4,14 @@ A link neither reorders nor retransmits cells, so loss on one circuit never dela
 package knows circuits only by their ids.
 """
 
-from lanternfish.link.cell import DATA, MAX_MESSAGE, WIRE_BYTES, Kind
+from lanternfish.link.cell import DATA, MAX_MESSAGE_BYTES, WIRE_BYTES, Kind
 from lanternfish.link.link import CircuitEndpoint, Link
 from lanternfish.link.links import Links
 from lanternfish.link.uplink import FlowQueue, Uplink
 
 __all__ = [
     "DATA",
-    "MAX_MESSAGE",
+    "MAX_MESSAGE_BYTES",
     "WIRE_BYTES",
     "CircuitEndpoint",
     "FlowQueue",

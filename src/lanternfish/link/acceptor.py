@@ -142,7 +142,7 @@ class LinkAcceptor:
 
     def answer_probe(self, datagram: bytes, source: Address, now: float) -> bool:
         """Answers a datagram if it is a path-MTU PROBE. Returns whether it was one."""
-        answer = probe.answer(self.identity.public, datagram)
+        answer = probe.probe_answer(self.identity.public, datagram)
         if answer and self._within_rate_limit(self._resets, RESET_UPLINK_FRACTION, now):
             self._uplink.send_handshake(answer, source, now)
         return bool(answer)

@@ -22,7 +22,7 @@ KIND_AND_CIRCUIT_MASK = (1 << LOSS_SHIFT) - 1
 # A cell's header: the head (kind and circuit id), followed by the delay report.
 HEADER = struct.Struct(">II")
 
-MAX_MESSAGE = sizes.BODY - 3
+MAX_MESSAGE_BYTES = sizes.BODY - 3
 
 # The size of a cell on the wire, with IPv4 and UDP headers. IPv6 adds 1.6%, which the traffic shaper's margin
 # covers.

@@ -8,7 +8,7 @@ from lanternfish.link.acceptor import HalfOpenLink, LinkAcceptor
 from lanternfish.link.cell import KIND_SHIFT, Kind
 from lanternfish.link.sealed import LinkTable, SealedLink
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import FlowQueue, Held
+from lanternfish.link.uplink import FlowQueue, HeldCell
 from lanternfish.wire import Address, Malformed
 
 # Longer than the initiator's idle timeout, so that the initiator is normally the one to close an idle link.
@@ -43,7 +43,7 @@ class IncomingLink(SealedLink):
         self._use(opened.session, now)
         self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT_S)
 
-    def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
+    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
         """Drops the cell, because an incoming link that is not open has been closed for good."""
 
     def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:

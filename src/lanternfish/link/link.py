@@ -7,7 +7,7 @@ from typing import Protocol
 
 from lanternfish.host import Host
 from lanternfish.link.cell import CIRCUIT_KINDS, CIRCUIT_MASK, KIND_SHIFT, Kind
-from lanternfish.link.uplink import FlowQueue, Held, Transmitter, Uplink
+from lanternfish.link.uplink import FlowQueue, HeldCell, Transmitter, Uplink
 from lanternfish.wire import Address, Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
@@ -120,7 +120,7 @@ class Link(ABC):
         """Sends a cell immediately. The uplink's scheduler calls this when the cell's turn has come."""
 
     @abstractmethod
-    def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
+    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
         """Handles a flow queue that receives a cell, or is woken, while the link is not open."""
 
     def _deliver(self, head: int, body: bytes, now: float) -> None:
@@ -179,7 +179,7 @@ class LoopbackLink(Link):
         self._other._arrived.append((head, body.ljust(sizes.BODY, b"\0")))
         self._other._timer.set_by(now)
 
-    def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
+    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
         """Drops the cell, because a loopback link that is not open has been closed for good."""
 
     def _deliver_arrived(self, now: float) -> None:

@@ -12,12 +12,12 @@ from lanternfish.link.acceptor import LinkAcceptor, netblock_of
 from lanternfish.link.cell import INDEX_SIZE, WIRE_BYTES, Kind
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, LoopbackLink
-from lanternfish.link.meters import LAGS_IN_A_DELAY
+from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR
 from lanternfish.link.outgoing import DummyLink, OutgoingLink
 from lanternfish.link.sealed import SealedLink
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
-from lanternfish.link.uplink_estimator import MIN_QUEUE, UplinkEstimator
+from lanternfish.link.uplink_estimator import MIN_QUEUE_DELAY_S, UplinkEstimator
 from lanternfish.wire import Address, sizes
 
 # Limits on incoming links. At either limit, an old link without circuits is closed to make room. If there is
@@ -184,14 +184,14 @@ class Links:
         # The queue may instead be at the one or two relays that are currently sending to us, so another relay
         # is pinged. If the queue is not in our own downlink, that relay's link will show no delay.
         quiet = [link for link in links if link.circuits and now - link.heard_at >= DELAY_SAMPLE_LIFETIME_S]
-        if quiet and delay > MIN_QUEUE:
+        if quiet and delay > MIN_QUEUE_DELAY_S:
             other = max(quiet, key=lambda link: link.heard_at)
             if now >= self._next_cross_check_at:
                 self._next_cross_check_at = now + CROSS_CHECK_PING_INTERVAL_S
                 other.ping(now)
             if now - other.heard_at < CROSS_CHECK_LIFETIME_S:
                 delay = min(delay, other.meter.inward_s)
-        return max(0.0, delay - LAGS_IN_A_DELAY * self.host.lag)
+        return max(0.0, delay - LOOP_LAG_CORRECTION_FACTOR * self.host.lag)
 
     def heard_since(self, then: float) -> bool:
         """Whether any open outgoing link has received a cell since the given time."""

@@ -16,29 +16,30 @@ from random import Random
 from lanternfish.link.cell import LOSS_MASK
 
 TICKS_PER_S = 1000
-WRAP = 1 << 12
+TIMESTAMP_MODULUS = 1 << 12
 TAG_TICKS = 16  # A timestamp is identified by a tag, which is the timestamp divided by this number.
 ECHO_BITS = 20
 
-MAX_MARKS = 48  # At most this many timestamps await an echo. Beyond that, the oldest is discarded.
+# At most this many timestamps await an echo. Beyond that, the oldest is discarded.
+MAX_UNECHOED_TIMESTAMPS = 48
 # The record of one timestamp: when it was sent, and the uplink's total of cells sent at that time.
 _MARK = struct.Struct("dQ")
 
 # The lowest delay is remembered for between one and two periods of this many seconds, so that the base delay
 # follows route changes and clock drift.
-BASE_PERIOD = 60
+BASE_DELAY_PERIOD_S = 60
 
 # A lower base delay is accepted only if no delay was higher for this many seconds. If the process pauses, a
 # timestamp that waited can appear early because the clock wraps. Taking that value as the base delay would
 # make every later cell appear to have been queued.
-HOLD_FOR = 0.2
+BASE_DELAY_CONFIRMATION_S = 0.2
 
 # On an overloaded machine, a cell also waits for the event loop before it is sent and after it arrives, and
 # the longest waits are well above the average. This multiple of the event loop's lag is therefore subtracted
 # from each measured delay.
-LAGS_IN_A_DELAY = 4
+LOOP_LAG_CORRECTION_FACTOR = 4
 
-LOSS_CELLS = 32  # The loss rate is measured over at least this many cells.
+LOSS_WINDOW_CELLS = 32  # The loss rate is measured over at least this many cells.
 
 
 class Baseline:
@@ -50,25 +51,27 @@ class Baseline:
         # The first delay measured. Later delays are unwrapped relative to this value.
         self._first: int | None = None
         self._least = self._least_before = 0
-        # The highest delay in the current interval of HOLD_FOR seconds, which is the candidate for the base
-        # delay.
+        # The highest delay in the current interval of BASE_DELAY_CONFIRMATION_S seconds, which is the
+        # candidate for the base delay.
         self._held = 0
         self._held_since = self._until = math.inf
 
     def queued_s(self, delay: int, now: float) -> float | None:
         """Returns the seconds by which a delay exceeds the base delay, or None for the first delay."""
         if self._first is None:
-            self._first, self._until = delay, now + BASE_PERIOD
+            self._first, self._until = delay, now + BASE_DELAY_PERIOD_S
             return None
-        delay = (delay - self._first + WRAP // 4) % WRAP - WRAP // 4
+        delay = (delay - self._first + TIMESTAMP_MODULUS // 4) % TIMESTAMP_MODULUS - TIMESTAMP_MODULUS // 4
         if self._held_since == math.inf:
             self._held, self._held_since = delay, now
         elif delay > self._held:
             self._held = delay
-        if now >= self._held_since + HOLD_FOR:
+        if now >= self._held_since + BASE_DELAY_CONFIRMATION_S:
             self._held_since = math.inf
             if now > self._until:
-                self._least_before, self._least, self._until = self._least, self._held, now + BASE_PERIOD
+                self._least_before = self._least
+                self._least = self._held
+                self._until = now + BASE_DELAY_PERIOD_S
             self._least = min(self._least, self._held)
         return max(0, delay - min(self._least, self._least_before)) / TICKS_PER_S
 
@@ -94,7 +97,7 @@ class DelayMeter:
         # The seconds for which the latest timestamped cell from the neighbour was queued on its way to this
         # node.
         self.inward_s = 0.0
-        self._zero = random.randrange(WRAP)
+        self._zero = random.randrange(TIMESTAMP_MODULUS)
         self._stamp = self._echo = self._their_echo = 0
         # The timestamps that await an echo, oldest first. They are packed into bytes to save memory, because
         # a neighbour that never echoes keeps these records at their limit.
@@ -106,7 +109,7 @@ class DelayMeter:
     @property
     def is_behind(self) -> bool:
         """Whether so many timestamps await an echo that new ones could evict them before the echo comes."""
-        return len(self._tags) > MAX_MARKS // 2
+        return len(self._tags) > MAX_UNECHOED_TIMESTAMPS // 2
 
     def stamp(self, sent_cells: int, now: float) -> None:
         """Writes the current time into `report`, for a cell that is about to be sent."""
@@ -115,7 +118,7 @@ class DelayMeter:
         tag = self._stamp // TAG_TICKS
         tags, marks = self._tags, self._marks
         at = tags.find(tag)
-        if at >= 0 or len(tags) == MAX_MARKS:
+        if at >= 0 or len(tags) == MAX_UNECHOED_TIMESTAMPS:
             at = max(at, 0)
             tags = tags[:at] + tags[at + 1 :]
             marks = marks[: at * _MARK.size] + marks[(at + 1) * _MARK.size :]
@@ -130,14 +133,14 @@ class DelayMeter:
         """
         stamp, echo = divmod(report, 1 << ECHO_BITS)
         if stamped:
-            delay = (self._clock(now) - stamp) % WRAP
+            delay = (self._clock(now) - stamp) % TIMESTAMP_MODULUS
             self.inward_s = self._inward.queued_s(delay, now) or 0.0
-            self._echo = stamp // TAG_TICKS * WRAP + delay
+            self._echo = stamp // TAG_TICKS * TIMESTAMP_MODULUS + delay
             self.report = self._stamp << ECHO_BITS | self._echo
         if echo == self._their_echo:
             return None
         self._their_echo = echo
-        tag, delay = divmod(echo, WRAP)
+        tag, delay = divmod(echo, TIMESTAMP_MODULUS)
         if (at := self._tags.find(tag)) < 0:
             return None
         sent_at, sent_cells = _MARK.unpack_from(self._marks, at * _MARK.size)
@@ -145,7 +148,7 @@ class DelayMeter:
         return sent_at, sent_cells, self._outward.queued_s(delay, now)
 
     def _clock(self, now: float) -> int:
-        return (int(now * TICKS_PER_S) + self._zero) % WRAP
+        return (int(now * TICKS_PER_S) + self._zero) % TIMESTAMP_MODULUS
 
 
 class LossMeter:
@@ -171,7 +174,7 @@ class LossMeter:
         Cell numbers restart when the link's keys change, and the measurement then restarts too.
         """
         sent = number - self._number
-        if sent >= LOSS_CELLS:
+        if sent >= LOSS_WINDOW_CELLS:
             self.inward = min(LOSS_MASK, max(0, int(2 * math.log2(sent / (heard - self._heard)))))
-        if not 0 <= sent < LOSS_CELLS:
+        if not 0 <= sent < LOSS_WINDOW_CELLS:
             self._number, self._heard = number, heard

@@ -15,7 +15,7 @@ from lanternfish.link.link import Link
 from lanternfish.link.meters import DelayMeter
 from lanternfish.link.sealed import LinkTable, SealedLink
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import FlowQueue, Held
+from lanternfish.link.uplink import FlowQueue, HeldCell
 from lanternfish.wire import Address, Malformed
 
 # The retransmission schedule for a handshake: the number of HELLO copies in each round, and the seconds to
@@ -99,7 +99,7 @@ class OutgoingLink(SealedLink):
         self._initiator: Initiator | None = None
         # `_index` is the local index of the session that the handshake in progress will create.
         self._index = self._token = self._cookie = b""
-        self._held: list[tuple[FlowQueue, Held | None]] = []
+        self._held: list[tuple[FlowQueue, HeldCell | None]] = []
         self._unanswered_creates: set[int] = set()
         self._creating_since = now
         self._low_retry = low_retry
@@ -137,7 +137,7 @@ class OutgoingLink(SealedLink):
             self._report_handshake(self._first_answer_after, now)
             self._opened(now)
 
-    def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
+    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
         if self.closed or (cell is None and (flow_queue, None) in self._held):
             return
         if len(self._held) >= MAX_HELD_CELLS_PER_LINK or self._outgoing_table.held >= MAX_HELD_CELLS:
@@ -286,7 +286,7 @@ class OutgoingLink(SealedLink):
         if self.is_open and now > self._sent_at + CALIBRATION_PING_DELAYS_S[0] / 2:
             self.ping(now)
 
-    def _release(self) -> list[tuple[FlowQueue, Held | None]]:
+    def _release(self) -> list[tuple[FlowQueue, HeldCell | None]]:
         held, self._held = self._held, []
         self._outgoing_table.held -= len(held)
         return held

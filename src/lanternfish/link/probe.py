@@ -21,12 +21,12 @@ PROBE_INTERVAL_S = 0.25
 ANSWERS_TO_PROVE_SMALL_MTU = 8
 
 
-def question(responder: bytes, nonce: bytes) -> bytes:
+def encode_probe(responder: bytes, nonce: bytes) -> bytes:
     return nonce + handshake.mac(responder, b"probe", nonce)
 
 
-def answer(responder: bytes, datagram: bytes) -> bytes | None:
-    return datagram[:NONCE_SIZE] if datagram == question(responder, datagram[:NONCE_SIZE]) else None
+def probe_answer(responder: bytes, datagram: bytes) -> bytes | None:
+    return datagram[:NONCE_SIZE] if datagram == encode_probe(responder, datagram[:NONCE_SIZE]) else None
 
 
 class PathProbe:
@@ -60,5 +60,5 @@ class PathProbe:
             return
         for address, key in self._responders:
             self._host.outbox.append((handshake.pad(self._index, self._host.random), address))
-            self._host.outbox.append((question(key, self._nonce), address))
+            self._host.outbox.append((encode_probe(key, self._nonce), address))
         self._timer.set(now + PROBE_INTERVAL_S)

@@ -23,10 +23,10 @@ from lanternfish.link.cell import (
     Kind,
 )
 from lanternfish.link.link import Link, LinkDispatcher
-from lanternfish.link.meters import LAGS_IN_A_DELAY, DelayMeter, LossMeter
+from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR, DelayMeter, LossMeter
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import CREDIT, Uplink
-from lanternfish.link.uplink_estimator import DEEP_QUEUE, HEAVY_LOSS, DelaySample
+from lanternfish.link.uplink import MAX_CREDIT_CELLS, Uplink
+from lanternfish.link.uplink_estimator import DEEP_QUEUE_DELAY_S, HEAVY_LOSS, DelaySample
 from lanternfish.wire import Address
 from lanternfish.wire.sizes import BODY
 
@@ -125,7 +125,7 @@ class SealedLink(Link):
         self._sessions: list[Session] = []
         self._control = self.flow_queue(0)
         self._control.weight = CONTROL_QUEUE_WEIGHT
-        self._control.head_start = CREDIT
+        self._control.head_start = MAX_CREDIT_CELLS
         self._pongs = TokenBucket(sum(PING_ROUNDS))
         self.meter = DelayMeter(self._host.random)
         self._their_report = 0
@@ -255,10 +255,10 @@ class SealedLink(Link):
             # the round-trip time.
             self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH_FACTOR + RTT_GROWTH_S)
             if queued_s is not None:
-                queued_s = max(0.0, queued_s - LAGS_IN_A_DELAY * self._host.lag)
+                queued_s = max(0.0, queued_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag)
                 sample = DelaySample(sent_at, sent_cells, queued_s, self.netblock, self._losses.arriving)
                 self._uplink.estimator.observe(sample, now)
-                if queued_s < DEEP_QUEUE and sample.arriving > HEAVY_LOSS:
+                if queued_s < DEEP_QUEUE_DELAY_S and sample.arriving > HEAVY_LOSS:
                     self.healthy_at = now
 
     def _check_liveness(self, now: float) -> None:

@@ -20,40 +20,40 @@ from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
 # A flow queue's credit is the number of cells that it may send ahead of bulk traffic after being idle. The
-# credit falls from CREDIT to MIN_CREDIT as the flow queue's average rate approaches the fair rate. If all had
-# equal credit, bulk flows just below the fair rate would get the same priority as sparse flows, and would
-# delay them.
-MIN_CREDIT, CREDIT = 8, 16
+# credit falls from MAX_CREDIT_CELLS to MIN_CREDIT_CELLS as the flow queue's average rate approaches the fair
+# rate. If all had equal credit, bulk flows just below the fair rate would get the same priority as sparse
+# flows, and would delay them.
+MIN_CREDIT_CELLS, MAX_CREDIT_CELLS = 8, 16
 # A flow queue that rejoins with more credit than this is served without waiting for the next batch.
-QUIET_CREDIT = 10
+SPARSE_FLOW_CREDIT_CELLS = 10
 # A flow queue's average rate is smoothed over about this many updates of the rate statistics.
 AVERAGE_RATE_UPDATES = 4
 
 # A flow queue drops cells that have waited this many seconds, because the endpoints will already have
-# retransmitted them. The newest SPARED_CELLS cells are always kept, because with thousands of flow queues one
-# round of service takes longer than that timeout.
-STALE_AFTER = 1.5
-SPARED_CELLS = 8
+# retransmitted them. The newest NEWEST_CELLS_NEVER_DROPPED cells are always kept, because with thousands of
+# flow queues one round of service takes longer than that timeout.
+MAX_QUEUE_DELAY_S = 1.5
+NEWEST_CELLS_NEVER_DROPPED = 8
 
 # When more cells than this are queued in total, the longest flow queues drop up to half of their cells.
 MAX_QUEUED_CELLS = budget.QUEUED_CELLS.entries
 MAX_QUEUED_HANDSHAKES = 256  # When this many handshake datagrams are queued, new ones are dropped.
 
 # A backlog is sent in batches at least this many seconds apart, to reduce timer wake-ups.
-WAKE_INTERVAL = 0.002
+WAKE_INTERVAL_S = 0.002
 
 # After the event loop runs late, the shaper catches up with a burst, which then waits in the modem. The
 # modem's queue drains only by the shaper's 2% margin, so one burst delays sparse circuits for a hundred
 # iterations of the loop. A relay therefore catches up by only one iteration plus this many seconds, and gives
 # up the remaining bandwidth. journal/pauses.md measures the benefit and the cost.
-RELAY_CATCH_UP = 0.002
+RELAY_CATCH_UP_S = 0.002
 
 # After sending this many cells, the uplink yields so that the event loop can read its socket.
 CELLS_PER_TURN = 192
 
-STATS_INTERVAL = 1.0  # The seconds between updates of the flow queues' rate statistics.
+STATS_INTERVAL_S = 1.0  # The seconds between updates of the flow queues' rate statistics.
 # A flow queue stops counting as active when its decaying count of sent cells falls to this value.
-MIN_ACTIVE = 0.2
+MIN_ACTIVE_FLOW_CELLS = 0.2
 # The rate that a backlogged flow queue gets is measured over this many updates of the rate statistics.
 FAIR_RATE_UPDATES = 8
 # The uplink counts as crowded when a new circuit's fair rate would be below 10 kbit/s.
@@ -67,7 +67,7 @@ SAVE_CHANGE_FACTOR = 1.25
 _DATA = Kind.DATA << KIND_SHIFT
 
 # A cell that waits for its link to open: the kind, body and circuit ID that were passed to `FlowQueue.push`.
-Held = tuple[Kind, bytes, int]
+HeldCell = tuple[Kind, bytes, int]
 
 
 class Transmitter(Protocol):
@@ -78,7 +78,7 @@ class Transmitter(Protocol):
 
     def transmit(self, head: int, body: bytes, now: float) -> None: ...
 
-    def hold(self, flow_queue: "FlowQueue", cell: Held | None) -> None: ...
+    def hold(self, flow_queue: "FlowQueue", cell: HeldCell | None) -> None: ...
 
 
 class _ClosedLink:
@@ -89,7 +89,7 @@ class _ClosedLink:
     def transmit(self, head: int, body: bytes, now: float) -> None:
         """Does nothing. The uplink never transmits on a link that is not open."""
 
-    def hold(self, flow_queue: "FlowQueue", cell: Held | None) -> None:
+    def hold(self, flow_queue: "FlowQueue", cell: HeldCell | None) -> None:
         """Drops the cell."""
 
 
@@ -132,7 +132,7 @@ class FlowQueue:
         # A decaying count of the cells sent, which is halved at each update of the rate statistics.
         self._recent = 0.0
         self._average_rate = 0.0  # The smoothed sending rate, in cells per second.
-        self._credit: float = CREDIT
+        self._credit: float = MAX_CREDIT_CELLS
 
     def push(self, kind: Kind, body: bytes, now: float, circuit_id: int = 0) -> None:
         """Sends or queues a cell.
@@ -254,7 +254,7 @@ class Uplink:
 
     def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         cells = flow_queue._cells
-        while len(cells) > SPARED_CELLS and cells[0][0] < now - STALE_AFTER:
+        while len(cells) > NEWEST_CELLS_NEVER_DROPPED and cells[0][0] < now - MAX_QUEUE_DELAY_S:
             cells.pop(0)
             self.queued -= 1
             self._host.drops["stale in queue"] += 1
@@ -287,7 +287,7 @@ class Uplink:
         flow_queue._tag = max(flow_queue._tag, self._virtual - flow_queue._credit - flow_queue.head_start)
         heapq.heappush(self._heap, (flow_queue._tag, next(self._order), flow_queue))
         self._start(now)
-        if flow_queue._tag < self._virtual - QUIET_CREDIT:
+        if flow_queue._tag < self._virtual - SPARSE_FLOW_CREDIT_CELLS:
             self._timer.set_by(max(now, self._free_at))
 
     def _start(self, now: float) -> None:
@@ -301,14 +301,14 @@ class Uplink:
             if not heap and not self._handshakes:
                 self._idle = True
                 # Nothing is queued, so advance virtual time to give every flow queue its full credit again.
-                self._virtual += CREDIT + 1
+                self._virtual += MAX_CREDIT_CELLS + 1
                 return
             if self._free_at > now:
                 # When a relay's event loop runs at fixed intervals, each iteration should send one batch. A
                 # timer with about the same interval would miss every second iteration, which would double the
                 # size of the batches.
                 turn = self._host.turn if self._at_relay else 0
-                self._timer.set(max(self._free_at, now + (0 if turn else WAKE_INTERVAL)))
+                self._timer.set(max(self._free_at, now + (0 if turn else WAKE_INTERVAL_S)))
                 self.estimator.held_back(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
             if self._handshakes:
@@ -345,20 +345,20 @@ class Uplink:
     def _send(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         estimator = self.estimator
         host = self._host
-        catch_up = host.turn + RELAY_CATCH_UP if self._at_relay and host.turn else estimator.burst_s
+        catch_up = host.turn + RELAY_CATCH_UP_S if self._at_relay and host.turn else estimator.burst_s
         start = now - catch_up - host.lag
         self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
         if not flow_queue._recent:
             self._active.append(flow_queue)
-            self._stats_timer.set_by(now + STATS_INTERVAL)
+            self._stats_timer.set_by(now + STATS_INTERVAL_S)
         flow_queue._recent += 1
         flow_queue._link.transmit(head, body, now)
 
     def _update_stats(self, now: float) -> None:
         for flow_queue in self._active:
-            flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE else 0
+            flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
-        self._flow_queue_rates = sorted(flow_queue._recent / STATS_INTERVAL for flow_queue in self._active)
+        self._flow_queue_rates = sorted(flow_queue._recent / STATS_INTERVAL_S for flow_queue in self._active)
         self.utilisation = min(1.0, sum(self._flow_queue_rates) * self.estimator.spacing)
         marks = self._backlog_marks
         if self._idle:
@@ -366,18 +366,18 @@ class Uplink:
         marks.append(self._virtual)
         whole = len(marks) > FAIR_RATE_UPDATES
         self._backlog_pace = (
-            (marks[-1] - marks[0]) / (FAIR_RATE_UPDATES * STATS_INTERVAL) if whole else math.inf
+            (marks[-1] - marks[0]) / (FAIR_RATE_UPDATES * STATS_INTERVAL_S) if whole else math.inf
         )
         fair_rate = self.fair_rate(now) or CROWDED_FAIR_RATE
         for flow_queue in self._active:
             flow_queue._average_rate += (
-                flow_queue._recent / STATS_INTERVAL - flow_queue._average_rate
+                flow_queue._recent / STATS_INTERVAL_S - flow_queue._average_rate
             ) / AVERAGE_RATE_UPDATES
-            flow_queue._credit = CREDIT - (CREDIT - MIN_CREDIT) * min(
+            flow_queue._credit = MAX_CREDIT_CELLS - (MAX_CREDIT_CELLS - MIN_CREDIT_CELLS) * min(
                 1, flow_queue._average_rate / fair_rate / flow_queue.weight
             )
         if self._active:
-            self._stats_timer.set(now + STATS_INTERVAL)
+            self._stats_timer.set(now + STATS_INTERVAL_S)
         self._save_rate()
 
     def _save_rate(self) -> None:

@@ -22,8 +22,8 @@ from lanternfish.link.cell import WIRE_BYTES
 
 CEILING_FRACTION = 0.98  # The rate never exceeds this fraction of the configured bandwidth ceiling.
 # The initial rate when no ceiling is configured and no rate was saved by an earlier run.
-FIRST_RATE = 500_000.0
-MIN_RATE = 32_000.0
+INITIAL_BYTES_PER_S = 500_000.0
+MIN_BYTES_PER_S = 32_000.0
 
 # Delay on every link can also be caused by a route change or an overloaded processor. The capacity estimate
 # is therefore never lower than the best known rate divided by MAX_REDUCTION. The stricter
@@ -33,57 +33,59 @@ MAX_REDUCTION = 32
 APP_LIMITED_REDUCTION = 4
 
 # When the event loop runs late, the shaper may catch up with a burst of BURST_CELLS cells, clamped to between
-# MIN_BURST and MAX_BURST seconds of traffic. Such a burst may queue in the modem at every hop of a circuit.
+# MIN_BURST_S and MAX_BURST_S seconds of traffic. Such a burst may queue in the modem at every hop of a
+# circuit.
 BURST_CELLS = 20
-MIN_BURST, MAX_BURST = 0.005, 0.012
+MIN_BURST_S, MAX_BURST_S = 0.005, 0.012
 
-MIN_QUEUE = 0.035  # A queueing delay below this many seconds may be only jitter.
+MIN_QUEUE_DELAY_S = 0.035  # A queueing delay below this many seconds may be only jitter.
 # A queueing delay of this many seconds stops the rate from doubling during the search for the capacity.
-DEEP_QUEUE = 0.08
+DEEP_QUEUE_DELAY_S = 0.08
 HEAVY_LOSS = 0.5  # Loss counts as heavy if at most this fraction of the cells arrives.
 # A queue must last this many seconds before the rate is cut, because a shorter delay may come from a stalled
 # process.
-CONFIRM_AFTER = 0.1
+CONFIRM_QUEUE_AFTER_S = 0.1
 # If no more than this many neighbours report a queue, the queue may be on their own access links.
 FEW_NEIGHBOURS = 2
 # When only a few neighbours report a queue, the other neighbours get this many seconds to contradict them.
-FEW_CONFIRM_AFTER = 1.0
+FEW_NEIGHBOURS_CONFIRM_AFTER_S = 1.0
 # Only delay samples from the last this many seconds of sending count as evidence of a queue.
-EVIDENCE_SPAN = 0.8
+DELAY_SAMPLE_WINDOW_S = 0.8
 
 # The node requests at most this many delay samples per second, and accepts twice as many.
 SAMPLES_PER_S = 200
 SAMPLE_BURST = 32
 MAX_SAMPLES = 512  # When more delay samples than this are stored, the oldest is discarded.
-STEP_TIME = 0.05  # The rate is updated at most once in this many seconds.
+RATE_UPDATE_INTERVAL_S = 0.05  # The rate is updated at most once in this many seconds.
 # The fraction of time in which cells wait for the shaper is averaged over about this many seconds.
-PRESSURE_SPAN = 0.3
+BACKLOG_AVERAGING_WINDOW_S = 0.3
 # The initial estimate of the seconds between sending a cell and receiving its delay report.
-INITIAL_REPORT_DELAY = 0.25
+INITIAL_REPORT_DELAY_S = 0.25
 # During the search for the capacity, the rate takes at least this many seconds to double.
-MIN_DOUBLING = 0.15
+MIN_DOUBLING_TIME_S = 0.15
 # Without a ceiling, each cut multiplies the best known rate by this factor, but not below the new capacity
 # estimate.
 BEST_RATE_DECAY = 0.95
 
 # After a cut and its drain, sending resumes at this fraction of the estimated capacity.
-SETTLE_FRACTION = 0.975
+RATE_FRACTION_AFTER_CUT = 0.975
 # After t seconds of growth, the rate has risen by LINEAR_GROWTH * t + QUARTIC_GROWTH * t**4 times the
 # estimated capacity.
 LINEAR_GROWTH, QUARTIC_GROWTH = 0.005, 0.0003
 # The rate stops growing after this many seconds without a delay report, because the uplink may be down.
-REPORT_TIMEOUT = 1.5
+REPORT_TIMEOUT_S = 1.5
 # If the rate reaches this multiple of the estimated capacity without causing a queue, the estimate is
 # discarded and the search starts again.
-SEARCH_ABOVE = 3
-# After PLATEAU_AT seconds of growth, the rate is 4% above the estimated capacity. The rate is held there for
-# PLATEAU_LENGTH seconds, because a queue takes most of a second to be reported and confirmed.
-PLATEAU_AT, PLATEAU_LENGTH = 3.6, 1.6
+RESTART_SEARCH_CAPACITY_FACTOR = 3
+# After GROWTH_PLATEAU_START_S seconds of growth, the rate is 4% above the estimated capacity. The rate is
+# held there for GROWTH_PLATEAU_LENGTH_S seconds, because a queue takes most of a second to be reported and
+# confirmed.
+GROWTH_PLATEAU_START_S, GROWTH_PLATEAU_LENGTH_S = 3.6, 1.6
 # Growth runs twice as fast after this many seconds without a cut. A normal cycle is shorter, so the uplink
 # has probably become faster.
-FAST_GROWTH_AFTER = 5.5
-MAX_DRAIN = 1.0  # The longest time, in seconds, for which the rate is halved to drain the modem's queue.
-MEASURABLE_DRAIN = 0.3  # A drain of this many seconds is long enough to measure the modem's capacity.
+FAST_GROWTH_AFTER_S = 5.5
+MAX_DRAIN_S = 1.0  # The longest time, in seconds, for which the rate is halved to drain the modem's queue.
+MIN_MEASURABLE_DRAIN_S = 0.3  # A drain of this many seconds is long enough to measure the modem's capacity.
 
 
 class DelaySample(NamedTuple):
@@ -121,10 +123,10 @@ class UplinkEstimator:
         self._held_back_s = 0.0
         self._pressure = 0.0  # The fraction of recent time in which cells waited for the shaper.
         # The smoothed time from sending a cell to receiving its delay report.
-        self._report_delay = INITIAL_REPORT_DELAY
+        self._report_delay = INITIAL_REPORT_DELAY_S
         self._capacity: float | None = None  # The estimated capacity, or None during the search for it.
         # The best known rate. The rate may grow back to this value even while the node sends little.
-        self._best = ceiling or FIRST_RATE
+        self._best = ceiling or INITIAL_BYTES_PER_S
         self._growth_s = 0.0  # The seconds of growth since the last cut.
         self._first_rate = self._best
         self._set(self._best)
@@ -169,55 +171,62 @@ class UplinkEstimator:
         self._report_delay += (min(now - sample.sent_at, 1.0) - self._report_delay) / 16
         if sample.sent_at >= self._drained_at:
             self._samples.append(sample)
-            if sample.queued_s > MIN_QUEUE:
+            if sample.queued_s > MIN_QUEUE_DELAY_S:
                 self._queue_seen_at = now
         elif sample.sent_at >= self._cut_at:
             self._drain_samples.append(sample)
         self._step(now)
 
     def _set(self, rate: float) -> None:
-        self.rate = min(max(rate, MIN_RATE / 2), CEILING_FRACTION * (self.ceiling or math.inf))
+        self.rate = min(max(rate, MIN_BYTES_PER_S / 2), CEILING_FRACTION * (self.ceiling or math.inf))
         self.spacing = WIRE_BYTES / self.rate  # The interval between cells, in seconds.
-        self.burst_s = min(max(BURST_CELLS * self.spacing, MIN_BURST), MAX_BURST)
+        self.burst_s = min(max(BURST_CELLS * self.spacing, MIN_BURST_S), MAX_BURST_S)
 
     def _step(self, now: float) -> None:
         elapsed = now - self._step_at
-        if elapsed < STEP_TIME or now < self._drained_at:
+        if elapsed < RATE_UPDATE_INTERVAL_S or now < self._drained_at:
             return
         suspect = self._queue_seen_at > self._step_at
         self._step_at = now
         needed_s, self._held_back_s = self._held_back_s, 0.0
-        self._pressure += (min(1, needed_s / elapsed) - self._pressure) * min(1, elapsed / PRESSURE_SPAN)
+        self._pressure += (min(1, needed_s / elapsed) - self._pressure) * min(
+            1, elapsed / BACKLOG_AVERAGING_WINDOW_S
+        )
         if suspect and (evidence := self._own_queue(now)):
             self._cut(evidence, now)
         else:
-            self._climb(min(elapsed if self.rate < self._best else needed_s, elapsed, 4 * STEP_TIME), now)
+            self._climb(
+                min(elapsed if self.rate < self._best else needed_s, elapsed, 4 * RATE_UPDATE_INTERVAL_S), now
+            )
 
     def _climb(self, seconds: float, now: float) -> None:
         if self._capacity is None:
             # The rate doubles only while delay reports keep arriving and the latest report shows no deep
             # queue.
-            if now - self._reported_at < 2 * self._report_delay + STEP_TIME and self._queued_s < DEEP_QUEUE:
-                self._set(self.rate * 2 ** (seconds / max(MIN_DOUBLING, 2 * self._report_delay)))
+            if (
+                now - self._reported_at < 2 * self._report_delay + RATE_UPDATE_INTERVAL_S
+                and self._queued_s < DEEP_QUEUE_DELAY_S
+            ):
+                self._set(self.rate * 2 ** (seconds / max(MIN_DOUBLING_TIME_S, 2 * self._report_delay)))
             return
-        if now - self._reported_at > REPORT_TIMEOUT:
+        if now - self._reported_at > REPORT_TIMEOUT_S:
             return
-        self._growth_s += seconds * (2 if self._growth_s > FAST_GROWTH_AFTER else 1)
-        climbed_s = min(self._growth_s, max(PLATEAU_AT, self._growth_s - PLATEAU_LENGTH))
-        fraction = SETTLE_FRACTION + LINEAR_GROWTH * climbed_s + QUARTIC_GROWTH * climbed_s**4
+        self._growth_s += seconds * (2 if self._growth_s > FAST_GROWTH_AFTER_S else 1)
+        climbed_s = min(self._growth_s, max(GROWTH_PLATEAU_START_S, self._growth_s - GROWTH_PLATEAU_LENGTH_S))
+        fraction = RATE_FRACTION_AFTER_CUT + LINEAR_GROWTH * climbed_s + QUARTIC_GROWTH * climbed_s**4
         self._set(self._capacity * fraction)
-        if fraction > SEARCH_ABOVE:
+        if fraction > RESTART_SEARCH_CAPACITY_FACTOR:
             self._capacity = None
 
     def _own_queue(self, now: float) -> list[DelaySample]:
         """Returns the samples that show a queue in this node's modem, oldest first, or an empty list."""
-        since = max(sample.sent_at for sample in self._samples) - EVIDENCE_SPAN
+        since = max(sample.sent_at for sample in self._samples) - DELAY_SAMPLE_WINDOW_S
         recent = sorted(sample for sample in self._samples if sample.sent_at > since)
         # For each neighbour that reports a queue, the time at which that queue began.
         onsets: dict[str, float] = {}
         calm: dict[str, float] = {}  # For each other neighbour, the latest time at which it saw no queue.
         for sent_at, _, queued_s, neighbour, arriving in recent:
-            if queued_s > MIN_QUEUE:
+            if queued_s > MIN_QUEUE_DELAY_S:
                 onsets.setdefault(neighbour, sent_at)
                 calm.pop(neighbour, None)
             # A low delay proves nothing under heavy loss, because the base delay may have been measured with
@@ -232,15 +241,17 @@ class UplinkEstimator:
         if len(onsets) <= 3 * sum(at >= onset for at in calm.values()):
             return []
         if len(onsets) <= FEW_NEIGHBOURS and self._ask_others(onsets, now):
-            self._asking_since = asking_since if now - asking_since < 2 * FEW_CONFIRM_AFTER else now
-            if now - self._asking_since < FEW_CONFIRM_AFTER:
+            self._asking_since = (
+                asking_since if now - asking_since < 2 * FEW_NEIGHBOURS_CONFIRM_AFTER_S else now
+            )
+            if now - self._asking_since < FEW_NEIGHBOURS_CONFIRM_AFTER_S:
                 return []
         # The rate is cut only for a queue that persists, unless loss is heavy. An overflowing modem drops so
         # many timestamped cells that the reports could not show persistence.
-        if recent[-1].sent_at - onset < CONFIRM_AFTER and _arriving(recent) > HEAVY_LOSS:
+        if recent[-1].sent_at - onset < CONFIRM_QUEUE_AFTER_S and _arriving(recent) > HEAVY_LOSS:
             return []
         return _credible(
-            [each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE / 2]
+            [each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE_DELAY_S / 2]
         )
 
     def _cut(self, evidence: list[DelaySample], now: float) -> None:
@@ -250,11 +261,11 @@ class UplinkEstimator:
         queued_s = median(sample.queued_s for sample in evidence[-3:])
         # If the queue survived the previous drain, the rate at which cells left the modem during that drain
         # is a better estimate of the capacity.
-        outlived = self._capacity and evidence[0].sent_at < self._drained_at + EVIDENCE_SPAN / 2
+        outlived = self._capacity and evidence[0].sent_at < self._drained_at + DELAY_SAMPLE_WINDOW_S / 2
         neighbours = {sample.neighbour for sample in evidence}
         draining = sorted(sample for sample in self._drain_samples if sample.neighbour in neighbours)
-        queued = [sample for sample in draining if sample.queued_s > MIN_QUEUE]
-        if outlived and queued and queued[-1].sent_at - queued[0].sent_at > MEASURABLE_DRAIN / 2:
+        queued = [sample for sample in draining if sample.queued_s > MIN_QUEUE_DELAY_S]
+        if outlived and queued and queued[-1].sent_at - queued[0].sent_at > MIN_MEASURABLE_DRAIN_S / 2:
             capacity = min(capacity, _delivery_rate(queued))
         if self._pressure < 0.5:
             # A saved rate may have been measured on a different uplink, so it does not limit the depth of the
@@ -263,14 +274,16 @@ class UplinkEstimator:
             capacity = max(
                 capacity, trusted / 2, min(self._capacity or math.inf, self._best / APP_LIMITED_REDUCTION)
             )
-        capacity = max(capacity, self._best / MAX_REDUCTION, MIN_RATE)
+        capacity = max(capacity, self._best / MAX_REDUCTION, MIN_BYTES_PER_S)
 
         # The queue has kept growing since the sampled cells were sent. When the node sends at half the
         # capacity, a queue drains in twice its queueing delay.
         growth = min(2 * queued_s, (now - evidence[-1].sent_at) * (self.rate / capacity - 1))
-        drain_s = max(2 * (queued_s + growth - MIN_QUEUE / 2), MEASURABLE_DRAIN if outlived else 0)
-        self._cut_at, self._drained_at = now, now + min(drain_s, MAX_DRAIN)
-        self._step_at = self._queue_seen_at = self._drained_at - STEP_TIME
+        drain_s = max(
+            2 * (queued_s + growth - MIN_QUEUE_DELAY_S / 2), MIN_MEASURABLE_DRAIN_S if outlived else 0
+        )
+        self._cut_at, self._drained_at = now, now + min(drain_s, MAX_DRAIN_S)
+        self._step_at = self._queue_seen_at = self._drained_at - RATE_UPDATE_INTERVAL_S
         self._capacity = capacity
         self._best = self.ceiling or max(BEST_RATE_DECAY * self._best, capacity)
         self._growth_s = 0.0
@@ -286,7 +299,7 @@ def _credible(samples: list[DelaySample]) -> list[DelaySample]:
     Such a neighbour either has a queue on its own access link or is lying.
     """
     deepest = {each.neighbour: each.queued_s for each in sorted(samples, key=lambda each: each.queued_s)}
-    limit = 2 * median_high(deepest.values()) + DEEP_QUEUE
+    limit = 2 * median_high(deepest.values()) + DEEP_QUEUE_DELAY_S
     return [each for each in samples if deepest[each.neighbour] <= limit]
 
 

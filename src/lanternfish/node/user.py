@@ -19,11 +19,11 @@ from lanternfish.swarm.download import (
     AvailabilityCheck,
     ConnectionPool,
     Download,
+    DownloadRateLimiter,
     IdlePools,
     OnDemandFetcher,
     Pinger,
     PoolOwner,
-    Throttle,
 )
 from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
 from lanternfish.swarm.upload import Seeder, Seeding
@@ -47,7 +47,7 @@ class UserNode:
         self._sides: list[Side] | None = None
         self._seeder = Seeder(host, self.links.uplink)
         self._downlink = Downlink(host, self.links.downlink_delay)
-        self._throttle = Throttle()
+        self._throttle = DownloadRateLimiter()
         self._preemptive_circuits: PreemptiveCircuits | None = None
         self._idle_pools = IdlePools(host)
         self._downloads: list[Download] = []

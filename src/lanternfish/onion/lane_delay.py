@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 
 from lanternfish.host import Host
 from lanternfish.link import FlowQueue, Kind, Link
-from lanternfish.link.uplink import Held
+from lanternfish.link.uplink import HeldCell
 
 # In each direction of a lane, which allows 700 Mbit/s at the longest delay. Further cells are dropped:
 # letting them go early would let a flood switch the delay off.
@@ -61,7 +61,7 @@ class DelayedLink:
     def transmit(self, head: int, body: bytes, now: float) -> None:
         self._outward.hold(self._transmit_now, head, body, now)
 
-    def hold(self, flow_queue: FlowQueue, cell: Held | None) -> None:
+    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
         self.link.hold(flow_queue, cell)
 
     def receive(

@@ -7,7 +7,7 @@ from typing import Any
 from lanternfish.runtime.errors import Refused
 from lanternfish.wire import Address
 
-DISCOVERY_MS = 2000
+DISCOVERY_TIMEOUT_MS = 2000
 # The port mapping expires after this long, so that a killed relay's port does not stay open.
 LEASE_TIME_S = 3600
 # The port mapping is renewed this often, which also restores it after the router restarts.
@@ -30,7 +30,7 @@ class PortMapping:
         self._port = listen[1]
         self._inside = None if ipaddress.ip_address(listen[0]).is_unspecified else listen[0]
         self._upnp: Any = miniupnpc.UPnP()
-        self._upnp.discoverdelay = DISCOVERY_MS
+        self._upnp.discoverdelay = DISCOVERY_TIMEOUT_MS
         try:
             if router:
                 self._upnp.selectigd(router)

@@ -86,7 +86,7 @@ CREATE_REPEATS_PER_CELL = 0.12
 CREATE_REPEAT_BURST_S = 2.0
 
 
-class Refusal(Enum):
+class CircuitRefusal(Enum):
     """The reason why a relay refused a new circuit. The values appear in the relay's status and metrics."""
 
     LEAVING = "leaving"
@@ -110,7 +110,7 @@ class CircuitSource:
     hops: Hops = field(default_factory=dict)
 
 
-class Admission:
+class AdmissionControl:
     """Decides whether a relay accepts each new circuit, and which circuit to evict when the table is full."""
 
     def __init__(self, host: Host, links: Links) -> None:
@@ -137,26 +137,26 @@ class Admission:
     def _is_full(self) -> bool:
         return len(self.hops) >= MAX_HOPS * self._host.room
 
-    def consider(self, link: Link, now: float) -> CircuitSource | Refusal:
+    def consider(self, link: Link, now: float) -> CircuitSource | CircuitRefusal:
         """Admits or refuses a CREATE before any cryptography, and charges its source for the handshake."""
         if self.leaving:
-            return Refusal.LEAVING
+            return CircuitRefusal.LEAVING
         if self._host.load > MAX_CPU_LOAD:
-            return Refusal.PROCESSOR
+            return CircuitRefusal.PROCESSOR
         source = self._source_of(link, now)
         if source is None or (self._is_full and self._eviction_candidates(source) is None):
-            return Refusal.MEMORY
+            return CircuitRefusal.MEMORY
         limits, active = source.limits, self._active_sources[source.limits]
         if self._links.uplink.fair_rate(now) < limits.min_fair_rate:
-            return Refusal.UPLINK
+            return CircuitRefusal.UPLINK
         if len(source.hops) >= limits.hops:
-            return Refusal.SOURCE_HOPS
+            return CircuitRefusal.SOURCE_HOPS
         if (source.refilled_at - now) * limits.handshakes_per_second >= limits.handshake_burst:
-            return Refusal.SOURCE_RATE
+            return CircuitRefusal.SOURCE_RATE
         if limits is RELAY_LIMITS and not self._from_relays.take(
             ALL_RELAYS_HANDSHAKES_PER_CELL * self._uplink_cells_per_s, now
         ):
-            return Refusal.RELAYS_RATE
+            return CircuitRefusal.RELAYS_RATE
         parts = min(max(1, len(active)), limits.max_sharing_sources)
         rate = min(
             limits.handshakes_per_second, limits.handshakes_per_cell * self._uplink_cells_per_s / parts

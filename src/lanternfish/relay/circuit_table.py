@@ -14,12 +14,12 @@ from lanternfish.onion import Service
 from lanternfish.onion.handshake import GUARD_DEPTH, CreatedStatus, HopHandshake, HopVerdict
 from lanternfish.onion.outbound import SILENT_CIRCUIT_ID_FLAG
 from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
-from lanternfish.relay.admission import Admission, Refusal
+from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
 from lanternfish.relay.closed_hops import ClosedHops
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
-from lanternfish.relay.next_hops import Handshake, NextHops
+from lanternfish.relay.next_hops import NextHopHandshake, NextHops
 from lanternfish.relay.padding import DelayLine, PaddedForwardingHop
 from lanternfish.relay.replays import ReplayCache
 from lanternfish.wire import Address, Malformed
@@ -49,7 +49,7 @@ class CircuitTable:
         self._onion_keys = onion_keys
         self._directory_client = directory_client
         self._services = services
-        self._admission = Admission(host, links)
+        self._admission = AdmissionControl(host, links)
         self._replays = ReplayCache()
         self._next_hops = NextHops(links)
         self._delay_line = DelayLine(host)
@@ -120,7 +120,7 @@ class CircuitTable:
     def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
         self._sweeper.set_by(now + SWEEP_INTERVAL_S)
         source = self._admission.consider(link, now)
-        if isinstance(source, Refusal):
+        if isinstance(source, CircuitRefusal):
             self._refused[source.value] += 1
             self._refusals.answer(link, circuit_id, Kind.CREATED, CreatedStatus.BUSY.to_bytes(), now)
             return
@@ -173,7 +173,7 @@ class CircuitTable:
         elif user and (link := self.links.standing.get(relay.key)):
             # No dummy handshake is needed, because a standing link is always open and so reveals nothing
             # about other users.
-            transit.extend(link, Handshake(now, link.rtt), now)
+            transit.extend(link, NextHopHandshake(now, link.rtt), now)
         else:
             transit.give_up(HopVerdict.NEXT_UNREACHABLE, now)
 

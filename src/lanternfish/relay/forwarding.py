@@ -4,7 +4,7 @@ from lanternfish.link import DATA, FlowQueue, Kind, Link
 from lanternfish.onion.handshake import GUARD_DEPTH, CreatedStatus, HopHandshake, HopVerdict
 from lanternfish.onion.outbound import OutboundCircuit, destroy_copies
 from lanternfish.relay.hop import Hop, HopTable
-from lanternfish.relay.next_hops import Handshake
+from lanternfish.relay.next_hops import NextHopHandshake
 from lanternfish.wire import sizes
 
 # The next relay is reported unreachable once it has ignored this many CREATE cells for this long. That allows
@@ -25,7 +25,7 @@ class ForwardingHop(Hop):
 
     __slots__ = ("_copies", "_extending", "_handshake", "_next_flow_queue", "_next_id", "_next_link")
 
-    _handshake: Handshake
+    _handshake: NextHopHandshake
     _next_id: int
     _next_link: Link
 
@@ -39,7 +39,7 @@ class ForwardingHop(Hop):
         # forwarded.
         self._extending = False
 
-    def extend(self, next_link: Link, handshake: Handshake, now: float) -> None:
+    def extend(self, next_link: Link, handshake: NextHopHandshake, now: float) -> None:
         self._next_link, self._handshake = next_link, handshake
         is_guard = self._proposed is not None and self._proposed.depth == GUARD_DEPTH
         outbound = OutboundCircuit(self._backward, self._lose_next)

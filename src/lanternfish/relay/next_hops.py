@@ -22,7 +22,7 @@ HANDSHAKE_LIFETIME_S = 240.0
 MAX_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.entries
 
 
-class Handshake:
+class NextHopHandshake:
     """A link handshake with the next relay, made for one user at a guard, or for all users at a middle."""
 
     __slots__ = ("began_at", "expires_at", "rtt", "waiting")
@@ -42,15 +42,15 @@ class NextHops:
         self._links = links
         # Keyed by a hash of the next relay's id and the user's address, which takes less memory than the pair
         # itself.
-        self._handshakes: dict[int, Handshake] = {}
+        self._handshakes: dict[int, NextHopHandshake] = {}
 
-    def reach(self, relay: Relay, user: Address | None, now: float) -> tuple[Link, Handshake]:
+    def reach(self, relay: Relay, user: Address | None, now: float) -> tuple[Link, NextHopHandshake]:
         """Returns the link to `relay`, and the handshake that this user's circuit must wait for."""
         key = hash((relay.id, user))
         handshake = self._handshakes.get(key)
         if handshake is None or now > handshake.expires_at:
             self._handshakes.pop(key, None)
-            handshake = self._handshakes[key] = Handshake(now)
+            handshake = self._handshakes[key] = NextHopHandshake(now)
             trim(self._handshakes, MAX_HANDSHAKES)
             self._links.handshake(relay.address, relay.key, now, partial(self._ended, key, handshake))
         elif user is not None:
@@ -64,7 +64,7 @@ class NextHops:
         link.renew(now)
         return link, handshake
 
-    def _ended(self, key: int, handshake: Handshake, rtt: float | None, now: float) -> None:
+    def _ended(self, key: int, handshake: NextHopHandshake, rtt: float | None, now: float) -> None:
         waiting, handshake.waiting = handshake.waiting, ()
         if rtt is not None:
             handshake.rtt = rtt

@@ -4,7 +4,7 @@ The names exported here are all that a relay needs, and are cheap to import. Com
 from the individual modules.
 """
 
-from lanternfish.runtime.control_socket import ControlServer, ask, running_commands
+from lanternfish.runtime.control_socket import ControlServer, call_method, running_commands
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
@@ -18,7 +18,7 @@ __all__ = [
     "Refused",
     "SavedState",
     "Udp",
-    "ask",
+    "call_method",
     "describe_os_error",
     "running_commands",
 ]

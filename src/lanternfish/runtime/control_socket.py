@@ -123,7 +123,7 @@ def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause
             channel.send(_line(_refusal(error)))
 
 
-def listen(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[str, Any], None, None]:
+def stream_method(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[str, Any], None, None]:
     """Calls an API method that replies with a stream, and yields its events until the server closes it."""
     with contextlib.closing(connect(path, REQUEST_TIMEOUT_S)) as channel:
         channel.send(_line({"method": method, "params": params}))
@@ -134,7 +134,7 @@ def listen(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[st
                 yield item
 
 
-def ask(
+def call_method(
     path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = REQUEST_TIMEOUT_S
 ) -> Any:
     """Calls an API method.
@@ -157,7 +157,7 @@ def running_commands(home: Home) -> list[dict[str, Any]]:
     found = []
     for path in sorted((home.path / "run").glob("*.sock")):
         try:
-            found.append(ask(path, "status", timeout=STATUS_TIMEOUT_S))
+            found.append(call_method(path, "status", timeout=STATUS_TIMEOUT_S))
         except ConnectionRefusedError:
             path.unlink(missing_ok=True)  # The socket file was left behind by a process that was killed.
         except (TimeoutError, BlockingIOError):

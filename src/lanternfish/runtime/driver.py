@@ -21,7 +21,7 @@ from typing import TypeVar
 
 from lanternfish.host import Event, Host, Node, ignore
 from lanternfish.runtime.loop_pacer import LoopPacer
-from lanternfish.runtime.pauses import RECEIVING, REPORTING, SENDING, PauseLog
+from lanternfish.runtime.pauses import STEP_RECEIVING, STEP_REPORTING, STEP_SENDING, PauseLog
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import MAX_RECEIVE_BATCH, Udp
 from lanternfish.runtime.workers import Callback, Workers
@@ -165,7 +165,7 @@ class Driver:
                 now = monotonic()
                 for datagram, source in batch:
                     receive(datagram, source, now)
-                pauses.finished(RECEIVING)
+                pauses.finished(STEP_RECEIVING)
             for _ in range(len(posted)):
                 callback = posted.popleft()
                 callback(monotonic())
@@ -191,12 +191,12 @@ class Driver:
             for event in events:
                 for listener in self.listeners:
                     listener(event, now)
-            self.pauses.finished(REPORTING)
+            self.pauses.finished(STEP_REPORTING)
         if host.outbox:
             self.udp.may_segment = host.is_reachable
             self.udp.send(host.outbox, host.drops)
             host.outbox.clear()
-            self.pauses.finished(SENDING)
+            self.pauses.finished(STEP_SENDING)
         if host.fresh_port_outbox:
             self.udp.send_from_fresh_port(host.fresh_port_outbox, host.drops, now)
             host.fresh_port_outbox.clear()

@@ -25,10 +25,10 @@ MAX_PAUSES_KEPT = 10  # When more pauses than this are recorded, the shortest is
 PAUSE_RETENTION_S = 24 * 3600
 
 # The names of the steps in an event-loop iteration that are not callbacks.
-WAKING = "waking up"
-RECEIVING = "handling datagrams"
-REPORTING = "writing events"
-SENDING = "sending datagrams"
+STEP_WAKING = "waking up"
+STEP_RECEIVING = "handling datagrams"
+STEP_REPORTING = "writing events"
+STEP_SENDING = "sending datagrams"
 
 
 class PauseCause(Enum):
@@ -44,7 +44,7 @@ class PauseCause(Enum):
 
 
 @dataclass(frozen=True, slots=True)
-class Pause:
+class LoopPause:
     """One iteration of the event loop that started late or ran for too long."""
 
     ended_at: float
@@ -62,10 +62,10 @@ class PauseLog:
 
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._longest: list[Pause] = []
+        self._longest: list[LoopPause] = []
         self._counts: Counter[str] = Counter()  # The number of event-loop pauses so far, by cause.
         self._due_at = self._step_began = monotonic()
-        self._longest_step: object = WAKING
+        self._longest_step: object = STEP_WAKING
         self._longest_step_time = 0.0
         self._collection_began = 0.0
         # The seconds spent in the garbage collector during the current loop iteration.
@@ -86,7 +86,7 @@ class PauseLog:
         """Begins timing an iteration that started `late` seconds after the loop asked to be woken."""
         self._due_at = now - late
         self._step_began = now
-        self._longest_step = WAKING
+        self._longest_step = STEP_WAKING
         self._longest_step_time = late
 
     def finished(self, step: object) -> None:
@@ -103,7 +103,7 @@ class PauseLog:
     def end_turn(self, now: float) -> None:
         if now - self._due_at >= MIN_PAUSE_S:
             seconds = now - self._due_at
-            self._keep(Pause(now, seconds, self._cause_of(seconds), _name_of(self._longest_step)))
+            self._keep(LoopPause(now, seconds, self._cause_of(seconds), _name_of(self._longest_step)))
         self._read_clocks()
 
     def status(self, now: float) -> dict[str, Any]:
@@ -127,7 +127,9 @@ class PauseLog:
         threads_time = time.process_time() - self._process_cpu_time - loop_time
         waiting_time = max(0, seconds - loop_time)
         threads_time = min(threads_time, waiting_time)
-        waited_for_disk = self._longest_step == REPORTING or system.major_page_faults() > self._page_faults
+        waited_for_disk = (
+            self._longest_step == STEP_REPORTING or system.major_page_faults() > self._page_faults
+        )
         # The garbage collector may have run in any thread, so its time is subtracted to avoid counting it
         # twice.
         shares = {
@@ -138,12 +140,12 @@ class PauseLog:
         }
         return max(shares, key=shares.__getitem__)
 
-    def _keep(self, pause: Pause) -> None:
+    def _keep(self, pause: LoopPause) -> None:
         self._counts[pause.cause.value] += 1
         pauses = sorted([*self._recent(pause.ended_at), pause], key=lambda each: -each.seconds)
         self._longest = pauses[:MAX_PAUSES_KEPT]
 
-    def _recent(self, now: float) -> list[Pause]:
+    def _recent(self, now: float) -> list[LoopPause]:
         return [pause for pause in self._longest if now < pause.ended_at + PAUSE_RETENTION_S]
 
     def _read_clocks(self) -> None:

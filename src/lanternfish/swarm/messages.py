@@ -180,7 +180,7 @@ class Hello:
         return cls(token, fair_rate, tenths / 10, bool(flags & 1), bool(flags & 2), bool(flags & 4), share)
 
 
-EVERYTHING = -1  # The bitset that contains every number.
+FULL_BITSET = -1  # The bitset that contains every number.
 
 
 def write_greeting(held: int, manifest: bytes = b"") -> bytes:
@@ -190,11 +190,11 @@ def write_greeting(held: int, manifest: bytes = b"") -> bytes:
     is sent in place of the padding.
     """
     enclosure = manifest if len(manifest) < GREETING_SIZE else b""
-    greeting = b"\1" + enclosure if held == EVERYTHING else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
+    greeting = b"\1" + enclosure if held == FULL_BITSET else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
     return greeting.ljust(GREETING_SIZE, b"\0")
 
 
-def read_enclosure(greeting: bytes, uri: ShareUri) -> bytes:
+def read_enclosed_manifest(greeting: bytes, uri: ShareUri) -> bytes:
     """Returns the bytes of a greeting that may be the manifest.
 
     Only the info hash can confirm that they are.
@@ -204,4 +204,4 @@ def read_enclosure(greeting: bytes, uri: ShareUri) -> bytes:
 
 def read_greeting(greeting: bytes) -> int:
     reader = Reader(greeting)
-    return EVERYTHING if reader.uint(1) else read_set(reader)
+    return FULL_BITSET if reader.uint(1) else read_set(reader)

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True, slots=True)
-class Wait:
+class WaitReason:
     """The reason why a transfer is waiting.
 
     Instances with the same reason compare equal, so that each reason is reported only once.

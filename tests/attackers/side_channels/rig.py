@@ -22,7 +22,7 @@ from lab.world import SHARED, Original
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.client.weights import Weights
+from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.relay.standing_links import StandingLinks
 from lanternfish.host import ignore
 from lanternfish.link import Kind
@@ -111,7 +111,7 @@ class Net:
             StandingLinks(node.host, node.links, node.directory_client, key).start(self.sim.now)
 
     def candidates(self, side: Side) -> list[Relay]:
-        return list(Weights(self.listed).guards[side].relays)
+        return list(PathWeights(self.listed).guards[side].relays)
 
     def rank(self, victim: Actor, side: Side, score: Callable[[Relay], float]) -> Result:
         """The highest score comes first, and ties fall at random."""

@@ -18,7 +18,7 @@ from unittest.mock import patch
 from lab import MBIT
 from lab.rigs.rendezvous import URI, Downloader
 from lanternfish.directory import Relay, Side
-from lanternfish.directory.relays import ONION_KEY
+from lanternfish.directory.relays import ONION_KEY_EXTENSION
 from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.onion import unknown_circuits
@@ -121,7 +121,7 @@ class Gatekeeper:
 
 def probe(prober: Prober, guard: Relay, middle: Relay, times: dict[Relay, float], now: float) -> None:
     """Sends one CREATE that the middle cannot open, and notes how long the guard's verdict takes."""
-    wrong_key = replace(middle, extensions=middle.extensions | {ONION_KEY: guard.key})
+    wrong_key = replace(middle, extensions=middle.extensions | {ONION_KEY_EXTENSION: guard.key})
     link = prober.node.links.connect(guard.address, guard.key, now)
     answered = OutboundCircuit(lambda kind, body, then: times.setdefault(guard, then - now), ignore)
     circuit_id = answered.attach(link, prober.host.random)

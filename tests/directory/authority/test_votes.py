@@ -9,10 +9,16 @@ from hypothesis import strategies as st
 from lab.rigs.directory import consensus_of, made_up, network_of, records_of, secret
 from lanternfish.directory import Side
 from lanternfish.directory.authority.gossip import FRAGMENT_SIZE, MAX_FRAGMENTS
-from lanternfish.directory.authority.votes import MAX_CHANGES_PER_VOTE, Vote, commit, limit_changes, merge
+from lanternfish.directory.authority.votes import (
+    MAX_CHANGES_PER_VOTE,
+    Vote,
+    commitment_to,
+    limit_changes,
+    merge_votes,
+)
 from lanternfish.directory.consensus import SignedHeader
 from lanternfish.directory.records import MAX_EXTENSIONS_SIZE, decode_relay
-from lanternfish.directory.relays import ONION_KEY
+from lanternfish.directory.relays import ONION_KEY_EXTENSION
 from lanternfish.wire import Extensions
 
 REVEALS = [secret(f"reveal {seat}")[:16] for seat in range(3)]
@@ -21,7 +27,8 @@ REVEALS = [secret(f"reveal {seat}")[:16] for seat in range(3)]
 def base_of(relays):
     consensus = consensus_of(relays, 1)
     return replace(
-        consensus, signed=SignedHeader(replace(consensus.header, commitments=tuple(map(commit, REVEALS))), {})
+        consensus,
+        signed=SignedHeader(replace(consensus.header, commitments=tuple(map(commitment_to, REVEALS))), {}),
     )
 
 
@@ -32,7 +39,7 @@ def merged(listed, *opinions, reveals=REVEALS):
         for seat, opinion in enumerate(opinions)
         if opinion is not None
     }
-    return {relay.key: relay for relay in map(decode_relay, merge(base_of(listed), votes, 2)[1])}
+    return {relay.key: relay for relay in map(decode_relay, merge_votes(base_of(listed), votes, 2)[1])}
 
 
 def opinions(**liberties):
@@ -82,7 +89,7 @@ def test_a_cheat_cannot_join_two_half_vouched_relays_to_put_one_subnet_on_both_s
 
 def test_a_cheat_cannot_have_a_newcomer_listed_without_its_onion_key():
     """Users would make their CREATEs under its lasting key, which is never erased."""
-    newcomer, stripped = made_up(0, extensions=Extensions({ONION_KEY: secret(1)})), made_up(0)
+    newcomer, stripped = made_up(0, extensions=Extensions({ONION_KEY_EXTENSION: secret(1)})), made_up(0)
     assert not merged([], [newcomer], None, [stripped])
     assert not merged([], [newcomer], [], [stripped])
     assert merged([], [newcomer], [newcomer], [stripped]) == {newcomer.key: newcomer}
@@ -90,7 +97,7 @@ def test_a_cheat_cannot_have_a_newcomer_listed_without_its_onion_key():
 
 def drawn(reveals):
     votes = {seat: Vote((), reveal, bytes(16)) for seat, reveal in enumerate(reveals)}
-    return merge(base_of([]), votes, 2)[0].shared_random.of(2)
+    return merge_votes(base_of([]), votes, 2)[0].shared_random.of(2)
 
 
 def test_one_honest_reveal_makes_the_shared_random_value_unforeseeable(monkeypatch):

@@ -12,7 +12,7 @@ from lab.rigs.directory import Reader, made_up
 from lanternfish.directory import RelayList, Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.guards import INITIAL_GUARD_BACKOFF_S, TRY_NEXT_GUARDS_AFTER_S
-from lanternfish.directory.client.weights import Weights
+from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.periods import DAY, HOUR
 
 RELAYS = [made_up(number) for number in range(60)]
@@ -77,14 +77,14 @@ def test_circuits_are_spread_over_the_guards_by_the_square_root_of_capacity():
 def test_a_very_fast_relay_keeps_as_large_a_part_of_its_capacity_for_other_positions_as_a_fast_one():
     relays = [made_up(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
     very_fast = made_up(20, Side.DOWNLOAD, 150 * MBIT)
-    weights = Weights(RelayList(0, (*relays, very_fast)))
+    weights = PathWeights(RelayList(0, (*relays, very_fast)))
     parts = [weights.spare(relay) / relay.capacity for relay in (relays[0], very_fast)]
     assert parts[0] == pytest.approx(parts[1])
 
 
 def test_guards_and_lanes_together_reserve_half_of_the_relays_capacity():
     relays = [made_up(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
-    weights = Weights(RelayList(0, relays))
+    weights = PathWeights(RelayList(0, relays))
     assert sum(map(weights.spare, relays)) == pytest.approx(weights.capacity / 2)
 
 

@@ -11,7 +11,7 @@ from lanternfish.directory import Side
 from lanternfish.directory.client.lanes import LANE_STAYS_WARM_S
 from lanternfish.host import ignore
 from lanternfish.onion import CloseReason
-from lanternfish.relay.admission import Refusal
+from lanternfish.relay.admission import CircuitRefusal
 from lanternfish.rendezvous.service import announcer
 
 
@@ -47,7 +47,7 @@ def test_stand_in_lanes_take_over_from_all_three_middles_without_a_new_draw(seed
         if harm == "dead":
             machine.cut()
         else:
-            machine.node.circuit_table._admission.consider = lambda *_: Refusal.PROCESSOR
+            machine.node.circuit_table._admission.consider = lambda *_: CircuitRefusal.PROCESSOR
     seeder.offer(uri_for("another"))  # so that it has circuits to build
     sim.run_until(lambda: set(warm_guards(world, seeder)) - set(guards), 12)
     assert all(drawn[id].id == middle.id for id, middle in paths._lane_middles.items())

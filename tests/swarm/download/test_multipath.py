@@ -16,7 +16,7 @@ INITIAL_SIZE = DEFAULT_TUNING.initial_size
 @pytest.fixture
 def rank():
     random = Random(1)
-    return lambda multipath, peers, now: peer_ranking.rank(peers, False, multipath, random, now)
+    return lambda multipath, peers, now: peer_ranking.rank_peers(peers, False, multipath, random, now)
 
 
 def steer(working, chunks_left=FAR, *, strained=False) -> Multipath:

@@ -5,7 +5,7 @@ import pytest
 from lab import MBIT, Weather
 from lab.world import Original, World
 from lanternfish.onion import CircuitManager
-from lanternfish.relay.admission import Admission, Refusal
+from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
 
 LOSSY = Weather(rtt=(0.08, 0.3), loss=(0.01, 0.05))
 NOTE = Original.make("note", [300_000])
@@ -44,7 +44,7 @@ def builds_while_refused(monkeypatch: pytest.MonkeyPatch, refusing: int | None) 
     world = slow_network(1)
     reader, built = world.downloader(NOTE), []
     pool = reader.download.fetch.pool
-    build, consider = CircuitManager.build, Admission.consider
+    build, consider = CircuitManager.build, AdmissionControl.consider
 
     def counting(circuits, *args, **options):
         built.extend([world.sim.now] * (circuits is pool._circuits))
@@ -54,11 +54,11 @@ def builds_while_refused(monkeypatch: pytest.MonkeyPatch, refusing: int | None) 
         guards = [guard.address for guard in pool._circuits.paths.guards(now)][:refusing]
         ours = [relay.host for relay in world.relays if relay.address in guards]
         if link.address == reader.machine.address and admission._host in ours:
-            return Refusal.UPLINK
+            return CircuitRefusal.UPLINK
         return consider(admission, link, now)
 
     monkeypatch.setattr(CircuitManager, "build", counting)
-    monkeypatch.setattr(Admission, "consider", refuse)
+    monkeypatch.setattr(AdmissionControl, "consider", refuse)
     return world, reader, built
 
 

@@ -9,18 +9,20 @@ from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import INITIAL_WINDOW_CHUNKS
 from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.request_table import RequestTable
-from lanternfish.swarm.download.scheduler import Scheduler
-from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.download.scheduler import RequestScheduler
+from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL
 from lanternfish.wire.sizes import CHUNK
 
 NOW = 100.0
 
 
-def wanting(parcels: int, chunks: int = 200) -> tuple[RequestTable, Scheduler]:
-    table = RequestTable(PiecePicker(Random(1), seeding=False), Throttle(), lambda _: chunks * CHUNK)
+def wanting(parcels: int, chunks: int = 200) -> tuple[RequestTable, RequestScheduler]:
+    table = RequestTable(
+        PiecePicker(Random(1), seeding=False), DownloadRateLimiter(), lambda _: chunks * CHUNK
+    )
     table.picker.unstarted = bits.first(parcels)
-    return table, Scheduler(table)
+    return table, RequestScheduler(table)
 
 
 def test_a_first_connection_is_asked_for_one_flight_until_it_has_shown_its_pace(connect):

@@ -20,7 +20,7 @@ from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import Destination
 from lanternfish.swarm.download import OnDemandFetcher, store_queue
-from lanternfish.swarm.wait import Wait
+from lanternfish.swarm.wait import WaitReason
 
 Work = Callable[[OneShotTask], Awaitable[object]]
 
@@ -101,7 +101,7 @@ class Viewer:
         self._client.end(self._task, now)
 
     @property
-    def waiting(self) -> Wait | None:
+    def waiting(self) -> WaitReason | None:
         """What it is waiting for, if nothing arrives."""
         return self._pieces.waiting(self._client.host.now) if self._pieces else None
 

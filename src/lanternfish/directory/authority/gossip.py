@@ -11,7 +11,7 @@ from statistics import median
 
 from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.directory.client.client import DirectoryClient
-from lanternfish.directory.consensus import DIGEST_SIZE, SignatureSubject, statement
+from lanternfish.directory.consensus import DIGEST_SIZE, SignatureSubject, statement_to_sign
 from lanternfish.directory.forgeries import RateLimitedVerifier
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.messages import MessageType, listen, split
@@ -47,7 +47,7 @@ class SignedMessage:
     body: bytes = field(repr=False)
 
     def statement(self, network: Network) -> bytes:
-        return statement(self.subject, network, self.serial, self.digest)
+        return statement_to_sign(self.subject, network, self.serial, self.digest)
 
 
 class Gossip:

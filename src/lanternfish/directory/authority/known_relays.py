@@ -7,7 +7,7 @@ from lanternfish.directory.authority.votes import ownership_groups, subnet_group
 from lanternfish.directory.enrolment import ListingRuling
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.records import MAX_RELAYS
-from lanternfish.directory.relays import NO_ADDRESS, Relay, Side
+from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, Relay, Side
 from lanternfish.host import trim
 from lanternfish.wire import Address
 
@@ -69,9 +69,9 @@ class KnownRelays:
         with a flood, and a few floods must not use up the relay's admissions for the day.
         """
         if (relay := self.relays.get(key)) and relay.address == address:
-            self._free_readmissions[key, address] = self._free_readmissions[key, NO_ADDRESS[relay.side]] = (
-                None
-            )
+            self._free_readmissions[key, address] = self._free_readmissions[
+                key, OUTBOUND_ONLY_ADDRESSES[relay.side]
+            ] = None
             trim(self._free_readmissions, MAX_REMEMBERED_ENTRIES)
 
     def is_new_or_moved(self, relay: Relay, seen_at: Address | None) -> bool:

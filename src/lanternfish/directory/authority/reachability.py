@@ -30,7 +30,7 @@ from lanternfish.directory.enrolment import (
     NONCE_SIZE,
     RULINGS,
     ListingRuling,
-    credential,
+    credential_statement,
     encode_any_address,
     read_any_address,
     read_description,
@@ -39,7 +39,7 @@ from lanternfish.directory.identities import accept_identities
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.messages import MessageType, listen
 from lanternfish.directory.records import Records, encode_relay, self_declared_fields
-from lanternfish.directory.relays import NO_ADDRESS, SUBNET, Relay, relay_id
+from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, SUBNET_EXTENSION, Relay, relay_id
 from lanternfish.host import Host, Timer, trim
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -89,7 +89,7 @@ class ProbeTarget:
         self.since = now  # The time at which the relay was admitted.
         # The machine that asked for this relay to be listed, or None once the relay is admitted.
         self.candidate: bytes | None = None
-        self.outbound_only = address in NO_ADDRESS.values()
+        self.outbound_only = address in OUTBOUND_ONLY_ADDRESSES.values()
         self.subnet: bytes | None = None  # The subnet from which an outbound-only relay last connected.
         # The nonce that an outbound-only relay must echo. It is empty while no probe is outstanding.
         self.nonce = b""
@@ -150,7 +150,7 @@ class ReachabilityTester:
             wait = self._periods.measure_wait if awaited else self._periods.probation
             if listed or (uptime if awaited else max(uptime, history_entry.weighted_uptime)) >= wait:
                 if target.subnet:
-                    relay = replace(relay, extensions=relay.extensions | {SUBNET: target.subnet})
+                    relay = replace(relay, extensions=relay.extensions | {SUBNET_EXTENSION: target.subnet})
                 records.append(encode_relay(self._with_rated_capacity(relay, rating, listed)))
         return tuple(sorted(records))
 
@@ -192,13 +192,13 @@ class ReachabilityTester:
                 target.timer.set(now + self._host.random.uniform(0, self._interval()))
                 target.address6 = relay.address6
                 target.misses6 = 0 if relay.address6 else MAX_IPV6_MISSED_PROBES
-                target.subnet = relay.extensions.get(SUBNET)
+                target.subnet = relay.extensions.get(SUBNET_EXTENSION)
                 self._known_relays.add_unchecked(self_declared_fields(relay))
                 self._rate(target, relay, now)
 
     def _add_target(self, key: bytes, address: Address, now: float) -> ProbeTarget:
         target = self._targets[key, address] = ProbeTarget(
-            key, address, self._secret.sign(credential(key)), now
+            key, address, self._secret.sign(credential_statement(key)), now
         )
         target.timer = self._host.timer(lambda now: self._probe(target, now))
         return target
@@ -212,7 +212,7 @@ class ReachabilityTester:
 
     def _rule_on_request(self, key: bytes, address: Address, link: Link, now: float) -> ListingRuling:
         source = link.address
-        is_outbound = address in NO_ADDRESS.values() and self._links.standing.get(key) is link
+        is_outbound = address in OUTBOUND_ONLY_ADDRESSES.values() and self._links.standing.get(key) is link
         where = machine_prefix(source if is_outbound else address, self._testing)
         if not self._testing and not is_public(source if is_outbound else address):
             return ListingRuling.PRIVATE
@@ -299,7 +299,7 @@ class ReachabilityTester:
             target.misses6 += 1
 
     def _link_to(self, address: Address, key: bytes, now: float) -> Link | None:
-        if address in NO_ADDRESS.values():
+        if address in OUTBOUND_ONLY_ADDRESSES.values():
             link = self._links.standing.get(key)
             return link if link and self._is_of_our_family(link.address) else None
         return self._links.connect(address, key, now)
@@ -420,7 +420,7 @@ class ReachabilityTester:
 
     def _signed_credential(self, key: bytes) -> bytes:
         seat = self._directory_client.network.seat(self._secret.public)
-        return bytes([seat or 0]) + self._secret.sign(credential(key))
+        return bytes([seat or 0]) + self._secret.sign(credential_statement(key))
 
     def _stop_vouching(self, target: ProbeTarget, ruling: ListingRuling) -> None:
         """Stops voting for a relay.

@@ -22,7 +22,7 @@ from lanternfish.directory.consensus import (
     NO_COMMITMENT,
     RANDOM_COMMITMENT_SIZE,
     Consensus,
-    Header,
+    ConsensusHeader,
     encode_successor,
     read_successor,
 )
@@ -35,8 +35,8 @@ from lanternfish.directory.records import (
     apply_difference,
     by_key,
     decode_relay,
-    difference,
     digest_records,
+    encode_difference,
     encode_relay,
     self_declared_fields,
 )
@@ -65,7 +65,7 @@ class Vote:
     def encode(self, base: Consensus) -> bytes:
         start = base.serial.to_bytes(8) + base.header.digest + self.reveal + self.commitment
         proposals = encode_successor(self.successor) + self.advice.encode() + self.extensions.encode()
-        return start + proposals + difference(base.records, self.records)
+        return start + proposals + encode_difference(base.records, self.records)
 
     @classmethod
     def decode(cls, encoded: bytes, base: Consensus) -> "Vote":
@@ -98,7 +98,7 @@ def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
     return tuple(sorted(filter(None, wanted.values())))
 
 
-def commit(reveal: bytes) -> bytes:
+def commitment_to(reveal: bytes) -> bytes:
     return hashlib.sha256(b"lanternfish commitment" + reveal).digest()[:RANDOM_COMMITMENT_SIZE]
 
 
@@ -116,7 +116,7 @@ def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
     return [*subnets, b"family" + relay.family] if relay.family else subnets
 
 
-def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Header, Records]:
+def merge_votes(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[ConsensusHeader, Records]:
     """Computes the consensus that follows `base`, from the votes keyed by authority number."""
     network = base.trusted
     seats = range(len(network.authorities))
@@ -147,7 +147,7 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
         commitments = (NO_COMMITMENT,) * len(successor.authorities)
     else:
         commitments = tuple(votes[seat].commitment if seat in votes else NO_COMMITMENT for seat in seats)
-    proposals: list[Vote | Header] = [votes.get(seat, base.header) for seat in seats]
+    proposals: list[Vote | ConsensusHeader] = [votes.get(seat, base.header) for seat in seats]
     advice = UpgradeAdvice(
         recommended=median_low(proposal.advice.recommended for proposal in proposals),
         required=median_low(proposal.advice.required for proposal in proposals),
@@ -160,7 +160,7 @@ def merge(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[Head
     )
     founded = base.header.founded or (serial if records else 0)
     shared_random = _next_shared_random(base, votes, serial)
-    header = Header(
+    header = ConsensusHeader(
         serial,
         network,
         successor,
@@ -179,7 +179,7 @@ def _next_shared_random(base: Consensus, votes: Mapping[int, Vote], serial: int)
     reveals = [
         vote.reveal
         for seat, vote in sorted(votes.items())
-        if commit(vote.reveal) == base.header.commitments[seat]
+        if commitment_to(vote.reveal) == base.header.commitments[seat]
     ]
     if len(reveals) < base.trusted.majority:
         return base.header.shared_random

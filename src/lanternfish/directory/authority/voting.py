@@ -17,16 +17,16 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfish.directory.authority.gossip import Gossip, SignedMessage
-from lanternfish.directory.authority.votes import Vote, commit, limit_changes, merge
+from lanternfish.directory.authority.votes import Vote, commitment_to, limit_changes, merge_votes
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.consensus import (
     DIGEST_SIZE,
     RANDOM_COMMITMENT_SIZE,
     Consensus,
-    Header,
+    ConsensusHeader,
     SignatureSubject,
     SignedHeader,
-    statement,
+    statement_to_sign,
 )
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.network import Network
@@ -65,7 +65,7 @@ class VotingRound:
         # Signed messages by subject and author. Two different messages under one key prove that the author
         # equivocated.
         self.heard: dict[tuple[SignatureSubject, int], list[SignedMessage]] = {}
-        self.outcome: tuple[Header, Records] | None = None
+        self.outcome: tuple[ConsensusHeader, Records] | None = None
 
     def undisputed(self, subject: SignatureSubject) -> dict[int, SignedMessage]:
         return {
@@ -162,7 +162,8 @@ class Voting:
         voted = [serial for serial in self._voted if serial > base.serial] + [voting_round.serial]
         self._voted = voted[-MAX_REMEMBERED_VOTES:]
         self._host.remember(SAVED_SERIALS_KEY, b"".join(serial.to_bytes(8) for serial in self._voted))
-        reveal, commitment = self._randomness(base.serial), commit(self._randomness(voting_round.serial))
+        reveal = self._randomness(base.serial)
+        commitment = commitment_to(self._randomness(voting_round.serial))
         records = limit_changes(base.records, opinion, voting_round.serial)
         body = Vote(records, reveal, commitment, self._successor(), self._advice).encode(base)
         self._sign_and_broadcast(
@@ -194,7 +195,7 @@ class Voting:
             except Malformed:
                 self._host.drops["unusable vote"] += 1
         if len(votes) >= base.trusted.majority:
-            voting_round.outcome = merge(base, votes, voting_round.serial)
+            voting_round.outcome = merge_votes(base, votes, voting_round.serial)
             self._sign_and_broadcast(
                 voting_round, SignatureSubject.LIST, voting_round.outcome[0].digest, b"", now
             )
@@ -213,7 +214,7 @@ class Voting:
         network = self._directory_client.network
         seat = network.seat(self._secret.public)
         if seat is not None:
-            signature = self._secret.sign(statement(subject, network, voting_round.serial, digest))
+            signature = self._secret.sign(statement_to_sign(subject, network, voting_round.serial, digest))
             self._record(
                 voting_round, SignedMessage(subject, voting_round.serial, seat, digest, signature, body), now
             )

@@ -56,7 +56,7 @@ UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
     " lift a block, so try another network; `lanternfish doctor` also checks the network file and connection"
 )
-NO_RELAY_ANSWERS = f"no circuit can be built, as no relay answers: {UDP_BLOCKED_ADVICE}"
+NO_RELAY_ANSWERS_MESSAGE = f"no circuit can be built, as no relay answers: {UDP_BLOCKED_ADVICE}"
 
 # A node's network address, and the public key with which to open a link to it.
 AddressAndKey = tuple[Address, bytes]
@@ -151,7 +151,7 @@ class DirectoryClient:
     def waiting(self) -> str | None:
         """A message for the user that says why no consensus is available or usable, or None."""
         if self.current:
-            return NO_RELAY_ANSWERS if self.cut_off else self.advice.mandatory_upgrade_message
+            return NO_RELAY_ANSWERS_MESSAGE if self.cut_off else self.advice.mandatory_upgrade_message
         if self.cut_off or not (self._ever_answered or self._busy_rounds):
             return f"no directory has answered: {UDP_BLOCKED_ADVICE}"
         if self._busy_rounds:

@@ -8,7 +8,7 @@ since it was chosen. Replacements are rate-limited.
 import struct
 from collections.abc import Callable
 
-from lanternfish.directory.client.tenure import DrawRateLimiter, Tenure
+from lanternfish.directory.client.tenure import DrawRateLimiter, RelayTenure
 from lanternfish.directory.periods import DAY, Periods
 from lanternfish.directory.relays import ID_SIZE, Relay
 from lanternfish.host import Host
@@ -44,7 +44,7 @@ class GuardSample:
         self._budget = DrawRateLimiter(periods.new_guard, burst=2 * GUARD_SAMPLE_SIZE)
         # The Unix time at which each guard's lifetime ends, by relay id.
         self._expiry_times: dict[bytes, int] = {}
-        self._tenures: dict[bytes, Tenure] = {}
+        self._tenures: dict[bytes, RelayTenure] = {}
         self._restore()
 
     def __contains__(self, relay_id: object) -> bool:
@@ -58,7 +58,7 @@ class GuardSample:
         """
         unix = self._host.unix_time(now)
         self._expiry_times = {id: end for id, end in self._expiry_times.items() if end > unix}
-        self._tenures = {id: self._tenures.get(id) or Tenure(pool) for id in self._expiry_times}
+        self._tenures = {id: self._tenures.get(id) or RelayTenure(pool) for id in self._expiry_times}
         for id, tenure in self._tenures.items():
             tenure.observe(listed(id) is not None, pool, unix)
         present = [relay for id in self._expiry_times if (relay := listed(id))]
@@ -94,7 +94,7 @@ class GuardSample:
         self._expiry_times[relay.id] = int(
             unix + MAX_GUARD_LIFETIME_S * self._host.random.uniform(MIN_GUARD_LIFETIME_FRACTION, 1)
         )
-        self._tenures[relay.id] = Tenure(pool)
+        self._tenures[relay.id] = RelayTenure(pool)
 
     def _restore(self) -> None:
         reader = Reader(self._host.recall(self._name) or b"")
@@ -107,7 +107,7 @@ class GuardSample:
             pass  # No guards have been saved yet, so this is a first start.
         # Tenures are saved under a separate key, so that earlier releases can still read the list of guards.
         for id, *figures in _TENURE.iter_unpack(self._host.recall(f"tenures-{self._name}") or b""):
-            self._tenures[id] = Tenure(*figures)
+            self._tenures[id] = RelayTenure(*figures)
 
     def _save(self) -> None:
         members = b"".join(id + end.to_bytes(8) for id, end in self._expiry_times.items())

@@ -11,7 +11,7 @@ from random import Random
 from lanternfish.directory.addresses import subnet
 from lanternfish.directory.anchors import Anchors
 from lanternfish.directory.client.weights import MIDDLE_TRAFFIC_FRACTION, WeightedRelayPool
-from lanternfish.directory.relays import SUBNET, Relay, RelayList
+from lanternfish.directory.relays import SUBNET_EXTENSION, Relay, RelayList
 
 # Outbound-only relays get at most this fraction of middle hops, so that an attacker who adds many of them
 # cannot capture every circuit.
@@ -40,7 +40,9 @@ class OutboundMiddles:
         if guard.id not in self._pools:
             # A relay without an agreed subnet is excluded. It has shown a different subnet to each authority,
             # so its location is unknown.
-            placed = [relay for relay in self._anchors.anchored_at(guard) if SUBNET in relay.extensions]
+            placed = [
+                relay for relay in self._anchors.anchored_at(guard) if SUBNET_EXTENSION in relay.extensions
+            ]
             self._pools[guard.id] = WeightedRelayPool(placed, lambda relay: relay.capacity)
         pool = self._pools[guard.id]
         for _ in range(MAX_OUTBOUND_MIDDLE_DRAWS):
@@ -67,5 +69,5 @@ class OutboundMiddles:
 
 
 def _shares_subnet(outbound: Relay, others: Iterable[Relay]) -> bool:
-    seen_at = outbound.extensions.get(SUBNET)
+    seen_at = outbound.extensions.get(SUBNET_EXTENSION)
     return any(subnet(address, testing=False) == seen_at for other in others for address in other.addresses)

@@ -19,7 +19,7 @@ from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT, Guards
 from lanternfish.directory.client.lanes import Lane, Lanes
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.path_bias import WARN_BELOW_SUCCESS_RATIO, PathBias
-from lanternfish.directory.client.weights import RelayPenalties, WeightedRelayPool, Weights
+from lanternfish.directory.client.weights import PathWeights, RelayPenalties, WeightedRelayPool
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.host import Host, ignore, trim
 
@@ -40,7 +40,7 @@ Path = tuple[Relay, Relay, Relay]
 NO_OPEN_CIRCUITS: Mapping[bytes, int] = MappingProxyType({})
 
 # The path weights are cached, because a user's downloading and seeding roles use the same consensus.
-_weigh = lru_cache(maxsize=1)(Weights)
+_weigh = lru_cache(maxsize=1)(PathWeights)
 
 
 class PathSelector:
@@ -59,7 +59,7 @@ class PathSelector:
         # The time until which each recently failed relay is avoided, by relay id.
         self._avoided_until: dict[bytes, float] = {}
         self._listed = RelayList(0, ())
-        self._weights = Weights(self._listed)
+        self._weights = PathWeights(self._listed)
         self._outbound_middles = OutboundMiddles(self._listed)
         self._review_at = -math.inf
         # A callback that receives the current guards before any path uses them.

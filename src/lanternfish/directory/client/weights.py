@@ -80,7 +80,7 @@ class WeightedRelayPool:
         return random.choices(self.relays, chances)[0] if any(chances) else None
 
 
-class Weights:
+class PathWeights:
     """The relay weights for each position in a path.
 
     All users with the same consensus compute the same weights.
@@ -96,13 +96,13 @@ class Weights:
         self.others: dict[Side | None, WeightedRelayPool] = {}
         middles = _fastest(listed.relays, LANE_MIDDLE_CAPACITY_FRACTION, MIN_MIDDLE_CANDIDATES)
         self.middles = WeightedRelayPool(middles, _capacity)
-        self._duty = _duty(middles, traffic * LANE_MIDDLE_TRAFFIC_FRACTION, _capacity)
+        self._duty = _expected_traffic(middles, traffic * LANE_MIDDLE_TRAFFIC_FRACTION, _capacity)
         for side in Side:
             relays = [relay for relay in listed.relays if relay.side is side]
             part = SEED_GUARD_CAPACITY_FRACTION if side is Side.SEED else DOWNLOAD_GUARD_CAPACITY_FRACTION
             candidates = _fastest(relays, part, MIN_GUARD_CANDIDATES)
             weight = _limited_by_address(candidates) if side is Side.SEED else _capacity
-            for id, duty in _duty(candidates, traffic * GUARD_TRAFFIC_FRACTION, weight).items():
+            for id, duty in _expected_traffic(candidates, traffic * GUARD_TRAFFIC_FRACTION, weight).items():
                 self._duty[id] = self._duty.get(id, 0) + duty
             self.guards[side] = WeightedRelayPool(candidates, weight)
             self.others[side] = WeightedRelayPool(relays, self.spare)
@@ -142,7 +142,9 @@ def _fastest(relays: Sequence[Relay], part: float, fewest: int) -> list[Relay]:
     return [relay for relay in fastest if relay.capacity >= slowest]
 
 
-def _duty(candidates: list[Relay], duty: float, weight: Callable[[Relay], float]) -> dict[bytes, float]:
+def _expected_traffic(
+    candidates: list[Relay], duty: float, weight: Callable[[Relay], float]
+) -> dict[bytes, float]:
     """Divides the traffic `duty` among candidates for one path position, in proportion to `weight`."""
     total = sum(map(weight, candidates))
     return {relay.id: duty * weight(relay) / total for relay in candidates}

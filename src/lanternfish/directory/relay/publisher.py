@@ -23,9 +23,9 @@ from lanternfish.directory.enrolment import (
     RULINGS,
     ListingRuling,
     as_outbound_only,
-    credential,
-    describe,
+    credential_statement,
     encode_any_address,
+    encode_description,
     read_any_address,
 )
 from lanternfish.directory.forgeries import RateLimitedVerifier
@@ -35,7 +35,7 @@ from lanternfish.directory.network import AuthorityInfo
 from lanternfish.directory.records import MAX_CAPACITY
 from lanternfish.directory.relay.onion_keys import OnionKeys
 from lanternfish.directory.relay.standing_links import StandingLinks
-from lanternfish.directory.relays import ONION_KEY, Relay, Side
+from lanternfish.directory.relays import ONION_KEY_EXTENSION, Relay, Side
 from lanternfish.directory.trains import MAX_TRAIN_ATTEMPTS, send_train, train_length
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
@@ -70,21 +70,25 @@ MAX_TRAINS_PER_AUTHORITY = 3 * MAX_TRAIN_ATTEMPTS
 UNKNOWN_HOST = "127.0.0.1"
 WRONG_ADDRESS_RULINGS = (ListingRuling.WRONG_ADDRESS, ListingRuling.PRIVATE)
 
-NO_ANSWER = (
+NO_ANSWER_MESSAGE = (
     "no directory answers: check the network file, and that UDP packets of 1,280 bytes can leave this machine"
     " (`lanternfish doctor` tests both)"
 )
-CHECKING_OUTBOUND = "the directories cannot reach this relay, and are checking it over its own links instead"
-CANNOT_BE_CALLED = (
+CHECKING_OUTBOUND_MESSAGE = (
+    "the directories cannot reach this relay, and are checking it over its own links instead"
+)
+OUTBOUND_ONLY_MESSAGE = (
     "This relay cannot be reached from the internet, so it carries downloads only over links that it opens"
     " itself. If you forward UDP port {port} to it, it can also be an entry relay, carry seeders' traffic,"
     " and help people to find collections."
 )
-MOVED_TO_OTHER_SIDE = (
+MOVED_TO_OTHER_SIDE_MESSAGE = (
     "This relay has moved to a subnet of the other side, so it carries downloads over links that it opens"
     " itself. To make it an entry relay again, give it a new home folder, which resets its uptime history."
 )
-CAN_BE_CALLED = "The directories can reach this relay now, so it can serve in every position of a circuit."
+REACHABLE_MESSAGE = (
+    "The directories can reach this relay now, so it can serve in every position of a circuit."
+)
 
 
 @dataclass(slots=True)
@@ -94,7 +98,8 @@ class AuthorityContact:
     calls: CallRateLimiter
     knock_link: Link | None = None
     probe_link: Link | None = None
-    credential: bytes = b""  # The authority's identifying signature, cached once it has been verified.
+    # The authority's identifying signature, cached once it has been verified.
+    credential: bytes = b""
     # The authority's latest answer to the relay's application at its own address.
     ruling: ListingRuling | None = None
     # The authority's latest answer to the relay's application as outbound-only.
@@ -210,14 +215,14 @@ class RelayPublisher:
             self._host.remember(key, self._relay.side.value.encode())
 
     def _set_own_record(self, relay: Relay) -> None:
-        relay = replace(relay, extensions=relay.extensions | {ONION_KEY: self.onion_keys.newest})
+        relay = replace(relay, extensions=relay.extensions | {ONION_KEY_EXTENSION: self.onion_keys.newest})
         self._relay = relay
         self._name = relay.key + encode_any_address(relay.address)
-        self._description = describe(relay, self._family)
+        self._description = encode_description(relay, self._family)
         outbound = as_outbound_only(relay)
         self._outbound_address = outbound.address
         self._outbound_name = relay.key + encode_any_address(outbound.address)
-        self._outbound_description = describe(outbound, self._family)
+        self._outbound_description = encode_description(outbound, self._family)
 
     def _authorities(self) -> tuple[AuthorityInfo, ...]:
         return self._directory_client.network.authorities
@@ -358,11 +363,11 @@ class RelayPublisher:
             return
         self._told_outbound_only = listed.outbound_only
         if not listed.outbound_only:
-            message = CAN_BE_CALLED
+            message = REACHABLE_MESSAGE
         elif any(contact.ruling is ListingRuling.OTHER_SIDE for contact in self._all_contacts()):
-            message = MOVED_TO_OTHER_SIDE
+            message = MOVED_TO_OTHER_SIDE_MESSAGE
         else:
-            message = CANNOT_BE_CALLED.format(port=self._relay.address[1])
+            message = OUTBOUND_ONLY_MESSAGE.format(port=self._relay.address[1])
         self._host.report("reach", outbound_only=listed.outbound_only, message=message)
 
     def _ruling_of(self, contact: AuthorityContact) -> ListingRuling | None:
@@ -374,13 +379,13 @@ class RelayPublisher:
             return demand
         rulings = [ruling for contact in self._all_contacts() if (ruling := self._ruling_of(contact))]
         if not rulings:
-            return NO_ANSWER
+            return NO_ANSWER_MESSAGE
         if refusals := [ruling for ruling in rulings if ruling is not ListingRuling.CHECKING]:
             return str(mode(refusals).value)
         if len(rulings) < self._directory_client.network.majority:
             return "too few directories answer to sign a new list"
         longest = self._periods.probation + self._periods.consensus + 2 * self._periods.step
-        checking = CHECKING_OUTBOUND if self._standing_links.active else ListingRuling.CHECKING.value
+        checking = CHECKING_OUTBOUND_MESSAGE if self._standing_links.active else ListingRuling.CHECKING.value
         return f"{checking}, which takes up to {math.ceil(longest / 60)} min"
 
     def _authority_status_text(self, contact: AuthorityContact, now: float) -> str:
@@ -477,7 +482,7 @@ class RelayPublisher:
             return None, None
         member, contact = members[seat], self._contact(members[seat])
         if signature != contact.credential and not self._verifier.is_genuine(
-            member.key, credential(self._relay.key), signature, link.address, now
+            member.key, credential_statement(self._relay.key), signature, link.address, now
         ):
             return None, None
         contact.credential = signature

@@ -6,7 +6,7 @@ from functools import partial
 from lanternfish.crypto import KEY_SIZE, derive
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.client.client import NO_RELAY_ANSWERS
+from lanternfish.directory.client.client import NO_RELAY_ANSWERS_MESSAGE
 from lanternfish.host import Host, trim
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
@@ -229,7 +229,7 @@ class Offer:
             return directory_client.waiting
         if not self._intro_circuits.is_open:
             if directory_client.silent_for >= OFFLINE_SILENCE_THRESHOLD_S:
-                return NO_RELAY_ANSWERS
+                return NO_RELAY_ANSWERS_MESSAGE
             return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"
         return None if self._published.is_stored else "too few relays have taken the announcement"
 

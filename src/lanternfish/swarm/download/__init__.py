@@ -10,16 +10,16 @@ from lanternfish.swarm.download.download import Download, store_queue
 from lanternfish.swarm.download.idle_pools import IdlePools
 from lanternfish.swarm.download.on_demand import OnDemandFetcher
 from lanternfish.swarm.download.ping import Pinger
-from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.download.throttle import DownloadRateLimiter
 
 __all__ = [
     "AvailabilityCheck",
     "ConnectionPool",
     "Download",
+    "DownloadRateLimiter",
     "IdlePools",
     "OnDemandFetcher",
     "Pinger",
     "PoolOwner",
-    "Throttle",
     "store_queue",
 ]

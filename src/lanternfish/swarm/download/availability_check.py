@@ -13,7 +13,7 @@ from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.fetch import Fetch
-from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.messages import manifest_parts
 
 # A seeder fails the check once it falls this many seconds behind the minimum rate, so that a very slow seeder
@@ -36,7 +36,7 @@ class AvailabilityCheck:
         host: Host,
         manifest: Manifest,
         new_pool: Callable[[PoolOwner, float], ConnectionPool],
-        throttle: Throttle,
+        throttle: DownloadRateLimiter,
         now: float,
         is_own_key: Callable[[bytes], bool],
         on_verdict: Callable[[bool, float], object],

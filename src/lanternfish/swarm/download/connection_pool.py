@@ -25,12 +25,12 @@ from lanternfish.swarm.download.connection import (
 from lanternfish.swarm.download.connection_state import Signal, State
 from lanternfish.swarm.download.multipath import Multipath
 from lanternfish.swarm.download.peer_list import PeerList
-from lanternfish.swarm.download.peer_ranking import rank
+from lanternfish.swarm.download.peer_ranking import rank_peers
 from lanternfish.swarm.download.stall_recovery import PEER_TRIAL_TIMEOUT_S, StallRecovery
 from lanternfish.swarm.download.trace import Trace
 from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
 from lanternfish.swarm.messages import DownloaderMessage, FirstPieceShare, Hello, SeederMessage
-from lanternfish.swarm.wait import Wait
+from lanternfish.swarm.wait import WaitReason
 from lanternfish.transport import Downlink
 from lanternfish.wire import Malformed, Reader
 
@@ -138,23 +138,23 @@ class ConnectionPool:
         """Whether to send redundant requests, which save a round trip but waste bandwidth on busy relays."""
         return self.multipath.relays_have_room and not self._circuits.budget.is_backing_off(now)
 
-    def waiting(self, now: float) -> Wait:
+    def waiting(self, now: float) -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
         if self._directory_client.cut_off and (cause := self._directory_client.waiting):
-            return Wait("blocked", cause)
+            return WaitReason("blocked", cause)
         if self._directory_client.current is None:
             cause = self._directory_client.waiting or "asking the directories"
-            return Wait("relay list", cause, self._directory_client.retry_in(now))
+            return WaitReason("relay list", cause, self._directory_client.retry_in(now))
         if self._circuits.budget.is_backing_off(now):
             cause = "the network is busy, and relays are refusing new circuits for now"
-            return Wait("busy", cause, self._circuits.build_delay_s(now))
+            return WaitReason("busy", cause, self._circuits.build_delay_s(now))
         if not self._peer_list.peers:
-            return Wait("lookup", self._finder.waiting, self._finder.interval)
+            return WaitReason("lookup", self._finder.waiting, self._finder.interval)
         if not self.connections:
             cause = f"none of {len(self._peer_list.peers)} known seeders has answered yet"
-            return Wait("meeting", cause, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
+            return WaitReason("meeting", cause, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
         cause = "no seeder that we can reach is sending the missing pieces"
-        return Wait("transfer", cause, self._finder.interval)
+        return WaitReason("transfer", cause, self._finder.interval)
 
     def review(self, chunks_left: int, now: float) -> None:
         self._observe(now)
@@ -345,7 +345,7 @@ class ConnectionPool:
 
     def _candidates(self, now: float) -> list[PeerState]:
         stranded = not self.connections and not self._circuits.budget.is_backing_off(now)
-        return rank(self._peer_list.peers.values(), stranded, self.multipath, self._host.random, now)
+        return rank_peers(self._peer_list.peers.values(), stranded, self.multipath, self._host.random, now)
 
     def _invite(self, now: float) -> None:
         if self._directory_client.current is None:
@@ -444,7 +444,7 @@ class ConnectionPool:
         peer.connected(connection, has, now)
         self.connections.append(connection)
         self._trace.opened(connection, now)
-        self._owner.on_open(connection, messages.read_enclosure(established.greeting, self._uri), now)
+        self._owner.on_open(connection, messages.read_enclosed_manifest(established.greeting, self._uri), now)
         self._owner.on_holdings(connection, now)
 
     def _on_message(self, connection: DownloadConnection, message: bytes, now: float) -> None:

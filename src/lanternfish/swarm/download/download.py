@@ -15,9 +15,9 @@ from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S, DiskQueue
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.fetch import Fetch
 from lanternfish.swarm.download.piece_writer import PieceWriter
-from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.upload.seeding import Seeding
-from lanternfish.swarm.wait import Wait
+from lanternfish.swarm.wait import WaitReason
 from lanternfish.wire.sizes import CHUNK
 
 PROGRESS_CHECK_INTERVAL_S = 1.0
@@ -45,7 +45,7 @@ class Download:
         *,
         new_pool: Callable[[PoolOwner, float], ConnectionPool],
         new_seeding: NewSeeding | None,
-        throttle: Throttle,
+        throttle: DownloadRateLimiter,
         files: Collection[int] | None,
     ) -> None:
         self.uri = uri
@@ -89,7 +89,7 @@ class Download:
         self._rate = 0.0
         self._chunks_seen = 0
         self._moved_at = now
-        self._waiting: Wait | None = None
+        self._waiting: WaitReason | None = None
         self._timer = host.timer(self._check_progress, now + PROGRESS_CHECK_INTERVAL_S)
         self._disk_queue.run(destination.stored_manifest, self._on_stored_manifest)
 
@@ -294,9 +294,9 @@ class Download:
             self.active_at = now
         waiting = None
         if self._disk_queue.trouble:
-            waiting = Wait("disk", self._disk_queue.trouble, DISK_RETRY_INTERVAL_S)
+            waiting = WaitReason("disk", self._disk_queue.trouble, DISK_RETRY_INTERVAL_S)
         elif all_here and not self.saved:
-            waiting = Wait("checking", "making sure that the stored pieces are intact")
+            waiting = WaitReason("checking", "making sure that the stored pieces are intact")
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:
             waiting = self.fetch.pool.waiting(now)
         if waiting and waiting != self._waiting:

@@ -18,11 +18,11 @@ from lanternfish.swarm.download.manifest_turns import ManifestDeadline, Manifest
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.request_table import RequestTable
-from lanternfish.swarm.download.scheduler import Scheduler
-from lanternfish.swarm.download.throttle import Throttle
+from lanternfish.swarm.download.scheduler import RequestScheduler
+from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.messages import (
     CHUNKS_IN_PARCEL,
-    EVERYTHING,
+    FULL_BITSET,
     PARITY_PARCEL_OFFSET,
     FirstPieceShare,
     chunk_count,
@@ -46,7 +46,7 @@ class Fetch:
         host: Host,
         uri: ShareUri,
         new_pool: Callable[[PoolOwner, float], ConnectionPool],
-        throttle: Throttle,
+        throttle: DownloadRateLimiter,
         now: float,
         *,
         seeding: bool,
@@ -69,7 +69,7 @@ class Fetch:
         self._closed = False
         self._review_at = now
         self.table = RequestTable(PiecePicker(host.random, seeding), throttle, self._size_of)
-        self._scheduler = Scheduler(self.table)
+        self._scheduler = RequestScheduler(self.table)
         self._first_piece = FirstPiece(self.table)
         # If the whole collection is wanted, a piece may be requested before the manifest has arrived.
         self.wants_every_piece = False
@@ -164,7 +164,7 @@ class Fetch:
         peer = connection.peer
         # The peer's bitset is limited to pieces that exist, because a claim to millions of pieces would slow
         # every operation on it.
-        real = bits.first(self._parts + self._manifest.piece_count) if self._manifest else EVERYTHING
+        real = bits.first(self._parts + self._manifest.piece_count) if self._manifest else FULL_BITSET
         peer.clamp_holdings(bits.first(self._parts), real)
         self.table.release(connection, ~peer.has)
         self._timer.set_by(now)

@@ -8,8 +8,8 @@ from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
 from lanternfish.swarm.download.fetch import Fetch
-from lanternfish.swarm.download.throttle import Throttle
-from lanternfish.swarm.wait import Wait
+from lanternfish.swarm.download.throttle import DownloadRateLimiter
+from lanternfish.swarm.wait import WaitReason
 
 # The in-memory cache holds this many pieces, which is 32 MiB. The least recently used piece is evicted.
 MAX_CACHED_PIECES = 128
@@ -26,7 +26,7 @@ class OnDemandFetcher:
         host: Host,
         uri: ShareUri,
         new_pool: Callable[[PoolOwner, float], ConnectionPool],
-        throttle: Throttle,
+        throttle: DownloadRateLimiter,
         now: float,
         on_news: Callable[[float], object],
         manifest: Manifest | None = None,
@@ -75,7 +75,7 @@ class OnDemandFetcher:
             self._cache[piece] = self._cache.pop(piece)
         return self._cache.get(piece)
 
-    def waiting(self, now: float) -> Wait:
+    def waiting(self, now: float) -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
         return self._fetch.pool.waiting(now)
 

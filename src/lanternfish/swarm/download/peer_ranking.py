@@ -10,7 +10,7 @@ from lanternfish.swarm.download.connection_state import State
 from lanternfish.swarm.download.multipath import Multipath
 
 
-def rank(
+def rank_peers(
     known: Collection[PeerState], stranded: bool, multipath: Multipath, random: Random, now: float
 ) -> list[PeerState]:
     """Returns the peers that are worth another connection, the best first.

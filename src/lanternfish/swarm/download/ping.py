@@ -8,7 +8,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool
-from lanternfish.swarm.wait import Wait
+from lanternfish.swarm.wait import WaitReason
 
 REVIEW_INTERVAL_S = 0.25
 
@@ -39,7 +39,7 @@ class Pinger:
         self._seq = 0
         self._sent_at: dict[int, float] = {}
         self._losses = 0
-        self._waiting: Wait | None = None
+        self._waiting: WaitReason | None = None
         self._review_timer = host.timer(self._review, now)
         self._probe_timer = host.timer(self._probe, now)
 

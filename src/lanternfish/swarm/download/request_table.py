@@ -9,8 +9,8 @@ from collections.abc import Callable
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
-from lanternfish.swarm.download.throttle import Throttle
-from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, EVERYTHING
+from lanternfish.swarm.download.throttle import DownloadRateLimiter
+from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, FULL_BITSET
 from lanternfish.wire.sizes import CHUNK
 
 # At most this many parcels are in memory, counted from their first request until they are on disk. At the
@@ -21,7 +21,9 @@ MAX_PARTIAL_PIECES = 640
 class RequestTable:
     """Tracks a download's incomplete parcels and outstanding requests, and accepts the chunks that arrive."""
 
-    def __init__(self, picker: PiecePicker, throttle: Throttle, size_of: Callable[[int], int]) -> None:
+    def __init__(
+        self, picker: PiecePicker, throttle: DownloadRateLimiter, size_of: Callable[[int], int]
+    ) -> None:
         self.picker = picker
         self.throttle = throttle
         self.only: PeerState | None = None  # If set, chunks are requested and accepted only from this peer.
@@ -90,7 +92,7 @@ class RequestTable:
         if partial_piece.free:
             partial_piece.free &= ~bit
         for other in partial_piece.connections:
-            other.cancel(number, bit if partial_piece.lacking else EVERYTHING)
+            other.cancel(number, bit if partial_piece.lacking else FULL_BITSET)
         if partial_piece.lacking:
             return None
         del self.open[number]
@@ -134,7 +136,7 @@ class RequestTable:
         """Cancels all outstanding requests, discards all incomplete parcels, and wants `parcels` instead."""
         for partial_piece in self.open.values():
             for connection in partial_piece.connections:
-                connection.cancel(partial_piece.number, EVERYTHING)
+                connection.cancel(partial_piece.number, FULL_BITSET)
         self.open, self.with_unrequested_chunks, self._in_memory = {}, {}, 0
         self.picker.unstarted = parcels
 

@@ -46,7 +46,7 @@ EARLY_ACK_MISSING_CHUNKS = 24
 MAX_HONEST_CONNECTIONS_PER_PARCEL = 32
 
 
-class Scheduler:
+class RequestScheduler:
     """Keeps each of a download's connections supplied with the right number of chunk requests."""
 
     def __init__(self, table: RequestTable) -> None:
@@ -122,17 +122,17 @@ class Scheduler:
                 # The connection's rate estimate is halved, so that a peer that withholds a few chunks is not
                 # given the same chunks again.
                 connection.demote()
-        depth = _depth(connection, now)
+        depth = _pipeline_depth(connection, now)
         if (
             connection.outstanding
-            > _depth(connection, now, MAX_BACKLOG_PIPELINES) + connection.rate * REQUEST_BATCH_TIME_S
+            > _pipeline_depth(connection, now, MAX_BACKLOG_PIPELINES) + connection.rate * REQUEST_BATCH_TIME_S
         ):
             for number, chunks in reversed(list(connection.asked.items())):
                 if (excess := int(connection.outstanding - depth)) > 0:
                     self._table.take_back(connection, number, bits.tail(chunks, excess))
 
     def _top_up(self, connection: DownloadConnection, now: float) -> None:
-        table, depth = self._table, min(_depth(connection, now), connection.max_outstanding)
+        table, depth = self._table, min(_pipeline_depth(connection, now), connection.max_outstanding)
         while connection.outstanding < depth and connection.takes_requests and table.throttle.left(now) > 0:
             if (partial_piece := self._work_for(connection)) is None:
                 if table.has_room and (table.picker.unstarted or table.with_unrequested_chunks):
@@ -194,7 +194,9 @@ class Scheduler:
                 and not partial_piece.failed_verification
             )
             if is_held_up and connection.peer.has >> number & 1:
-                room = min(_depth(connection, now), connection.max_outstanding) - connection.outstanding
+                room = (
+                    min(_pipeline_depth(connection, now), connection.max_outstanding) - connection.outstanding
+                )
                 unasked = partial_piece.missing & ~connection.asked.get(number, 0)
                 if chunks := bits.head(unasked, max(0, int(room))):
                     self._table.ask(connection, partial_piece, chunks, now)
@@ -209,7 +211,7 @@ class Scheduler:
                 return
 
 
-def _depth(connection: DownloadConnection, now: float, slack: float = 1) -> float:
+def _pipeline_depth(connection: DownloadConnection, now: float, slack: float = 1) -> float:
     """Returns the number of chunks that a connection should have outstanding.
 
     `slack` multiplies only the part that is proportional to the rate. On a crowded network, the fixed part

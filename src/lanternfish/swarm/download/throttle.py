@@ -7,7 +7,7 @@ from lanternfish.host import TokenBucket
 BURST_TIME_S = 1.0
 
 
-class Throttle:
+class DownloadRateLimiter:
     """A token bucket that enforces the user's download rate limit across all downloads."""
 
     def __init__(self) -> None:

@@ -15,7 +15,7 @@ from lanternfish.swarm import messages
 from lanternfish.swarm.messages import Hello
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.swarm.upload.piece_reader import ParcelCache, PieceReader
-from lanternfish.swarm.wait import Wait
+from lanternfish.swarm.wait import WaitReason
 from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK
 
@@ -177,7 +177,7 @@ class Seeding:
         self._damaged_pieces = 0
         self._damage_report = self._host.timer(self._report_damage)
         self._trouble: str | None = None
-        self._waiting: Wait | None = None
+        self._waiting: WaitReason | None = None
         # Problems with announcing are reported only for a complete collection, because an unfinished download
         # reports its own status.
         self._watch_timer = self._host.timer(
@@ -248,7 +248,7 @@ class Seeding:
     def _watch(self, now: float) -> None:
         self._watch_timer.set(now + ANNOUNCE_CHECK_INTERVAL_S)
         before, self._trouble = self._trouble, self._offer.waiting
-        waiting = Wait("announcing", self._trouble) if before and self._trouble else None
+        waiting = WaitReason("announcing", self._trouble) if before and self._trouble else None
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
         self._waiting = waiting
@@ -262,7 +262,7 @@ class Seeding:
         if not self._seeder.has_room(token, now):
             self._host.drops["no room for a downloader"] += 1
             return None
-        held = messages.EVERYTHING if self._complete else self._piece_reader.held
+        held = messages.FULL_BITSET if self._complete else self._piece_reader.held
         return messages.write_greeting(held, self.manifest.encoded)
 
     def _on_open(self, established: Connection, now: float) -> None:
