@@ -45,7 +45,7 @@ def listing(*originals: Original) -> Catalogue:
 
 
 def new_subscriptions() -> Subscriptions:
-    """In a home of their own, which is on a real disk and is removed with them."""
+    """Returns an empty subscription store in a temporary home, which is deleted along with the store."""
     folder = tempfile.TemporaryDirectory()
     subscriptions = Subscriptions(Database(Home(Path(folder.name))))
     subscriptions.folder = folder
@@ -71,7 +71,7 @@ class Person:
         self.machine = world.sim.machine(f"person{len(world.sim.machines)}", up=20 * MBIT, down=50 * MBIT)
 
     def start(self, begin):
-        """Cuts the power first, so that nothing is carried over but what is durable."""
+        """Starts the node after a simulated power cut, so that only durable state is carried over."""
 
         def make(host, now):
             user = UserNode(host, self.world.network, now)
@@ -127,7 +127,8 @@ def world():
 
 def test_a_reader_takes_the_newest_edition_and_never_goes_back(world):
     old, new = signed(100, listing(MAPS)), signed(200, listing(MAPS, TALK))
-    Person(world).announce(*old)  # somebody who would like the talk to be forgotten
+    # An attacker announces the older edition, to hide a collection that the newer one lists.
+    Person(world).announce(*old)
     reader = Person(world)
     assert reader.read().catalogue == listing(MAPS)
 
@@ -204,7 +205,8 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
     seeder = world.seeder(MAPS, TALK)
     publisher = Person(world).announce(*signed(100, listing(*LOST, MAPS)))
     mirror = Person(world).mirror()
-    world.sim.run_until(lambda: mirror.has(MAPS), 150)  # though the first three can never be had
+    # The mirror must get this collection even though the first three have no seeder.
+    world.sim.run_until(lambda: mirror.has(MAPS), 150)
     assert not mirror.machine.reported("mirrored")
 
     reviser = world.seeder(REVISED_MAPS)

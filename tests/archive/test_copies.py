@@ -1,4 +1,4 @@
-"""A mirror deletes its own copies, and nothing else, wherever the power is cut."""
+"""Tests that a mirror deletes only its own copies, at whatever point the power is cut."""
 
 from itertools import count
 from pathlib import Path

@@ -208,7 +208,7 @@ def test_among_200_collections_only_the_changes_are_shown_to_the_owner_and_to_a_
         ("box 3", "removed", 0, 0, 0, False),
     ]
     publish(owner, keep=False, **every)
-    for _ in range(2):  # looking again, or restarting, does not make the news old
+    for _ in range(2):  # Checking again, or restarting, must not clear the list of changes.
         reader.stream("update_catalogues", links=[link])
         reader.start()
         assert reader.call("catalogues")[0]["news"] == {"new": 1, "changed": 2, "removed": 1}
@@ -235,7 +235,7 @@ def test_the_key_is_backed_up_only_where_nothing_would_give_it_out(owner):
 
     aside = renamed.rename(owner.folder / "aside")
     id = owner.call("share", path=owner.maps)["id"]
-    aside.rename(renamed)  # after the request was confirmed, and before the folder is read
+    aside.rename(renamed)  # The folder moves after the request was confirmed, but before it is hashed.
     with pytest.raises(Refused, match=r"after your request.*notes\.txt"):
         owner.follow(id)
 
@@ -252,7 +252,7 @@ def test_keeping_the_last_edition_does_not_undo_a_request_that_is_still_being_pr
 
 
 def test_an_earlier_release_reads_an_edition_that_has_descriptions(owner):
-    class EarlierItem(msgspec.Struct):  # as in c5145e2
+    class EarlierItem(msgspec.Struct):  # A catalogue entry as the release at commit c5145e2 decodes it.
         name: str
         link: str
         files: int
@@ -268,7 +268,7 @@ def test_an_earlier_release_reads_an_edition_that_has_descriptions(owner):
 
 def test_a_cover_is_small_and_upright_and_has_no_metadata():
     exif = Image.Exif()
-    exif.update({0x0112: 6, 0x013B: "The photographer"})  # its orientation, and its artist
+    exif.update({0x0112: 6, 0x013B: "The photographer"})  # The EXIF tags for orientation and artist.
     cover = make_cover(picture(kind="JPEG", exif=exif, comment="The photographer"), MAX_COVER_BYTES)
     assert Image.open(io.BytesIO(cover)).size == (320, 480) and b"photographer" not in cover
     Image.frombytes("RGB", (900, 600), random.Random(1).randbytes(1_620_000)).save(

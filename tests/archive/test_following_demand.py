@@ -24,7 +24,8 @@ PERIOD = TESTING.demand
 
 @pytest.fixture
 def world(monkeypatch):
-    monkeypatch.setattr(mirror_policy, "DEMAND_AVERAGING_PERIODS", 8)  # so that a few periods stand for days
+    # Shorten the averaging, so that a few simulated periods stand for days.
+    monkeypatch.setattr(mirror_policy, "DEMAND_AVERAGING_PERIODS", 8)
     monkeypatch.setattr(mirror_policy, "MIN_DOWNLOADS_PER_PERIOD", 1.5)
     return World(1, ROUGH_WITHOUT_JITTER, relays=10)
 
@@ -39,7 +40,7 @@ def start(person, disk=ROOM_FOR_ONE):
 
 
 def crowd_for(world, original, downloads=40):
-    """One machine begins as many downloads as a crowd would. The ring cannot tell."""
+    """Starts as many downloads from one machine as a crowd would. Ring relays cannot tell the difference."""
     crowd = Downloader(world, original.uri)
     world.sim.run_until(lambda: crowd.node.directory_client.current)
     finders = []
@@ -61,7 +62,7 @@ def test_it_takes_up_what_becomes_popular_and_trades_it_for_what_becomes_more_so
     reader = world.downloader(MAPS)
     world.sim.run(4 * PERIOD)
     assert reader.saved_at and mirror.machine.reported("holdings")
-    assert not mirror.role.started  # one reader is no reason
+    assert not mirror.role.started  # One download is too little demand for the mirror to take a copy.
 
     crowd_for(world, MAPS)
     world.sim.run_until(lambda: mirror.has(MAPS), 5 * PERIOD)
@@ -86,7 +87,8 @@ def test_seeders_that_only_claim_to_have_a_collection_do_not_make_it_delete_the_
     world.settle()
     publish(world, MAPS, TALK)
     mirror = start(Person(world))
-    world.sim.run_until(lambda: mirror.has(MAPS), 5 * PERIOD)  # it has too few seeders
+    # The mirror takes this collection because it has too few seeders.
+    world.sim.run_until(lambda: mirror.has(MAPS), 5 * PERIOD)
 
     origin.machine.kill()
     for _ in range(3):
@@ -175,6 +177,6 @@ def test_a_survey_slows_down_while_relays_refuse_and_still_asks_everything(world
             circuits.budget.refused(guard, world.sim.now)
         circuits.budget.select_best_first_hop(guards, world.sim.now)
         world.sim.run(0.1)
-    assert len(built) <= 3  # and twenty if it took no notice
+    assert len(built) <= 3  # A client that ignored the refusals would have built twenty circuits.
     world.sim.run_until(lambda: done, 120)
     assert all(len(done[0][uri]) >= REPLICAS - 1 for uri in uris)

@@ -19,7 +19,7 @@ COMMANDS = [line for block in re.findall(r"```sh\n(.*?)```", GUIDE, re.DOTALL) f
 
 
 class Desks:
-    """Each person has a home of their own, and they share a working folder."""
+    """The people in the guide. Each has a separate home, and they share one working folder."""
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder

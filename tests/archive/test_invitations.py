@@ -1,4 +1,4 @@
-"""An invitation is written by a stranger, and passes through e-mail and chat on its way."""
+"""Tests parsing invitations, which are untrusted and may be mangled by e-mail and chat programs."""
 
 import textwrap
 

@@ -1,4 +1,4 @@
-"""A mirror that is given less room deletes a copy only if one other seeder has all of it."""
+"""Tests that a mirror whose disk limit is lowered deletes a copy only if another seeder has all of it."""
 
 import pytest
 
@@ -32,7 +32,7 @@ def start_mirror(keeper, disk, also=lambda user, now: None):
 
 @pytest.fixture
 def keeper(world):
-    """Holds the only copy."""
+    """A mirror that holds the only copy of a collection."""
     origin, keeper = world.seeder(VOICES, public=True), Person(world)
     item = CatalogueEntry(VOICES.name, str(VOICES.uri), 2, 40 * PIECE + 1000)
     Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", (item,))))

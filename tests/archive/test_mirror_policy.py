@@ -1,4 +1,4 @@
-"""The choice of what a mirror holds, with figures in the place of a ring."""
+"""Tests which collections a mirror chooses to hold, using made-up counts instead of ring relays."""
 
 import math
 from random import Random
@@ -13,7 +13,7 @@ DISK, SIZE = 1000, 100
 
 
 class Shelf:
-    """Carries out each plan at once."""
+    """A model of a mirror's disk, which carries out each plan immediately."""
 
     def __init__(self, seed=1, **estimates):
         self.policy = MirrorPolicy(DISK, Random(seed))

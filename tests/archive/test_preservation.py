@@ -1,4 +1,4 @@
-"""Fixity, repair and bags on a real disk. A shelf of originals stands in for the swarm."""
+"""Tests fixity checks, repairs and bags on a real disk. A local folder of originals replaces the seeders."""
 
 import contextlib
 import json
@@ -43,7 +43,7 @@ class Archive:
 
     def own_copy(self) -> Path:
         path = shutil.copytree(self.original, self.root / "own/maps")
-        SharedPath.open(path, self.home / "hashes")  # as sharing it does
+        SharedPath.open(path, self.home / "hashes")  # Fill the hash cache, as sharing the path would.
         return path
 
     def expected(self, path: Path, **options):
@@ -266,7 +266,8 @@ def test_any_download_becomes_a_valid_bag(tmp_path, files):
     bags.save(archive.expected(archive.download()), tmp_path / "bag")
     bag = bagit.Bag(str(tmp_path / "bag"))
     bag.validate()
-    version = (0, 97) if any("%" in name for name in files) else (1, 0)  # 1.0 would have it escaped
+    # BagIt 1.0 would require a percent sign to be escaped, so such a bag stays at version 0.97.
+    version = (0, 97) if any("%" in name for name in files) else (1, 0)
     assert (bag.version_info, sorted(bag.algorithms)) == (version, ["sha256", "sha512"])
     assert contents(tmp_path / "bag/data") == {name or "maps": content for name, content in files.items()}
 

@@ -38,7 +38,7 @@ def test_an_edition_without_names_encodes_as_it_was_signed():
     assert b"names" not in Catalogue("", "", (TALK,)).encode()
 
 
-LIGATURE = "\ufdfa"  # three bytes, which normalisation turns into four words
+LIGATURE = "\ufdfa"  # A three-byte Arabic ligature, which Unicode normalisation expands into four words.
 
 
 @pytest.mark.parametrize(("collections", "characters"), [(1, 200_000), (20, 10_000)])

@@ -1,7 +1,7 @@
-"""Drives the page in a real Chromium.
+"""Drives the web page in a real Chromium.
 
-`look` holds a state of the page to axe-core, in both colour schemes and at a phone's width.
-Set SCREENSHOTS to a folder to keep pictures of those states.
+`look` checks the page's accessibility with axe-core, in both colour schemes and at a phone's width. Set
+SCREENSHOTS to a folder to save a picture of each state that is checked.
 """
 
 import contextlib
@@ -34,7 +34,7 @@ def chromium():
 
 @contextlib.contextmanager
 def watched_tab():
-    """A tab that must end with no script error, dialog, breach of its policy, or request to elsewhere."""
+    """Yields a tab, and fails on any script error, dialog, policy violation or request to another site."""
     surprises = []
     with chromium() as browser:
         page = browser.new_context().new_page()
@@ -116,7 +116,7 @@ def picture(colour, kind="PNG", size=(900, 600)):
 
 
 def pdf(words, *, catalog="", page="", font="/Subtype/Type1/BaseFont/Helvetica"):
-    """A document of one page. The other arguments are added to its dictionaries."""
+    """Builds a one-page PDF. The other arguments are inserted into the PDF's dictionaries."""
     content = f"BT /F 18 Tf 30 350 Td ({words}) Tj ET"
     objects = [
         f"<</Type/Catalog/Pages 2 0 R{catalog}>>",

@@ -59,7 +59,7 @@ class Running:
 
 
 class Person(contextlib.ExitStack):
-    """Somebody with a home of their own. Whatever they start is killed at the end."""
+    """A user with a separate home. All processes that the user starts are killed at the end of the test."""
 
     wait_for = staticmethod(wait_for)
 
@@ -86,13 +86,13 @@ class Person(contextlib.ExitStack):
         )
 
     def ask(self, *argv, **details):
-        """The last thing that a command, which must succeed, says with --json."""
+        """Runs a command that must succeed with --json, and returns its last line of output."""
         done = self.run(*argv, "--json", **details)
         assert done.returncode == 0, done.stderr
         return json.loads(done.stdout.splitlines()[-1])
 
     def refusal(self, *argv, **details):
-        """The complaint of a command that must fail, in one line."""
+        """Runs a command that must fail, and returns its one-line error message."""
         done = self.run(*argv, "--json", **details)
         assert done.returncode != 0
         [line] = [line for line in done.stderr.splitlines() if line != TESTING_WARNING]
@@ -112,7 +112,7 @@ class Person(contextlib.ExitStack):
         return running
 
     def transfer(self, **expected):
-        """Waits until the daemon lists a transfer like that."""
+        """Waits until the daemon lists a transfer with the given field values, and returns it."""
 
         def matches(transfer):
             return all(
@@ -134,7 +134,7 @@ class Person(contextlib.ExitStack):
 
 
 def free_addresses(count):
-    # Where all of 127/8 is this machine, an address of our own keeps tests out of each other's way.
+    # Where all of 127/8 is loopback, a random address stops parallel tests from competing for ports.
     host = (
         f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1" if sys.platform == "linux" else "127.0.0.1"
     )
@@ -167,7 +167,7 @@ def network_file(tmp_path_factory):
 
 @pytest.fixture
 def newcomer(tmp_path):
-    """Knows of no network."""
+    """A user who has not joined any network."""
     with Person(tmp_path / "newcomer") as person:
         yield person
 

@@ -1,4 +1,4 @@
-"""One changed share, bad collection or rude neighbour costs the daemon nothing else."""
+"""Tests that a changed share, a bad collection or a hostile local user does not disrupt the daemon."""
 
 import contextlib
 import http.client
@@ -48,7 +48,8 @@ def test_a_figure_that_was_shown_outlasts_a_crash(reader, archivist):
 
     shown = reader.wait_for(verified)
     daemon.kill()
-    (reader.folder / "disk").rename(reader.folder / "away")  # so that the store cannot supply the figure
+    # Move the disk away, so that the reported progress cannot come from the piece store.
+    (reader.folder / "disk").rename(reader.folder / "away")
     reader.daemon()
     reader.transfer()
     assert verified() >= shown

@@ -119,7 +119,8 @@ def test_the_monthly_limit_holds_across_a_restart_until_it_is_raised(reader, arc
 
 def test_circuits_are_kept_ready_only_around_downloads(reader, link):
     reader.daemon()
-    assert reader.run("doctor").returncode == 0  # gives it time, and shows that the two get on
+    # This lets some time pass, and shows that `doctor` can run beside the daemon.
+    assert reader.run("doctor").returncode == 0
     assert not reader.ask("status")["circuits_ready"]
     reader.ask("get", link)
     assert reader.wait_for(lambda: reader.ask("status")["circuits_ready"])
@@ -167,7 +168,7 @@ def test_not_even_when_asked_does_it_begin_under_a_bare_mount_point(reader, link
     reader.ask("get", link, "--to", "usb", "--detach")
     before = reader.transfer(verified_bytes=bool)["verified_bytes"]
     daemon.terminate()
-    # This is how things stand once a disk that was mounted there has been unmounted.
+    # Reproduce the state that remains after a disk mounted at this path has been unmounted.
     (point := reader.folder / "usb").rename(reader.folder / "away")
     point.mkdir()
     with Database(Home(reader.home), for_daemon=True).transaction() as draft:
@@ -212,7 +213,7 @@ def test_bad_requests_are_refused_and_change_nothing(reader, archivist, link):
         ("get", {"link": link, "to": str(reader.folder / "elsewhere")}),
         ("get", {"link": link, "to": str(reader.folder), "circuits": 65}),
         ("share", {"path": str(reader.folder / "missing")}),
-        ("share", {"path": str(reader.folder)}),  # it holds the home
+        ("share", {"path": str(reader.folder)}),  # This folder contains the home, so it must not be shared.
         ("share", {"path": str(reader.home / "library.db")}),
         ("choose", {"id": id, "files": [2]}),
         ("choose", {"id": id, "files": [-1]}),

@@ -34,7 +34,7 @@ def test_each_relay_finds_out_what_its_line_allows_and_follows_a_new_address(tmp
 
 
 def test_a_download_gets_through_when_each_machine_translates_its_own_packets(tmp_path):
-    """Here the kernel spoils the checksums of cells that are handed to it as one segmented datagram."""
+    """Here the kernel corrupts the checksums of cells that are sent with UDP segmentation offload."""
     line = {"up_mbit": 10, "down_mbit": 50}
     hidden = line | {"count": 1, "nat": "symmetric"}
     workload = {

@@ -18,11 +18,11 @@ from tests.cli.browser import click, open_link, page, pdf, picture, visit, wait_
 
 pytestmark = pytest.mark.slow
 
-SETTLE_MS = 1000  # for an attack that worked to make itself heard
+SETTLE_MS = 1000  # How long to wait for a successful attack to show its effects.
 
 
 class Spy(ThreadingHTTPServer):
-    """Notes every connection, and serves `files` as a careless site would."""
+    """An attacker's HTTP server, which records every connection and serves `files` with no protection."""
 
     def __init__(self):
         super().__init__(("127.0.0.1", 0), Handler)
@@ -107,11 +107,13 @@ def test_hostile_files_do_nothing_in_the_page_or_in_a_tab_of_their_own(page, rea
     expect(page.locator("#stage pre")).to_have_text(files["page.html"].decode())
     assert len(page.context.pages) == 1
 
-    assert len(addresses) == len(files) - 1  # the page does not ask for the .xhtml
+    assert len(addresses) == len(files) - 1  # The page never requests the .xhtml file.
     tab = page.context.new_page()
     tab.on("dialog", lambda dialog: (page.surprises.append(dialog.message), dialog.dismiss()))
     for index in range(len(files)):
-        with contextlib.suppress(Error):  # an attachment is downloaded, and so is no navigation
+        # The browser downloads an attachment instead of navigating to it, which Playwright reports as an
+        # error.
+        with contextlib.suppress(Error):
             tab.goto(f"{min(addresses).rpartition('/')[0]}/{index}")
         tab.wait_for_timeout(SETTLE_MS)
     assert spy.connections == 0
@@ -154,5 +156,5 @@ def test_without_protection_the_same_files_do_harm(page, spy):
     page.wait_for_timeout(3 * SETTLE_MS)
     assert {"/image", "/frame", "/script?undefined"} <= set(spy.paths)
     if page.evaluate("document.querySelector('video').canPlayType('application/vnd.apple.mpegurl')"):
-        assert "/a.ts" in spy.paths  # older browsers play no playlists
+        assert "/a.ts" in spy.paths  # Older browsers cannot play playlists.
     page.surprises.clear()

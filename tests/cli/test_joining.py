@@ -18,7 +18,7 @@ HOSTILE = str(Invitation.create("Driftwood", ANOTHER_NETWORK, {}))
 
 @pytest.fixture
 def invited(archivist):
-    """The invitation's link and fingerprint. Its file is in the archivist's folder."""
+    """Makes an invitation file in the archivist's folder, and returns its link and fingerprint."""
     letters = put(archivist.folder / "letters", {"first.txt": b"Dear"})
     link = archivist.start("catalogue", "publish", letters, "--title", "Harbour").wait_for("published")[
         "link"
@@ -51,7 +51,7 @@ def test_open_starts_without_a_network_and_leaves_the_question_to_the_page(newco
         assert url == f"{first.stdout.strip()}&{invited['link']}"
     assert newcomer.ask("list")["network"] is None and newcomer.ask("status")["command"] == "daemon"
     assert "No network" in newcomer.refusal("share", put(newcomer.folder / "notes", {"a": b"a"}))
-    newcomer.ask("verify", "notes")  # which needs none
+    newcomer.ask("verify", "notes")  # `verify` works without a network.
     assert newcomer.ask("join", invited["link"], "--yes")["title"] == "Harbour"
     assert newcomer.ask("list")["network"] == {"name": "Driftwood", "testing": True}
     assert newcomer.run("join", HOSTILE, "--yes", "--leave-network").returncode == 1

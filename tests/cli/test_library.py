@@ -43,7 +43,8 @@ def holdings(archivist):
     """The arguments that publish two described collections."""
     tapes = {"tapes/Zo\xeb Adler.wav": recording(), "notes.txt": b"A", "cover.png": picture("teal")}
     voices = put(archivist.folder / "voices", tapes)
-    maps = put(archivist.folder / "maps", {"<b>1890.txt": os.urandom(8)})  # a link that no other test has
+    # Random content gives this collection a link that no other test uses.
+    maps = put(archivist.folder / "maps", {"<b>1890.txt": os.urandom(8)})
     (table := archivist.folder / "descriptions.csv").write_text(DESCRIPTIONS)
     return "catalogue", "publish", voices, maps, "--csv", table, *NAMING
 
@@ -119,7 +120,8 @@ def test_a_reader_filters_by_the_descriptions_and_sees_what_is_new(page, archivi
     visit(page, reader)
     open_link(page, link)
     titles = page.locator("#results h2")
-    expect(titles).to_have_text(["Harbour voices", "Street maps"])  # by title, and not by folder
+    # The results are sorted by title, not by folder name.
+    expect(titles).to_have_text(["Harbour voices", "Street maps"])
     expect(page.locator("#results img")).to_have_js_property("complete", True)
     assert page.locator("#results img").evaluate("cover => cover.naturalWidth") > 0
     look(page, "library")
@@ -240,7 +242,8 @@ def test_a_reader_subscribes_searches_plays_downloads_and_mirrors(page, archivis
     assert copy.read_bytes() == archivist.has("maps")[copy.name]
     expect(page.locator("#state")).to_have_text("Sharing")
     look(page, "mirror")
-    copy.write_bytes(b"rot")  # this changes its date, so it may be an edit, and is undone only on request
+    # Writing changes the file's date, so the change looks like an edit, and is undone only on request.
+    copy.write_bytes(b"rot")
     click(page, "Check and repair")
     expect(page.locator("#fixity")).to_contain_text("Damaged")
     click(page, "Restore the originals")
@@ -281,7 +284,7 @@ def test_two_thousand_collections_are_paged_and_filtered_and_the_damaged_stand_o
 
 
 def test_warnings_and_each_kind_of_wait_are_put_plainly(page, reader):
-    """These are hard to bring about, so the daemon's answers are altered on their way."""
+    """These states are hard to produce for real, so the test alters the daemon's replies in transit."""
     changes = {}
     notices = {"blocked": "no relay answers", "upgrade": "please upgrade", "warnings": ["a guard fails"]}
 

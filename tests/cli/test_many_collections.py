@@ -1,4 +1,4 @@
-"""A daemon within macOS's default limit on descriptors."""
+"""Tests a daemon with many collections under macOS's default limit on open file descriptors."""
 
 import contextlib
 import errno
@@ -48,7 +48,7 @@ def descriptors(running):
 
 
 def write(folder, number):
-    """Every hundredth needs proofs from the ledger to be served."""
+    """Writes a collection. Every hundredth is large enough to need Merkle proofs from the ledger."""
     folder.mkdir(parents=True)
     (folder / "notes").write_bytes(b"%9d" % number * (1 if number % 100 else 100_000))
     return folder
@@ -93,7 +93,8 @@ def test_a_daemon_that_ran_out_of_descriptors_carries_on(archivist, reader):
     call(reader, "get", link=link, to=str(reader.folder), seed=True)
     daemon.wait_for("progress", lambda event: event["verified_bytes"])
 
-    allow(daemon, 4)  # fewer than it has open, so nothing more can be opened
+    # This limit is below the number of descriptors already open, so nothing more can be opened.
+    allow(daemon, 4)
     with socket.socket(socket.AF_UNIX) as caller:
         caller.connect(str(daemon_socket(Home(reader.home))))
         daemon.wait_for("waiting", lambda event: os.strerror(errno.EMFILE) in event["cause"])

@@ -10,7 +10,7 @@ from lanternfish.directory import Network
 
 @contextlib.contextmanager
 def line_to(address, longest):
-    """An address that passes datagrams to and from another, if they are short enough."""
+    """Yields the address of a UDP proxy that forwards only datagrams below a size limit."""
 
     def forward():
         caller = None

@@ -1,4 +1,4 @@
-"""`open` and `stop`, with a real daemon, and a real browser for the question that a clicked link meets."""
+"""Tests `open` and `stop` with a real daemon, and the confirmation of a clicked link in a real browser."""
 
 import shlex
 import sys
@@ -69,7 +69,7 @@ def test_the_registered_commands_work_and_a_link_cannot_smuggle_an_option_in(rea
         assert reader.run(*click[4:-1], *hostile).returncode == 2
     assert reader.run(*click[4:-1], link).returncode == 0
     assert (reader.home / "network.toml").read_bytes() == network
-    # Other users can read the browser's arguments.
+    # The token must not be in the browser's arguments, which other users of the machine can read.
     assert (tmp_path / "browser.said").read_text().strip() == (reader.home / "run/open.html").as_uri()
     assert f"{url}&amp;{link}" in (reader.home / "run/open.html").read_text()
 

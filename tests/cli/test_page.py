@@ -100,7 +100,7 @@ def test_content_comes_in_any_range_and_is_never_wrong_or_runnable(reader, archi
     daemon.kill()
     reader.daemon()
     visitor = Visitor(reader.ask("page")["url"])
-    assert visitor.request("GET", tape)[0] == 403  # tickets end with the daemon
+    assert visitor.request("GET", tape)[0] == 403  # A ticket is invalid after the daemon restarts.
     reader.wait_for(lambda: visitor.call("show", id=id)["file_count"])
     tape = visitor.address(id, "tape.wav")
     assert visitor.request("GET", tape)[2] == original

@@ -152,7 +152,7 @@ def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_cha
     import_csv(rows)
     expect(page.get_by_text("Looking through the files")).to_be_visible()
     expect(page.locator("#go")).to_be_disabled()
-    page.unroute_all()  # which lets the requests that were held go on
+    page.unroute_all()  # Removing the route releases the requests that were being held.
     expect(page.locator("#altered h3")).to_have_text(["Caf\xe9 menus Updated", "box 7 Updated"])
     page.get_by_text("198 unchanged collections").click()
     click(page, "Leave out box 0")
@@ -179,12 +179,12 @@ def test_changes_that_overlap_while_previews_are_slow_are_all_kept(page, archivi
     click(page, "Leave out names.csv")
     expect(page.locator("[data-part=files] bdi")).to_have_text(["list.txt"])
     click(page, "Save")
-    click(page, "Cancel")  # which closes the dialog, although the change is still being checked
+    click(page, "Cancel")  # Cancel closes the dialog while the daemon is still validating the change.
     expect(page.get_by_role("dialog")).to_have_count(0)
     assert page.locator("#go").is_disabled()
     click(page, "Leave out wills")
     click(page, "Leave out payroll")
-    page.unroute_all()  # which lets the requests that were held go on
+    page.unroute_all()  # Removing the route releases the requests that were being held.
     expect(page.locator("#go")).to_be_enabled()
     assert page.locator("#altered h3 bdi").all_text_contents() == ["letters"]
     click(page, "Publish 1 collection")

@@ -1,4 +1,4 @@
-"""Bad input gets one line that says what to do, a failing status, and changes nothing."""
+"""Tests that bad input produces a one-line error with advice and a failing status, and changes nothing."""
 
 import os
 import socket
@@ -19,7 +19,7 @@ RELAY = "relay --listen 127.0.0.1:9 --upload"
 
 @pytest.fixture
 def refusal(tmp_path, monkeypatch, capsys):
-    """Runs a command in this process, in a folder with a network file, and returns its complaint."""
+    """Runs a command in this process, in a folder with a network file, and returns its error message."""
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr("gc.disable", lambda: None)
     for name in [name for name in os.environ if name.startswith("LANTERNFISH")]:

@@ -28,5 +28,6 @@ def test_a_subscription_outlasts_a_crash_before_any_answer(archivist, reader):
     api.call("subscribe", link=link)
     daemon.kill()
 
-    reader.daemon()  # it has an edition now, and looks for the next only when asked
+    # The catalogue has an edition now, so the restarted daemon looks for a newer one only on request.
+    reader.daemon()
     assert [(one["title"], one["updating"]) for one in api.call("catalogues")] == [("Harbour", False)]

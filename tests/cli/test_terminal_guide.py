@@ -25,7 +25,8 @@ def test_each_command_works_where_it_stands(newcomer, archivist):
         argv = shlex.split(line.replace("LINK", link).replace("INVITATION", f"{invitation} --yes"))
         if argv[0] == "daemon":
             newcomer.daemon(*argv[1:])
-        elif argv[0] == "share" and "open" not in COMMANDS[:at]:  # it goes on until it is interrupted
+        # Without a daemon, `share` runs until it is interrupted.
+        elif argv[0] == "share" and "open" not in COMMANDS[:at]:
             seeder = newcomer.start("share", letters)
             seeder.wait_for("sharing")
             seeder.terminate()

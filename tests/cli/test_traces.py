@@ -1,4 +1,4 @@
-"""What a transfer leaves behind: nothing that others on the machine can read, and no names in any log."""
+"""Tests that a transfer leaves nothing that other users can read, and no file names in any log."""
 
 import contextlib
 import os
@@ -18,7 +18,7 @@ ADDRESS = re.compile(r"\d+\.\d+\.\d+\.\d+")
 
 
 def serve(person, *argv):
-    """As a service manager would, with everything that it prints going to one log."""
+    """Starts a command as a service manager would, with all its output going to one log file."""
     with open(person.folder / "log", "wb") as log:
         command = [sys.executable, "-m", "lanternfish", *argv]
         process = subprocess.Popen(command, env=person.environment, stdout=log, stderr=log)
@@ -39,7 +39,7 @@ def test_logs_name_no_user_or_collection_and_homes_keep_their_secrets(tmp_path):
         people = [stack.enter_context(Person(tmp_path / str(n), network)) for n in range(3 + len(others))]
         founder, archivist, reader, *volunteers = people
         for person in people:
-            person.home.mkdir(0o755)  # made by hand, as homes sometimes are
+            person.home.mkdir(0o755)  # A home that the user created by hand may be readable by others.
         member = f"{founder.run('directory', 'keygen').stdout.strip()}@{address}"
         network.write_text(founder.run("network", "create", "--testing", "--directory", member).stdout)
         serve(founder, "directory", "run", "--listen", address)
@@ -60,5 +60,6 @@ def test_logs_name_no_user_or_collection_and_homes_keep_their_secrets(tmp_path):
         for person in people:
             said = (person.folder / "log").read_text() + str(person in volunteers and person.ask("status"))
             assert link.partition(":")[2][:12] not in said and "testimony" not in said
-            assert set(ADDRESS.findall(said)) <= {address.partition(":")[0]}  # users are at 127.0.0.1
+            # The log may name the relay's own address, but not its users', who are at 127.0.0.1.
+            assert set(ADDRESS.findall(said)) <= {address.partition(":")[0]}
             assert list(open_to_others(person.home)) == []

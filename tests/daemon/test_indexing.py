@@ -24,7 +24,8 @@ def test_the_index_is_built_at_the_start_and_for_each_edition_without_waiting_fo
     def index(editions):
         if editions:
             built.append({one.title for one in editions})
-            assert daemon.client.host.task is None  # it is a job, and so does not hold up the loop
+            # Indexing must run as a worker job, so that it does not block the event loop.
+            assert daemon.client.host.task is None
         return SearchIndex(editions)
 
     built, world = [], World(1, relays=3)
@@ -35,7 +36,7 @@ def test_the_index_is_built_at_the_start_and_for_each_edition_without_waiting_fo
     world.sim.run_until(lambda: built)
     arrive(subscriptions := Subscriptions(daemon.client.library.database), "talks")
     world.sim.run_until(lambda: built[1:])
-    subscriptions.see(Pointer.sign(os.urandom(32), 5, URI))  # news, but no edition
+    subscriptions.see(Pointer.sign(os.urandom(32), 5, URI))  # A new pointer arrives without its edition.
     assert daemon.call("search", words="talks")["matches"] == 1
     assert built == [{"maps"}, {"maps", "talks"}]
 

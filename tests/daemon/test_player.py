@@ -1,4 +1,4 @@
-"""Looking at a collection begins no transfer, stores nothing, and uses the network only where it must."""
+"""Tests that previewing a collection starts no transfer, stores nothing, and avoids needless traffic."""
 
 import asyncio
 import os
@@ -150,12 +150,12 @@ def test_what_was_fetched_ahead_for_a_slow_reader_is_kept_while_a_quick_one_read
 
 
 def test_responses_from_one_collection_share_the_lead():
-    """Otherwise each would push the pieces of the others out of the viewer's memory before they were read."""
+    """Otherwise each response would evict the others' pieces from the viewer's cache before their use."""
     leads = []
 
     class Bridge:
         def submit(self, _):
-            return Future()  # which never ends
+            return Future()  # This future never completes.
 
     async def respond_thrice():
         files, pieces = [(("a.pdf",), 200 * PIECE, None)], range(200)
@@ -226,7 +226,7 @@ def test_readers_who_jump_about_get_the_right_bytes_while_relays_and_the_seeder_
             [(span, content)] = manifest.unpack(piece, parcel)
             assert content == film[span.offset : span.offset + PIECE]
 
-    for reader in readers * 2:  # two tabs each
+    for reader in readers * 2:  # Each user has two tabs open.
         reader.client.host.spawn(
             watch(reader, dice.sample(range(24), 24)), lambda _, error: endings.append(error)
         )

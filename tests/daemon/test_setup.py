@@ -166,7 +166,7 @@ def test_starting_at_login_is_registered_only_if_it_is_recorded(reader, monkeypa
 def test_newcomers_who_join_at_once_all_get_the_descriptions_while_they_and_relays_are_killed(
     world, tmp_path
 ):
-    """Each is killed at another moment of its `join`, and asks again only if that was not confirmed."""
+    """Each daemon is killed at a different moment of its `join`, and repeats it only if unconfirmed."""
 
     def note(answers, result, error):
         assert error is None

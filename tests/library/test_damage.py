@@ -1,4 +1,4 @@
-"""Damage to a home's files costs what it touched, is told of, and never becomes a wrong value."""
+"""Tests that damage to a home's files loses only the damaged records, is reported, and is never misread."""
 
 import contextlib
 import json
@@ -28,7 +28,7 @@ OLD_GET = {"kind": "get", "path": "/talks", "link": str(URI), "id": "a", "files"
 
 
 def flips(path):
-    """Damages one bit after another, in each byte that is in use, with nothing else in the folder."""
+    """Yields once for each used byte of the file with a bit flipped, alone in an otherwise empty folder."""
     content = path.read_bytes()
     for at in (at for at, byte in enumerate(content) if byte or at < 128):
         for mask in 0x80, 1 << at % 7:
@@ -80,7 +80,8 @@ def test_a_home_of_the_first_release_keeps_all_that_it_had(tmp_path, caplog):
     assert not caplog.text
     path = tmp_path / "user.db"
     path.write_bytes(path.read_bytes().replace(b"defdef", b"defdeg"))
-    assert "entries-seed" not in memory.load()  # the old rows have been given checksums
+    # Loading has added checksums to the rows that an earlier release wrote.
+    assert "entries-seed" not in memory.load()
 
 
 @pytest.mark.slow
@@ -161,6 +162,6 @@ def test_damage_to_subscriptions_is_told_of_and_never_makes_up_another(tmp_path,
 
 @pytest.fixture
 def quick_disk(monkeypatch):
-    """Thousands of damaged files are made and salvaged, and no power is cut meanwhile."""
+    """Turns off syncing for speed. The tests salvage thousands of damaged files, and cut no power."""
     monkeypatch.setattr("lanternfish.system.sync", lambda path: None)
     monkeypatch.setattr("lanternfish.library.database.SQLITE_SYNC_MODE", "OFF")

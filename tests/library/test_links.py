@@ -142,7 +142,8 @@ def test_a_file_replaced_by_one_of_its_size_and_date_is_taken_for_a_bad_copy_unt
     before = SharedPath.open(folder, home / "hashes").manifest.uri
     (other := tmp_path / "other").write_bytes(b"FIRST")
     shutil.copystat(folder / "a", other)
-    while LOCAL.identity(other)[1] == LOCAL.identity(folder / "a")[1]:  # the clock for files is coarse
+    # File timestamps are coarse, so repeat until the two files' change times differ.
+    while LOCAL.identity(other)[1] == LOCAL.identity(folder / "a")[1]:
         shutil.copystat(folder / "a", other)
     other.replace(folder / "a")
     found = SharedPath.open(folder, home / "hashes")

@@ -1,4 +1,4 @@
-"""A migration that is interrupted at any step loses nothing. tests/upgrade shows what a whole one keeps."""
+"""Tests that an interrupted migration loses nothing. tests/upgrade checks what a complete one keeps."""
 
 import itertools
 import json
@@ -83,7 +83,7 @@ def test_a_command_whose_old_files_another_has_just_migrated_goes_on(tmp_path, m
 
 def test_a_persons_own_files_in_the_home_are_left_alone(tmp_path):
     own = dict.fromkeys([*migration.OLD_FILES, "reserve"], b"{}")
-    del own["catalogues.db-wal"]  # which SQLite itself removes
+    del own["catalogues.db-wal"]  # SQLite deletes this file itself.
     Library(Home(put(tmp_path, own)), for_daemon=True)
     assert {name: (tmp_path / name).read_bytes() for name in own} == own
 

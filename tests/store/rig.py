@@ -1,6 +1,6 @@
-"""Files on a real disk, by their paths below a root. The path "" is the root itself.
+"""Helpers for the store's tests: reading and writing files on a real disk, and stopping a store mid-way.
 
-Also what the tests that stop a store at every step have in common.
+Files are given by their paths below a root. The path "" is the root itself.
 """
 
 import contextlib
@@ -15,7 +15,7 @@ linux_only = pytest.mark.skipif(sys.platform != "linux", reason="other systems h
 
 
 class Stopped(BaseException):
-    """Raised from a disk in place of a kill, so nothing may catch it."""
+    """Raised by a test disk to simulate a killed process, so the code under test must not catch it."""
 
 
 def twice(call):
@@ -26,7 +26,7 @@ def twice(call):
 
 
 def link(path: Path, target: Path | str) -> None:
-    """Windows lets only some users make a symbolic link, and Wine only pretends to."""
+    """Creates a symbolic link, or skips the test where Windows or Wine cannot create one."""
     if sys.platform == "win32":
         with contextlib.suppress(OSError):
             path.symlink_to(target, Path(path.parent, target).is_dir())

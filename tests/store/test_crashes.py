@@ -1,7 +1,7 @@
-"""Stops the store at every change it makes to the disk, in each story that a download can have.
+"""Simulates a crash at every disk write, in each scenario that a download can go through.
 
-After each stop: all that is in view is right, every piece that was confirmed is still held and readable,
-and a fresh start finishes the job.
+After each crash, every file at its final path must be correct, every confirmed piece must still be readable,
+and a restart must finish the download.
 """
 
 import errno
@@ -34,7 +34,7 @@ class Story:
         self.parcels = {piece: shared_path.read(piece) for piece in shared_path.pieces()}
         self.disk = MemoryDisk()
         self.confirmed: set[int] = set()
-        self.tolerated: dict[str, bytes] = {}  # damage that was in view before the story began
+        self.tolerated: dict[str, bytes] = {}  # Files that were already damaged before the scenario began.
         self.selections = [[0, 3], None] if name == "some files first" else [None]
         self.attempt = lambda call: call()
         if name == "adoption":
@@ -65,7 +65,7 @@ class Story:
             destination.close()
 
     def run_until(self, step: int, stop: BaseException) -> bool:
-        """Whether it got as far as that step."""
+        """Runs the scenario and crashes it at the given step. Returns whether that step was reached."""
         steps = itertools.count()
 
         def before(operation, path):
@@ -116,7 +116,7 @@ def test_a_power_cut_at_every_step(name, seed):
 @pytest.mark.parametrize("seed", [0, *(pytest.param(n, marks=pytest.mark.slow) for n in range(1, 25))])
 @pytest.mark.parametrize("name", STORIES)
 def test_a_kill_at_every_step_and_a_power_cut_in_the_next_run(name, seed):
-    """The second run sees what the first left unsynced, and must not take it to be safe."""
+    """The second run sees data that the first wrote but did not sync, and must not assume it is durable."""
     for step in itertools.count():
         story, random = Story(name), Random(f"{seed} {step}")
         if not story.run_until(step, Stopped()):

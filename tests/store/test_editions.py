@@ -1,4 +1,4 @@
-"""Updating a download: what is fetched, what is kept, and a crash at every step."""
+"""Tests updating a download to a new edition: what is fetched, what is kept, and a crash at every step."""
 
 import contextlib
 import errno
@@ -35,7 +35,7 @@ class Edition:
         self.manifest = self.source.manifest
 
     def get(self, disk, replace=None, files=None, attempt=lambda call: call()):
-        """As a download does it. Returns the pieces that were fetched."""
+        """Fills the store as a real download would. Returns the pieces that had to be fetched."""
         destination = attempt(lambda: Destination(self.manifest.uri, OUT, disk=disk, replace=replace))
         try:
             self.store = store = attempt(lambda: destination.open(self.manifest, files))
@@ -68,7 +68,8 @@ ADDED = {"notes/mine": b"notes", "a/too": b"too"}
 MINE = ADDED | {"edited": b"my own", "new": b"in the way"}
 LONE = Edition({"": noise(4, PIECE + 9)}), Edition({"": changed(noise(4, PIECE + 9), PIECE)})
 
-# The two editions, what the reader has written meanwhile, what of that stays, and what is set aside.
+# Each case has the two editions, the files that the user wrote in between, which of those stay in place, and
+# which files are moved aside.
 STORIES = {
     "folder": (FIRST, SECOND, MINE, ADDED, {b"gone", FIRST.files["tape"], b"my own", b"in the way"}),
     "lone file": (*LONE, {}, {}, {LONE[0].files[""]}),
@@ -103,7 +104,7 @@ class Story:
         is_new = self.new.files.items() <= view.items() <= (self.new.files | self.stays).items()
         assert is_new or not view or view == self.before
         assert set(self.before.values()) <= {*view.values(), *self.disk.contents(KEPT).values()}
-        # Or else `verify` would undo the update.
+        # The earlier edition's record must be gone, or `verify` would undo the update.
         assert not is_new or all(
             one.manifest.uri == self.new.manifest.uri for one in saved_in(OUT, self.disk)
         )

@@ -1,4 +1,4 @@
-"""What a typed exclusion leaves out, and which ones are refused."""
+"""Tests which files a typed exclusion leaves out, and which exclusions are refused."""
 
 import pytest
 

@@ -29,7 +29,7 @@ FILES = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
 
 
 class Fetch:
-    """A download from a shelf, with no network between them."""
+    """A download that reads its pieces directly from a local shared folder, with no network."""
 
     def __init__(self, root: Path, files: dict[str, bytes] = FILES) -> None:
         self.shared_path = SharedPath.open(put(root / "shelf/maps", files))
@@ -220,7 +220,8 @@ def test_rot_is_still_recognised_in_a_copy_whose_dates_all_changed(fetch):
 
 
 def test_a_folder_that_cannot_be_changed_does_not_fill_the_disk_with_copies(fetch):
-    class Guarded(LocalDisk):  # since permissions do not bind root, who may be running this
+    # Simulate the permission errors, because the tests may run as root, which ignores permissions.
+    class Guarded(LocalDisk):
         def rename(self, old, new):
             if locked and old.is_relative_to(fetch.final):
                 raise PermissionError(errno.EACCES, "Permission denied")
@@ -288,7 +289,7 @@ def test_a_second_process_is_refused_until_the_first_is_killed(fetch):
     fetch.start()
 
 
-@posix_only  # where a folder can be renamed while a file in it is open
+@posix_only  # Only POSIX systems can rename a folder while a file in it is open.
 def test_a_vanished_disk_is_waited_for_and_nothing_is_written_in_its_place(fetch, tmp_path):
     store = fetch.fill(fetch.start(), [0, 1])
     fetch.out.rename(tmp_path / "unplugged")

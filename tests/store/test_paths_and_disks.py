@@ -1,4 +1,4 @@
-"""A path is not a disk: files have other names, disks ignore case, and reads fail and then work again."""
+"""Tests the store against hard links, case-insensitive file systems and transient read errors."""
 
 import errno
 import os
@@ -13,7 +13,7 @@ from lanternfish.store.retrying_reader import MAX_READ_ATTEMPTS
 from tests.store.rig import contents, link, linux_only, posix_only, put, rot
 from tests.store.test_on_a_real_disk import FILES, Fetch
 
-LARGE = 3  # the number of "b/large"
+LARGE = 3  # The index of the file "b/large" in the manifest.
 
 
 @pytest.fixture
@@ -38,7 +38,9 @@ def test_a_file_in_view_that_changes_while_the_rest_arrives_is_not_called_saved(
     assert not store.audit(store.unaudited())
     rot(fetch.final / name)
     if file == LARGE:
-        os.utime(fetch.final / name, ns=(1, 1))  # an edit: rot in large files is the keeper's to look for
+        # Change the date so that this looks like an edit. Corruption in large files is left for `verify` to
+        # find.
+        os.utime(fetch.final / name, ns=(1, 1))
         with pytest.raises(StoreError, match="has changed since it was saved"):
             fetch.fill(store).publish()
         (fetch.final / name).unlink()
@@ -53,7 +55,7 @@ def test_a_damaged_neighbour_of_a_chosen_file_comes_back_into_view(fetch):
 
 
 @pytest.mark.parametrize("name", ["a", "b/large"])
-@posix_only  # on Windows, mending waits for the editor: see tests/system
+@posix_only  # On Windows a repair waits until the editor closes the file. See tests/system.
 def test_a_file_that_has_been_in_view_is_never_written_to(fetch, tmp_path, name):
     store = fetch.fill(fetch.start())
     os.link(store.publish() / name, mine := tmp_path / "mine")
@@ -137,7 +139,7 @@ def test_a_ledger_that_sqlite_once_fails_to_read_is_kept(fetch):
 
 
 class Shouting(LocalDisk):
-    """Ignores case, and lists the names inside a saved collection in capitals."""
+    """A disk that ignores case, and lists the names inside a saved collection in capitals."""
 
     def names(self, folder):
         return [

@@ -1,4 +1,4 @@
-"""A person's file is deleted only with proof, and only by `store.removal`."""
+"""Tests that a user's file is deleted only with proof of another copy, and only by `store.removal`."""
 
 import ast
 import re
@@ -32,7 +32,7 @@ MAY_DELETE = {
     "library/roles.py": "locks in the home",
 }
 
-# These may also write to a path that exists, which destroys what was there just as well.
+# These modules may also write to an existing path, which destroys its content just as deleting does.
 MAY_OVERWRITE = MAY_DELETE | {
     "store/destination.py": "a download's record",
     "store/saved.py": "a download's record",
@@ -49,7 +49,7 @@ MAY_OVERWRITE = MAY_DELETE | {
 _FILE_API = r"(os|shutil|system|LOCAL|\w*disk)"
 DELETES = re.compile(
     rf"(.*\.)?(unlink|rmdir|removedirs|rmtree|link_over|TemporaryDirectory|{_FILE_API}\.(remove|replace|move))"
-    r"|os\.renames?"  # unlike `Disk.rename`, these replace what has the new name
+    r"|os\.renames?"  # Unlike `Disk.rename`, these functions overwrite an existing file at the new path.
 )
 OVERWRITES = re.compile(
     rf"(.*\.)?(write_bytes|write_text|f?truncate|O_TRUNC|{_FILE_API}\.write|shutil\.copy(file|tree|2)?)"

@@ -1,4 +1,4 @@
-"""A saved download gives up its lock while it is only seeded."""
+"""Tests that a finished download releases its lock while it is only being seeded."""
 
 import contextlib
 import errno
