@@ -13,7 +13,6 @@ import pytest
 from PIL import Image
 
 from lab.rigs.daemon import SimulatedDaemon
-from lab.world import World
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.covers import MAX_COVER_BYTES, MAX_TOTAL_COVER_BYTES, is_safe_cover, make_cover
 from lanternfish.archive.dublin_core import MAX_ELEMENT_CHARACTERS, MAX_SUBJECTS, DublinCore
@@ -47,24 +46,12 @@ def colour_of(cover):
 
 
 @pytest.fixture
-def world():
-    world = World(1, relays=10)
-    world.settle()
-    return world
-
-
-@pytest.fixture
 def owner(world, tmp_path):
     owner = SimulatedDaemon(world, tmp_path / "owner")
     owner.holdings = owner.folder / "holdings"
     owner.voices = str(put(owner.holdings / "voices", {"tape.wav": b"tape", "photos/quay.png": picture()}))
     owner.maps = str(put(owner.holdings / "maps", {"1890.tif": b"map", "Cover.JPG": picture("blue")}))
     return owner
-
-
-@pytest.fixture
-def reader(world, tmp_path):
-    return SimulatedDaemon(world, tmp_path / "reader")
 
 
 def publish(owner, **params):

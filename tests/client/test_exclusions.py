@@ -15,7 +15,7 @@ from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL, SelectionRules
 from lanternfish.store.hashes import cache_file_for, save
-from tests.client.test_reconciling import INVALID_BAG, owner, served, settle, voices, world  # noqa: F401
+from tests.client.test_reconciling import INVALID_BAG, served, settle, voices  # noqa: F401
 from tests.library.rig import offer
 from tests.store.rig import link, put, rot
 

@@ -7,7 +7,6 @@ import sqlite3
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
-from lab.world import World
 from lanternfish.library import editions, links
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish
@@ -22,18 +21,6 @@ INVALID_BAG = {
     "manifest-sha256.txt": b"0" * 64 + b"  data/a\n",
     "data/a": b"a",
 }
-
-
-@pytest.fixture
-def world():
-    world = World(1, relays=10)
-    world.settle()
-    return world
-
-
-@pytest.fixture
-def owner(world, tmp_path):
-    return SimulatedDaemon(world, tmp_path / "owner")
 
 
 @pytest.fixture

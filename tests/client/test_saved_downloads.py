@@ -9,16 +9,11 @@ from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import STAGING_FOLDER, SelectionRules
-from tests.client.test_reconciling import VOICES, owner, served, settle, voices, world  # noqa: F401
+from tests.client.test_reconciling import VOICES, served, settle, voices  # noqa: F401
 from tests.library.rig import share
 from tests.store.rig import contents, edit, link, put, rot
 
 # ruff: noqa: F811
-
-
-@pytest.fixture
-def reader(world, tmp_path):
-    return SimulatedDaemon(world, tmp_path / "reader")
 
 
 @pytest.fixture

@@ -21,23 +21,6 @@ FILES = {"a.txt": b"side A", "b.pdf": os.urandom(300_000), "c.wav": os.urandom(3
 
 
 @pytest.fixture
-def world():
-    world = World(1, relays=10)
-    world.settle()
-    return world
-
-
-@pytest.fixture
-def owner(world, tmp_path):
-    return SimulatedDaemon(world, tmp_path / "owner")
-
-
-@pytest.fixture
-def reader(world, tmp_path):
-    return SimulatedDaemon(world, tmp_path / "reader")
-
-
-@pytest.fixture
 def link(owner):
     return owner.do("share", path=str(put(owner.folder / "voices", FILES)))["link"]
 

@@ -8,7 +8,6 @@ import pytest
 from lab import sample_archive
 from lab.rigs.daemon import SimulatedDaemon
 from lab.rigs.directory import NETWORK as ANOTHER_NETWORK
-from lab.world import World
 from lanternfish.archive.invitation import Invitation
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.library.library import Library
@@ -17,13 +16,6 @@ from lanternfish.system import desktop
 from tests.store.rig import put
 
 TAPE = random.Random(1).randbytes(3_000_000)
-
-
-@pytest.fixture
-def world():
-    world = World(1, relays=10)
-    world.settle()
-    return world
 
 
 @pytest.fixture
@@ -43,11 +35,6 @@ def invitation(world, archive):
 @pytest.fixture
 def newcomer(world, tmp_path):
     return SimulatedDaemon(world, tmp_path / "newcomer", joined=False)
-
-
-@pytest.fixture
-def reader(world, tmp_path):
-    return SimulatedDaemon(world, tmp_path / "reader")
 
 
 def titles(daemon):

@@ -7,8 +7,12 @@ import contextlib
 import os
 import sys
 from pathlib import Path
+from random import Random
 
 import pytest
+
+from lanternfish.manifest import PIECE
+from lanternfish.store import STAGING_FOLDER, Destination, PieceStore, SharedPath, staging_name
 
 posix_only = pytest.mark.skipif(sys.platform == "win32", reason="Windows has no such thing")
 linux_only = pytest.mark.skipif(sys.platform != "linux", reason="other systems have no such thing")
@@ -62,3 +66,31 @@ def edit(path: Path) -> None:
     """Changes a file's bytes and date, but not its size. The clock may be too coarse to change the date."""
     rot(path)
     os.utime(path, (path.stat().st_atime, path.stat().st_mtime + 60))
+
+
+SIZES = {"a": 10, "b/c": 20_000, "b/empty": 0, "b/large": 3 * PIECE + 1, "d": 7}
+FILES = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
+
+
+class Fetch:
+    """A download that reads its pieces directly from a local shared folder, with no network."""
+
+    def __init__(self, root: Path, files: dict[str, bytes] = FILES) -> None:
+        self.shared_path = SharedPath.open(put(root / "shelf/maps", files))
+        self.out, self.final = root / "out", root / "out/maps"
+        self.destination = None
+
+    def start(self, files=None, **options) -> PieceStore:
+        if self.destination:
+            self.destination.close()
+        self.destination = Destination(self.shared_path.manifest.uri, self.out, **options)
+        return self.destination.open(self.shared_path.manifest, files)
+
+    def fill(self, store: PieceStore, pieces=None) -> PieceStore:
+        store.commit(
+            {piece: self.shared_path.read(piece) for piece in pieces or store.wanted() - store.pieces()}
+        )
+        return store
+
+    def inside(self, name: str) -> Path:
+        return self.out / STAGING_FOLDER / staging_name(self.shared_path.manifest.uri) / name

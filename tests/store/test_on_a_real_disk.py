@@ -12,52 +12,13 @@ import pytest
 
 from lanternfish.manifest import PIECE, verify_piece
 from lanternfish.store import (
-    STAGING_FOLDER,
     DamagedPieces,
-    Destination,
     LocalDisk,
-    PieceStore,
     SharedPath,
     StoreError,
     saved_at,
-    staging_name,
 )
-from tests.store.rig import contents, edit, link, linux_only, posix_only, put, rot
-
-SIZES = {"a": 10, "b/c": 20_000, "b/empty": 0, "b/large": 3 * PIECE + 1, "d": 7}
-FILES = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
-
-
-class Fetch:
-    """A download that reads its pieces directly from a local shared folder, with no network."""
-
-    def __init__(self, root: Path, files: dict[str, bytes] = FILES) -> None:
-        self.shared_path = SharedPath.open(put(root / "shelf/maps", files))
-        self.out, self.final = root / "out", root / "out/maps"
-        self.destination = None
-
-    def start(self, files=None, **options) -> PieceStore:
-        if self.destination:
-            self.destination.close()
-        self.destination = Destination(self.shared_path.manifest.uri, self.out, **options)
-        return self.destination.open(self.shared_path.manifest, files)
-
-    def fill(self, store: PieceStore, pieces=None) -> PieceStore:
-        store.commit(
-            {piece: self.shared_path.read(piece) for piece in pieces or store.wanted() - store.pieces()}
-        )
-        return store
-
-    def inside(self, name: str) -> Path:
-        return self.out / STAGING_FOLDER / staging_name(self.shared_path.manifest.uri) / name
-
-
-@pytest.fixture
-def fetch(tmp_path):
-    fetch = Fetch(tmp_path)
-    yield fetch
-    if fetch.destination:
-        fetch.destination.close()
+from tests.store.rig import FILES, Fetch, contents, edit, link, linux_only, posix_only, put, rot
 
 
 @pytest.mark.parametrize("files", [FILES, {"": b""}, {"": b"x"}, {"a/b": b""}, {"maps": b"x"}], ids=len)

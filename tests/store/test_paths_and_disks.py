@@ -10,18 +10,9 @@ import pytest
 from lanternfish.manifest import PIECE
 from lanternfish.store import DamagedPieces, Destination, LocalDisk, StoreError, mount_point, mounts
 from lanternfish.store.retrying_reader import MAX_READ_ATTEMPTS
-from tests.store.rig import contents, link, linux_only, posix_only, put, rot
-from tests.store.test_on_a_real_disk import FILES, Fetch
+from tests.store.rig import FILES, contents, link, linux_only, posix_only, put, rot
 
 LARGE = 3  # The index of the file "b/large" in the manifest.
-
-
-@pytest.fixture
-def fetch(tmp_path):
-    fetch = Fetch(tmp_path)
-    yield fetch
-    if fetch.destination:
-        fetch.destination.close()
 
 
 def mend(fetch, store) -> list[int]:

@@ -14,8 +14,7 @@ from lanternfish.archive import fixity
 from lanternfish.runtime import ControlServer, Home, call_method, running_commands
 from lanternfish.store import LOCAL, SharedPath, saved_at
 from lanternfish.system.sockets import Listener, monotonic
-from tests.store.rig import contents, put, rot
-from tests.store.test_on_a_real_disk import FILES, Fetch
+from tests.store.rig import FILES, Fetch, contents, put, rot
 
 on_windows = pytest.mark.skipif(sys.platform != "win32", reason="only Windows does this")
 

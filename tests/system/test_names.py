@@ -11,8 +11,7 @@ from lanternfish.archive import fixity
 from lanternfish.store import SharedPath, saved_at
 from lanternfish.system.names import escape, unescape
 from tests.library import rig as sharing
-from tests.store.rig import contents, put
-from tests.store.test_on_a_real_disk import Fetch
+from tests.store.rig import Fetch, contents, put
 
 FORBIDDEN = re.compile(r'[<>:"|?*]|[. ]\Z')
 NAMES = st.text('a.: ?"\uf000\uf03a\uf02e\uf020\uf03f\uf061é', min_size=1)
