@@ -97,7 +97,8 @@ def _files_to_verify(path: Path, record: DownloadRecord, manifest: Manifest) -> 
     files = [f for f in every.files if any(marks[f : f + 1]) or LOCAL.stat(every.path_of(f))]
     if len(files) < len(every.files) and (len(marks) < len(every.files) or max(marks) != 1):
         raise StoreError(
-            "the record of which of its files were saved is damaged; run the same `lanternfish get` again"
+            "the record of which of this download's files were saved is damaged; run the same"
+            " `lanternfish get` again"
         )
     return LocalCollection(path, manifest, files, downloaded=True)
 

@@ -119,7 +119,7 @@ def _own_baseline(
     shared: Manifest | None,
     rules: SelectionRules | None,
 ) -> Manifest:
-    """Returns the stored baseline of a path that is not held to a download, or the one to store for it."""
+    """Returns the baseline manifest of a path that is not a download, making one if none is stored."""
     if not system.native(path).exists():
         raise StoreError("this path is not there; check its spelling, and that its disk is connected")
     if accept:
@@ -138,7 +138,7 @@ def _own_baseline(
 def superseded_files(
     path: Path, baselines: Path, expected: LocalCollection, shared: Manifest | None
 ) -> list[int]:
-    """Returns the baseline's files of which another version has been shared since the baseline was accepted.
+    """Returns the baseline's files that the path's latest link has in a different version.
 
     A file that matches such a baseline is not intact, since readers of the latest link cannot fetch it.
     """
@@ -152,7 +152,7 @@ def superseded_files(
 
 
 class _Notes(NamedTuple):
-    """What a baseline takes account of. Each link is given by its staging name."""
+    """Records which links a baseline manifest covers. Each link is identified by its hash."""
 
     links: tuple[str, ...]  # The owner's links whose files the baseline includes.
     download: str | None  # The download that the baseline takes the place of.

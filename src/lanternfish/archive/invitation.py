@@ -45,7 +45,7 @@ class Invitation:
     def create(cls, name: str, network: Network, catalogues: Mapping[CatalogueUri, str]) -> "Invitation":
         """Builds an invitation. Catalogue titles that are too long are truncated."""
         if len(catalogues) > MAX_CATALOGUES:
-            raise ValueError(f"an invitation can name {MAX_CATALOGUES} catalogues at most")
+            raise ValueError(f"an invitation can name {MAX_CATALOGUES} catalogues at most; name fewer")
         if len(encoded_name := shown(name).encode()) > MAX_NAME_BYTES:
             raise ValueError(
                 f"the federation's name may have {MAX_NAME_BYTES} bytes at most; choose a shorter one"

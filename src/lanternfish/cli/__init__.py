@@ -44,6 +44,8 @@ HELP_SECTIONS = {
 
 
 class _Sections(click.Group):
+    """A command group whose help lists the commands under headings."""
+
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
         for heading, modules in HELP_SECTIONS.items():
             commands = [command for module in modules for command in module.COMMANDS]

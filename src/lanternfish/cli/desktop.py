@@ -136,7 +136,9 @@ def stop(common: CommonOptions) -> None:
         deadline = time.monotonic() + DAEMON_TIMEOUT_S
         while _daemon_holds_lock(common.home):
             if time.monotonic() > deadline:
-                raise Refused("The daemon has not stopped yet. It may be waiting for a disk.")
+                raise Refused(
+                    "The daemon has not stopped yet. It may be waiting for a disk. Try again later."
+                )
             time.sleep(POLL_INTERVAL_S)
     print_json({"stopped": running}) if common.json else print_result(
         "Stopped." if running else "It was not running."

@@ -84,6 +84,8 @@ SIZE = ParsedParameter("size", units.parse_size)
 
 
 class _Setting(click.Option):
+    """An option that can also be set in the environment or in the settings file."""
+
     def get_error_hint(self, ctx: click.Context | None) -> str:
         """Names the source of an invalid value: the flag, the environment variable or the settings file."""
         match ctx.get_parameter_source(self.name or "") if ctx else None:
@@ -208,7 +210,8 @@ def rules(function: Function) -> Function:
 def refuse_expanded_wildcards(paths: Sequence[str | Path]) -> None:
     """Refuses a path to share that may have been meant for the option before it.
 
-    A shell gives an option the first match of an unquoted wildcard, and makes paths to share of the others.
+    When a shell expands an unquoted wildcard, only the first match goes to the option. The other matches
+    become paths to share.
     """
     named = {*map(Path, paths)}
     for option, value, following in zip(sys.argv, sys.argv[1:], sys.argv[2:], strict=False):

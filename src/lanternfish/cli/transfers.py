@@ -138,7 +138,7 @@ def files(common: CommonOptions, link: "ShareUri", limits: "Limits") -> None:
             )
 
     if not perform_one_shot(common, "files", ListFiles(str(link)), limits, show):
-        raise Refused("Stopped before the list of files arrived.")
+        raise Refused("Stopped before the list of files arrived. Run the same command again.")
 
 
 @click.command()

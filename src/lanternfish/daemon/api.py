@@ -284,7 +284,9 @@ class Api:
             try:
                 await self._host.job("validating", partial(open_log, library.home, request))
             except OSError as error:
-                raise Refused(f"Cannot write the log of checks: {describe_os_error(error)}.") from None
+                raise Refused(
+                    f"Cannot write the log of checks: {describe_os_error(error)}. Name another file."
+                ) from None
         await self._checks.schedule(request)
 
     # Handlers for read-only queries.

@@ -95,7 +95,9 @@ class CatalogueService:
     def require_room(self, links: Sequence[str]) -> None:
         """Raises Refused if updating these catalogues would exceed the limit on simultaneous updates."""
         if len(self._unfinished_updates().keys() | links) > MAX_CONCURRENT_UPDATES:
-            raise Refused("Too many catalogues are being looked for. Remove those that were not found.")
+            raise Refused(
+                "Too many catalogues are being looked for. Unsubscribe from those that were not found."
+            )
 
     def look_for(self, links: Sequence[str]) -> None:
         """Starts updating these catalogues, and any subscribed catalogue that has never been fetched."""

@@ -40,7 +40,7 @@ def browse(folder: Path) -> dict[str, Any]:
         with os.scandir(folder) as entries:
             found = [(not one.is_dir(), one.name.casefold(), one.name) for one in entries]
     except OSError as error:
-        raise Refused(f"Cannot look there: {describe_os_error(error)}.") from None
+        raise Refused(f"Cannot list that folder: {describe_os_error(error)}. Choose another.") from None
     found = sorted(one for one in found if not is_hidden(one[2:]) and shown(one[2]) == one[2])
     return {
         "path": str(folder),

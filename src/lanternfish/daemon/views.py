@@ -77,6 +77,8 @@ class TransferSnapshot:
 
 @dataclass(slots=True)
 class _Rates:
+    """The recent transfer rates of one transfer, or of the whole node."""
+
     # The bytes transferred in each recent second.
     history: deque[int] = field(default_factory=lambda: deque(maxlen=RATE_HISTORY_S))
     total: int = 0
@@ -96,7 +98,7 @@ class TransferViews:
     def __init__(self, client: Client, meter: TrafficMeter | None, now: float) -> None:
         self._meter = meter
         self._client = client
-        self._rates: dict[str, _Rates] = {}  # by transfer
+        self._rates: dict[str, _Rates] = {}  # The rate history of each transfer, by id.
         self._up, self._down = _Rates(), _Rates()
         self._timer = client.host.timer(self._sample, now + 1)
         self._warnings: deque[str] = deque(maxlen=MAX_WARNINGS)

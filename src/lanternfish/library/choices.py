@@ -293,7 +293,7 @@ class Choices:
         return path.links if path else ()
 
     def patterns_of(self, root: str) -> set[str]:
-        """The exclusion patterns that were stated for this very path."""
+        """Returns a path's own exclusion patterns, without those of folders above or inside it."""
         rules = self.paths.get(hashed_key(root), SharedPathRecord()).rules
         return {*filter(None, (rules and rules.exclude) or ())}
 

@@ -52,7 +52,7 @@ def signer_of(home: Home) -> CatalogueSigner:
 
 
 def require_key_of_edition(home: Home, edition: PublishedEdition | None) -> None:
-    """Refuses to publish with a missing or damaged key, which would begin a new catalogue in silence."""
+    """Refuses to publish with a missing or damaged key, which would silently start a new catalogue."""
     if edition and not (has_key(home) and str(signer_of(home).uri) == edition.link):
         raise Refused(
             f"This home has lost its catalogue's key, or has a different one. Move any {KEY_NAME}.key or"

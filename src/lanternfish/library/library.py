@@ -210,10 +210,10 @@ class Library:
     def schedule(self, request: Verify, holders: Collection[str] = ()) -> None:
         """Stores a schedule of fixity checks. Without `every`, it adds one check and keeps the schedule.
 
-        `holders` are the transfers that have any of the paths.
+        `holders` are the ids of the transfers that contain any of the paths.
         """
         with errors_as_refusals(), self.database.transaction(transfers_only=True) as draft:
-            # A path whose checks are ended must not take on the schedule of its transfer again.
+            # When a path's checks are cancelled, stop it from inheriting its transfer's schedule again.
             for path, schedule in draft.schedules.items() if request.every == 0 else ():
                 if schedule.transfer in holders:
                     draft.schedules[path] = replace(schedule, transfer=None)
@@ -475,7 +475,10 @@ class Library:
                 merged = replace(again, files=files, only=only, seed=before.seed or again.seed)
                 name = self.resume_data.get(id, ResumeData()).name
                 if name and again.replace not in (None, name):
-                    raise Refused(f"This link is to {name}, and not to an edition of {shown(again.replace)}.")
+                    raise Refused(
+                        f"This link is to {name}, and not to an edition of {shown(again.replace)}."
+                        " Check the link, or download it without --update or --replace."
+                    )
                 # A repeated request without `replace` does not cancel an update that is in progress.
                 if not again.replace and name in (None, before.replace):
                     merged = replace(merged, replace=before.replace)

@@ -40,13 +40,13 @@ def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]
                 try:
                     path, description = _row(columns, row, by_name)
                     if descriptions.setdefault(path, description) is not description:
-                        raise ValueError(f"{shown(PurePath(path).name)} has an earlier row")
+                        raise ValueError(f"{shown(PurePath(path).name)} has an earlier row, so keep only one")
                 except ValueError as fault:
                     faults.append(f"Line {line}: {fault}")
             # Take the line number from the reader, because a quoted cell may span several lines.
             line = rows.line_num + 1
     except csv.Error as error:
-        faults.append(f"Line {line}: it cannot be read ({error}), so check its quotation marks")
+        faults.append(f"Line {line}: the row cannot be read ({error}), so check its quotation marks")
     except ValueError as fault:
         faults.append(f"Line {line}: {fault}")
     if faults or not descriptions:
@@ -69,12 +69,12 @@ def _columns(row: list[str]) -> list[str]:
 
 def _row(columns: list[str], row: list[str], by_name: dict[str, list[str]]) -> tuple[str, Description]:
     if any("\N{REPLACEMENT CHARACTER}" in cell for cell in row):
-        raise ValueError("it is not in UTF-8, so save the file as 'CSV UTF-8'")
+        raise ValueError("the text is not in UTF-8, so save the file as 'CSV UTF-8'")
     if len(row) != len(columns):
-        raise ValueError(f"it has {len(row)} cells, and the heading has {len(columns)}")
+        raise ValueError(f"the row has {len(row)} cells, and the heading has {len(columns)}")
     cells = list(zip(columns, map(str.strip, row), strict=True))
     if any(cell and not column for column, cell in cells):
-        raise ValueError("it has text in a column without a heading")
+        raise ValueError("the row has text in a column without a heading")
     folder, cover = dict(cells)[FOLDER], dict(cells).get(COVER)
     if len(found := by_name.get(_spelling(folder), [])) != 1:
         problem = (

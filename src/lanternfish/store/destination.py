@@ -138,7 +138,7 @@ class Destination:
         if self.replace not in (None, manifest.name):
             raise StoreError(
                 f"this link is to {manifest.name}, and not to an edition of {shown(self.replace or '')};"
-                " nothing was changed"
+                " nothing was changed; check the link, or download it without --update or --replace"
             )
         if self._admit:
             self._admit(manifest)

@@ -70,7 +70,7 @@ def check_format(disk: Disk, staging: Path) -> None:
     if stored_format(disk, staging) > FORMAT:
         raise StoreError(
             f"a download in {shown(staging.parent.parent)} was last used by a newer Lanternfish, and has been"
-            " left as it is; upgrade to go on with it"
+            " left as it is; upgrade Lanternfish to continue that download"
         )
 
 

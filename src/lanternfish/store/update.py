@@ -52,7 +52,7 @@ def only_download_in(folder: Path, disk: Disk) -> str | None:
 
 
 class EditionUpdate:
-    """Permission to replace one particular edition, and the steps that carry it out."""
+    """The steps that replace one specific earlier edition of a collection with a new download."""
 
     def __init__(self, disk: Disk, manifest: Manifest, staging: Path, number: int) -> None:
         self._disk = disk
