@@ -46,7 +46,7 @@ def test_a_first_check_claims_nothing_and_accepting_changes_nothing(newcomer):
     rot(folder / "one")
     before, done = newcomer.has("letters"), newcomer.run("verify", folder, "--accept")
     assert done.returncode
-    assert "left alone" in done.stdout
+    assert "usually means corruption" in done.stdout
     assert newcomer.has("letters") == before
 
 

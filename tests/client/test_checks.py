@@ -9,7 +9,7 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
-from tests.client.test_saved_downloads import checked, folder, get, reader  # noqa: F401
+from tests.client.test_saved_downloads import checked, folder, get  # noqa: F401
 from tests.store.rig import contents, edit, link, put, rot
 
 # ruff: noqa: F811
