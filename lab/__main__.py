@@ -29,7 +29,8 @@ PATH = click.Path(path_type=Path)
 @click.group(context_settings={"show_default": True})
 def lab() -> None:
     """Lanternfish networks to experiment on."""
-    # Either signal must stop our nodes too, even where a shell has started us with SIGINT ignored.
+    # Both signals must also stop the nodes that this command starts, even if a shell started the command with
+    # SIGINT ignored.
     for number in signal.SIGINT, signal.SIGTERM:
         signal.signal(number, signal.default_int_handler)
 
@@ -150,7 +151,9 @@ def machine(
     layout = Layout(draw_cast(workload, seed, scale), len(addresses), warmup)
     end = epoch + layout.cast.workload.deadline_s
     rack = Rack(layout, addresses, index, folder, homes, epoch)
-    del layout  # or every node would carry the whole population in its memory
+    # The layout is freed before forking, so that each node's process does not hold the whole population in
+    # memory.
+    del layout
     try:
         rack.run(until=lambda: time.time() > end)
     finally:

@@ -19,7 +19,7 @@ from lab.workload import Cast, Collection, Files, Group, Links, Workload
 NAME = "oral-histories"
 START_TIMEOUT = 120
 DOWNLOAD_TIMEOUT = 240
-KILL_AFTER_BYTES = 12_000_000  # sent by the seeder
+KILL_AFTER_BYTES = 12_000_000  # The demo kills a relay once the seeder has sent this many bytes.
 
 WORKLOAD = Workload(
     name="demo",
@@ -66,7 +66,7 @@ def demonstrate() -> bool:
 def network(folder: Path) -> Iterator[Rack]:
     say("Starting 3 directories, 12 relays and a hidden seeder, each a process.")
     say("Every link has a round trip of 80-300 ms, and loses 1-5% of its packets each way.")
-    # All of 127/8 is this machine, so an address of our own keeps us clear of other programs' ports.
+    # Every address in 127.0.0.0/8 is local, so a random one avoids conflicts with other programs' ports.
     host = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}.1"
     layout = Layout(Cast(WORKLOAD, WORKLOAD.seed), machines=1)
     rack = Rack(layout, [host], 0, folder, folder / "homes", time.time(), sample_s=1)

@@ -1,4 +1,4 @@
-"""One hash of all that a run sends. A change that keeps it has changed no behaviour in that run."""
+"""Hashes every datagram of a simulated run, to show that a code change does not alter its behaviour."""
 
 import hashlib
 from collections.abc import Iterator
@@ -14,9 +14,10 @@ from lanternfish.wire import Address
 
 @contextmanager
 def repeatable_kem() -> Iterator[None]:
-    """Puts a hash in the place of ML-KEM, for runs that are compared byte for byte.
+    """Replaces ML-KEM with a deterministic hash, for runs that are compared byte for byte.
 
-    The real one draws from the operating system. That changes each link's keys, and nothing that a node does.
+    The real ML-KEM takes randomness from the operating system. That changes each link's keys, but not any
+    node's behaviour.
     """
 
     def encapsulate(public: bytes) -> tuple[bytes, bytes]:
@@ -32,7 +33,7 @@ def repeatable_kem() -> Iterator[None]:
 
 @repeatable_kem()
 def fingerprint(cast: Cast) -> dict[str, int | str]:
-    """Covers each datagram's bytes, sender, destination and time."""
+    """Simulates a workload, and returns a hash of each datagram's bytes, sender, destination and time."""
     digest, count = hashlib.sha256(), 0
 
     def tap(sender: Machine, address: Address, datagram: bytes, now: float) -> None:

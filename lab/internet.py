@@ -7,26 +7,26 @@ Reordering is an addition to that model, and is off unless a `Weather` asks for 
 from dataclasses import dataclass
 from random import Random
 
-MBIT = 125_000  # bytes a second
-HEADERS = 28  # IPv4 and UDP
+MBIT = 125_000  # The bytes per second in one megabit per second.
+HEADERS = 28  # The bytes of IPv4 and UDP headers on each datagram.
 
 Range = float | tuple[float, float]
 
 
 class Fifo:
-    """A modem's queue, which is just the time at which it next falls idle."""
+    """A modem's first-in, first-out queue, modelled by the time at which it next becomes idle."""
 
     __slots__ = ("buffer", "bytes", "dropped", "idle_at", "packets", "rate", "waited")
 
     def __init__(self, rate: float, buffer: float) -> None:
-        self.rate = rate  # bytes a second, headers included
-        self.buffer = buffer  # a packet that would wait more seconds than this is dropped
+        self.rate = rate  # The modem's rate in bytes per second, including headers.
+        self.buffer = buffer  # The queue's length in seconds. A packet that would wait longer is dropped.
         self.idle_at = 0.0
         self.bytes = self.packets = self.dropped = 0
-        self.waited = 0.0  # seconds, summed over packets
+        self.waited = 0.0  # The total seconds that all packets have waited in this queue.
 
     def admit(self, size: int, now: float) -> float | None:
-        """When the packet's turn starts, or None if the queue is full. It has left by `idle_at`."""
+        """Queues a packet. Returns when its transmission starts, or None if the queue is full."""
         start = self.idle_at
         if start <= now:
             start = now
@@ -45,33 +45,33 @@ class Fifo:
 
 @dataclass(slots=True)
 class Route:
-    """One direction between two machines."""
+    """The delay, loss and reordering in one direction between two simulated machines."""
 
     delay: float
     loss: float = 0.0
     jitter: float = 0.0
-    burst: float = 1.0  # the mean length of a run of losses
-    reorder: float = 0.0  # the fraction of packets that are held back, so that later ones overtake them
-    max_hold: float = 0.0  # the longest time for which a packet is held back
+    burst: float = 1.0  # The mean number of consecutive packets in a burst of loss.
+    reorder: float = 0.0  # The fraction of packets that are delayed, so that later packets overtake them.
+    max_hold: float = 0.0  # The longest extra delay of a reordered packet, in seconds.
     packets: int = 0
     _losing: bool = False
     _last_arrival: float = 0.0
 
     def carry(self, sent: float, random: Random) -> float | None:
-        """When a packet arrives, or None if it is lost."""
+        """Returns the arrival time of a packet sent at the time `sent`, or None if the packet is lost."""
         self.packets += 1
         if self.burst <= 1:
             if random.random() < self.loss:
                 return None
         else:
-            # Gilbert's model: runs of losses, at the same overall rate.
+            # The Gilbert model loses packets in bursts, at the same overall loss rate.
             stay = 1 - 1 / self.burst
             self._losing = random.random() < (stay if self._losing else self._chance_of_a_run())
             if self._losing:
                 return None
         arrival = sent + self.delay
         if self.jitter:
-            # Jitter keeps the order.
+            # Jitter does not reorder packets: none arrives before the previous one.
             arrival = self._last_arrival = max(self._last_arrival, arrival + random.random() * self.jitter)
         if self.reorder and random.random() < self.reorder:
             arrival += random.random() * self.max_hold
@@ -83,19 +83,26 @@ class Route:
 
 @dataclass(frozen=True, slots=True)
 class Weather:
-    """What routes are like. Each pair of machines draws once from a range. Seconds, and shares of 1."""
+    """The network conditions between simulated machines.
+
+    Each pair of machines draws its values once from any range given. Times are in seconds, and probabilities
+    are between 0 and 1.
+    """
 
     rtt: Range = 0.1
     loss: Range = 0.0
     jitter: Range = 0.0
     burst: float = 1.0
-    garble: float = 0.0  # datagrams with one bit flipped
-    duplicate: float = 0.0  # datagrams that come again up to half a second later
-    reorder: float = 0.0  # datagrams that are held back, so that later ones overtake them
-    max_hold: float = 0.02  # the longest time for which a datagram is held back
+    garble: float = 0.0  # The fraction of datagrams that arrive with one bit flipped.
+    duplicate: float = 0.0  # The fraction of datagrams that arrive a second time, up to half a second later.
+    reorder: float = 0.0  # The fraction of datagrams that are delayed, so that later datagrams overtake them.
+    max_hold: float = 0.02  # The longest extra delay of a reordered datagram, in seconds.
 
     def route(self, seed: int, one: str, other: str) -> Route:
-        """The same both ways, and whatever the order in which pairs first speak."""
+        """Draws the route between two machines.
+
+        The result depends only on the seed and the two names, so it is the same in both directions.
+        """
         random = Random(f"{seed} {min(one, other)} {max(one, other)}")
         rtt, loss, jitter = (draw(value, random) for value in (self.rtt, self.loss, self.jitter))
         return Route(rtt / 2, loss, jitter, self.burst, self.reorder, self.max_hold)

@@ -1,4 +1,4 @@
-"""A disk in memory that can fill up, vanish and lose power. The simulator runs the real store on it."""
+"""An in-memory disk that can fill up, disconnect and lose power. The simulator runs the real store on it."""
 
 import errno
 import os
@@ -15,7 +15,10 @@ _Place = tuple["_Inode", str] | None
 
 
 class _Database(sqlite3.Connection):
-    """Outlives its users, as a file would. Its commits are atomic, which is SQLite's promise and not ours."""
+    """An in-memory SQLite database that survives being closed, as a file would.
+
+    Its commits are assumed to be atomic, as SQLite guarantees.
+    """
 
     before_commit: Callable[[], None]
 
@@ -35,15 +38,21 @@ class _Inode:
         self.modified = 0
         self.children: dict[str, _Inode] = {}
         self.database: _Database | None = None
-        self.places: list[_Place] = [None]  # where it was at the last sync, and everywhere since
-        self.undo: list[tuple[int, int, bytes, int]] = []  # start, end, bytes replaced, earlier length
+        # The file's location at the last sync, followed by each location that it has been moved to since.
+        self.places: list[_Place] = [None]
+        # An undo log of unsynced writes: the start, the end, the bytes replaced, and the file's earlier
+        # length.
+        self.undo: list[tuple[int, int, bytes, int]] = []
 
 
 class MemoryDisk:
+    """An implementation of the store's `Disk` interface in memory, with faults that tests can inject."""
+
     def __init__(self) -> None:
         self.full = False
         self.gone = False
-        self.before: Callable[[str, Path], None] | None = None  # told of each change, and may raise instead
+        # A hook that is called before each change to the disk, and may raise an error to prevent the change.
+        self.before: Callable[[str, Path], None] | None = None
         self._root = _Inode(EntryKind.FOLDER)
         self._moved: dict[_Inode, None] = {}
         self._written: dict[_Inode, None] = {}
@@ -51,10 +60,10 @@ class MemoryDisk:
         self._locks: dict[Path, object] = {}
         self._clock = 0
 
-    # What tests do to it.
+    # The methods with which tests prepare, inspect and damage the disk.
 
     def put(self, root: Path, files: Mapping[str, bytes]) -> None:
-        """Lays files down durably, by their paths below `root`. The path "" is the root itself."""
+        """Creates synced files, given by their paths below `root`. The path "" means `root` itself."""
         for name, content in files.items():
             path = root / name
             for folder in reversed(path.parents):
@@ -64,22 +73,22 @@ class MemoryDisk:
                 self.sync(synced)
 
     def contents(self, root: Path) -> dict[str, bytes]:
-        """The inverse of `put`."""
+        """Returns the contents of every file below `root`, by relative path."""
         found = (parts for parts, entry in walk(self, root) if entry.kind is EntryKind.FILE)
         return {"/".join(parts): bytes(self._get(root.joinpath(*parts)).content) for parts in found}
 
     def rot(self, path: Path, offset: int) -> None:
-        """Flips a bit, and leaves the time of modification alone."""
+        """Flips one bit of a file without changing its modification time, like silent disk corruption."""
         self._get(path).content[offset] ^= 1
 
     def kill(self) -> None:
-        """The process that was using the disk has died. What it wrote is still there, synced or not."""
+        """Simulates the death of the process that uses the disk. Its writes survive, even if not synced."""
         self._locks.clear()
         for database in self._databases:
             database.rollback()
 
     def cut_power(self, random: Random) -> None:
-        """Each sector and each change of name that was not synced is kept or lost, independently."""
+        """Simulates a power cut, in which each unsynced sector and rename is independently kept or lost."""
         self.kill()
         for inode in self._written:
             for start, end, replaced, length in reversed(inode.undo):
@@ -99,7 +108,7 @@ class MemoryDisk:
         self._written.clear()
         self._moved.clear()
 
-    # The Disk protocol.
+    # The methods of the store's `Disk` interface.
 
     def resolve(self, path: Path) -> Path:
         return Path("/", path)
@@ -109,7 +118,9 @@ class MemoryDisk:
         return Stat(inode.kind, len(inode.content), inode.modified) if inode else None
 
     def identity(self, path: Path) -> tuple[int, int]:
-        return 0, self._get(path).modified  # which is different for every write, and so for every file
+        # The modification counter serves as the inode number, because it is different for every write and so
+        # for every file.
+        return 0, self._get(path).modified
 
     def names(self, folder: Path) -> list[str]:
         return sorted(self._get(folder).children)
@@ -134,7 +145,8 @@ class MemoryDisk:
         self._written.pop(synced, None)
         if synced.kind is EntryKind.FOLDER:
             for inode in list(self._moved):
-                # A rename is secured by the folder that it leads into, and a removal by the one it left.
+                # A rename becomes durable when its destination folder is synced, and a deletion when its
+                # source folder is synced.
                 place = inode.places[-1] or inode.places[-2]
                 if place and place[0] is synced:
                     inode.places = inode.places[-1:]

@@ -1,7 +1,8 @@
-"""A flow model of mirrors at the target, which runs the production policy on the production ring's noise.
+"""A flow-level model of mirrors on a full-size network, which runs the production mirror policy.
 
-Time moves in the ring's periods of four hours. It knows nothing of paths: a download takes all that it can
-from the mirrors that hold its collection, and the rest from hidden seeders.
+Time advances in the four-hour periods over which ring relays count downloads, and the counts get the
+production code's noise. Circuits are not modelled: a download takes all that it can from the mirrors that
+hold its collection, and the rest from hidden seeders.
 """
 
 import math
@@ -23,18 +24,22 @@ from lanternfish.rendezvous.topic import REPLICAS
 GB = 10**9
 PERIOD = REAL.demand
 PERIODS_PER_DAY = round(DAY / PERIOD)
-SIZES = 0.2 * GB, 20 * GB  # evenly spread on a logarithmic scale
+SIZES = 0.2 * GB, 20 * GB  # The range of collection sizes, which are spread evenly on a logarithmic scale.
 
-# What the relays send for each verified byte, with nothing wasted (journal/cheaper-bytes.md).
+# The bytes that relays send for each verified byte from a hidden and from a public seeder, with no waste
+# (journal/cheaper-bytes.md).
 HIDDEN_COST, PUBLIC_COST = 6.3, 3.7
-READER_RATE = 1.43 * MBIT  # 90 Gbit/s of relays among 10,000 readers of hidden seeders
-DAILY_SWING = 0.75, 0.4, 0.25, 0.4, 0.75, 1.0  # of the peak
-FETCH_RATE = 3 * MBIT  # each of a mirror's own downloads, over a day
+# Each downloader's rate when 10,000 of them share 90 Gbit/s of relays and all use hidden seeders.
+READER_RATE = 1.43 * MBIT
+# The demand in each four-hour period of a day, as a fraction of the daily peak.
+DAILY_SWING = 0.75, 0.4, 0.25, 0.4, 0.75, 1.0
+FETCH_RATE = 3 * MBIT  # The average rate, over a day, of each download that a mirror itself makes.
 
-# A download asks three replicas of four, and a third of the counts are lost as topics move and relays leave.
+# The fraction of downloads that one ring relay counts. A download asks three of the four replicas, and a
+# third of the counts are lost as topics move and relays leave.
 COUNTED = 0.75 * 2 / 3
 ORIGIN_ONLINE = 0.9
-STAY_TO_SEED = 0.5  # hidden seeders for each download a period
+STAY_TO_SEED = 0.5  # The number of hidden seeders that a collection gains for each download in a period.
 
 Floats = NDArray[np.float64]
 _tally = cache(TopicTally)
@@ -42,28 +47,36 @@ _tally = cache(TopicTally)
 
 @dataclass(frozen=True)
 class Scenario:
+    """The parameters of one run of the mirror model: the collections, the demand, and the mirrors."""
+
     collections: int = 10_000
-    readers: int = 10_000  # at the daily peak
+    readers: int = 10_000  # The number of simultaneous downloaders at the daily peak.
     zipf: float = 0.8
-    shift: float = 0.02  # the part of the collections that trade ranks at random each day
+    shift: float = 0.02  # The fraction of the collections that swap popularity ranks at random each day.
     mirrors: int = 10
     disk: int = 200 * GB
     upload: float = 1000 * MBIT
-    faked: int = 0  # collections for which an attacker fakes great demand, other ones each day
-    warm_up: int = 10  # days
+    faked: int = 0  # The number of collections for which an attacker fakes high demand. They change each day.
+    warm_up: int = 10  # The days that are simulated before measurement starts.
     days: int = 20
 
 
 @dataclass(frozen=True)
 class Outcome:
-    """Each of the first three is a part of all the bytes that were wanted after the warm-up."""
+    """The results of one run of the mirror model.
+
+    The first three are fractions of all the bytes requested after the warm-up.
+    """
 
     served: float
-    best_fixed: float  # chosen with hindsight, as if all the disks and uplinks were one
+    # What the best fixed choice of collections would have served, with hindsight and with all disks and
+    # uplinks pooled.
+    best_fixed: float
     served_at_peak: float
-    copies: float  # of each collection that any mirror holds, at the end
-    rescued: int  # held at the end, with one other seeder at most
-    deleted_daily: float  # the part of a disk
+    copies: float  # The mean number of copies of each mirrored collection at the end of the run.
+    # The number of mirrored collections that have at most one other seeder at the end of the run.
+    rescued: int
+    deleted_daily: float  # The fraction of a mirror's disk that is deleted each day.
 
 
 class _Mirror:
@@ -71,14 +84,16 @@ class _Mirror:
         self.policy: MirrorPolicy[int] = MirrorPolicy(scenario.disk, random)
         self.policy.estimates = {key: DemandEstimate() for key in range(scenario.collections)}
         self.held: dict[int, int] = {}
-        self.missing: dict[int, float] = {}  # bytes, of those that it is fetching
+        # The bytes still missing from each collection that the mirror is fetching.
+        self.missing: dict[int, float] = {}
         self.waiting: list[int] = []
 
     def begin(self, sizes: dict[int, int], copies: list[int]) -> None:
         while self.waiting and len(self.missing) < AT_ONCE:
             key = self.waiting.pop(0)
             self.held[key] = self.missing[key] = sizes[key]
-            copies[key] += 1  # it is announced from its first piece
+            # A mirror announces a collection, and so counts as a copy, as soon as it has the first piece.
+            copies[key] += 1
 
     def fetch(self, sizes: dict[int, int], copies: list[int]) -> None:
         left = FETCH_RATE * PERIOD
@@ -118,7 +133,8 @@ def play(scenario: Scenario, seed: int) -> Outcome:
             for row, chances in zip(counts.tolist(), random.random(counts.shape).tolist(), strict=True)
         ]
         hidden = (random.poisson(popularity * STAY_TO_SEED) + (random.random(count) < ORIGIN_ONLINE)).tolist()
-        # They go in pairs, neither seeing what the other has just begun.
+        # Mirrors make their plans in pairs, and neither mirror of a pair sees what the other has just
+        # started.
         for number, mirror in enumerate(mirrors):
             if number % 2 == 0:
                 seen = list(copies)
@@ -151,7 +167,7 @@ def play(scenario: Scenario, seed: int) -> Outcome:
 
 
 def _serve(wanted: Floats, mirrors: list[_Mirror], upload: float) -> float:
-    """Readers spread evenly over the mirrors that still have uplink to spare."""
+    """Returns the bytes that mirrors serve, if downloaders spread evenly over those with spare uplink."""
     holds = np.zeros((len(mirrors), len(wanted)))
     for row, mirror in zip(holds, mirrors, strict=True):
         row[[key for key in mirror.held if key not in mirror.missing]] = 1

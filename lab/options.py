@@ -1,11 +1,11 @@
-"""How every benchmark reads its options."""
+"""The command-line options that all benchmarks share."""
 
 import argparse
 from collections.abc import Callable
 
 
 def new_parser(doc: str | None, *, seeded: bool = True) -> argparse.ArgumentParser:
-    """Its help is the benchmark's docstring, as written."""
+    """Returns an argument parser whose help text is the benchmark's docstring, unformatted."""
     parser = argparse.ArgumentParser(description=doc, formatter_class=argparse.RawDescriptionHelpFormatter)
     if seeded:
         parser.add_argument("--seed", type=int, default=1)

@@ -1,4 +1,4 @@
-"""Collections made from a seed, so that every machine can check a download against the same original."""
+"""Generates test collections deterministically, so that every machine can check a download's bytes."""
 
 import filecmp
 import hashlib
@@ -17,7 +17,7 @@ def file_path(index: int) -> str:
 
 
 def content(name: str, index: int, size: int) -> Iterator[bytes]:
-    """A cipher's keystream is the fastest repeatable noise to hand."""
+    """Yields a test file's pseudorandom bytes, from an AES keystream because that is fast and repeatable."""
     key = hashlib.sha256(f"{name} {index} {size}".encode()).digest()
     stream = Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor()
     for at in range(0, size, SLICE):
@@ -25,7 +25,7 @@ def content(name: str, index: int, size: int) -> Iterator[bytes]:
 
 
 def write(folder: Path, sizes: Sequence[int]) -> None:
-    """Makes the collection that is named after `folder`, unless it is there already."""
+    """Writes the test collection that is named after `folder`, unless it already exists."""
     if folder.exists():
         return
     draft = folder.with_name(f"{folder.name}.draft")
@@ -39,7 +39,7 @@ def write(folder: Path, sizes: Sequence[int]) -> None:
 
 
 def compare(original: Path, copy: Path) -> tuple[int, int]:
-    """How many of the copy's files are wrong, and how many it lacks. Reads every byte."""
+    """Compares every byte of a copy with its original. Returns the numbers of wrong and missing files."""
     wanted, found = _files_in(original), _files_in(copy)
     right = sum(filecmp.cmp(original / path, copy / path, shallow=False) for path in found & wanted)
     return len(found) - right, len(wanted - found)

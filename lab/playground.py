@@ -22,7 +22,8 @@ def play(folder: Path, browser: bool) -> None:
     """Runs the network, an archive that publishes on it, and a reader who has not joined it yet."""
     if folder.exists() and any(folder.iterdir()):
         raise click.ClickException(f"{folder} is not empty: remove it, or name another folder.")
-    for number in signal.SIGINT, signal.SIGTERM:  # a shell starts background jobs with SIGINT ignored
+    # The handlers are reset because a shell starts background jobs with SIGINT ignored.
+    for number in signal.SIGINT, signal.SIGTERM:
         signal.signal(number, signal.default_int_handler)
     folder = folder.absolute()
     with contextlib.suppress(KeyboardInterrupt), network(folder) as rack, contextlib.ExitStack() as children:
@@ -51,7 +52,7 @@ def play(folder: Path, browser: bool) -> None:
 
 
 def _publish_sample(folder: Path, children: contextlib.ExitStack) -> Path:
-    """Returns the invitation's file, once the catalogue can be found."""
+    """Publishes the sample archive, and returns its invitation file once the catalogue can be found."""
     sample_archive.write(archive := folder / "archive")
     places = f"--home={archive / 'home'}", f"--network={folder / 'network.toml'}"
     listing = f"--subfolders={archive / 'holdings'}", f"--csv={archive / 'descriptions.csv'}"
@@ -64,7 +65,10 @@ def _publish_sample(folder: Path, children: contextlib.ExitStack) -> Path:
 
 
 def _start(children: contextlib.ExitStack, awaited: str, *arguments: object) -> dict[str, Any]:
-    """Starts a command that ends with the playground. Returns its first line with that event or field."""
+    """Starts a Lanternfish command that runs until the playground ends.
+
+    Returns the first line of its output that has the awaited event or field.
+    """
     command = [sys.executable, "-m", "lanternfish", *map(str, arguments), "--json"]
     environment = {name: value for name, value in os.environ.items() if not name.startswith("LANTERNFISH")}
     with tempfile.NamedTemporaryFile("w") as output, open(output.name) as written:

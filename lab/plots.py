@@ -1,4 +1,4 @@
-"""A report as one picture."""
+"""Plots the report of a run on many machines as one picture."""
 
 import math
 from pathlib import Path

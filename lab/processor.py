@@ -1,10 +1,10 @@
-"""Simulated machines that need time for their work, and so can be overloaded.
+"""Simulated machines whose work takes processor time, so that they can be overloaded.
 
     with metered():
         relay = sim.machine("relay", kind=Computer)
         relay.cores = 0.25
 
-Work is priced from a table and not by the clock, so a seed still repeats a run.
+The cost of each operation comes from a table and is not timed, so a seed still reproduces a run.
 """
 
 from collections import deque
@@ -20,14 +20,18 @@ from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.udp import MAX_RECEIVE_BATCH
 from lanternfish.wire import Address
 
-# Seconds on one core of a server. journal/overload-at-scale.md says how they were measured.
-DATAGRAM_COST = 18e-6  # to receive one, and again to send one, with all that is done to an ordinary cell
+# The costs of operations, in seconds on one core of a server. journal/overload-at-scale.md says how they were
+# measured.
+# The cost of receiving or of sending one datagram, including all the processing of an ordinary cell.
+DATAGRAM_COST = 18e-6
 COSTS: dict[tuple[object, str], float] = {
     (PrivateKey, "__init__"): 24e-6,
-    (PrivateKey, "exchange"): 40e-6,  # with the hashing that Noise does after each
-    (hybrid.Initiator, "__init__"): 87e-6,  # an ML-KEM key
+    # The cost of a key exchange includes the hashing that Noise does after it.
+    (PrivateKey, "exchange"): 40e-6,
+    (hybrid.Initiator, "__init__"): 87e-6,  # Starting a hybrid handshake generates an ML-KEM key pair.
     (hybrid, "encapsulate"): 32e-6,
-    (hybrid, "decapsulate"): 113e-6,  # which expands the key again
+    # Decapsulation is slower because it expands the private key from its seed again.
+    (hybrid, "decapsulate"): 113e-6,
     (SigningKey, "sign"): 22e-6,
 }
 
@@ -39,7 +43,7 @@ class _Meter:
 
 @contextmanager
 def metered() -> Iterator[None]:
-    """Makes the cryptography of handshakes count against the `Computer` that does it."""
+    """Charges the cryptography of each handshake to the simulated machine that performs it."""
 
     def priced(function: Callable[..., Any], cost: float) -> Callable[..., Any]:
         def charge(*arguments: Any) -> Any:
@@ -56,11 +60,15 @@ def metered() -> Iterator[None]:
 
 
 class Computer(Machine):
-    """Works in turns, as the driver does. Meanwhile timers wait, and datagrams queue in a socket."""
+    """A simulated machine with a limited processor.
 
-    cores = 1.0  # its speed. A node has one loop, so more than 1 stands for a faster core
-    socket_buffer = SOCKET_BUFFER  # beyond it new datagrams are dropped
-    overflowed = 0  # datagrams that were
+    While it works, timers are delayed and datagrams queue in its socket buffer.
+    """
+
+    cores = 1.0  # The processor's speed. A node has one event loop, so a value above 1 means a faster core.
+    # When this many datagrams are queued in the socket, new datagrams are dropped.
+    socket_buffer = SOCKET_BUFFER
+    overflowed = 0  # The number of datagrams dropped because the socket buffer was full.
     busy_s = 0.0
     _free_at = _resume_at = 0.0
 

@@ -1,6 +1,6 @@
-"""Workloads drawn at random, so that a design is not chosen by the few that it was tuned on.
+"""Generates random workloads, so that a design is not judged only on those that it was tuned on.
 
-Relays are the limit in most of them. Each is small enough for the simulator to play in a few minutes.
+Relay bandwidth is the bottleneck in most of them. Each is small enough to simulate in a few minutes.
 """
 
 from random import Random

@@ -1,4 +1,4 @@
-"""What happened on one machine: a full record as it happens, and a digest small enough to collect."""
+"""Records the events on one machine of a distributed run, and summarises them for collection."""
 
 import gzip
 import json
@@ -15,13 +15,17 @@ import msgspec
 from lab import originals
 from lanternfish.host import Event
 
-RACK = "rack"  # the name under which a machine speaks of itself
+RACK = "rack"  # The source name of events about the machine itself, as opposed to one of its nodes.
 SAMPLE_INTERVAL = 10
-COUNTERS = ("cpu_s", "sent", "received", "released", "late")  # each starts from zero with its process
+# The cumulative counters in each sample, which restart from zero when a process restarts.
+COUNTERS = ("cpu_s", "sent", "received", "released", "late")
 
 
 class Recorder:
-    """One file of JSON lines for all of a machine's processes. Keep it on a disk that faults spare."""
+    """Appends the events of all a machine's processes to one JSON Lines file.
+
+    Keep that file on a disk that injected faults do not affect.
+    """
 
     def __init__(self, folder: Path, epoch: float) -> None:
         self.folder = folder
@@ -43,33 +47,36 @@ def read(folder: Path) -> Iterator[Event]:
 
 @dataclass
 class Life:
-    """One member's part in a run."""
+    """The summary of what happened to one node during a run."""
 
     role: str
     public: bool = False
     starts: list[float] = field(default_factory=list)
-    ready_s: float | None = None  # when it was listed, or its collection could be found
-    online_s: float | None = None  # when a user first had the relay list
+    # The time at which the relay was first listed, or the seeder's collection could first be found.
+    ready_s: float | None = None
+    online_s: float | None = None  # The time at which a user first had the consensus.
     peak_mib: float = 0
     most_circuits: int = 0
     verified: int = 0
     first_verified_s: float | None = None
     longest_stall_s: float = 0
-    resumed: list[tuple[int, int]] = field(default_factory=list)  # verified bytes before and after restarts
+    # The verified bytes before and after each restart of the downloader.
+    resumed: list[tuple[int, int]] = field(default_factory=list)
     saved_s: float | None = None
-    checked: bool = False  # every byte is there, and equals the original's
+    checked: bool = False  # Whether the downloaded files are complete and identical to the originals.
     waiting: str = ""
     violations: list[str] = field(default_factory=list)
 
 
 @dataclass
 class Digest:
+    """The summary of one machine's part in a distributed run, small enough to collect from every machine."""
+
     index: int = 0
     end_s: float = 0
     lives: dict[str, Life] = field(default_factory=dict)
-    series: dict[str, dict[int, float]] = field(
-        default_factory=dict
-    )  # sums for each SAMPLE_INTERVAL, by its start
+    # Each time series, as sums over the sampling intervals, keyed by the interval's start.
+    series: dict[str, dict[int, float]] = field(default_factory=dict)
     drops: dict[str, int] = field(default_factory=dict)
 
     def save(self, path: Path) -> None:
@@ -81,7 +88,7 @@ class Digest:
 
 
 def digest(folder: Path, homes: Path) -> Digest:
-    """Sums up the record, and compares what the downloaders now have on disk with the originals."""
+    """Summarises a machine's event record, and compares its downloaded files with the originals."""
     summary = _Summary()
     for event in read(folder):
         summary.hear(event)
@@ -107,8 +114,9 @@ class _Summary:
         self.series: dict[str, defaultdict[int, float]] = defaultdict(lambda: defaultdict(float))
         self.drops: Counter[str] = Counter()
         self.wanted: dict[str, str] = {}
-        self._samples: dict[str, Event] = {}  # the last from each running process
-        self.gained_s: dict[str, float] = {}  # when each downloader last verified more, since its start
+        self._samples: dict[str, Event] = {}  # The latest sample of counters from each running process.
+        # The last time that each downloader verified new data since it was last started.
+        self.gained_s: dict[str, float] = {}
 
     def hear(self, event: Event) -> None:
         who, kind, t = event["who"], event["event"], event["t"]

@@ -1,4 +1,4 @@
-"""Plays a workload in the simulator as the judge would with processes, and says where the time went."""
+"""Runs a workload in the simulator as the yardstick's judge does with processes, and reports timings."""
 
 import dataclasses
 import math
@@ -16,13 +16,16 @@ from lanternfish.host import Event
 from lanternfish.manifest import BLOCK
 from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
 
-EXIT_AFTER = 0.2  # from saving, as the command would
-TRAFFIC_WINDOW = 3  # over which "busiest" is judged
+EXIT_AFTER = 0.2  # A simulated downloader exits this many seconds after saving, as the real command would.
+# A fault that targets the "busiest" nodes ranks them by their traffic over this many seconds.
+TRAFFIC_WINDOW = 3
 
 
 class Rehearsal:
+    """One simulated run of a workload, with its faults and its measurements."""
+
     def __init__(self, cast: Cast, *taps: Tap, tuning: Tuning = DEFAULT_TUNING) -> None:
-        """Sets the network up, to the moment before the first download."""
+        """Builds and starts the network, up to the moment before the first download."""
         self.cast = cast
         self._tuning = tuning
         weather = cast.workload.weather
@@ -46,7 +49,9 @@ class Rehearsal:
         self.sim.weather = weather
         self.epoch = self.sim.now
         self._traffic: dict[Member, tuple[int, int]] = {}
-        self._busy_samples: list[tuple[int, Member, float, float]] = []  # downloads, relay, sent, capacity
+        # Samples of relay load: the downloads in progress, the relay, the bytes that it sent, and its
+        # capacity.
+        self._busy_samples: list[tuple[int, Member, float, float]] = []
         self._sent: dict[Member, int] = {}
         for machine in self.machines.values():
             for fifo in machine.up, machine.down:
@@ -64,7 +69,7 @@ class Rehearsal:
         return self.sim.now - self.epoch
 
     def play(self, seconds: float = math.inf) -> bool:
-        """Runs for that long, or to the deadline, and says whether every download is saved."""
+        """Runs for `seconds`, or until the deadline. Returns whether every download has been saved."""
         downloaders, end = self.cast.of("downloader"), min(self.now + seconds, self.cast.workload.deadline_s)
 
         def saved() -> bool:
@@ -74,7 +79,7 @@ class Rehearsal:
         return saved()
 
     def downloads(self) -> list[dict[str, Any]]:
-        """A row for each download that has started, the worst last."""
+        """Returns a row of measurements for each download that has started, with the worst last."""
         ideal = self.cast.ideal_seconds(self.cast.of("downloader"))
         rows = []
         for member in (member for member in ideal if member in self.users):
@@ -101,7 +106,7 @@ class Rehearsal:
         return sorted(rows, key=lambda row: row["ratio"])
 
     def uplinks(self) -> list[dict[str, Any]]:
-        """A row for each relay and each user who seeds."""
+        """Returns a row of uplink measurements for each relay and each user who seeds."""
         return [
             {
                 "name": member.name,
@@ -142,7 +147,7 @@ class Rehearsal:
         return rounded(figures)
 
     def _busy(self, relays: list[Member]) -> float | None:
-        """The share of these relays' live capacity that was used at the peak, as the judge counts it."""
+        """Returns the fraction of these relays' capacity used at the peak, as the judge counts it."""
         most = max((running for running, *_ in self._busy_samples), default=0)
         used = offered = 0.0
         for running, relay, sent, capacity in self._busy_samples:
@@ -232,7 +237,7 @@ def _shape(member: Member) -> dict[str, Any]:
 
 
 def _gains(machine: Machine, since: float) -> Iterator[float]:
-    """The times at which more was verified than ever before."""
+    """Yields the times at which a downloader's verified bytes reached a new maximum."""
     most = 0
     for event in machine.reported("progress"):
         if event["verified_bytes"] > most:

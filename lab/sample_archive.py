@@ -81,7 +81,8 @@ TUNES = {
 SAMPLE_RATE = 16_000
 RING_S = 2
 
-# The colours of the top of the sky, the horizon, the sea and the sun, and then the sun's place.
+# For each time of day: the colours of the upper sky, the horizon, the sea and the sun, and then the sun's
+# position.
 HOURS = {
     "Dawn": ("#3d4f86", "#f7c59f", "#2f4470", "#fff1d0", 0.16, 0.56),
     "Morning": ("#5aa2d6", "#e3f1f2", "#2b7a9b", "#fffbe6", 0.26, 0.28),
@@ -108,9 +109,8 @@ def write(folder: Path) -> None:
     for number in 1, 2, 3:
         _chart(number).save(charts / f"Sheet {number}.jpg", quality=80)
     first, second = _page("The lighthouse log, 1921", LOG[:3]), _page("The log, continued", LOG[3:])
-    undated: dict[str, Any] = dict.fromkeys(
-        ("creationDate", "modDate"), time.gmtime(0)
-    )  # or its link would change
+    # The PDF's dates are fixed, because otherwise the collection's share link would change on every run.
+    undated: dict[str, Any] = dict.fromkeys(("creationDate", "modDate"), time.gmtime(0))
     first.save(log / "Log.pdf", save_all=True, append_images=[second], resolution=120, **undated)
     (log / "Transcript.txt").write_text("\n\n".join(LOG) + "\n", "utf-8")
     tower = _photograph("Morning").crop((720, 180, 1500, 700))
@@ -132,8 +132,9 @@ def _record(path: Path, beat_s: float, notes: Sequence[str]) -> None:
 
 
 def _bell(note: str) -> list[float]:
-    """A struck note, whose overtones die away sooner than it does."""
-    semitones = "C D EF G A B".index(note[0]) + 12 * int(note[1]) - 57  # above the A of 440 Hz
+    """Returns the samples of a struck bell, whose overtones fade faster than its fundamental."""
+    # The note's distance in semitones above the A of 440 Hz.
+    semitones = "C D EF G A B".index(note[0]) + 12 * int(note[1]) - 57
     step = math.tau * 440 * 2 ** (semitones / 12)
     times = (at / SAMPLE_RATE for at in range(RING_S * SAMPLE_RATE))
     return [
@@ -159,7 +160,7 @@ def _photograph(hour: str) -> Image.Image:
     for _ in range(140 * (hour == "Night")):
         draw.circle((random.uniform(0, WIDTH), random.uniform(0, 480)), random.uniform(0.5, 2), light)
     draw.circle((x, y), 52, light)
-    for rise, opacity, phase in (120, "50", 1), (60, "90", 4):  # two ranges of hills
+    for rise, opacity, phase in (120, "50", 1), (60, "90", 4):  # Draw two ranges of hills.
         ridge = [
             (at, horizon - rise * (0.55 + 0.3 * math.sin(at / 190 + phase) + 0.15 * math.sin(at / 67)))
             for at in range(0, WIDTH + 1, 5)
@@ -167,7 +168,7 @@ def _photograph(hour: str) -> Image.Image:
         draw.polygon([(0, horizon), *ridge, (WIDTH, horizon)], sea + opacity)
     picture.paste(_gradient(haze, sea, HEIGHT - horizon), (0, horizon))
     draw.rectangle((0, horizon, WIDTH, HEIGHT), sea + "90")
-    for _ in range(420):  # ripples, most of them under the sun
+    for _ in range(420):  # Draw ripples on the water, most of them under the sun.
         depth = random.random() ** 1.6
         at, row = random.gauss(x, random.choice((35, 35, 400)) * (1 + 2 * depth)), horizon + 380 * depth
         draw.line((at - 8 - 40 * depth, row, at + 8 + 40 * depth, row), light + "48", 1 + int(3 * depth))
@@ -205,7 +206,8 @@ def _boat(draw: ImageDraw.ImageDraw, x: float, y: float, size: float, sail: str)
 def _chart(number: int) -> Image.Image:
     random = Random(number)
     heights = Image.new("L", (WIDTH, HEIGHT), 128)
-    for columns, weight in (6, 1), (14, 0.3), (40, 0.1):  # noise, from coarse to fine
+    # Build the terrain from layers of noise, from coarse to fine.
+    for columns, weight in (6, 1), (14, 0.3), (40, 0.1):
         size = columns, columns * 2 // 3
         noise = Image.frombytes("L", size, random.randbytes(size[0] * size[1]))
         heights = Image.blend(heights, noise.resize(heights.size, Image.Resampling.BICUBIC), weight)
@@ -218,7 +220,7 @@ def _chart(number: int) -> Image.Image:
         chart.paste(colour, mask=zones.point([255 * (level == zone) for level in range(256)]))
     chart.paste(INK, mask=zones.filter(ImageFilter.FIND_EDGES).point(lambda edge: 150 * bool(edge)))
     draw = ImageDraw.Draw(chart, "RGBA")
-    for bearing in range(16):  # the lines of the compass rose
+    for bearing in range(16):  # Draw the lines of the compass rose.
         angle = bearing * math.tau / 16
         for length, colour, width in (2000, INK + "40", 1), (60 if bearing % 4 else 110, "#8c2f27", 5):
             draw.line(
@@ -232,7 +234,7 @@ def _chart(number: int) -> Image.Image:
 
 
 def _sleeve() -> Image.Image:
-    """The cover of the recordings: a reel of tape, and the shape of a sound."""
+    """Draws the cover of the sample recordings: a reel of tape and a waveform."""
     sleeve = _gradient("#0f4c55", "#16263f", HEIGHT)
     draw = ImageDraw.Draw(sleeve)
     for at in range(760, WIDTH - 60, 28):

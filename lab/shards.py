@@ -1,8 +1,8 @@
-"""One simulation on several cores.
+"""Runs one simulation on several cores.
 
-Every process makes the same machines, and starts nodes on its own share of them. No datagram arrives sooner
-than the shortest route allows, so the processes can run apart for that long before they swap what was sent.
-A seed repeats a run only with the same number of shards.
+Every process creates the same machines, and runs the nodes on its own share of them. No datagram arrives
+sooner than the shortest route's delay, so the processes can run independently for that long before they
+exchange the datagrams that were sent. A seed reproduces a run only with the same number of shards.
 """
 
 import marshal
@@ -21,7 +21,10 @@ T = TypeVar("T")
 
 
 class Shard(Simulator):
-    """All shards must `run` for the same times. A machine must keep its address, or the others lose it."""
+    """One process's part of a parallel simulation.
+
+    All shards must call `run` with the same durations, and no machine may change its address.
+    """
 
     def __init__(self, seed: int, weather: Weather, index: int, pipes: dict[int, Connection]) -> None:
         super().__init__(seed, weather, public=True)
@@ -29,7 +32,8 @@ class Shard(Simulator):
         self._index, self._pipes = index, pipes
         self._lookahead = (weather.rtt[0] if isinstance(weather.rtt, tuple) else weather.rtt) / 2
         self._owners: dict[Address, int] = {}
-        self._in_flight: list[Any] = []  # entries for an agenda, ours or another's
+        # The scheduled arrivals of datagrams sent since the last exchange, for this shard or for others.
+        self._in_flight: list[Any] = []
 
     def machine(self, name: str, **options: Any) -> Machine:
         machine = super().machine(name, **options)
@@ -55,7 +59,8 @@ class Shard(Simulator):
             mail[self._owners[main_address(packet[2])]].append((arrival, packet))
         self._in_flight.clear()
         for other, pipe in sorted(self._pipes.items()):
-            # One of each pair speaks first, or both could block on a full pipe.
+            # In each pair of shards, the one with the lower index sends first, so that both cannot block on a
+            # full pipe.
             if self._index < other:
                 pipe.send_bytes(marshal.dumps(mail[other], 2))
             received = pipe.recv_bytes()
@@ -70,7 +75,7 @@ class Shard(Simulator):
 def in_shards(
     count: int, seed: int, weather: Weather, play: Callable[[Shard], Iterator[T]]
 ) -> Iterator[list[T]]:
-    """Runs `play` in that many processes, and yields what they yield, together."""
+    """Runs `play` in `count` processes, and yields a list of what each of them yields at every step."""
     context = multiprocessing.get_context("fork")
     pipes: list[dict[int, Connection]] = [{} for _ in range(count)]
     for one, other in combinations(range(count), 2):
@@ -94,7 +99,7 @@ def in_shards(
         while True:
             index, result = results.get()
             if isinstance(result, RuntimeError):
-                workers[index].join()  # it has a traceback to print
+                workers[index].join()  # Wait for the failed worker, so that it can print its traceback.
                 raise result
             waiting[index].append(result)
             if all(waiting):

@@ -18,26 +18,33 @@ Nat = Literal["", "firewall", "symmetric"]
 
 UNIX_TIME_AT_START = 1_800_000_000
 PORT = 7000
-NAT_TIMEOUT = 120.0  # the least that RFC 4787 allows
-SHORT_NAT_TIMEOUT = 30.0  # what many routers really allow, and what the yardstick uses
-TEMPORARY_PORTS = range(32768, 65536)  # a machine's other ports: its NAT's mappings, and its fresh ports
-SOCKET_BUFFER = 2048  # datagrams that the kernel keeps for a paused process
+NAT_TIMEOUT = 120.0  # The shortest NAT mapping timeout that RFC 4787 allows.
+SHORT_NAT_TIMEOUT = 30.0  # The NAT mapping timeout of many real routers, which the yardstick also uses.
+# The ports that a simulated machine uses for its NAT mappings and for an authority's reachability calls.
+TEMPORARY_PORTS = range(32768, 65536)
+SOCKET_BUFFER = 2048  # The number of datagrams that the simulated kernel buffers for a paused process.
 LATEST_DUPLICATE = 0.5
 CALM = Weather()
 
 
 class Simulator:
+    """A discrete-event simulation of machines that exchange UDP datagrams, in virtual time."""
+
     def __init__(
         self, seed: int, weather: Weather = CALM, *, timer_slack: float = 0.0002, public: bool = False
     ) -> None:
-        """`public` gives machines addresses that a network without `--testing` accepts, in 5,000 subnets."""
+        """With `public`, machines get public addresses in 5,000 subnets, as a real network requires."""
         self.seed = seed
         self.weather = weather
-        self.timer_slack = timer_slack  # real timers are always a little late
-        self.random = Random(seed)  # for the scenario; nodes and routes have their own
+        # Every simulated timer fires this many seconds late, as real timers do.
+        self.timer_slack = timer_slack
+        # The random generator for the scenario's own choices. Nodes and routes have separate generators.
+        self.random = Random(seed)
         self.now = 0.0
         self.machines: dict[str, Machine] = {}
-        self.taps: list[Tap] = []  # see each datagram and its `main_address`; returning False drops it
+        # Callbacks that see each datagram and its destination machine's address. A callback drops the
+        # datagram by returning False.
+        self.taps: list[Tap] = []
         self.listeners: list[Callable[[Machine, Event], object]] = []
         self._chance = Random(f"{seed} routes")
         self._at_address: dict[Address, Machine] = {}
@@ -59,20 +66,20 @@ class Simulator:
         nat: bool = False,
         kind: "type[Machine] | None" = None,
     ) -> "Machine":
-        """Unless it is of the `kind` in `lab.processor`, a machine does any amount of work in no time."""
+        """Adds a machine. Its work takes no time, unless `kind` is the class from `lab.processor`."""
         if name in self.machines:
             raise ValueError(f"there is a machine called {name} already")
         self.machines[name] = (kind or Machine)(self, name, Fifo(up, buffer), Fifo(down, buffer), nat)
         return self.machines[name]
 
     def route(self, sender: "Machine", receiver: "Machine") -> Route:
-        """One direction, to inspect or change."""
+        """Returns the route in one direction between two machines, which the caller may modify."""
         if receiver not in sender._routes:
             sender._routes[receiver] = self.weather.route(self.seed, sender.name, receiver.name)
         return sender._routes[receiver]
 
     def connect(self, one: "Machine", other: "Machine", weather: Weather) -> None:
-        """Gives one pair a delay, jitter and loss of its own."""
+        """Gives one pair of machines its own delay, jitter and loss."""
         one._routes[other] = weather.route(self.seed, one.name, other.name)
         other._routes[one] = weather.route(self.seed, one.name, other.name)
 
@@ -88,7 +95,10 @@ class Simulator:
         self._advance(self.now + seconds)
 
     def run_until(self, condition: Callable[[], object], timeout: float = 60, step: float = 0.01) -> float:
-        """Returns the seconds it took. The condition is looked at every `step`, and must change nothing."""
+        """Runs until `condition` is true, and returns the virtual seconds that took.
+
+        The condition is tested every `step` seconds, and must have no side effects.
+        """
         started = self.now
         self._collect()
         while not condition():
@@ -116,7 +126,7 @@ class Simulator:
         self._collect()
 
     def _collect(self) -> None:
-        """A scenario calls nodes directly, and any of them may have been left with something to do."""
+        """Processes every node's pending output, because a scenario may have called any node directly."""
         for machine in list(self.machines.values()):
             if machine.running and not machine.paused:
                 machine._end_turn()
@@ -139,7 +149,8 @@ class Simulator:
             arrival = route.carry(up.idle_at, chance)
             if arrival is None:
                 continue
-            # Paying for the downlink's transmission in advance saves an event whenever it is idle.
+            # Adding the downlink's transmission time in advance saves one event whenever the downlink is
+            # idle.
             arrival += size / receiver.down.rate
             if mangling and datagram and chance.random() < self.weather.garble:
                 datagram = _flip_a_bit(datagram, chance)
@@ -150,24 +161,32 @@ class Simulator:
 
 
 class Machine:
-    """One access link, one disk, and at most one running node. Throttle it by setting `up.rate`."""
+    """A simulated machine with one access link and at most one running node.
+
+    Setting `up.rate` throttles it.
+    """
 
     host: Host
-    node: Any  # whatever `start` made; None while it is down
+    node: Any  # The node that `start` created, or None while the machine is down.
 
     def __init__(self, simulator: Simulator, name: str, up: Fifo, down: Fifo, nat: bool) -> None:
         self.name = name
         self.up = up
         self.down = down
-        self.nat = nat  # hears only from addresses that it has lately sent to
+        # A machine behind NAT receives datagrams only from addresses that it has recently sent to.
+        self.nat = nat
         self.nat_timeout = NAT_TIMEOUT
-        self.keeps_port = False  # across restarts behind NAT, as a relay does and a user does not
-        self.mtu = math.inf  # larger packets are lost in silence, in both directions
+        # Whether the machine keeps its external port across restarts behind NAT. A relay does, and a user
+        # does not.
+        self.keeps_port = False
+        self.mtu = math.inf  # Packets larger than this are silently dropped, in both directions.
         self.node = None
         self.memory: dict[str, bytes] = {}
-        self.events: list[Event] = []  # all that its nodes have reported, each with the time as "at"
+        # Every event that this machine's nodes have reported, each with its time under the key "at".
+        self.events: list[Event] = []
         self.job_seconds = 0.001
-        self.clock_error = 0.0  # in the calendar of nodes started from now on
+        # The error, in seconds, in the wall clock of any node that is started from now on.
+        self.clock_error = 0.0
         self.paused = False
         self.is_cut = False
         self._simulator = simulator
@@ -176,11 +195,15 @@ class Machine:
         self._routes: dict[Machine, Route] = {}
         self._spoke_to: dict[Address, float] = {}
         self._symmetric = False
-        self._mappings: dict[Address, Address] = {}  # by peer: the address that a symmetric NAT shows it
+        # The external address that a symmetric NAT shows to each peer.
+        self._mappings: dict[Address, Address] = {}
         self._temporary_ports = itertools.count()
-        self._fresh_address: Address | None = None  # set only while the fresh port's datagrams are sent
+        # The temporary source address, which is set only while an authority's reachability calls are being
+        # sent.
+        self._fresh_address: Address | None = None
         self._queues: dict[str, deque[Job]] = {}
-        self._held: list[tuple[Callable[[Any], object], Any]] = []  # what came during a pause
+        # The datagrams and finished jobs that arrived while the machine was paused.
+        self._held: list[tuple[Callable[[Any], object], Any]] = []
         self._wake_at = math.inf
         self.address = next(simulator._addresses)
         simulator._at_address[self.address] = self
@@ -196,7 +219,7 @@ class Machine:
         return [each for each in self.events if each["event"] == event]
 
     def start(self, make: Callable[[Host, float], N]) -> N:
-        """Runs `make(host, now)`, in place of whatever ran here."""
+        """Starts the node that `make(host, now)` creates, replacing any node that was running here."""
         self.kill()
         self._make = make
         self._lives += 1
@@ -209,7 +232,7 @@ class Machine:
         return node
 
     def kill(self) -> None:
-        """Jobs that have not finished never happen."""
+        """Kills the machine's node. Its unfinished jobs are never run."""
         self.node = None
         self.paused = False
         self._queues = {}
@@ -221,7 +244,7 @@ class Machine:
         return self.start(self._make)
 
     def wipe(self) -> None:
-        """Kills the node, and loses all that it remembered."""
+        """Kills the machine's node, and erases its saved state."""
         self.kill()
         self.memory = {}
 
@@ -244,7 +267,7 @@ class Machine:
         self.is_cut = False
 
     def hide(self, kind: Nat) -> None:
-        """Puts a relay behind a router that lets in only replies, or with "" takes the router away.
+        """Puts the machine behind a router that admits only replies. The kind "" removes the router.
 
         A "symmetric" router also shows each peer a different port.
         """
@@ -254,7 +277,7 @@ class Machine:
         self._symmetric = kind == "symmetric"
 
     def change_address(self) -> None:
-        """As when a laptop joins another network. The node is not told."""
+        """Gives the machine a new address without telling its node, as when a laptop changes networks."""
         self._move(next(self._simulator._addresses))
 
     def _move(self, address: Address) -> None:
@@ -306,7 +329,7 @@ class Machine:
     def _finish_job(self, queue: deque[Job]) -> None:
         job, now = queue[0], self._simulator.now
         if self._queues.get(job.queue) is not queue:
-            return  # the node that asked for it is dead
+            return  # The node that submitted this job has since been killed.
         if self.paused:
             self._held.append((self._finish_job, queue))
             return
@@ -365,7 +388,7 @@ class Machine:
 
 
 def main_address(address: Address) -> Address:
-    """The address of the machine that holds this one, which may be one of its temporary ports."""
+    """Returns a machine's main address, given that address or one of its temporary ports."""
     return (address[0], PORT) if address[1] in TEMPORARY_PORTS else address
 
 

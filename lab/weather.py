@@ -1,4 +1,4 @@
-"""The links that Lanternfish is built for. A seeded run depends on every one of these numbers."""
+"""The network conditions that Lanternfish is designed for. Changing any number changes every seeded run."""
 
 from dataclasses import replace
 

@@ -1,6 +1,6 @@
-"""Workloads in the judge's format, and the cast of nodes that a seed draws from one.
+"""Workloads in the format of the yardstick's judge, and the set of nodes that a seed draws from one.
 
-The simulator and the real machines read the same files, and are measured against the same ideal.
+The simulator and the real machines read the same files, and are measured against the same ideal times.
 """
 
 import math
@@ -26,6 +26,8 @@ IDEAL = Path(__file__).parents[1] / "yardstick" / "ideal.py"
 
 
 class Links(msgspec.Struct, frozen=True):
+    """A workload's ranges of round-trip time and loss between any two nodes."""
+
     rtt_ms: tuple[float, float] = (80, 300)
     loss_pct: tuple[float, float] = (1, 5)
     jitter_ms: float = 5
@@ -33,36 +35,49 @@ class Links(msgspec.Struct, frozen=True):
 
 
 class Mangle(msgspec.Struct, frozen=True):
+    """The percentages of datagrams that a workload's network corrupts and duplicates."""
+
     garble_pct: float = 0
     duplicate_pct: float = 0
 
 
 class Files(msgspec.Struct, frozen=True):
+    """A number of files in a test collection, and the range of their sizes."""
+
     count: int
     bytes: tuple[int, int]
 
 
 class Collection(msgspec.Struct, frozen=True):
+    """A test collection in a workload: its name and its files."""
+
     name: str
     files: list[Files]
 
 
 class Group(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A number of similar nodes in a workload, with the ranges that their properties are drawn from."""
+
     count: int
     up_mbit: Range
     down_mbit: Range
     buffer_ms: float = 250
-    mtu: float = math.inf  # larger packets are lost in silence
-    nat: Nat = ""  # relays
-    collections: list[str] = []  # seeders
+    mtu: float = math.inf  # Packets larger than this are silently dropped.
+    nat: Nat = ""  # The kind of NAT that the nodes are behind. This applies only to relays.
+    # The collections that each node seeds. This and the next two fields apply only to seeders.
+    collections: list[str] = []
     public: bool = False
     corrupt_pct: float = 0
-    wants: dict[str, float] = {}  # downloaders
+    # The relative probability that a node wants each collection. This and the next two fields apply only to
+    # downloaders.
+    wants: dict[str, float] = {}
     start_s: Range = 0
     stay: bool = False
 
 
 class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A failure that a workload injects into some of its nodes at a given time."""
+
     at_s: float
     do: Harm
     role: Role
@@ -73,6 +88,8 @@ class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Workload(msgspec.Struct, frozen=True, kw_only=True):
+    """A test scenario: the network's conditions, its nodes, their collections, and the faults to inject."""
+
     name: str
     about: str = ""
     seed: int
@@ -83,7 +100,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     collections: list[Collection]
     seeders: list[Group]
     downloaders: list[Group]
-    idlers: list[Group] = []  # users who are online and want nothing; the judge ignores them
+    idlers: list[Group] = []  # Users who are online but download nothing. The yardstick's judge ignores them.
     faults: list[Fault] = []
 
     @classmethod
@@ -105,6 +122,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
 
 @dataclass(frozen=True, slots=True)
 class Outage:
+    """A period during which one node is down or throttled."""
+
     start_s: float
     end_s: float
     harm: Harm
@@ -113,7 +132,7 @@ class Outage:
 
 @dataclass(eq=False)
 class Member:
-    """One node of a cast. yardstick/ideal.py reads these fields by name."""
+    """One node drawn from a workload. yardstick/ideal.py reads these fields by name."""
 
     name: str
     role: Role
@@ -140,13 +159,18 @@ class Member:
 
 
 class Cast:
-    """`scale` multiplies every link's speed and every file's size, so that times stay much the same."""
+    """The nodes and files that one seed draws from a workload.
+
+    `scale` multiplies every link's speed and every file's size, so that download times stay about the same.
+    """
 
     def __init__(self, workload: Workload, seed: int, scale: float = 1) -> None:
         self.workload = workload
         self.seed = seed
         self.scale = scale
-        self.random = random = Random(seed)  # drawn from in the judge's order, to give the judge's cast
+        # Values are drawn in the same order as in the yardstick's judge, so that a seed gives the same nodes
+        # there.
+        self.random = random = Random(seed)
         self.members = [Member(f"directory{n}", "directory", 100, 100) for n in range(AUTHORITIES)]
         self._counts: Counter[Role] = Counter()
         self.files = {
@@ -180,7 +204,7 @@ class Cast:
         return Outage(fault.at_s, fault.at_s + fault.undo_after_s, fault.do, fault.mbit * self.scale)
 
     def ideal_seconds(self, downloaders: Sequence[Member]) -> dict[Member, float]:
-        """Leaves out any download that the outages make impossible."""
+        """Returns each download's ideal duration, omitting any download that the outages make impossible."""
         ideal: dict[Member, float] = runpy.run_path(str(IDEAL))["ideal_seconds"](
             self.of("relay"),
             self.of("seeder"),
@@ -207,7 +231,7 @@ def percentile(values: Sequence[float], percent: float) -> float:
 
 
 def rounded(figures: dict[str, Any]) -> dict[str, Any]:
-    """Fit for JSON, which has no infinity."""
+    """Rounds a dictionary's floats, and replaces infinities with None, because JSON has no infinity."""
     return {
         name: (round(value, 3) if math.isfinite(value) else None) if isinstance(value, float) else value
         for name, value in figures.items()

@@ -32,6 +32,8 @@ SETTLING_TIME = 300
 
 @dataclass(frozen=True)
 class Original:
+    """A generated test collection, with the correct contents that downloads are compared against."""
+
     name: str
     files: dict[str, bytes] = field(repr=False)
     uri: ShareUri
@@ -47,16 +49,20 @@ class Original:
 
 
 class User:
-    """A seeder or a downloader. It raises, and so ends the run, the moment that a promise is broken."""
+    """A simulated seeder or downloader.
 
-    download: Any  # what the running node's `get` returned
+    It raises an error, which ends the run, as soon as it saves wrong bytes or loses verified ones.
+    """
+
+    download: Any  # The download that the running node's `get` returned.
 
     def __init__(self, machine: Machine, wanted: Original | None = None) -> None:
         self.machine = machine
         self.wanted = wanted
         self.disk = MemoryDisk()
-        self.seedings: list[Any] = []  # what the running node's `share` returned
-        self.verified = 0  # set it to zero after damaging the disk
+        self.seedings: list[Any] = []  # The seedings that the running node's `share` returned.
+        # The most bytes verified so far. A test that damages the disk must reset this to zero.
+        self.verified = 0
         self.saved_at: float | None = None
 
     def wipe(self) -> None:
@@ -65,7 +71,7 @@ class User:
             self.disk, self.verified = MemoryDisk(), 0
 
     def check(self, whole: bool = False) -> None:
-        """Whatever stands under the collection's name must be right."""
+        """Raises an error if any file under the collection's final name differs from the original."""
         assert self.wanted
         root = OUT / self.wanted.name
         found = self.disk.contents(root) if self.disk.stat(root) else {}
@@ -83,7 +89,10 @@ class User:
 
 
 class World:
-    """Rates are bytes a second. Every machine can be killed, restarted, paused and so on: see `Machine`."""
+    """A simulated network of authorities, relays and users.
+
+    Rates are in bytes per second, and `Machine` has the methods that inject faults.
+    """
 
     def __init__(
         self,
@@ -94,7 +103,10 @@ class World:
         authorities: int = 3,
         taps: Iterable[Tap] = (),
     ) -> None:
-        """Returns once the relays are listed. For uneven relays ask for none, add them, and `settle`."""
+        """Starts a network, and returns once its relays are listed.
+
+        For relays of different speeds, pass `relays=0`, add them with `relay`, and call `settle`.
+        """
         self.sim = Simulator(seed, weather)
         self.sim.taps += taps
         self.sim.listeners.append(self._hear)
@@ -131,7 +143,7 @@ class World:
         self.relays.append(machine)
 
         def make(host: Host, now: float) -> Node:
-            # Kept with the node's memory, so that a wiped relay comes back as a stranger.
+            # The relay's key is kept in its saved state, so that a wiped relay returns with a new identity.
             secret = machine.memory.setdefault("identity", host.random.randbytes(32))
             return RelayNode(host, self.network, PrivateKey(secret), machine.address, up, its_side, now)
 
@@ -146,7 +158,7 @@ class World:
         down: float = 100 * MBIT,
         buffer: float = 0.25,
     ) -> User:
-        """With nothing to share, it is a user who is merely online."""
+        """Adds a user who seeds the given collections. With no collections, the user is simply online."""
         user = self._user("seeder", up, down, buffer)
         for original in shared:
             user.disk.put(SHARED / original.name, original.files)
@@ -155,7 +167,8 @@ class World:
             user.disk.kill()
             node = UserNode(host, self.network, now)
             if not shared:
-                node.circuits(Side.DOWNLOAD)  # gives it guards, through which it follows the list
+                # This gives the idle user guards, through which it keeps its consensus up to date.
+                node.circuits(Side.DOWNLOAD)
             shared_paths = [
                 SharedPath.open(SHARED / original.name, HASHES, disk=user.disk) for original in shared
             ]
@@ -174,7 +187,7 @@ class World:
         buffer: float = 0.25,
         **options: Any,
     ) -> User:
-        """`options` go to `UserNode.get`."""
+        """Adds a user who downloads `wanted`. `options` are passed to `UserNode.get`."""
         user = self._user("downloader", up, down, buffer, wanted)
 
         def make(host: Host, now: float) -> Node:

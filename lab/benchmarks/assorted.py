@@ -21,7 +21,8 @@ from lab.options import new_parser
 from lab.rehearsal import Rehearsal
 from lab.workload import Cast, Collection, Fault, Files, Group, Harm, Links, Role, Workload
 
-MAX_BYTES = 150e6  # over all downloads, which is what a run costs
+# The limit on the total bytes of a workload's downloads, which determines how long it takes to simulate.
+MAX_BYTES = 150e6
 COLUMNS = "ratio", "seconds", "ideal_s", "first_verified_s", "longest_stall_s"
 
 
@@ -98,7 +99,7 @@ def _draw_fault(random: Random, seconds: float) -> Fault:
 
 
 def play(seed: int) -> dict[str, Any]:
-    """The download that did worst."""
+    """Simulates one random workload, and returns the measurements of its worst download."""
     rehearsal = Rehearsal(Cast(draw_workload(seed), seed))
     rehearsal.play()
     return rehearsal.downloads()[-1] | {"seed": seed}

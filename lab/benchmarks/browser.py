@@ -31,10 +31,10 @@ from playwright.sync_api import Page, sync_playwright
 from lab import demo
 from lab.options import new_parser
 
-RECORDING_S = 1500  # at 256 kbit/s
-PHOTO_SIDE = 378  # pixels of noise, which make 430 kB
+RECORDING_S = 1500  # The length of the test recording, which is encoded at 256 kbit/s.
+PHOTO_SIDE = 378  # The width and height of a test photo of random pixels, which makes a file of 430 kB.
 PHOTOS = 4
-LOOK_S = 3  # at a photo, before turning to the next
+LOOK_S = 3  # The simulated user looks at a photo for this long before turning to the next.
 TIMEOUT_MS = 120_000
 
 PLAYS_PAST = "seconds => document.querySelector('#stage audio')?.currentTime > seconds"
@@ -71,7 +71,7 @@ def write_collection(folder: Path) -> Path:
 
 @contextlib.contextmanager
 def running(folder: Path, home: str, event: str, *arguments: object) -> Iterator[dict]:
-    """Runs a command until the end of the block, and yields its first event of that kind."""
+    """Runs a Lanternfish command for the duration of a `with` block, and yields its first `event`."""
     places = f"--home={folder / home}", f"--network={folder / 'network.toml'}"
     command = [sys.executable, "-m", "lanternfish", *map(str, arguments), *places, "--json"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
@@ -114,10 +114,10 @@ def trial(page: Page, name: str) -> Iterator[tuple[str, float]]:
 
 
 def tree_trial(page: Page, link: str) -> Iterator[tuple[str, float]]:
-    """The list of files is on this machine, so these times are the daemon's and the page's own."""
+    """Times the web page's file tree. The manifest is local, so the network does not affect these times."""
     seconds = partial(time_until, page)
     page.get_by_role("button", name="Open a link").click()
-    page.reload()  # so that the page forgets the tree
+    page.reload()  # The page is reloaded to clear its cached file tree.
     page.get_by_label("Paste a link").fill(link)
     yield "50,000 files are listed", seconds(partial(page.keyboard.press, "Enter"), HAS_ROWS, 200)
     yield "a range of them opens", seconds(page.locator("#files button").first.click, HAS_ROWS, 450)

@@ -41,7 +41,8 @@ def swarm() -> Workload:
         return [replace(group, count=round(group.count / 3)) for group in groups]
 
     whole = Workload.load(SWARM)
-    # About a third of its downloads run at any one time.
+    # Only a third of a third of the downloaders are kept, because about a third of the workload's downloads
+    # run at any one time.
     downloaders = [replace(group, start_s=STARTS) for group in third(third(whole.downloaders))]
     return replace(whole, relays=third(whole.relays), downloaders=downloaders, faults=[])
 
@@ -53,7 +54,7 @@ def figures(folder: Path, cast: Cast) -> dict[str, object]:
             seen[event["who"], event["event"]].append(event)
 
     def rate(role: str, kind: str, field: str) -> float:
-        """Summed over the role's members, a second."""
+        """Returns the rate per second of one counter, summed over all the nodes in a role."""
         series = [seen[member.name, kind] for member in cast.of(role)]
         return sum((s[-1][field] - s[0][field]) / (s[-1]["t"] - s[0]["t"]) for s in series if len(s) > 1)
 

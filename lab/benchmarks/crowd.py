@@ -25,6 +25,8 @@ Window = tuple[float, float]
 
 
 class Crowd:
+    """A network of three relays that carries many bulk circuits, pings and small downloads at once."""
+
     def __init__(self, net: judge.Network, circuits: int, flood: bool) -> None:
         self.net = net
         for name, size in {"bulk": 500_000_000, "flood": 200_000_000, "note": 1000, "page": 65536}.items():
@@ -46,7 +48,7 @@ class Crowd:
         self.memory: list[tuple[float, float]] = []
 
     def fetch_during(self, since: float, until: float) -> None:
-        """Each is a new process with an empty home."""
+        """Schedules small downloads in a period. Each is a new process with an empty home folder."""
         for at in range(int(since), int(until) - 10, max(FETCH_EVERY, int(until - since) // 20)):
             self.fetchers.append(self.net.add_downloader(AMPLE | {"start_s": at}, "page"))
 

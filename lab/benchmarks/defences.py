@@ -1,4 +1,4 @@
-"""What a defence costs the main job: a workload in the simulator, with that defence taken away.
+"""Measures how much each anonymity defence slows downloads, by simulating a workload without it.
 
 python -m lab.benchmarks.defences yardstick/workloads/storm.json --scale 0.1 --seeds 1 2 3 [--without NAME]
 """
@@ -20,7 +20,7 @@ from lanternfish.relay import admission, padding
 
 @contextmanager
 def without_lasting_guards() -> Iterator[None]:
-    """Every relay of the side that is fit to be a guard is one, so there are no lanes either."""
+    """Makes users choose any guard candidate for each circuit, which also removes seeders' lanes."""
     guards = PathSelector.guards
 
     def every_guard(self, now):
@@ -48,7 +48,7 @@ def without_padding() -> AbstractContextManager[object]:
 
 @contextmanager
 def without_timing_defences() -> Iterator[None]:
-    """Padding needs the handshakes, so they cannot be taken away alone."""
+    """Removes both delay padding and dummy handshakes, because padding depends on the handshakes."""
     with without_padding(), without_dummy_handshakes():
         yield
 

@@ -1,4 +1,4 @@
-"""What crosses a reader's line when 1 MB of a 2 GB collection changes.
+"""Measures the traffic that a downloader needs for an update in which 1 MB of a 2 GB collection changes.
 
     python -m lab.benchmarks.editions [--gigabytes 2] [--files 1 2000 20000] [--seed 1]
 

@@ -1,4 +1,4 @@
-"""What the benchmarks on the yardstick's emulator share. They run real processes, and need root."""
+"""Helpers for the benchmarks on the yardstick's network emulator, which run real processes and need root."""
 
 import sys
 import tempfile
@@ -7,7 +7,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 YARDSTICK = Path(__file__).parents[2] / "yardstick"
-sys.path.insert(0, str(YARDSTICK))  # it is a folder of scripts, and not a package
+# The yardstick is a folder of scripts, not a package, so it is imported through the search path.
+sys.path.insert(0, str(YARDSTICK))
 
 import judge  # noqa: E402
 from wan import Wan  # noqa: E402
@@ -25,7 +26,7 @@ def emulated(
     command: Sequence[str] = LANTERNFISH,
     network: type[judge.Network] = judge.Network,
 ) -> Iterator[judge.Network]:
-    """An empty network. Its processes and files are gone afterwards."""
+    """Yields an empty emulated network. Its processes and files are removed afterwards."""
     with tempfile.TemporaryDirectory() as root, Wan(seed, **links) as wan:
         yield network(wan, list(command), Path(root), seed)
 
@@ -33,7 +34,7 @@ def emulated(
 def mbit_until(
     net: judge.Network, node: judge.Node, end: float, meanwhile: Callable[[], object] = lambda: None
 ) -> float:
-    """Lets the network run, and returns the rate at which that downloader verified."""
+    """Runs the network until `end`, and returns the rate in Mbit/s at which a downloader verified data."""
     since, verified = net.now(), node.verified
     while net.now() < end:
         net.wait(min(MEANWHILE_EVERY, end - net.now()))

@@ -20,7 +20,9 @@ from lab.options import new_parser
 from lab.rigs.home_lines import COMMAND, Internet, Line, wait_for
 
 PATIENCE = 3600
-CARRIED = 200_000  # bytes: far more than a relay sends when it has no circuits
+# A relay counts as carrying circuits once it has received this many bytes, far more than an idle relay
+# receives.
+CARRIED = 200_000
 
 
 def report(**figures: object) -> None:
@@ -36,7 +38,7 @@ def download(reader: Line, link: str) -> float:
 
 
 def seconds_to_carry_cells(relay: Line) -> float:
-    """Counts only what the relay sends after it has admitted a circuit at its new address."""
+    """Changes a relay's address, and returns the seconds until it carries a new circuit's data again."""
     began = time.monotonic()
     relay.change_address()
     admitted = relay.status()["circuits_admitted"]

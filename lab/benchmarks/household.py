@@ -35,7 +35,7 @@ def pour(connection):
 
 
 def drink(connection):
-    """Mbit/s, over SECONDS."""
+    """Reads from a TCP connection for `SECONDS`, and returns the rate in Mbit/s."""
     total, end = 0, time.monotonic() + SECONDS
     while time.monotonic() < end:
         total += len(connection.recv(1 << 20))

@@ -1,7 +1,7 @@
 """The `lanternfish` command with two additions, for lab/benchmarks/crowd.py.
 
-A downloader notes when each connection delivers a cell. A seeder of the collection "flood" sends at a fixed
-rate on every circuit, whatever comes back.
+A downloader logs the time at which each connection delivers a cell. A seeder of the collection "flood" sends
+at a fixed rate on every circuit, ignoring congestion control.
 """
 
 import os
@@ -12,8 +12,10 @@ from lanternfish.cli import main
 from lanternfish.transport import Receiver, Sender
 from lanternfish.transport.frames import ANSWER
 
-ARRIVAL = struct.Struct("Id")  # the connection, and the monotonic time, which all processes here share
-FLOOD_CELLS_PER_S = 90  # 100 such circuits offer twice a 50 Mbit/s uplink
+# One logged arrival: the connection's number, and the monotonic time, which all processes on one machine
+# share.
+ARRIVAL = struct.Struct("Id")
+FLOOD_CELLS_PER_S = 90  # At this rate, 100 flooding circuits send twice the capacity of a 50 Mbit/s uplink.
 
 
 def note_arrivals() -> None:

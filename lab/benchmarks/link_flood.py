@@ -1,4 +1,4 @@
-"""Floods a relay's front door while a download crosses it and a second one starts. Needs root.
+"""Floods a relay with handshakes or junk while one download crosses it and another starts. Needs root.
 
     python -m lab.benchmarks.link_flood hellos --mbit 50
 
@@ -26,7 +26,8 @@ from lanternfish.wire import sizes
 
 AMPLE = {"count": 1, "up_mbit": 100, "down_mbit": 200}
 FLOOD_AT, NEWCOMER_AT, END = 25, 55, 85
-PORTS = 200  # a testing network counts each port as an address of its own
+# The attacker uses this many ports, because a testing network treats each port as a separate address.
+PORTS = 200
 
 
 def forge(kind, victim, key, source, per_second):

@@ -21,7 +21,8 @@ def main() -> None:
     options = parser.parse_args()
     settings = {name: json.loads(value) for name, value in (each.split("=") for each in options.settings)}
     for name in filter(str.isupper, settings):
-        getattr(mirror_policy, name)  # refuses a misspelling
+        # This raises an error for a misspelt constant, which would otherwise silently have no effect.
+        getattr(mirror_policy, name)
         setattr(mirror_policy, name, settings[name])
     scenario = Scenario(**{name: value for name, value in settings.items() if name.islower()})
     outcome = play(scenario, options.seed)

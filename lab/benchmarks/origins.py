@@ -1,9 +1,9 @@
-"""What honest origins of one collection spend on their places on the ring, and how many a reader learns of.
+"""Measures the proof of work that a collection's honest seeders do, and how many a downloader finds.
 
     python -m lab.benchmarks.origins [--origins 8 40 130 400] [--minutes 8] [--alarm]
 
-Sixty downloaders seed it too. Hashing is modelled, at one core a seeder.
-With `--alarm`, a reader raises it for 30 s after the first minute.
+Sixty downloaders seed it too. Hashing is modelled, at one core a seeder. With `--alarm`, a downloader raises
+the flood alarm for 30 s after the first minute.
 """
 
 from lab.benchmarks.population.sharing import share_lists

@@ -22,8 +22,10 @@ from lanternfish.runtime.pauses import MIN_PAUSE_S
 
 JUDGE = Path(__file__).parents[2] / "yardstick" / "judge.py"
 NAP = 0.005
-ASK_AFTER = 278  # seconds from the start of the probes, which the judge ends after 280
-SHOWN = 5  # of each kind, the longest
+# The nodes are asked for their pauses this many seconds after the pings start. The judge stops the pings
+# after 280.
+ASK_AFTER = 278
+SHOWN = 5  # This many of the longest pauses of each kind are shown.
 
 
 def watch_core(core: int, pauses: multiprocessing.Queue) -> None:
@@ -37,7 +39,7 @@ def watch_core(core: int, pauses: multiprocessing.Queue) -> None:
 
 
 def recorded_pauses(run: Path, role: str, began: float) -> list[list]:
-    """The longest pauses that the nodes in one role recorded since `began`."""
+    """Returns the longest event-loop pauses that the nodes in one role recorded since `began`."""
     pauses = [
         [
             round(pause["at"] - began, 1),
@@ -64,7 +66,7 @@ def measure(seed: int, run: Path) -> dict:
         began = time.time()
         if judge.poll() is None:
             time.sleep(ASK_AFTER)
-        # The last seeder is the one that echoes the probes.
+        # The last seeder is the one that answers the pings.
         roles = {"relay_pauses": "relay", "pinger_pauses": "pinger", "echoer_pauses": "seeder8"}
         pauses = {name: recorded_pauses(run, role, began) for name, role in roles.items()}
         figures = json.loads(judge.communicate()[0])

@@ -20,7 +20,10 @@ TAPE = Original.make("tape", [3_000_000])
 
 
 def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
-    """Seconds to the manifest and to the end, and idle bytes a second. None is a command that starts cold."""
+    """Returns the seconds to get the manifest, the seconds to finish, and the idle bytes per second.
+
+    `of_each_kind` is the number of spare circuits, or None for a cold start.
+    """
     world = World(seed, ROUGH_WITHOUT_JITTER)
     world.seeder(TAPE)
     world.settle()
@@ -29,7 +32,7 @@ def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
         user = world.downloader(TAPE)
     else:
         preemptive_circuits.SPARE_CIRCUITS_PER_SEEDER_KIND = of_each_kind
-        user = world.seeder()  # of nothing: merely online
+        user = world.seeder()  # A seeder of no collections is simply a user who is online.
         user.wanted, machine = TAPE, user.machine
         machine.node.keep_circuits_ready(True, sim.now)
         sim.run(10)

@@ -92,9 +92,7 @@ def faults() -> None:
 
 
 def crowd() -> None:
-    """Forty downloaders open fifty connections each in 30 s, all through the introduction circuits, on three
-    relays.
-    """
+    """Measures forty downloaders that each open fifty connections in 30 seconds, on three relays."""
     world = World(1, ROUGH_WITHOUT_JITTER, relays=0)
     for _ in range(3):
         world.relay(up=50 * MBIT, down=200 * MBIT)
@@ -115,7 +113,7 @@ def crowd() -> None:
 
 
 def budget() -> None:
-    """Traffic at rest, up and down together."""
+    """Measures the traffic of an idle seeder that only keeps its collections announced."""
     for collections in 1, 1000:
         world = World(1, ROUGH_WITHOUT_JITTER, relays=30)
         seeder = Seeder(world)

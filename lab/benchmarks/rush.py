@@ -4,8 +4,8 @@
                               [--mbit 100 25] [--stalls]
 
 `--mbit` is what the authorities' uplinks really carry, first while the relays come and then for the users.
-They believe in 100. With `--stalls` each is stopped for a third of the time, 50 to 400 ms at once, as on a
-machine with too much else to do.
+The authorities are configured for 100 Mbit/s. With `--stalls` each authority is paused for a third of the
+time, 50 to 400 ms at once, as on a machine with too much else to do.
 """
 
 import time
@@ -23,10 +23,13 @@ from lanternfish.node.user import UserNode
 
 TURN = 0.25
 REPORT_EVERY = 10
-RESIDENTS = 100  # of the users stay, to show what following the list costs
+# This many of the users stay online, to measure the traffic of keeping the consensus up to date.
+RESIDENTS = 100
 
 
 class Rush:
+    """A simulated testing network to which thousands of relays, and then users, are added quickly."""
+
     def __init__(self, seed: int, stalls: bool) -> None:
         self.world = World(seed, ROUGH, relays=0)
         self.sim = self.world.sim

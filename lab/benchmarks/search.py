@@ -27,7 +27,7 @@ from lanternfish.runtime import Home
 
 CATALOGUES = 5
 REPEATS = 20
-PAUSE = 3  # between the daemon's start and the first search, as a quick reader might leave
+PAUSE = 3  # The seconds between the daemon's start and the first search, as a quick user might take.
 
 random = Random(1)
 WORDS = ["".join(random.choices(ascii_lowercase + "éñ", k=random.randint(3, 9))) for _ in range(30_000)]

@@ -10,12 +10,16 @@ from pathlib import Path
 from lab.benchmarks.emulated import emulated, judge
 from lab.options import new_parser
 
-SPANS = ((0, 2), (2, 5), (5, 10), (10, 30), (30, 1000))  # seconds from the first bulk traffic
-BULK_PACKETS = 40  # in a tenth of a second
-TAIL_TIME = 8  # the download's end, when there is little left to send
+# The periods that are reported, in seconds from the first bulk traffic.
+SPANS = ((0, 2), (2, 5), (5, 10), (10, 30), (30, 1000))
+# Bulk traffic has started once the seeder sends more than this many packets in a tenth of a second.
+BULK_PACKETS = 40
+TAIL_TIME = 8  # The last seconds of the download are excluded, because there is little left to send.
 
 
 class Watched(judge.Network):
+    """An emulated network that keeps sampling the statistics of the seeder's uplink."""
+
     def begin(self):
         super().begin()
         self.record = []

@@ -14,7 +14,7 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.daemon.page.playback import MAX_READ_AHEAD_PIECES
 
-POSITION = 300  # a piece
+POSITION = 300  # The number of the piece that the player jumps to.
 
 
 def trial(tape: Original, seed: int) -> float:

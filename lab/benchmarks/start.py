@@ -24,7 +24,8 @@ WEATHER = Weather(rtt=0.19, loss=0.03, jitter=0.005)
 RELAYS = 36
 SEEDER_UPLINK = 20 * MBIT
 
-# Each row's file sizes, and whether it waits for all of them or only for the first verified piece.
+# For each row: the sizes of the files, and whether to wait for all of them or only for the first verified
+# piece.
 DOWNLOADS = {
     "200 KB saved": ([200_000], True),
     "ten files of 100 KB saved": ([100_000] * 10, True),

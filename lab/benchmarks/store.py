@@ -15,7 +15,7 @@ from pathlib import Path
 from lanternfish.manifest import Manifest
 from lanternfish.store import Destination, SharedPath
 
-BATCH = 8  # pieces in a commit: a quarter of a second at 64 Mbit/s
+BATCH = 8  # The pieces in each commit, which is a quarter of a second of data at 64 Mbit/s.
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""A user asks a modem of unknown speed for everything at once. Means of eight seeds, over 25 s.
+"""Measures the queueing when a user saturates a slow modem of unknown speed: means of eight 25 s runs.
 
 python -m lab.benchmarks.thin_modem
 """
@@ -9,7 +9,7 @@ from lab import MBIT
 from lab.options import new_parser
 from lab.rigs.link import Rig, neighbours
 
-MODEMS = [  # Mbit/s, seconds of buffer, and the links' jitter
+MODEMS = [  # Each modem's rate in Mbit/s, its buffer in seconds, and the jitter of its links.
     (0.5, 0.25, 0.005),
     (1, 0.25, 0.005),
     (1, 1, 0.005),

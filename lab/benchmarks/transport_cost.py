@@ -1,5 +1,6 @@
-"""The CPU time that one data cell costs each end of a connection, encryption and acknowledgements
-included.
+"""Measures the processor time that one data cell costs each end of a connection.
+
+Encryption and acknowledgements are included.
 """
 
 import time
@@ -11,7 +12,7 @@ from lanternfish.host import Host, ignore
 from lanternfish.transport import Receiver, Sender
 from lanternfish.wire.sizes import MESSAGE
 
-RATE = 20_000  # cells a second, in virtual time
+RATE = 20_000  # The connection's rate in cells per second of virtual time.
 BATCH = 100
 DELAY_BATCHES = 10
 LOSS = 0.1

@@ -1,4 +1,4 @@
-"""A relay's real uplink falls to a quarter, unannounced. How soon are quiet circuits quick again? Needs root.
+"""Measures how soon low-rate circuits recover when a relay's uplink falls to a quarter. Needs root.
 
     python -m lab.benchmarks.uplink_fall --circuits 50
 

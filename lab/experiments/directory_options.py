@@ -1,4 +1,4 @@
-"""What the directory package does not do, run through the same benchmarks as what it does.
+"""Runs the directory's benchmarks on rejected alternatives to its design.
 
 python -m lab.experiments.directory_options
 """

@@ -3,7 +3,7 @@
     python -m lab.experiments.endgame [--seeds 24] [--jobs 4] [--without-library]
 
 In virtual time, from a hidden seeder, on links of 80-300 ms and 1-5% loss. `--without-library` plays nodes
-that lack the erasure code. The script uses nothing recent, so that it can be run against earlier commits.
+that lack the erasure code. The report gives the median and the 95th percentile over the seeds.
 """
 
 import statistics
@@ -16,7 +16,7 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.workload import percentile
 from lab.world import Original, World
 
-POSITION = 150  # the piece that the player jumps to
+POSITION = 150  # The number of the piece that the player jumps to.
 READ_AHEAD = 64
 
 
@@ -35,7 +35,7 @@ def download(size: int, seed: int) -> tuple[float, float]:
     world, original = seeded(size, seed)
     before, reader = relayed(world), world.downloader(original)
     seconds = world.sim.run_until(lambda: reader.saved_at, 120)
-    world.sim.run(2)  # for the cells that are still on their way
+    world.sim.run(2)  # Run a little longer, so that the cells still in flight are counted.
     return seconds, (relayed(world) - before) / size
 
 
@@ -53,14 +53,14 @@ def seek(pieces: int, seed: int) -> tuple[float, float]:
 
 
 def click(seed: int) -> tuple[float, float]:
-    """A daemon that is standing by reads a collection's manifest, and then the start of a recording."""
+    """Measures how soon a daemon with spare circuits gets a manifest and the start of a recording."""
     world, original = seeded(20_000_000, seed)
     sim, node = world.sim, world.seeder().machine.node
     node.keep_circuits_ready(True, sim.now)
     sim.run(5)
     began, before, viewer = sim.now, relayed(world), node.on_demand(original.uri, sim.now, lambda now: None)
     sim.run_until(lambda: viewer.manifest)
-    sim.run(0.1)  # for the page to ask
+    sim.run(0.1)  # Allow for the time that the web page takes to make its request.
     for piece in 0, 1:
         viewer.want(range(piece, piece + READ_AHEAD), sim.now)
         sim.run_until(partial(viewer.parcel, piece))

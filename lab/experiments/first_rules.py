@@ -3,9 +3,9 @@
     python -m lab.experiments.first_rules small-peak --seed 1
     python -m lab.experiments.rules_off none small-peak --seed 1   # today's, to compare
 
-They went by the load that each relay reported in CREATED. Relays no longer report it, so here the simulator
-reads it from them. Only the sizing is the old one. Peers are ranked, and slow connections chosen, as today,
-and the retry budget still holds. journal/rules-off.md has the results.
+Those rules used the load that each relay reported in CREATED. Relays no longer report their load, so this
+experiment reads it directly from the simulated relays. Only the sizing is the old one. Peers are ranked, and
+slow connections chosen, as today, and the retry budget still holds. journal/rules-off.md has the results.
 """
 
 import json
@@ -32,17 +32,22 @@ FIRST_CIRCUITS, FIRST_CIRCUITS_WHEN_BUSY = 6, 15
 
 # A new download of this many pieces claims this many circuits, and one four times as large claims half.
 USUAL_PIECES, USUAL_CLAIM = 400, 10
-SENIORITY = 2.0  # by half way its claim has grown this much more
+# By the time that a download is half finished, its number of circuits is multiplied by this further factor.
+SENIORITY = 2.0
 
-# The downloaders of one collection divide this many claims among them, and this many circuits at most.
+# All the downloaders of one collection together get this many times one download's circuits, and at most this
+# many circuits.
 SWARM_CLAIMS, SWARM_CIRCUITS = 5, 96
 
-# Relays are quiet while a new circuit would share the narrowest with no more than this many rivals.
+# Relays count as quiet while a new circuit would share the slowest relay with at most this many other
+# circuits.
 QUIET_RIVALS = 4.0
-QUIET_CIRCUITS = 36  # divided among those rivals
+# On quiet relays, a download gets this many circuits divided by the number of competing circuits.
+QUIET_CIRCUITS = 36
 MAX_CIRCUITS_WHEN_QUIET = 24
 
-THIN_CONNECTION, THICK_CONNECTION = 25.0, 250.0  # chunks a second
+# The rates, in chunks per second, at which a connection counts as slow and as fast.
+THIN_CONNECTION, THICK_CONNECTION = 25.0, 250.0
 DOWNLINK_FULL_FOR = 5.0
 
 
@@ -66,6 +71,8 @@ def connections_to_one(rate: float, peers: int, rivals: float, its_uplink_is_ful
 
 
 class FirstRules(Multipath):
+    """The earlier rules for a download's number of connections, in place of the multipath controller."""
+
     def __init__(self, pool: ConnectionPool, rivals_on: Callable[[Circuit], float], now: float) -> None:
         super().__init__(pool.multipath.tuning, now)
         self._pool = pool
@@ -77,13 +84,14 @@ class FirstRules(Multipath):
     def update(
         self, working: Sequence[DownloadConnection], chunks_left: int, strained: bool, now: float
     ) -> None:
-        super().update(working, chunks_left, False, now)  # for what new connections are told to expect
+        # The production controller still runs, to estimate the rate that new connections should expect.
+        super().update(working, chunks_left, False, now)
         pool, self.crowded = self._pool, False
         if circuits := pool._in_use():
             self._rivals = geometric_mean(map(self._rivals_on, circuits))
         pieces_left = round(chunks_left * CHUNK / MAX_PARCEL)
         self._pieces = max(self._pieces, pieces_left)
-        if self._pieces <= 1:  # the manifest has not come
+        if self._pieces <= 1:  # The manifest has not arrived yet.
             self.size = first_circuits(self._rivals)
             return
         others = sum(not peer.descriptor.complete for peer in self._answering())
@@ -108,7 +116,7 @@ def play(name: str, seed: int) -> dict[str, object]:
     make_pool = ConnectionPool.__init__
 
     def rivals_on(circuit: Circuit) -> float:
-        """How many bulk circuits a new one would share the narrowest of these relays with."""
+        """Estimates how many bulk circuits a new circuit would compete with at this path's slowest relay."""
         narrowest = min(relay.capacity for relay in circuit.path) / WIRE_BYTES
         running = [relays[relay.address] for relay in circuit.path if relays[relay.address].running]
         rates = [relay.node.links.uplink.fair_rate(rehearsal.sim.now) for relay in running]

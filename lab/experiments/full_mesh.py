@@ -22,7 +22,8 @@ from lanternfish.relay.next_hops import NextHopHandshake, NextHops
 RTT = 0.19
 SEEDER_UPLINK = 20 * MBIT
 
-# Whether a relay may skip the handshake, given the user for whom it is the guard. A middle has none.
+# For each option, a function that says whether a relay may skip the link handshake. It receives the user's
+# address at a guard, and None at a middle relay.
 OPTIONS = {
     "handshakes on demand": lambda user: False,
     "a mesh for middles only": lambda user: user is None,

@@ -3,7 +3,8 @@
     python -m lab.experiments.narrow_paths [SCALE]
 
 Each way plays `narrow-paths` and `single-hidden`, on seeds 1 to 3. The cutting is done in the simulator's
-network, under the production links, and is flattered: it costs four bytes a datagram, and no processor time.
+network, under the production links, and is modelled optimistically: it costs four bytes a datagram, and no
+processor time.
 """
 
 import json
@@ -19,15 +20,16 @@ from lanternfish.wire import Address, sizes
 
 WORKLOADS = Path(__file__).parents[2] / "yardstick" / "workloads"
 WAYS = "small cells", "halves", "gathered tails"
-LARGE_CELL = 1372  # a 1,420-byte MTU
-LABEL = 4  # on each fragment: whose it is, and which part
+LARGE_CELL = 1372  # The cell size that would fit an MTU of 1,420 bytes.
+LABEL = 4  # The bytes of header on each fragment, which identify the cell and the part.
 HEAD = sizes.CELL - LABEL
 TAILS_TOGETHER = sizes.CELL // (LARGE_CELL - HEAD + LABEL)
-TAIL_WAITS = 0.01  # at most, for others to share its datagram
+# A cell's short second fragment waits at most this many seconds for others to share its datagram.
+TAIL_WAITS = 0.01
 
 
 def enlarge_cells() -> None:
-    """Before anything else has read the sizes."""
+    """Raises the cell size. This must run before any other module has imported the sizes."""
     growth = LARGE_CELL - sizes.CELL
     for name in "CELL", "BODY", "PAYLOAD", "MESSAGE", "CHUNK":
         setattr(sizes, name, getattr(sizes, name) + growth)
@@ -35,7 +37,7 @@ def enlarge_cells() -> None:
 
 
 def cut_cells(gather: bool) -> None:
-    """Every cell to or from a narrow machine travels in two parts, and is lost with either."""
+    """Splits every cell to or from a small-MTU machine in two. The cell is lost if either part is lost."""
     from lab.simulator import Machine, Simulator
 
     send, deliver = Simulator._send, Machine._deliver
@@ -97,7 +99,8 @@ def play(scale: float, case: tuple[str, str, int]) -> dict[str, Any]:
 
 
 if __name__ == "__main__":
-    # Where no path is narrow, nothing is cut, so one way of cutting stands for both.
+    # A workload without small-MTU paths splits no cells, so only one of the two ways of splitting is run on
+    # it.
     cases = [*product(["narrow-paths"], WAYS, (1, 2, 3)), *product(["single-hidden"], WAYS[:2], (1, 2, 3))]
     with multiprocessing.get_context("spawn").Pool(4, maxtasksperchild=1) as pool:
         for row in pool.imap(partial(play, float(sys.argv[1]) if sys.argv[1:] else 1), cases):

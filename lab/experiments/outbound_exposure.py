@@ -6,8 +6,9 @@ Readers draw rendezvous paths with the production code, from a list of 3,000 rea
 times their capacity in outbound-only ones. Every relay of 20 to 50 Mbit/s is taken as hostile in turn, and is
 assumed to recognise each reader's circuits, as it could with the help of a seeder.
 
-A last hop sees only the middle. But an outbound-only middle has few anchors, so several such sightings of one
-reader narrow its guards down. The attacker names the guard that they make likeliest.
+A last hop sees only the middle relay. But an outbound-only middle relay is linked to few guards, so seeing
+several of them on one downloader's circuits narrows down that downloader's guards. The attacker picks the
+most likely guard.
 """
 
 import json
@@ -66,9 +67,9 @@ def as_middle(relays: tuple[Relay, ...], readers: list[list[tuple[Relay, ...]]])
 
 def as_last_hop(listed: RelayList, readers: list[list[tuple[Relay, ...]]]) -> dict[str, float]:
     anchors = Anchors(listed)
-    guards_of = defaultdict(
-        list
-    )  # by the middle's id: each anchor, and how much likelier that middle makes it
+    # For each outbound-only middle relay, by id: its anchor guards, and how much seeing that relay raises
+    # each guard's log-likelihood.
+    guards_of = defaultdict(list)
     for guard in listed.relays:
         anchored = anchors.anchored_at(guard)
         for middle in anchored:

@@ -19,7 +19,7 @@ ONE_WAY_DELAY = 0.095
 
 
 class RoundRobin(Uplink):
-    """A flow queue joins at the back of the round."""
+    """A round-robin scheduler, in which a newly active flow queue joins at the back of the round."""
 
     def _schedule(self, flow_queue, now):
         flow_queue._tag = self._virtual + 1
@@ -27,7 +27,7 @@ class RoundRobin(Uplink):
 
 
 class SparseFirst(Uplink):
-    """As in FQ-CoDel: a flow queue goes first if it has been empty for a whole round."""
+    """A scheduler like FQ-CoDel, in which a flow queue goes first if it was empty for a whole round."""
 
     def _schedule(self, flow_queue, now):
         flow_queue._tag = max(flow_queue._tag, self._virtual - 1e-9)
@@ -35,7 +35,7 @@ class SparseFirst(Uplink):
 
 
 class Fifo(Uplink):
-    """One queue of 250 ms, as in a modem."""
+    """A single first-in, first-out queue of 250 ms, as in a modem."""
 
     def __init__(self, host, estimator):
         super().__init__(host, estimator)

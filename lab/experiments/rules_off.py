@@ -26,8 +26,8 @@ from lab.workload import Cast, Workload
 
 ROOT = Path(__file__).parents[2]
 
-# Larger workloads cut down to a minute or two: a part of the downloaders, and of each file. Lines keep their
-# speed, since several rules depend on it.
+# Reduced versions of larger workloads, which run in a minute or two. Each gives the fraction of the
+# downloaders and of each file to keep. Link speeds are not scaled, because several rules depend on them.
 CUT_DOWN = {
     "crush": ("overload", 0.5, 0.4),
     "flash": ("flash-crowd", 0.5, 0.25),

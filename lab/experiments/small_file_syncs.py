@@ -1,4 +1,4 @@
-"""Ways to make many small files durable.
+"""Compares the speed of several ways to sync many small files to disk.
 
 python -m lab.experiments.small_file_syncs FOLDER [FILES [BATCH]]
 """

@@ -19,16 +19,19 @@ from lanternfish.swarm.download import connection_pool
 from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.multipath import Multipath
 
-MIN_TURN_RATE = 10.0  # chunks a second
+MIN_TURN_RATE = 10.0  # A download takes a turn only if its probe achieves this many chunks per second.
 TURN_CHUNKS = 1500
 PROBE_TIME = 6.0
 REST_TIME = 30.0
 
 
 class TakingTurns(Multipath):
+    """A multipath controller that pauses a very slow download, so that downloads take turns."""
+
     min_turn_rate = MIN_TURN_RATE
     _rest_until = _probe_until = 0.0
-    _turn_ends_at = float("inf")  # chunks left
+    # The number of chunks that will remain when the download's current turn ends.
+    _turn_ends_at = float("inf")
 
     def update(
         self, active: Sequence[DownloadConnection], chunks_left: int, strained: bool, now: float

@@ -1,1 +1,1 @@
-"""Measurements that a benchmark makes of the production code, and an experiment of its alternatives."""
+"""Measurements that benchmarks run on the production code, and that experiments run on alternatives."""

@@ -19,7 +19,7 @@ def show(name: str, values: list[float]) -> None:
 
 
 def cold() -> None:
-    """Seconds from a first start to a list of 60 relays."""
+    """Measures the seconds from a user's first start until it has a consensus of 60 relays."""
     for name, weather in ("ordinary links", ROUGH), ("worst links", WORST_IN_PAIRS):
         federation = Federation(1, weather, relays=60).settled()
         for state in "all up", "one down":
@@ -55,7 +55,7 @@ def liveness() -> None:
 
 
 def ratings() -> None:
-    """The listed capacity as a share of the real one. The authorities have 100 Mbit/s."""
+    """Measures relays' listed capacity as a fraction of their real capacity, with 100 Mbit/s authorities."""
     kinds = {
         "honest, 5 to 50 Mbit/s": ((5, 50), 1, False),
         "honest, 5 to 10 Mbit/s, saturated": ((5, 10), 1, True),
@@ -86,7 +86,10 @@ def heavy_tailed(count: int) -> list:
 
 
 def filling() -> None:
-    """Each relay's load for its capacity (1 is even), if all paths have five relays and equal rates."""
+    """Measures each relay's load relative to its capacity, where 1 is even.
+
+    All paths are assumed to have five relays and equal rates.
+    """
     relays, load = heavy_tailed(120), Counter()
     reader = Reader(relays)
     for _ in range(4000):

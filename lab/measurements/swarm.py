@@ -1,4 +1,4 @@
-"""A workload in the simulator with some tuning changed, and where relay capacity went.
+"""Simulates a workload with some constants changed, and shows how relay capacity was used.
 
 `lab/benchmarks/swarm.py` runs it.
 """
@@ -56,7 +56,8 @@ def main(doc: str | None) -> None:
         target, value = setting.split("=")
         path, name = target.rsplit(".", 1)
         module = importlib.import_module(f"lanternfish.{path}")
-        getattr(module, name)  # a misspelt name must not pass for an experiment
+        # This raises an error for a misspelt constant, which would otherwise silently have no effect.
+        getattr(module, name)
         setattr(module, name, json.loads(value))
     rehearsal = Rehearsal(Cast(Workload.load(options.workload), options.seed, options.scale))
     timeline(rehearsal)

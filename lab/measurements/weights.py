@@ -1,4 +1,4 @@
-"""What a relay can gain by deceiving the authorities, and what catching it costs. All with real periods.
+"""Measures what a relay gains by deceiving the authorities, and what detecting it costs, with real timers.
 
 python -m lab.measurements.weights cheat [--without-scanner] [SEED]
 python -m lab.measurements.weights busy [SEED]
@@ -22,7 +22,7 @@ from lanternfish.wire import sizes
 
 
 def burst_when_tested(federation: Federation, relay: Machine) -> None:
-    """The relay borrows a fast line for each train, and only then."""
+    """Makes a relay cheat, by switching to a fast uplink only while it sends a packet train."""
     slow, links = relay.up.rate, relay.node.links
 
     def on_gauge(link, body: bytes, now: float) -> None:
@@ -50,7 +50,10 @@ def is_guard_candidate(federation: Federation, relay: Machine) -> bool:
 
 
 def cheat(seed: int, scanner: bool) -> None:
-    """Two relays of 1 Mbit/s claim 1,000: a founder, and one that comes when the network is 12 hours old."""
+    """Measures the weights of two 1 Mbit/s relays that claim 1,000 Mbit/s.
+
+    One is there from the start, and the other joins after 12 hours.
+    """
     federation = Federation(seed, ROUGH, relays=0, testing=False)
     honest = [federation.relay(mbit * MBIT) for mbit in (5, 5, 6, 6, 8, 8, 10, 10, 12, 12, 20, 20)]
     if not scanner:
@@ -71,7 +74,7 @@ def cheat(seed: int, scanner: bool) -> None:
 
 
 def busy(seed: int) -> None:
-    """Every relay's uplink is full, of circuits in proportion to its speed, while each is scanned once."""
+    """Measures the scanner's rating of honest relays whose uplinks are all saturated by bulk circuits."""
     federation = Federation(seed, ROUGH, relays=0, testing=False)
     relays = [federation.relay(mbit * MBIT) for mbit in (1, 1, 2, 2, 2, 3, 4, 4)]
     sink = federation.relay(1 * MBIT)
@@ -87,7 +90,7 @@ def busy(seed: int) -> None:
 
 
 def outage() -> None:
-    """Under `--testing`: from the end of 30 s away until a relay is listed again, at its old weight."""
+    """Measures how soon a relay on a testing network is listed again after an outage of 30 seconds."""
     for fault, undo in ("kill", "restart"), ("cut", "heal"), ("pause", "resume"):
         times, outcomes = [], Counter()
         for seed in range(10):

@@ -1,8 +1,8 @@
-"""A fast packet-level model of paths, with the real Sender and Receiver at their ends.
+"""A fast packet-level model of network paths, with the real Sender and Receiver at their ends.
 
-Links and onion layers are left out, which makes it some ten times faster than `lab`. A station
-has an uplink that is fair per connection (or a plain FIFO), and may have a FIFO downlink. Rates are in
-cells/s.
+Links and onion layers are omitted, which makes the model about ten times faster than the full simulator. Each
+station has an uplink that is shared fairly between connections, and may have a FIFO downlink. Rates are in
+cells per second.
 """
 
 import heapq
@@ -15,14 +15,16 @@ from lanternfish.crypto import Keys
 from lanternfish.host import Host
 from lanternfish.transport import Receiver, Sender
 
-MBIT = 1e6 / 8 / 1400  # cells a second
+MBIT = 1e6 / 8 / 1400  # The cells per second in one megabit per second.
 
 CREDIT = 8
-QUEUE_TIMEOUT = 1.5  # a flow queue's cells are dropped at this age...
-ALWAYS_KEPT = 8  # ...unless it has no more than these
+QUEUE_TIMEOUT = 1.5  # A flow queue drops cells that have waited for this many seconds.
+ALWAYS_KEPT = 8  # A flow queue always keeps this many of its newest cells, however old they are.
 
 
 class World:
+    """The clock, event queue and random generator of one run of the path model."""
+
     def __init__(self, seed):
         self.random = Random(seed)
         self.host = Host(Random(seed))
@@ -50,9 +52,9 @@ class World:
 
 @dataclass
 class Wire:
-    """One direction between two stations. Losses come in runs of mean `burst`.
+    """One direction of the link between two stations. Losses come in bursts of mean length `burst`.
 
-    Jitter keeps the order of cells, unless the wire `reorders`.
+    Jitter preserves the order of cells, unless `reorders` is set.
     """
 
     delay: float
@@ -64,7 +66,7 @@ class Wire:
     losing: bool = False
 
     def cross(self, random, now):
-        """When a cell arrives, or None."""
+        """Returns the arrival time of a cell that is sent now, or None if the cell is lost."""
         draw = random.random()
         if self.burst <= 1:
             self.losing = draw < self.loss
@@ -80,6 +82,8 @@ class Wire:
 
 
 class Fifo:
+    """A first-in, first-out bottleneck that drops cells when its queueing delay exceeds `buffer`."""
+
     def __init__(self, rate, buffer):
         self.rate, self.buffer = rate, buffer
         self.idle_at = 0.0
@@ -98,17 +102,19 @@ class Fifo:
 
 
 class Station:
+    """A node in the path model, whose uplink serves its flow queues fairly."""
+
     def __init__(self, world, rate, downlink=None):
         self.world, self.rate, self.downlink = world, rate, downlink
         self.sent = self.dropped = 0
-        self.flow_queues = []  # a heap of those with something to send
+        self.flow_queues = []  # A heap of the flow queues that have cells to send.
         self._virtual = 0.0
         self._busy = False
         self._order = itertools.count()
         self._usage = (0.0, 0, rate)
 
     def fair_rate(self, now):
-        """The hint: what one more connection would get."""
+        """Returns the rate that one more connection would get from this station's uplink."""
         since, sent, spare = self._usage
         if now - since > 1:
             spare = self.rate - (self.sent - sent) / (now - since)
@@ -144,7 +150,7 @@ class Station:
 
 
 class FlowQueue:
-    """One connection's place in one station's uplink, and the wire to the next station."""
+    """One connection's queue in one station's uplink, with the wire to the next station."""
 
     def __init__(self, station, wire, to, deliver):
         self.station, self.wire, self.to, self.deliver = station, wire, to, deliver
@@ -185,7 +191,10 @@ class FlowQueue:
 
 
 class Connection:
-    """Carries numbered messages from the first station to the last. `wires(a, b)` joins two of them."""
+    """Carries numbered messages from the first station to the last.
+
+    `wires(a, b)` returns the wire between two stations.
+    """
 
     def __init__(
         self,
@@ -202,7 +211,7 @@ class Connection:
         now = self.opened = world.now
         self.stock = stock
         self.supplied = self.duplicates = 0
-        self.arrivals = []  # when each new message came
+        self.arrivals = []  # The arrival time of each message, excluding duplicates.
         self.seen = set()
         self.down = self._chain(
             stations, wires, lambda cell, now: self.receiver.receive(cell, now), flow_queue

@@ -1,4 +1,4 @@
-"""The traffic that controllers are compared on. Each scenario takes a seed and returns its figures."""
+"""The scenarios on which congestion controllers are compared. Each takes a seed and returns measurements."""
 
 import functools
 import statistics
@@ -9,7 +9,8 @@ from lanternfish.transport import Downlink
 
 AMPLE = 1000 * MBIT
 
-# links, then each one's round trip, loss, jitter and mean run of losses
+# Each path's number of links, followed by each link's round-trip time, loss, jitter and mean length of a loss
+# burst.
 PATHS = {
     "best4": (4, 0.08, 0.01, 0.005, 1),
     "mid4": (4, 0.19, 0.03, 0.005, 1),
@@ -25,7 +26,7 @@ def wiring(path):
 
 
 def line(world, path, rate):
-    """A seeder, a relay of that rate, and ample relays from there to the downloader."""
+    """Returns the stations of a path: a seeder, one bottleneck relay of `rate`, and fast relays after it."""
     return [Station(world, rate if place == 1 else AMPLE) for place in range(PATHS[path][0] + 1)]
 
 
@@ -43,7 +44,7 @@ def quantile(values, share):
 
 
 def reach(connections, rate, since, until):
-    """Seconds until half a second's arrivals first come at that rate."""
+    """Returns the seconds until the connections first deliver at `rate` over half a second."""
     for tenth in range(int(10 * (until - since))):
         start = since + tenth / 10
         if sum(between(connection, start, start + 0.5) for connection in connections) >= rate / 2:
@@ -52,7 +53,7 @@ def reach(connections, rate, since, until):
 
 
 def watch(world, fifo, start, end):
-    """Runs the world, and returns the delays that a ping through that FIFO would have gained."""
+    """Runs the model, and returns samples of the queueing delay that a ping through `fifo` would see."""
     delays = []
     for step in range(int(20 * (end - start))):
         world.run(start + step / 20)
@@ -62,7 +63,7 @@ def watch(world, fifo, start, end):
 
 
 def alone(path, seed, mbit=20, **options):
-    """One connection through an idle relay for 40 s."""
+    """Measures one connection through an otherwise idle relay, for 40 seconds."""
     world = World(seed)
     stations = line(world, path, mbit * MBIT)
     connection = Connection(world, stations, wiring(path), **options)
@@ -78,7 +79,7 @@ def alone(path, seed, mbit=20, **options):
 
 
 def step(path, seed, **options):
-    """The relay falls from 10 to 2.5 Mbit/s for 15 s."""
+    """Measures one connection while its relay slows from 10 to 2.5 Mbit/s for 15 seconds."""
     world = World(seed)
     stations = line(world, path, 10 * MBIT)
     connection = Connection(world, stations, wiring(path), **options)
@@ -93,7 +94,7 @@ def step(path, seed, **options):
 
 
 def thaw(seed, **options):
-    """A crowd leaves, and a connection's share rises from 2 to 200 cells/s."""
+    """Measures how soon a connection speeds up when its share of a relay rises from 2 to 200 cells/s."""
     world = World(seed)
     stations = line(world, "mid4", 2)
     connection = Connection(world, stations, wiring("mid4"), **options)
@@ -104,7 +105,7 @@ def thaw(seed, **options):
 
 
 def shallow(seed, **options):
-    """A bottleneck with a 20 ms buffer that nobody reports: loss is the only sign of congestion."""
+    """Measures a bottleneck with a buffer of only 20 ms, where loss is the only sign of congestion."""
     world = World(seed)
     stations = line(world, "mid4", AMPLE)
     fifo = stations[2].downlink = Fifo(10 * MBIT, 0.02)
@@ -117,7 +118,10 @@ def shallow(seed, **options):
 
 
 def downlink(seed, mbit=10, rationed=True, **options):
-    """Eight connections into one FIFO with an 800 ms buffer. Every 5 s a new one replaces the oldest."""
+    """Measures eight connections that share a downlink with an 800 ms buffer.
+
+    Every 5 seconds a new connection replaces the oldest.
+    """
     world = World(seed)
     fifo = Fifo(mbit * MBIT, 0.8)
     rationing = Downlink(world.host, fifo.delay) if rationed else None
@@ -144,7 +148,7 @@ def downlink(seed, mbit=10, rationed=True, **options):
 
 
 def uplink(path, seed, **options):
-    """Six connections from a seeder whose own 20 Mbit/s uplink is the limit, over twelve relays as slow."""
+    """Measures six connections from a seeder whose own 20 Mbit/s uplink is the bottleneck."""
     world = World(seed)
     seeder, downloader = Station(world, 20 * MBIT), Station(world, 20 * MBIT)
     relays = [Station(world, 20 * MBIT) for _ in range(12)]
@@ -162,7 +166,7 @@ def uplink(path, seed, **options):
 
 
 def crowd(count, seed, each=2.2, **options):
-    """Connections that all cross the same three relays, and get `each` cells a second there."""
+    """Measures many connections that all cross the same three relays, at `each` cells/s per connection."""
     world = World(seed)
     relays = [Station(world, count * each) for _ in range(3)]
     wires, connections = wiring("mid4"), []
@@ -185,7 +189,7 @@ def crowd(count, seed, each=2.2, **options):
 
 
 def fair_rates(paths, survives):
-    """The max-min fair rate of each path's seeder, where `survives` of the cells cross each link."""
+    """Returns the max-min fair rate of each path, if the fraction `survives` of cells crosses each link."""
     room = {station: station.rate for path in paths for station in path[:-1]}
     rates, rising, level = {}, list(range(len(paths))), 0.0
     while rising:
@@ -204,9 +208,9 @@ def fair_rates(paths, survives):
 
 
 def mesh(seed, count=36, dry=False, **options):
-    """Saturated relays of mixed sizes, and connections of three or five of them that come and go.
+    """Measures connections of three or five hops that come and go on saturated relays of mixed sizes.
 
-    With `dry`, each connection's supply comes in batches and runs out between them.
+    With `dry`, each connection's data arrives in batches and runs out between them.
     """
     world = World(seed)
     random = world.random
@@ -214,7 +218,8 @@ def mesh(seed, count=36, dry=False, **options):
     relays = [Station(world, mbit * MBIT) for mbit in sizes]
     wires = functools.cache(lambda a, b: Wire(delay(frozenset((a, b))), random.uniform(0.01, 0.05)))
     delay = functools.cache(lambda pair: random.uniform(0.04, 0.15))
-    plan = World(seed + 1).random  # the same comings and goings for every controller
+    # A separate random generator gives every controller the same arrivals and departures of connections.
+    plan = World(seed + 1).random
     live, connections = {}, []
 
     def replace(old, now):

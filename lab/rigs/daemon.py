@@ -1,4 +1,4 @@
-"""A whole daemon in the simulator. Its home and its files are in a real folder, and its jobs run whole."""
+"""Runs a whole daemon in the simulator. Its files are in a real folder, and each disk job runs atomically."""
 
 import sqlite3
 from pathlib import Path
@@ -13,20 +13,25 @@ from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.network_file import known_network
 
-_RUNNING: dict[Path, "SimulatedDaemon"] = {}  # by folder
+_RUNNING: dict[Path, "SimulatedDaemon"] = {}  # The simulated daemons that are running, by folder.
 _lock, _open_database = system.lock, system.open_database
 
 
 class SimulatedDaemon:
-    """Keep its files below `folder`, so that killing it frees their locks as the end of a process would."""
+    """A daemon on a simulated machine.
+
+    Keep its files below `folder`, so that killing it releases their locks as the exit of a real process
+    would.
+    """
 
     def __init__(self, world, folder: Path, *, stand_by: float = 60, joined: bool = True) -> None:
-        """Unless it is `joined`, it has the network that its home remembers, if any."""
+        """With `joined`, the daemon uses the world's network, and otherwise the one saved in its home."""
         self.sim = world.sim
         self.folder = folder
         self.home = folder / "home"
-        self.full = False  # while it is true, commits to the library fail as on a full disk
-        self.events: list[dict] = []  # all that it has said, in every life
+        # While this is true, commits to the library's database fail as they would on a full disk.
+        self.full = False
+        self.events: list[dict] = []  # Every event that the daemon has reported, across all its restarts.
         self.machine = self.sim.machine(
             f"{folder.name} {len(self.sim.machines)}", up=20 * MBIT, down=50 * MBIT
         )
@@ -52,7 +57,7 @@ class SimulatedDaemon:
         self.machine.start(make)
 
     def kill(self) -> None:
-        """Jobs that have not run never do, and nothing is tidied up."""
+        """Kills the daemon without any cleanup. Its queued jobs are never run."""
         self.machine.kill()
         _RUNNING.pop(self.folder.resolve(), None)
         while self._closers:
@@ -103,7 +108,8 @@ class SimulatedDaemon:
     def _pass_on(self, machine, report) -> None:
         if machine is self.machine and machine.running:
             self.client.hear(report, self.sim.now)
-            self.sim.after(0, lambda: None)  # so that the machine notices what that has set in motion
+            # An empty simulator event makes the machine process any output that handling the report produced.
+            self.sim.after(0, lambda: None)
 
 
 def _owner(path: Path) -> SimulatedDaemon | None:

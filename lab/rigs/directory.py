@@ -1,4 +1,4 @@
-"""Made-up relays and lists, and networks small enough to look inside."""
+"""Fake relays and consensuses, and small simulated networks, for testing the directory protocol."""
 
 import hashlib
 from dataclasses import replace
@@ -46,7 +46,7 @@ def made_up_outbound(number: int, capacity: int = 20 * MBIT) -> Relay:
 
 
 def seen_outbound(relay: Relay) -> Relay:
-    """The relay as outbound-only, with the authorities' verdict on its subnet."""
+    """Returns a relay's record as outbound-only, with the subnet that the authorities would record for it."""
     seen_at = {SUBNET_EXTENSION: subnet(relay.address, testing=False)}
     return replace(as_outbound_only(relay), extensions=relay.extensions | seen_at)
 
@@ -66,7 +66,7 @@ def consensus_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK
 
 
 class Reader:
-    """A directory client with no network under it, which is handed its lists."""
+    """A directory client without a network, whose relay list a test sets directly."""
 
     def __init__(self, relays, seed: int = 1, memory=None, has_ipv4: bool = True) -> None:
         self.host = Host(Random(seed), UNIX_TIME_AT_START, memory)
@@ -79,7 +79,7 @@ class Reader:
 
 
 class Federation:
-    """Three authorities, a, b and c, and relays that are slow so that measuring them is quick."""
+    """A simulated network of three authorities, a, b and c, with slow relays that are quick to measure."""
 
     def __init__(
         self, seed: int = 1, weather: Weather = ROUGH, *, relays: int = 4, testing: bool = True
@@ -144,7 +144,7 @@ class Federation:
 
 
 class Kiosk:
-    """The part of an authority that serves its list, without the probes of relays that are made up."""
+    """An authority that only serves its consensus, and does not probe the fake relays listed in it."""
 
     def __init__(self, name, network, bandwidth, host, now):
         key = PrivateKey(AuthoritySecret(secret(name)).link_secret)
@@ -155,7 +155,7 @@ class Kiosk:
 
 
 class Newcomer:
-    """A user that only fetches a first list, and then reports `listed`."""
+    """A user that only fetches its first consensus, and then reports the event `listed`."""
 
     def __init__(self, network, host, now):
         self.host, links = host, Links(host)
@@ -178,7 +178,7 @@ def listing(relay: Machine, seen_by: Machine) -> Relay | None:
 
 
 def move_calendars(sim: Simulator, seconds: float) -> None:
-    """Everybody's, at once. Days are otherwise slow to simulate."""
+    """Advances every machine's wall clock at once, which is much faster than simulating days."""
     for machine in sim.machines.values():
         machine.clock_error += seconds
         if hasattr(machine, "host"):
@@ -186,7 +186,7 @@ def move_calendars(sim: Simulator, seconds: float) -> None:
 
 
 def saturate(federation, relay, towards, flow_queues=200) -> None:
-    """Gives a relay that many bulk circuits which never run dry."""
+    """Fills a relay's uplink with `flow_queues` bulk flows that never run out of data."""
     node, now = relay.node, federation.sim.now
     link = node.links.connect(towards.address, key_of(towards), now)
     towards.node.links.on_unknown_circuit = lambda *_: None

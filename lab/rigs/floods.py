@@ -1,7 +1,7 @@
-"""An attacker who has the link and ten cores, and wants to keep a newcomer from the one real seeder.
+"""An attacker with a share link and ten cores, who tries to keep a downloader from the one real seeder.
 
-Work is modelled: a search takes the virtual time that scrypt would, and its score is drawn as scrypt's would
-be. Everything else is production code, and every message of the attacker's goes through a real circuit.
+Proof of work is modelled: a search takes as much virtual time as scrypt would, and its score has the same
+distribution. Everything else is production code, and all the attacker's messages go through real circuits.
 
     python -m lab.rigs.floods [SEEDS]
 """
@@ -38,14 +38,15 @@ from lanternfish.swarm import messages
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
 
-TRIES_PER_SECOND = 11_500  # one core of the machine that we measured on: 87 us a try
+# The proof-of-work hash rate of one core of the machine that was measured, at 87 microseconds per hash.
+TRIES_PER_SECOND = 11_500
 CORES = 10
 ADDRESSES = 10
 TALK = Original.make("talk", [300_000])
 
 
 def lucky_score(target: int, random: Random) -> bytes:
-    """A nonce that is its own score, drawn as the first to reach the target would be."""
+    """Returns a fake proof-of-work nonce that encodes its own score, which is at least `target`."""
     return min(int(target / (1 - random.random())), proof_of_work.MAX_POW_SCORE).to_bytes(
         4
     ) + random.randbytes(4)
@@ -70,7 +71,7 @@ def ignore(*_: object) -> None:
 
 
 class Attacker:
-    """Needs no anonymity, so its circuits have one hop."""
+    """Floods the hash ring and introduction points. It needs no anonymity, so its circuits have one hop."""
 
     def __init__(self, world: World) -> None:
         self.world, self.sim, self.random = world, world.sim, Random(world.sim.seed)
@@ -103,9 +104,9 @@ class Attacker:
         return circuit
 
     def silent_seeders(self) -> Iterator[SeederDescriptor]:
-        """Their introduction circuits take introductions, and nobody comes.
+        """Yields descriptors of fake seeders that accept introductions but never connect.
 
-        That wastes the most of a newcomer's time.
+        That wastes more of a downloader's time than any other kind of fake.
         """
         places = []
         for relay in self.random.sample(self.listed.relays, 3):
@@ -117,7 +118,7 @@ class Attacker:
             )
 
     def idle_seeders(self) -> Iterator[SeederDescriptor]:
-        """They come to the rendezvous point, say that they have everything, and send nothing."""
+        """Yields descriptors of fake seeders that connect and claim every piece, but send nothing."""
         greeting = messages.write_greeting(messages.FULL_BITSET)
         listeners = [
             Listener(bot.host, bot.node.circuits(Side.SEED), bot.node.directory_client, b"", False)
@@ -144,7 +145,7 @@ class Attacker:
         slots: int = descriptor_store.MAX_SLOTS_PER_TOPIC,
         cores: float = CORES,
     ):
-        """Holds every slot, each with another fake, and spreads all its work evenly over their bids."""
+        """Fills every descriptor slot with a different fake, and spreads the proof of work over them."""
         salts = {relay.id: proof_of_work.NO_SALT for relay in relays}
         places = [
             (relay, self.random.randbytes(16), self.topic.seal(next(fakes).encode(), self.random))
@@ -152,7 +153,8 @@ class Attacker:
             for relay in relays
         ]
         turns = count()
-        # Any slower, and a bid could lapse before its successor.
+        # Each slot's bid is renewed once per salt period. Any slower, and a bid could expire before it was
+        # replaced.
         gap = proof_of_work.SALT_PERIOD_S / len(places)
 
         def place(target: int) -> None:
@@ -171,7 +173,7 @@ class Attacker:
         self.every(gap, partial(place, int(cores * TRIES_PER_SECOND * gap)))
 
     def churn(self, fakes: Iterator[SeederDescriptor], per_second: float) -> None:
-        """Looks like an honest crowd: ever new fakes, which take turns and never bid."""
+        """Imitates an honest crowd, by announcing a stream of new fakes with only token proof of work."""
 
         def place() -> None:
             for relay in self.replicas:
@@ -183,8 +185,9 @@ class Attacker:
         self.every(1 / per_second, place)
 
     def introduce(self, descriptor: SeederDescriptor, per_second: float) -> None:
-        """Valid introductions to rendezvous points where nobody waits, at each introduction circuit, with all
-        its work as bids.
+        """Floods a seeder's introduction points with valid introductions that nobody follows up.
+
+        All of the attacker's proof of work is spent on bids for these introductions.
         """
         salts = dict.fromkeys(descriptor.intro_circuits, proof_of_work.NO_SALT)
         target = int(CORES * TRIES_PER_SECOND / per_second / len(descriptor.intro_circuits))
@@ -212,7 +215,7 @@ class Attacker:
         )
 
     def look_up(self, per_second: float) -> None:
-        """Makes the topic hot at its replicas."""
+        """Floods a collection's ring relays with lookups, so that they treat it as very popular."""
         position = self.topic.position
         self.every(
             1 / per_second,
@@ -220,7 +223,7 @@ class Attacker:
         )
 
     def lie(self, fakes: Iterator[SeederDescriptor] | None) -> None:
-        """One of the four replicas is the attacker's. It keeps nothing, and names only fakes, or nobody."""
+        """Takes over one of the four ring relays, which then returns only fake descriptors, or none."""
 
         def look_up(circuit_end, request, now):
             def page(size):
@@ -262,7 +265,10 @@ def late_announcements(world: World) -> None:
 def early_announcements(
     world: World, kind: str = "silent_seeders", liar: bool = False, hot: bool = False
 ) -> None:
-    """The attacker has had the topic to itself. The newcomer starts when the seeder says it is sharing."""
+    """The attacker fills the slots before the real seeder starts.
+
+    The download begins when the seeder reports that it is sharing.
+    """
     attacker = Attacker(world)
     fakes = getattr(attacker, kind)()
     if liar:
@@ -275,13 +281,13 @@ def early_announcements(
 
 
 def siege(world: World, **options: object) -> None:
-    """The same, but the newcomer comes when the seeder's first bids have lapsed, and it has made no more."""
+    """Like `early_announcements`, but the download begins after the seeder's first bids have expired."""
     early_announcements(world, **options)
     world.sim.run(150 + world.sim.random.uniform(0, 60))
 
 
 def false_crowd(world: World) -> None:
-    """Token bids hold most slots, so that the seeder has to take turns with the rest."""
+    """The attacker holds most slots with cheap bids, so the real seeder must share the rest with fakes."""
     attacker = Attacker(world)
     fakes = attacker.silent_seeders()
     attacker.announce(fakes, attacker.replicas, slots=40, cores=0.1)
@@ -333,7 +339,7 @@ ATTACKS: dict[str, Callable[[World], None]] = {
 
 
 def newcomer_waits(attack: str, seed: int) -> float:
-    """From a cold start until a small collection is saved."""
+    """Returns the seconds that a new user needs to download a small collection during an attack."""
     with modelled_work():
         world = World(seed, ROUGH_WITHOUT_JITTER, relays=16)
         ATTACKS[attack](world)

@@ -1,7 +1,7 @@
-"""A small network of real processes, each on its own kind of line. It needs root, iproute2 and nftables.
+"""A small network of real processes behind various NATs and firewalls. Needs root, iproute2 and nftables.
 
-Every host is a network namespace on one bridge, which leads nowhere else. A host behind a router has a second
-namespace in front of it, where the kernel translates addresses as it does in a home router.
+Every host is a network namespace on one isolated bridge. A host behind a router has a second namespace in
+front of it, where the kernel translates addresses as it does in a home router.
 """
 
 import contextlib
@@ -51,7 +51,7 @@ def can_run() -> bool:
 
 
 def wait_for(condition: Callable[[], object], patience: float) -> float:
-    """Returns the seconds that it took."""
+    """Waits until `condition` is true, and returns the seconds that took."""
     began = time.monotonic()
     while not condition():
         if time.monotonic() > began + patience:
@@ -79,7 +79,7 @@ class Namespace:
 
 
 class Line:
-    """One host, with its way to the internet. `kind` is a key of ROUTERS or of FILTERS."""
+    """One host and its internet connection. `kind` is a key of ROUTERS or of FILTERS."""
 
     def __init__(self, internet: "Internet", kind: str, command: Sequence[str]) -> None:
         self._internet = internet
@@ -107,10 +107,11 @@ class Line:
         self.listen = f"{PRIVATE_ADDRESS if kind in ROUTERS else self.address}:{PORT}"
 
     def change_address(self) -> None:
-        """As when the provider hands out another address. Nobody tells the programs."""
+        """Changes the host's public address without telling its programs, as an internet provider may."""
         old, self.address = self.address, self.address.replace(".0.1", ".7.1")
         self._edge.ip(f"address del {old}/8 dev wan", f"address add {self.address}/8 dev wan")
-        # The other hosts still have the old address in their ARP caches, and a router would forward that too.
+        # Packets to the old address are dropped explicitly, because other hosts still have it in their ARP
+        # caches, and the router would forward them.
         self._edge.run("nft", "-f", "-", stdin=DROP_ADDRESS.format(old))
 
     def ask(self, *argv: str) -> str:
@@ -157,7 +158,7 @@ class Line:
 
 
 class Internet:
-    """Three running directories, with a command for each, and the lines that are added later."""
+    """An isolated network of namespaces, with three running authorities and any hosts added later."""
 
     def __init__(
         self,

@@ -1,4 +1,4 @@
-"""The design that lanes replaced, as patches on the production code, for comparisons."""
+"""The design that seeders' lanes replaced, as patches on the production code, for comparisons."""
 
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -18,14 +18,14 @@ _meshes: WeakKeyDictionary[PathSelector, list[Relay]] = WeakKeyDictionary()
 
 
 def lasting_middles(paths: PathSelector, now: float) -> list[Relay]:
-    """The middles that a user keeps: those of its mesh, or of its lanes in use, if it has any."""
+    """Returns a user's long-lived middle relays: those of its mesh, or else those of its lanes in use."""
     lanes = [paths._lane_middles[guard.id] for guard, _ in paths.lanes_in_use(now)]
     return _meshes.get(paths, lanes)
 
 
 @contextmanager
 def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
-    """Users of that side use any of their guards with any of eight lasting middles, as in Tor's vanguards."""
+    """Makes users of `side` combine any guard with any of eight fixed middles, like Tor's vanguards."""
     create, review = PathSelector.__init__, PathSelector._review
     along, towards, build = (
         PathSelector.path_from_guard,

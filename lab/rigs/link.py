@@ -1,4 +1,4 @@
-"""Nodes that have links and nothing above them, and simple traffic to put on those links."""
+"""Nodes that have only the link layer, and simple traffic to send over their links."""
 
 import itertools
 
@@ -11,7 +11,7 @@ _circuit_ids = itertools.count(1)
 
 
 class Neighbour:
-    """Takes any circuit, and acknowledges its cells as a downloader would."""
+    """A link-layer node that accepts any circuit, and acknowledges its cells as a downloader would."""
 
     def __init__(self, host, key, ceiling):
         self.host = host
@@ -26,10 +26,12 @@ class Neighbour:
 
 
 class End:
+    """One end of a test circuit on a link, which records the cells that it receives."""
+
     def __init__(self, link, circuit_id=None, acknowledges=False):
         self.id = circuit_id or next(_circuit_ids)
         self.link, self.flow_queue = link, link.flow_queue(self.id)
-        self.cells = []  # (when, the body's first 8 bytes as a number)
+        self.cells = []  # Each received cell's arrival time, and the first 8 bytes of its body as a number.
         self.lost_at = None
         self._acknowledges = acknowledges
         link.circuits[self.id] = self
@@ -46,6 +48,8 @@ class End:
 
 
 class Rig(Simulator):
+    """A simulator with helpers that create link-layer nodes and send traffic between them."""
+
     def __init__(self, seed=1, **weather):
         super().__init__(seed, Weather(**{"rtt": 0.19} | weather))
 
@@ -64,7 +68,7 @@ class Rig(Simulator):
         return End(sender.node.links.connect(receiver.address, receiver.key.public, self.now))
 
     def bulk(self, sender, receiver):
-        """A circuit that sends whenever the uplink lets it."""
+        """Creates a circuit that sends as fast as the sender's uplink allows."""
         end = self.circuit(sender, receiver)
         end.flow_queue.source = lambda now: b""
         end.flow_queue.wake(self.now)
@@ -74,7 +78,7 @@ class Rig(Simulator):
         return self.feed(sender, self.circuit(sender, receiver), per_second)
 
     def feed(self, sender, end, per_second):
-        """Pushes cells at a fixed rate, each holding the microsecond when it was pushed."""
+        """Sends cells on a circuit at a fixed rate. Each cell contains its send time in microseconds."""
         batch = max(1, round(per_second / 200))
 
         def push(now):
@@ -86,7 +90,7 @@ class Rig(Simulator):
         return end
 
     def mbit_sent(self, machine, seconds):
-        """Runs for that long, and returns the rate that the machine's modem carried."""
+        """Runs for `seconds`, and returns the rate in Mbit/s that the machine's modem sent."""
         before = machine.up.bytes - machine.up.delay(self.now) * machine.up.rate
         self.run(seconds)
         return (machine.up.bytes - machine.up.delay(self.now) * machine.up.rate - before) / seconds / MBIT
@@ -97,7 +101,7 @@ def arrivals(end, receiver, since=0.0):
 
 
 def delays(end, receiver, since=0.0):
-    """How long each cell of a steady circuit took."""
+    """Returns the sorted one-way delays of the cells that `feed` sent on a circuit."""
     return sorted(at - pushed / 1e6 for at, pushed in arrivals(end, receiver, since))
 
 
@@ -106,7 +110,7 @@ def cells_per_second(mbit):
 
 
 def neighbours(rig, sender, count, **shape):
-    """With links that are open and have been idle, as they are before any transfer."""
+    """Adds relays to which `sender` has open, idle links, as it would before a transfer."""
     others = [rig.relay(100, **shape) for _ in range(count)]
     for other in others:
         rig.circuit(sender, other).flow_queue.push(Kind.CREATE, b"", rig.now)

@@ -26,12 +26,12 @@ from lanternfish.store import Destination, SharedPath
 USERS = 12
 START_GAP = 0.3
 FAULT_GAP = 2.0
-LINGER = 3.0  # as a seeder, after saving
+LINGER = 3.0  # A downloader that seeds keeps seeding for this many seconds after it has saved.
 
 
 @contextmanager
 def without_sides() -> Iterator[None]:
-    """Users take their guards from either side."""
+    """Disables the separation of sides, so that users choose their guards from all relays."""
     weigh = weights.PathWeights.__init__
 
     def weigh_carelessly(self, listed):
@@ -46,6 +46,8 @@ def without_sides() -> Iterator[None]:
 
 
 class Market:
+    """A simulated network in which users download from each other while relays and circuits fail."""
+
     def __init__(self, seed: int, auditor: Auditor, outbound: bool = False) -> None:
         self.auditor = auditor
         self.world = World(seed, ROUGH_WITHOUT_JITTER, relays=8 + seed % 5 * 3)
@@ -108,7 +110,10 @@ class Market:
 
 
 def audit(seed: int, transfers: int, outbound: bool = False) -> Counter[str]:
-    """With `outbound`, three more relays are behind NAT."""
+    """Runs many transfers, and counts what relays could learn about their users.
+
+    With `outbound`, three more relays are behind NAT.
+    """
     auditor = Auditor()
     with auditor.reading_everything():
         Market(seed, auditor, outbound).trade(transfers)

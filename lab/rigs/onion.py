@@ -19,7 +19,7 @@ SAY = 16
 
 
 def without_dummy_handshakes() -> AbstractContextManager[object]:
-    """Relays use a link at once, whoever opened it."""
+    """Disables dummy handshakes, so that a relay uses an open link at once, whichever user opened it."""
     handshake = Links.handshake
 
     def only_if_needed(links, address, key, now, done):
@@ -32,6 +32,8 @@ def without_dummy_handshakes() -> AbstractContextManager[object]:
 
 
 class BareRelay:
+    """A relay with only links, a circuit table and a few test services, and no directory protocol."""
+
     def __init__(self, host: Host, identity: PrivateKey, directory_client, upload: float) -> None:
         self.host = host
         self.links = Links(host, identity=identity, ceiling=upload)
@@ -70,6 +72,8 @@ class BareRelay:
 
 @dataclass
 class NotedPaths:
+    """A stand-in for `PathSelector`, which records the failures that circuits report to it."""
+
     side: Side = Side.DOWNLOAD
     lane_delay: float | None = None
     in_use: list[Relay] = field(default_factory=list)
@@ -106,7 +110,7 @@ class NotedPaths:
 
 
 class Attempt:
-    """A circuit, and all that came of it."""
+    """One attempt to build a circuit, with a record of its reply, its cells and why it closed."""
 
     def __init__(
         self,
@@ -119,7 +123,8 @@ class Attempt:
         self.reply: bytes | None = None
         self.why: CloseReason | None = None
         self.cells: list[bytes] = []
-        self.took: float | None = None  # until it first opened or closed
+        # The seconds from the start of building until the circuit first opened or closed.
+        self.took: float | None = None
         self._started = now
         self.circuit: Circuit = circuits.build(
             path,
@@ -143,6 +148,8 @@ class Attempt:
 
 
 class BareUser:
+    """A user with only links and circuits, and no directory protocol."""
+
     def __init__(self, host: Host, now: float) -> None:
         self.host = host
         self.links = Links(host)
@@ -152,6 +159,8 @@ class BareUser:
 
 
 class Bed:
+    """A few simulated relays and a user, for testing how circuits are built and used."""
+
     def __init__(self, seed=1, weather=Weather(), relays=3, upload=50 * MBIT) -> None:  # noqa: B008
         self.sim = Simulator(seed, weather)
         self.directory_client = SimpleNamespace(current=None)
@@ -163,7 +172,7 @@ class Bed:
             self.relays.append(Relay(identity.public, machine.address, Side.DOWNLOAD, int(upload)))
         self.directory_client.current = RelayList(1, self.relays)
         self.user = self.add_user("user")
-        self.padded = False  # whether new circuits ask their guards for padding
+        self.padded = False  # Whether new circuits ask their guards for delay padding.
 
     @property
     def held(self) -> list[int]:

@@ -1,7 +1,7 @@
-"""Relays that write down all they can decrypt, and an auditor who reads all their notebooks at once.
+"""Relays that record everything they can decrypt, and an auditor that combines all their records.
 
-The auditor trusts nothing that users say about their paths. It follows each circuit from notebook to
-notebook by its handshakes, and takes a user's neighbour to be whoever had the user's address on the link.
+The auditor does not rely on what users report about their paths. It traces each circuit from relay to relay
+by its handshakes, and takes a circuit's first hop to be the relay that saw the user's address on the link.
 """
 
 import re
@@ -20,7 +20,8 @@ from lanternfish.wire import Address, Reader
 
 AS_DOWNLOADER = {ServiceRequest.LOOK_UP, ServiceRequest.INTRODUCE, ServiceRequest.WAIT}
 
-# A user closes a connection when its last relay becomes a guard. The DESTROY has three lossy links to cross.
+# The seconds allowed for a connection to close after its last relay becomes one of the user's guards. The
+# DESTROY must cross three lossy links.
 CLOSING_TIME = 2.0
 
 PACKED, SPELLED = re.compile(rb"\x0a\xd5..", re.DOTALL), re.compile(rb"10\.213\.\d+\.\d+")
@@ -28,22 +29,25 @@ PACKED, SPELLED = re.compile(rb"\x0a\xd5..", re.DOTALL), re.compile(rb"10\.213\.
 
 @dataclass(frozen=True)
 class Sighting:
-    """One CREATE, as one relay saw it."""
+    """One CREATE cell, as one relay saw it."""
 
     relay: Machine
     source: Address
-    onward: bytes | None  # the ephemeral key of the CREATE inside
-    request: bytes | None  # at the last hop
-    held: list[float]  # from when until when
+    # The ephemeral key of the inner CREATE that this relay forwards, or None at the last hop.
+    onward: bytes | None
+    request: bytes | None  # The service request in the CREATE, which only the last hop sees.
+    held: list[float]  # The times of the first and the latest cell that this relay received on the circuit.
 
 
 @dataclass(frozen=True)
 class Trail:
+    """One whole circuit, as reconstructed from the relays' records."""
+
     user: Machine
     relays: tuple[Machine, ...]
     request: ServiceRequest
     body: bytes
-    held: list[float]  # by its first hop
+    held: list[float]  # The times of the first and the latest cell that the circuit's first hop received.
 
     @property
     def cookie(self) -> bytes:
@@ -51,7 +55,7 @@ class Trail:
 
 
 class _Timed:
-    """Stands before a hop, and notes when it last had a cell."""
+    """Wraps a relay's hop, and records when the hop last received a cell."""
 
     def __init__(self, hop: CircuitEndpoint, held: list[float]) -> None:
         self.on_link_lost = hop.on_link_lost
@@ -63,23 +67,28 @@ class _Timed:
 
 
 class Auditor:
+    """Combines what all relays saw, to check that no single relay could identify both ends of a transfer."""
+
     def __init__(self) -> None:
-        self.users: dict[str, Machine] = {}  # by every IP address that they have had
+        self.users: dict[str, Machine] = {}  # The users' machines, by every IP address that each has had.
         self.decrypted_bytes = 0
-        self.packed_addresses = 0  # random bytes hold some by chance
+        # How often a user's address appeared in binary form in decrypted data. Random bytes contain some by
+        # chance.
+        self.packed_addresses = 0
         self.spelled_addresses = 0
-        self.sightings: dict[bytes, Sighting] = {}  # by ephemeral key
+        # Every CREATE cell that a relay decrypted, by its ephemeral key.
+        self.sightings: dict[bytes, Sighting] = {}
         self._handshake: bytes | None = None
 
     def follow(self, user: Machine) -> None:
-        """Moves the user to a new address, which unlike the simulator's own resembles no small integer."""
+        """Moves a user to a new, distinctive address, which is unlikely to occur in data by chance."""
         address = f"10.213.{100 + len(self.users) % 150}.{250 - len(self.users) // 150}"
         user._move((address, user.address[1]))
         self.users[address] = user
 
     @contextmanager
     def reading_everything(self) -> Iterator[None]:
-        """Sees whatever any node decrypts, in any layer: more than relays alone could."""
+        """Searches everything that any node decrypts, in any layer, which is more than relays alone see."""
         open_cell, read_handshake = Opener.open, noise._read
 
         def cell(opener, sealed):
@@ -98,7 +107,7 @@ class Auditor:
             yield
 
     def recruit(self, relay: Machine) -> None:
-        """Needed again after each restart."""
+        """Makes a relay record the CREATE cells that it decrypts. Call this again after each restart."""
         links = relay.node.links
         honestly = links.on_unknown_circuit
 
@@ -115,7 +124,7 @@ class Auditor:
         links.on_unknown_circuit = on_unknown_circuit
 
     def trails(self) -> list[Trail]:
-        """Every circuit that reached its last hop."""
+        """Returns every circuit that reached its last hop."""
         found = []
         for sighting in self.sightings.values():
             if user := self.users.get(sighting.source[0]):
@@ -136,7 +145,7 @@ class Auditor:
         return found
 
     def connections(self) -> list[tuple[Trail, Trail]]:
-        """The downloader's circuit and the seeder's."""
+        """Returns the downloader's circuit and the seeder's circuit of every connection."""
         trails = self.trails()
         waiting = {trail.cookie: trail for trail in trails if trail.request is ServiceRequest.WAIT}
         return [
@@ -147,8 +156,9 @@ class Auditor:
         return sum(near.relays[0] is far.relays[0] for near, far in self.connections())
 
     def next_to_both_ends_of_anything(self) -> int:
-        """Connections whose ends share a neighbour in any lookup, announcement, introduction or rendezvous
-        point.
+        """Counts the connections whose two users shared a first hop in any of their circuits.
+
+        That includes circuits for lookups, announcements, introductions and rendezvous.
         """
         neighbours = defaultdict(set)
         for trail in self.trails():
@@ -156,10 +166,10 @@ class Auditor:
         return sum(bool(neighbours[a.user, True] & neighbours[b.user, False]) for a, b in self.connections())
 
     def at_a_guard_of_the_downloader(self) -> int:
-        """Connections whose public end was at a relay while that was a first hop of the downloader.
+        """Counts connections to public seeders that ended at a relay while it was the downloader's guard.
 
-        After a lost DESTROY the seeder's half lingers. That is excused only if the downloader had closed its
-        own half before the relay became its first hop.
+        If a DESTROY is lost, the seeder's half of a connection remains for a while. Such a connection is not
+        counted if the downloader had closed its own half before the relay became its guard.
         """
         spans: defaultdict[tuple[Machine, Machine], list[Trail]] = defaultdict(list)
         for trail in self.trails():
@@ -175,7 +185,7 @@ class Auditor:
         )
 
     def known_to_one_relay(self) -> int:
-        """Connections whose two users one relay knew by address, in whatever roles and at whatever times."""
+        """Counts the connections for which one relay saw both users' addresses, in any role at any time."""
         neighbours = defaultdict(set)
         for sighting in self.sightings.values():
             neighbours[self.users.get(sighting.source[0])].add(sighting.relay)

@@ -1,4 +1,4 @@
-"""Users who do nothing but find each other, on a world of production relays."""
+"""Simulated users that only perform lookups and rendezvous, on a network of production relays."""
 
 import hashlib
 from collections.abc import Callable
@@ -24,6 +24,8 @@ URI = uri_for("talk")
 
 
 class Actor:
+    """A user's node on a simulated machine, with the connections that it has opened."""
+
     def __init__(self, world: World, clock_error: float = 0) -> None:
         self.world = world
         self.sim = world.sim
@@ -40,6 +42,8 @@ class Actor:
 
 
 class Seeder(Actor):
+    """A simulated user that announces collections and accepts connections, but serves no data."""
+
     def __init__(self, world: World, public: bool = False, clock_error: float = 0) -> None:
         super().__init__(world, clock_error)
         self.public = public
@@ -72,6 +76,8 @@ class Seeder(Actor):
 
 
 class Downloader(Actor):
+    """A simulated user that looks up seeders and connects to them, but downloads no data."""
+
     def __init__(self, world: World, uri: ShareUri = URI, clock_error: float = 0) -> None:
         super().__init__(world, clock_error)
         self.uri = uri
@@ -119,9 +125,9 @@ class Downloader(Actor):
         )
 
     def reach(self, key: bytes, timeout: float = 30) -> float:
-        """Finds the peer and opens one connection to it, trying again as a download would.
+        """Finds a seeder and opens one connection to it, retrying as a download would.
 
-        Returns the time.
+        Returns the virtual seconds that this took.
         """
         started, opened = self.sim.now, len(self.connections)
         self.sim.run_until(lambda: key in self.peers, timeout)

@@ -1,4 +1,4 @@
-"""Many honest origins of one collection, with their hashing modelled and counted."""
+"""Many honest seeders of one collection, whose proof of work is modelled and counted."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,10 +11,13 @@ from lab.world import World
 from lanternfish.rendezvous import proof_of_work
 
 ARRIVING = 20.0
-GUESTS = 60  # downloaders that seed, who take slots too and never bid
+# The number of downloaders that also seed. They occupy descriptor slots too, but never bid for them.
+GUESTS = 60
 
 
 class Throng:
+    """A simulated network in which many seeders of one collection compete for descriptor slots."""
+
     def __init__(self, seed: int, relays: int) -> None:
         self.world = World(seed, ROUGH_WITHOUT_JITTER, relays=relays)
         self.origins: list[Seeder] = []
@@ -30,7 +33,7 @@ class Throng:
             search = proof_of_work.ProofSearch._try_from
 
             def counted(self, first):
-                # The mean number of tries in a job, which ends with its first success.
+                # Count the mean number of hashes in one job, which stops at its first success.
                 throng._tries += self._target * (1 - (1 - 1 / self._target) ** proof_of_work.HASHES_PER_JOB)
                 return search(self, first)
 
@@ -49,7 +52,7 @@ class Throng:
         (self.origins if origin else self.guests).append(seeder)
 
     def tries_per_second(self, seconds: float) -> float:
-        """Runs on for that long. The figure is one origin's mean, since the last call."""
+        """Runs for `seconds`, and returns one complete seeder's mean hash rate since the last call."""
         self.world.sim.run(seconds)
         (tries, then), self._counted = self._counted, (self._tries, self.world.sim.now)
         return (self._tries - tries) / (self.world.sim.now - then) / len(self.origins)
@@ -60,7 +63,7 @@ class Throng:
         self.world.sim.after(seconds, reader.machine.kill)
 
     def known_to_a_reader(self, waits: tuple[float, ...]) -> list[tuple[int, int]]:
-        """After each wait: how many origins, and how many guests."""
+        """Returns how many complete and incomplete seeders a new downloader knows after each wait."""
         reader, known = Downloader(self.world).search(), []
         for seconds in waits:
             self.world.sim.run(seconds)

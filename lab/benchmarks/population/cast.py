@@ -1,4 +1,4 @@
-"""The machines. All run production nodes on the target's links, in a network without `--testing`."""
+"""The machines of a large simulated network, which run production nodes without `--testing`."""
 
 import itertools
 import time
@@ -18,15 +18,19 @@ from lanternfish.rendezvous.service import Listener, Offer
 
 SLOWEST, FASTEST, PARETO_SHAPE = 5 * MBIT, 150 * MBIT, 0.8
 
-# Votes are small, so a list grows by a few hundred relays a period.
+# The seconds allowed for founding the network. A vote's size is limited, so the consensus grows by only a few
+# hundred relays per period.
 FOUNDING = 100 * 60
 
 
 class Population:
+    """A simulated network of thousands of relays, with real timers, whose relays can be replaced."""
+
     def __init__(self, seed: int, relays: int) -> None:
         self.sim = Simulator(seed, ROUGH, public=True)
-        self.relays: dict[bytes, Machine] = {}  # the living, by id
-        self.cpu: dict[Machine, float] = {}  # seconds, of each authority
+        # The machines of the relays that are still running, by relay id.
+        self.relays: dict[bytes, Machine] = {}
+        self.cpu: dict[Machine, float] = {}  # The processor seconds that each authority has used.
         self._numbers = itertools.count()
         secrets = {self.machine(100 * MBIT, 100 * MBIT): self.sim.random.randbytes(32) for _ in range(3)}
         self.authorities = list(secrets)
@@ -60,7 +64,7 @@ class Population:
         machine.start(lambda host, now: RelayNode(host, self.network, key, machine.address, up, side, now))
 
     def replace_a_relay(self) -> None:
-        """The one that leaves says nothing."""
+        """Kills a random relay without warning, and starts a new relay in its place."""
         self.remove(self.relays.pop(self.sim.random.choice(list(self.relays))))
         self.add_relay()
 
@@ -80,6 +84,8 @@ class Population:
 
 
 class User:
+    """A user's node on its own machine in a large simulated network."""
+
     def __init__(self, population: Population, up: float = 10 * MBIT, down: float = 50 * MBIT) -> None:
         self.population = population
         self.machine = population.machine(up, down, nat=True)
@@ -104,7 +110,7 @@ class User:
 
 
 def offer(listener: Listener, uri: ShareUri, complete: bool, now: float) -> Offer:
-    """Admits everybody, and hangs up on them a little later."""
+    """Offers a collection that accepts every downloader, and closes each connection after ten seconds."""
 
     def on_open(connection, now: float) -> None:
         connection.attach(lambda *_: None, lambda now: None)
@@ -116,9 +122,7 @@ def offer(listener: Listener, uri: ShareUri, complete: bool, now: float) -> Offe
 
 
 def is_live(descriptor: SeederDescriptor, offer: Offer, population: Population) -> bool:
-    """Whether the record names an introduction circuit that the seeder still keeps, at a relay that still
-    runs.
-    """
+    """Whether a descriptor names an introduction circuit that is still open, at a running relay."""
     return any(
         box in offer.descriptor.intro_circuits and box.relay_id in population.relays
         for box in descriptor.intro_circuits

@@ -21,6 +21,8 @@ TIMEOUT = 300
 
 
 class Fan(User):
+    """A simulated user who looks up a popular new collection, connects to one seeder, and may then seed."""
+
     def __init__(self, population: Population) -> None:
         super().__init__(population)
         self.peer_s = self.connection_s = math.inf

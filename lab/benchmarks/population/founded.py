@@ -19,10 +19,12 @@ from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.wire import NO_EXTENSIONS
 
-STARTING = 20  # over which the relays come up
+STARTING = 20  # The relays start at random times within this many seconds.
 
 
 class Founded:
+    """A simulated network whose relays are already listed at the start, with limited processors."""
+
     def __init__(
         self,
         sim: Shard,
@@ -37,7 +39,8 @@ class Founded:
     ) -> None:
         """`scale` multiplies the relays' links, processors and socket buffers.
 
-        `hidden` is the capacity of further relays behind symmetric NAT, as a share of the others'.
+        `hidden` is the capacity of additional relays behind symmetric NAT, as a fraction of the other relays'
+        capacity.
         """
         self.sim, self._list_age = sim, list_age
         self.authorities = [self._computer(name, authority_rate, authority_rate, 0.1) for name in "abc"]
@@ -51,7 +54,9 @@ class Founded:
             self._add_relay(f"relay{number}", sim.random, scale, relay_cores)
         records = list(self.relays.values())
         self.hidden: list[Machine] = []
-        random = Random(f"{sim.seed} hidden")  # so that the rest of the run is drawn as it is without them
+        # The relays behind NAT use a separate random generator, so that adding them does not change the rest
+        # of the run.
+        random = Random(f"{sim.seed} hidden")
         missing = hidden * sum(relay.capacity for relay in records)
         while missing > 0:
             machine = self._add_relay(f"hidden{len(self.hidden)}", random, scale, relay_cores)
@@ -71,7 +76,10 @@ class Founded:
     def start(
         self, machine: Machine, after: float, make: Callable[[Host, float], Node], *, cold: bool = False
     ) -> None:
-        """Unless it is `cold`, the node remembers the list. Other shards' machines are left alone."""
+        """Schedules a node's start, if this shard owns its machine.
+
+        Unless `cold` is set, the node starts with a saved consensus.
+        """
 
         def start(_: None) -> None:
             machine.start(make)
@@ -81,7 +89,9 @@ class Founded:
         if not cold:
             machine.memory[SAVED_CONSENSUS_KEY] = self.document
         if self.sim.owns(machine):
-            self.sim._schedule(self.sim.now + after, start, None)  # `after` would visit every machine
+            # `Simulator.after` is avoided here because it visits every machine, which is slow with thousands
+            # of them.
+            self.sim._schedule(self.sim.now + after, start, None)
 
     def _add_relay(self, name: str, random: Random, scale: float, cores: float) -> Machine:
         _, up, down, buffer_ms = random.choices(RELAY_KINDS, [kind[0] for kind in RELAY_KINDS])[0]

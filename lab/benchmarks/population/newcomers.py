@@ -3,9 +3,9 @@
     python -m lab.benchmarks.population.newcomers [--users 40000 --over 240] [--mbit 100] [--cores 1]
         [--shards 3]
 
-`--mbit` and `--cores` are each authority's line and processor. Nothing is scaled, and the relays run too.
-A new list is due a minute and a half into the rush. A user leaves once it has a list.
-Cryptography is a sham, but is paid for in full.
+`--mbit` and `--cores` are each authority's line and processor. Nothing is scaled, and the relays run too. A
+new list is due a minute and a half into the rush. A user leaves once it has a list. Cryptography is faked,
+but its processor time is charged in full.
 """
 
 import gc
@@ -26,14 +26,16 @@ from lab.weather import ROUGH
 from lab.workload import percentile
 from lanternfish.node.user import UserNode
 
-CALM = 70  # before the rush, in which each relay is probed once
+CALM = 70  # The quiet seconds before the users arrive, in which each relay is probed once.
 LIST_AGE = 450
 STEP = 20
-PATIENCE = 1800  # after the last user has arrived
-TOLD_BY = 20  # seconds of waiting
+PATIENCE = 1800  # The run continues for at most this many seconds after the last user has arrived.
+TOLD_BY = 20  # A user should have been told that the network is busy after waiting for this many seconds.
 
 
 class Newcomers:
+    """A crowd of new users who all need their first consensus from the same three authorities."""
+
     def __init__(self, sim: Shard, options) -> None:
         self.sim = sim
         self.founded = Founded(
@@ -45,8 +47,9 @@ class Newcomers:
         )
         self.arrived = 0
         self.waits: list[float] = []
-        self._waiting: dict[Machine, float] = {}  # since when
-        self._sent = 0  # datagrams, by those who were served
+        # The time at which each user without a consensus started waiting.
+        self._waiting: dict[Machine, float] = {}
+        self._sent = 0  # The datagrams sent by the users who have received a consensus.
 
     def add(self, after: float) -> None:
         self.arrived += 1

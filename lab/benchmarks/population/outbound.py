@@ -36,7 +36,8 @@ from lanternfish.link import WIRE_BYTES, Link
 from lanternfish.store import SharedPath
 
 PEAK_FROM, PEAK = 90, 40
-IDLE_FROM, IDLE = 300, 1200  # two changes of keys
+# The start and length of the idle measurement, which is long enough to include two rekeyings of each link.
+IDLE_FROM, IDLE = 300, 1200
 KBIT = MBIT / 1000
 
 

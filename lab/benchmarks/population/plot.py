@@ -6,7 +6,7 @@ from matplotlib.figure import Figure
 
 PICTURE = Path(__file__).parents[3] / "docs" / "images" / "population.png"
 
-# Title, the budget if there is one, and the lines.
+# Each panel's title, its budget if it has one, and the figures that its lines show.
 PANELS = [
     (
         "New user: KB before its first circuit",
@@ -44,7 +44,7 @@ def _figure(run: dict, name: str) -> float:
 
 
 def plot(runs: list[dict]) -> None:
-    """Of several runs with as many relays, the last is drawn."""
+    """Plots the runs' costs. If several runs have the same number of relays, only the last is drawn."""
     runs = sorted({run["relays"]: run for run in runs}.values(), key=lambda run: run["relays"])
     sizes = [run["relays"] for run in runs]
     figure = Figure(figsize=(12, 6.5), layout="constrained")
@@ -64,7 +64,7 @@ def plot(runs: list[dict]) -> None:
     figure.savefig(PICTURE, dpi=90)
 
 
-# Title, budget, and the figures in a cell.
+# Each table row's title, its budget, and the figures shown in each of its cells.
 ROWS = [
     ("hours simulated", "6", ["hours"]),
     ("users, all online at the end", "40,000", ["users_arrived"]),

@@ -1,14 +1,14 @@
-"""At the peak, half of the relays' capacity vanishes and comes back. How soon is the network itself again?
+"""Measures how soon the network recovers when half its relay capacity fails at the peak, and returns.
 
     python -m lab.benchmarks.population.recovery [--harm kill|cut|throttle] [--cores 1] [--shards 5]
 
 The target's peak is 8 million cells a second, which is far more than can be simulated. So `--scale`
 multiplies every relay's links, processor and socket buffer, and the users are fewer. What is not scaled: the
 number of relays, the routes, the cells, and every timer and limit in the nodes. With more downloads than
-10,000 times the scale, each relay spends more of itself on handshakes than it would in life.
+10,000 times the scale, each relay spends more of its capacity on handshakes than it would on a real network.
 
-Goodput counts each wanted chunk once, as it arrives: whole pieces come in waves at these speeds.
-Every user begins another download when one is saved. Cryptography is a sham, but is paid for in full.
+Goodput counts each wanted chunk once, as it arrives: whole pieces come in waves at these speeds. Every user
+begins another download when one is saved. Cryptography is faked, but its processor time is charged in full.
 """
 
 import gc
@@ -39,8 +39,8 @@ from lanternfish.swarm.messages import CHUNK
 STEP = 5
 DOWNLOADS_FROM, RAMP = 40, 25
 OUTAGE_AT, OUTAGE, AFTERMATH = 110, 30, 70
-BASELINE = 15  # before the outage
-RECOVERED = 0.9  # of the goodput then
+BASELINE = 15  # The normal goodput is measured over this many seconds before the outage.
+RECOVERED = 0.9  # The network counts as recovered at this fraction of its goodput before the outage.
 
 SEEDERS_A_COLLECTION = 10
 PUBLIC = 0.25
@@ -48,6 +48,8 @@ SIZES = 2_000_000, 12_000_000
 
 
 class Peak:
+    """A scaled-down network at peak load, in which every downloader starts again when it finishes."""
+
     def __init__(self, sim: Shard, options, shelf: list[SharedPath], hidden: float = 0) -> None:
         self.sim, self._shelf = sim, shelf
         self.founded = Founded(
@@ -56,7 +58,7 @@ class Peak:
         self.relays = [machine for machine in self.founded.relays if sim.owns(machine)]
         self.counts: Counter[str] = Counter()
         self._downloads = {}
-        self._tables = []  # of every download so far
+        self._tables = []  # The request tables of all downloads so far, which count the chunks received.
         sim.listeners.append(self._hear)
         for number in range(len(shelf) * SEEDERS_A_COLLECTION):
             make = partial(self._seeder, shelf[number % len(shelf)], sim.random.random() < PUBLIC)
@@ -68,7 +70,7 @@ class Peak:
             )
 
     def half(self) -> list[Machine]:
-        """Our share of some relays, drawn at random, that hold half of the capacity."""
+        """Picks random relays that hold half of the capacity, and returns those that this shard owns."""
         relays = self.sim.random.sample(list(self.founded.relays), len(self.founded.relays))
         left, chosen = sum(machine.up.rate for machine in relays) / 2, []
         while left > 0:
@@ -140,7 +142,8 @@ def throttle(factor: float, machine: Machine) -> None:
 HARMS = {
     "kill": (Machine.kill, Machine.restart),
     "cut": (Machine.cut, Machine.heal),
-    "throttle": (partial(throttle, 0.5), partial(throttle, 2)),  # of every relay
+    # Throttling halves the speed of every relay, instead of stopping half of the relays.
+    "throttle": (partial(throttle, 0.5), partial(throttle, 2)),
 }
 
 

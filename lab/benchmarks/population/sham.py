@@ -1,4 +1,4 @@
-"""Cryptography that keeps nothing secret and takes little time, for runs with tens of millions of cells."""
+"""Fake cryptography that is fast and protects nothing, for simulations of tens of millions of cells."""
 
 import hashlib
 from collections.abc import Iterator
@@ -13,7 +13,7 @@ from lanternfish.wire.sizes import TAG
 
 
 class _Key:
-    """Private and public at once."""
+    """A fake key that serves as both the private and the public key."""
 
     def __init__(self, raw: bytes) -> None:
         self._raw = raw
@@ -39,7 +39,7 @@ class _Key:
 
 
 class _Cipher:
-    """Tells one key's cells from another's, and no more."""
+    """A fake cipher that does not encrypt, and only detects the use of a different key."""
 
     __slots__ = ("_tag",)
 

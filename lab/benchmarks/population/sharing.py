@@ -21,7 +21,8 @@ def _cached(function: Callable, key: Callable) -> Callable:
     def wrapper(*arguments):
         name = key(*arguments)
         if name not in results:
-            results[name] = function(*arguments), arguments  # kept alive, so that no `id` is used again
+            # The arguments are stored too, so that Python cannot reuse their `id` values for other objects.
+            results[name] = function(*arguments), arguments
             trim(results, KEPT)
         return results[name][0]
 

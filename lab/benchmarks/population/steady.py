@@ -1,4 +1,4 @@
-"""Hours of ordinary life: relays come and go, and users arrive cold, look one collection up, and idle.
+"""Simulates hours of normal use: relays come and go, and new users look up one collection and idle.
 
 Every collection has a single seeder, an archive that holds a thousand. That is the hardest case for lookups,
 as such a seeder repeats its announcements least often.
@@ -16,14 +16,18 @@ from lab.simulator import Machine
 
 HOUR = 3600
 TICK = 5
-CHURN = 0.05  # of the relays, each hour
+CHURN = 0.05  # The fraction of the relays that are replaced each hour.
 ARCHIVE = 1000
 ANNOUNCING = 600
 LOOKUP_TIMEOUT = 30
-STRAGGLERS = 2  # seconds after its first list in which a user's bytes still count as spent on that list
+# A user's traffic for this many seconds after its first consensus still counts as the cost of fetching that
+# consensus.
+STRAGGLERS = 2
 
 
 class Visitor(User):
+    """A simulated new user who fetches the consensus, looks up one collection, and then stays idle."""
+
     def __init__(self, population: Population, collection) -> None:
         super().__init__(population)
         self.uri, self.offer = collection
@@ -55,12 +59,14 @@ class Visitor(User):
 
 
 class Meter:
+    """Measures a simulated machine's traffic from the moment that the meter is created."""
+
     def __init__(self, machine: Machine, now: float) -> None:
         self.machine, self.since = machine, now
         self._up, self._down = machine.up.bytes, machine.down.bytes
 
     def rates(self, now: float) -> tuple[float, float]:
-        """Bytes a second, up and down."""
+        """Returns the machine's mean upload and download rates, in bytes per second."""
         span = now - self.since
         return (self.machine.up.bytes - self._up) / span, (self.machine.down.bytes - self._down) / span
 
@@ -73,7 +79,7 @@ def spread(values: list[float]) -> dict[str, float]:
 
 
 def run(seed: int, relays: int, users: int, collections: int, hours: int) -> Iterator[dict]:
-    """Yields the figures so far, after each hour."""
+    """Runs the simulation, and yields the cumulative measurements after each simulated hour."""
     population = Population(seed, relays)
     sim, random = population.sim, population.sim.random
     archives, catalogue = [], []

@@ -1,6 +1,7 @@
-"""The controllers that lost, behind the same interface as the one that ships.
+"""The rejected congestion controllers, with the same interface as the production controller.
 
-All get the same acknowledgements, loss recovery, pacing and starting rate. None is tuned beyond its source.
+All of them get the same acknowledgements, loss recovery, pacing and initial rate. None is tuned beyond its
+published parameters.
 """
 
 import math
@@ -11,6 +12,8 @@ from lanternfish.transport.signals import Baseline
 
 
 class Paced:
+    """The base class of the rejected controllers, which paces cells at a rate that subclasses set."""
+
     def __init__(self, fair_rate, rtt):
         self.rate = min(MAX_INITIAL_RATE, max(1.0, fair_rate / 2))
         self.window = 2 * self.rate * rtt + 16
@@ -30,9 +33,10 @@ class Paced:
 
 
 class Ledbat(Paced):
-    """RFC 6817: a window steered to 100 ms of one-way delay, halved at most once a round trip on loss.
+    """LEDBAT (RFC 6817), which steers a window to 100 ms of one-way delay, and halves it on loss.
 
-    It has the optional slow start. The window is spread over the round trip, as acknowledgements are rare.
+    It uses the optional slow start. The window is paced over the round trip, because acknowledgements are
+    infrequent.
     """
 
     TARGET = 0.1
@@ -64,7 +68,7 @@ class Ledbat(Paced):
 
 
 class FearlessLedbat(Ledbat):
-    """The same, ignoring loss."""
+    """LEDBAT without its reaction to packet loss."""
 
     fears_loss = False
 
@@ -123,15 +127,15 @@ class Bbr(Paced):
 
 
 class CompensatedBbr(Bbr):
-    """The same, with its rate raised by the loss that it sees, up to 35%."""
+    """BBR with its rate raised to compensate for the measured packet loss, up to 35%."""
 
     makes_up_for_loss = True
 
 
 class Hybrid(Paced):
-    """The design that this project began with: a rate corrected by the measured queue, with no prediction.
+    """The project's first controller, which corrects its rate by the measured queue, without prediction.
 
-    Lost cells count as progress. Its backstop for short buffers and its wall-clock drain pause are left out.
+    Lost cells count as progress. The original's safeguard for short buffers and its timed drain are omitted.
     """
 
     def __init__(self, fair_rate, rtt):

@@ -3,9 +3,9 @@
     python -m lab.experiments.congestion.hop_by_hop
 
 "shared" delivers in order across all of a link's circuits, as Tor does over TCP. "per circuit" does so within
-each, as in TCP-over-DTLS. Both are flattered: a loss is noticed after exactly one round trip of the link, a
-hop's acknowledgements are free, and no hop ever slows down for loss. Senders are paced at a rate known to
-fit, so no controller is being judged.
+each, as in TCP-over-DTLS. Both are modelled optimistically: a loss is noticed after exactly one round trip of
+the link, a hop's acknowledgements are free, and no hop ever slows down for loss. Senders are paced at a rate
+known to fit, so no controller is being judged.
 """
 
 import functools
@@ -32,10 +32,13 @@ class Stream:
 
 
 class RepairingFlowQueue(FlowQueue):
+    """A flow queue that retransmits lost cells on its own link, and delivers them in order."""
+
     def __init__(self, station, wire, to, deliver, *, streams, shared, held):
         super().__init__(station, wire, to, deliver)
         self.stream = streams((station, to) if shared else self)
-        self.held = held  # by station: cells kept for resending, or waiting for an earlier one
+        # For each station, the number of cells that it keeps for retransmission or holds for reordering.
+        self.held = held
 
     def transmit(self, cell, now):
         if isinstance(cell, bytes):
@@ -51,7 +54,7 @@ class RepairingFlowQueue(FlowQueue):
             world.at(arrival + self.wire.delay, self._forget)
 
     def push(self, cell, now):
-        self.cells.append((now, cell))  # nothing is ever dropped
+        self.cells.append((now, cell))  # Unlike the production flow queue, this one never drops a cell.
         self.wake(now)
 
     def _resend(self, cell, now):
@@ -73,6 +76,8 @@ class RepairingFlowQueue(FlowQueue):
 
 
 class Steady(Paced):
+    """A controller that sends at a fixed rate, whatever the acknowledgements say."""
+
     def __init__(self, fair_rate, rtt):
         super().__init__(fair_rate, rtt)
         self.rate = self.pace = fair_rate
@@ -89,7 +94,8 @@ def run(path, scheme, bulk):
     stations = [Station(world, AMPLE), *relays, Station(world, AMPLE)]
     streams = functools.cache(lambda key: Stream())
     flow_queue = functools.partial(RepairingFlowQueue, streams=streams, shared=scheme == "shared", held=held)
-    # Either way the busiest relay is equally loaded: by what survived one link, or by its own resending.
+    # The rate is chosen so that the busiest relay has the same load in every scheme: from the cells that
+    # survive one link, or from its own retransmissions.
     fair_rate = LOAD * RELAY_RATE / BULK * (1 / (1 - loss) if scheme == "end to end" else 1 - loss)
     options = {"flow_queue": FlowQueue if scheme == "end to end" else flow_queue}
     crowd = [

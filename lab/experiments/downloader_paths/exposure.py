@@ -25,7 +25,9 @@ from lanternfish.directory.periods import HOUR, REAL
 from lanternfish.host import Host, ignore
 
 RELAYS = 3000
-RENDEZVOUS_CIRCUITS, INTRODUCTIONS = 580, 240  # an hour, as the attack `draws` counts them
+# The numbers of circuits of each kind that a hostile seeder can provoke in an hour, as measured by the attack
+# `draws`.
+RENDEZVOUS_CIRCUITS, INTRODUCTIONS = 580, 240
 OPEN_AT_ONCE = 8
 HOURS = {"2 minutes": 1 / 30, "an hour": 1, "a day": 24, "a week": 168, "30 days": 720}
 
@@ -33,16 +35,19 @@ Path = tuple[Relay, ...]
 
 
 class Victim:
+    """A downloader that keeps building circuits to a hostile seeder."""
+
     def __init__(self, number: int, directory_client: SimpleNamespace) -> None:
         self.paths = PathSelector(Host(Random(number), 1.8e9), directory_client, Side.DOWNLOAD)
         self._random = Random(number)
 
     def circuits(self, hour: int, spy: Relay) -> Iterator[tuple[float, Path]]:
-        """An hour's paths, with their times. `spy` is one of the seeder's three introduction points."""
+        """Yields an hour's paths with their times. `spy` is one of the seeder's three introduction points."""
         now, paths = hour * HOUR, self.paths
         guards = paths.guards(now)
         if middles := lasting_middles(paths, now):
-            # A seeder can keep asking until every member has had its turn, so they all count at once.
+            # With long-lived middle relays, a hostile seeder can keep provoking circuits until it has seen
+            # every one, so all of them count at once.
             pairs = zip(guards, middles, strict=True) if paths.lanes_in_use(now) else product(guards, middles)
             yield from ((hour, (*hops, spy)) for hops in pairs)
             return
@@ -59,7 +64,7 @@ class Victim:
 
 
 class OneRelay:
-    """It waits for a circuit to come to its relay from a guard."""
+    """An attacker who runs one relay, and waits for it to become the middle hop of the victim's circuit."""
 
     orders = 0
 
@@ -71,9 +76,10 @@ class OneRelay:
 
 
 class Orders:
-    """It has no relay, but can have any relay watched from then on, one after another. It wants the address.
+    """An attacker who runs no relay, but can order relays to be monitored, one after another.
 
-    Its next order is for a guard if it knows one, or else for a lasting middle, or else for a fast relay.
+    The attacker wants the victim's address. Each order targets a known guard, or else a long-lived middle
+    relay, or else a fast relay.
     """
 
     def __init__(self, victim: Victim, order_hours: int) -> None:
@@ -114,7 +120,7 @@ class Orders:
 
 
 def hours_until_found(options) -> tuple[list[float], list[int]]:
-    """For each victim, and the orders that each find took."""
+    """Returns the hours until each victim is found, and the monitoring orders that each discovery took."""
     random = Random(1)
 
     def relay(mbit: float | None = None, side: Side | None = None) -> Relay:
@@ -122,7 +128,8 @@ def hours_until_found(options) -> tuple[list[float], list[int]]:
         address = (f"{random.randrange(1, 224)}.{random.randrange(256)}.0.1", 7000)
         return Relay(random.randbytes(32), address, side or random.choice(list(Side)), int(mbit * MBIT))
 
-    # The attacker's own relay never leaves, and is on the side where it cannot be the victim's guard.
+    # The attacker's relay never leaves the network, and is on the seed side, so it cannot be the victim's
+    # guard.
     own, honest = relay(options.mbit, Side.SEED), [relay() for _ in range(RELAYS - 1)]
     directory_client = SimpleNamespace(
         current=None,

@@ -1,4 +1,4 @@
-"""Ways for a downloader to choose its middle. Each is a context in which the production code behaves so."""
+"""Alternative ways for a downloader to choose middle relays, each as a patch on the production code."""
 
 import math
 from collections.abc import Iterator
@@ -19,7 +19,7 @@ from lanternfish.rendezvous.service.lane_tester import LaneTester
 
 @contextmanager
 def no_middle() -> Iterator[None]:
-    """Four relays to a hidden seeder. Lookups, introductions and public seeders keep three hops."""
+    """Omits the downloader's middle relay on paths to hidden seeders. Other circuits keep three hops."""
     choose, suits = PathSelector.choose, RendezvousCircuit.is_usable_for
 
     def shortened(self, now, *, last=None, last_side=None, busy=path_selection.NO_OPEN_CIRCUITS):
@@ -68,7 +68,7 @@ def lanes() -> Iterator[None]:
 
 @contextmanager
 def seeders_without_lanes() -> Iterator[None]:
-    """Seeders have eight padded middles again, and so the weights keep no capacity free for their lanes."""
+    """Gives seeders eight padded middle relays instead of lanes, and reserves no capacity for lanes."""
     with mesh(Side.SEED), patch.object(weights, "LANE_MIDDLE_TRAFFIC_FRACTION", 0):
         yield
 
@@ -77,8 +77,10 @@ MIDDLES = {
     "fresh": nullcontext,
     "none": no_middle,
     "lasting": partial(mesh, Side.DOWNLOAD, padded=False),
-    # Known middles make every round trip a measurement of the guards, so all circuits need padding.
+    # If the middle relays are known, every round trip measures the distance to the guard, so all circuits
+    # need delay padding.
     "lasting-padded": partial(mesh, Side.DOWNLOAD),
     "lanes": lanes,
-    "seeders-without-lanes": seeders_without_lanes,  # downloaders stay as shipped
+    # In this variant, downloaders behave as in the production code.
+    "seeders-without-lanes": seeders_without_lanes,
 }

@@ -70,7 +70,7 @@ def real_sizes(load_fraction: float) -> Workload:
 
 
 def lasting_peak(scale: int) -> Workload:
-    """The arrivals of `peak` for half an hour, with its sizes multiplied, and last one download of 20 GB."""
+    """Returns the `peak` workload extended to half an hour, with larger files and one 20 GB download."""
     peak, seconds = load("peak"), 1800
     for collection in peak.collections:
         size = scale * sum(files.count * files.bytes[0] for files in collection.files)
@@ -86,7 +86,11 @@ def lasting_peak(scale: int) -> Workload:
 
 
 def workload(name: str, seed: int) -> Workload:
-    """`random` differs with each seed. `real-85` and `lasting-peak-4` give their numbers to the above."""
+    """Returns a workload by name.
+
+    `random` differs for each seed, and the numbers in `real-85` and `lasting-peak-4` are the load and the
+    scale.
+    """
     if name.startswith("real-"):
         return real_sizes(int(name.removeprefix("real-")) / 100)
     if name.startswith("lasting-peak-"):
@@ -98,7 +102,7 @@ def workload(name: str, seed: int) -> Workload:
 
 @cache
 def described_cast(name: str, seed: int) -> str:
-    """The cast that the judge would draw, as model.cpp reads it."""
+    """Returns the nodes that the judge would draw for a workload, in the input format of model.cpp."""
     cast = Cast(workload(name, seed), seed)
     numbers = {collection: number for number, collection in enumerate(cast.files)}
     relays = [[relay.up_mbit, int(relay.side == "download")] for relay in cast.of("relay")]

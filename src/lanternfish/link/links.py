@@ -38,7 +38,7 @@ HELLO_RETRY_BURST = 48  # Enough for all the HELLO retransmissions to two neighb
 NEIGHBOURS_PINGED_FOR_DELAY = 3
 DELAY_SAMPLE_LIFETIME_S = 0.5
 CROSS_CHECK_PING_INTERVAL_S = 0.4
-CROSS_CHECK_LIFETIME_S = 1.5  # long enough for the answer to the next ping to arrive
+CROSS_CHECK_LIFETIME_S = 1.5  # A cross-check stays valid until the next ping can have been answered.
 LOOPBACK_BYTES_PER_S = 1e9
 
 
