@@ -7,7 +7,7 @@ between half and twice its cores.
 
 ## A processor
 
-A `Computer` (`lab/processor.py`) works in turns, as the driver does: up to 192 datagrams, then its timers. What it
+A `CpuLimitedMachine` (`lab/processor.py`) works in turns, as the driver does: up to 192 datagrams, then its timers. What it
 sends leaves when the turn is paid for. Meanwhile datagrams queue in a socket that drops, and the driver's own
 `LoopPacer` keeps `host.load` up. Other machines run the code that they ran before, and pay nothing.
 
@@ -20,7 +20,7 @@ sends leaves when the turn is paid for. Meanwhile datagrams queue in a socket th
 
 So a link costs its responder 136 us and its initiator 304, and a hop costs a relay 104, each before its cells. Loops
 have warm caches, so these are the least that it could be. Checking signatures and merging votes are free, and a
-`Computer` is never starved by a neighbour, so `host.lag` stays 0. Charging the real time of each turn would have
+`CpuLimitedMachine` is never starved by a neighbour, so `host.lag` stays 0. Charging the real time of each turn would have
 covered everything, but no seed would repeat.
 
 We had counted on 40,000 cells a second from one core. Among thousands of nodes it is 8,000 to 18,000, and the profile

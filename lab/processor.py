@@ -23,8 +23,8 @@ from lanternfish.wire import Address
 # The costs of operations, in seconds on one core of a server. journal/overload-at-scale.md says how they were
 # measured.
 # The cost of receiving or of sending one datagram, including all the processing of an ordinary cell.
-DATAGRAM_COST = 18e-6
-COSTS: dict[tuple[object, str], float] = {
+DATAGRAM_COST_S = 18e-6
+CRYPTO_COSTS_S: dict[tuple[object, str], float] = {
     (PrivateKey, "__init__"): 24e-6,
     # The cost of a key exchange includes the hashing that Noise does after it.
     (PrivateKey, "exchange"): 40e-6,
@@ -54,12 +54,12 @@ def metered() -> Iterator[None]:
 
     with ExitStack() as patches:
         patches.enter_context(patch.object(_Meter, "running", True))
-        for (owner, name), cost in COSTS.items():
+        for (owner, name), cost in CRYPTO_COSTS_S.items():
             patches.enter_context(patch.object(owner, name, priced(getattr(owner, name), cost)))
         yield
 
 
-class Computer(Machine):
+class CpuLimitedMachine(Machine):
     """A simulated machine with a limited processor.
 
     While it works, timers are delayed and datagrams queue in its socket buffer.
@@ -112,7 +112,7 @@ class Computer(Machine):
             datagram, source, _destination = socket.popleft()
             self.node.receive(datagram, source, now)
         host.timers.expire(now)
-        took = (_Meter.seconds + DATAGRAM_COST * (batch + len(host.outbox))) / self.cores
+        took = (_Meter.seconds + DATAGRAM_COST_S * (batch + len(host.outbox))) / self.cores
         self._free_at = now + took
         self.busy_s += took
         pacer.busy += took

@@ -19,10 +19,10 @@ from pathlib import Path
 from lab.options import new_parser
 from lab.rigs.home_lines import COMMAND, Internet, Line, wait_for
 
-PATIENCE = 3600
+TIMEOUT_S = 3600
 # A relay counts as carrying circuits once it has received this many bytes, far more than an idle relay
 # receives.
-CARRIED = 200_000
+CARRYING_THRESHOLD_BYTES = 200_000
 
 
 def report(**figures: object) -> None:
@@ -42,15 +42,18 @@ def seconds_to_carry_cells(relay: Line) -> float:
     began = time.monotonic()
     relay.change_address()
     admitted = relay.status()["circuits_admitted"]
-    wait_for(lambda: relay.status()["circuits_admitted"] > admitted, PATIENCE)
+    wait_for(lambda: relay.status()["circuits_admitted"] > admitted, TIMEOUT_S)
     received = relay.status()["datagrams"]["received"]
-    wait_for(lambda: relay.status()["datagrams"]["received"] > received + CARRIED / 1232, PATIENCE)
+    wait_for(
+        lambda: relay.status()["datagrams"]["received"] > received + CARRYING_THRESHOLD_BYTES / 1232,
+        TIMEOUT_S,
+    )
     return round(time.monotonic() - began, 1)
 
 
 def seconds_to_be_relisted(relay: Line) -> float:
     relay.change_address()
-    return round(wait_for(lambda: len(relay.said("ready")) > 1, PATIENCE), 1)
+    return round(wait_for(lambda: len(relay.said("ready")) > 1, TIMEOUT_S), 1)
 
 
 def play(internet: Internet, older: list[str] | None) -> None:
@@ -59,7 +62,7 @@ def play(internet: Internet, older: list[str] | None) -> None:
     others = [internet.relay("open", side) for side in ("download", "download", "seed")]
     others += [internet.relay("open", side, older or COMMAND) for side in ("download", "seed")]
     everyone = [*reachable.values(), *hidden.values(), *others]
-    report(all_ready_s=round(wait_for(lambda: all(line.said("ready") for line in everyone), PATIENCE)))
+    report(all_ready_s=round(wait_for(lambda: all(line.said("ready") for line in everyone), TIMEOUT_S)))
     for kind, relay in (reachable | hidden).items():
         report(line=kind, outbound_only=relay.status()["registration"]["outbound_only"])
 

@@ -25,7 +25,7 @@ AMPLE = {"count": 1, "up_mbit": 100, "down_mbit": 200}
 HOMES = {"relay": {"up_mbit": 10, "down_mbit": 50}, "downloader": {"up_mbit": 5, "down_mbit": 20}}
 
 
-def pour(connection):
+def send_forever(connection):
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
     try:
         while True:
@@ -34,7 +34,7 @@ def pour(connection):
         connection.close()
 
 
-def drink(connection):
+def measure_receive_rate(connection):
     """Reads from a TCP connection for `SECONDS`, and returns the rate in Mbit/s."""
     total, end = 0, time.monotonic() + SECONDS
     while time.monotonic() < end:
@@ -55,9 +55,9 @@ def serve():
     while True:
         with listener.accept()[0] as connection:
             if connection.recv(1) == b"d":
-                pour(connection)
+                send_forever(connection)
             else:
-                print(drink(connection), flush=True)
+                print(measure_receive_rate(connection), flush=True)
 
 
 def use(what, server):
@@ -78,9 +78,9 @@ def use(what, server):
     connection = socket.create_connection((server, PORT))
     connection.send(what[0].encode())
     if what == "download":
-        print(drink(connection), "Mbit/s")
+        print(measure_receive_rate(connection), "Mbit/s")
     else:
-        pour(connection)
+        send_forever(connection)
 
 
 def run(net, role):

@@ -9,7 +9,7 @@ the flood alarm for 30 s after the first minute.
 from lab.benchmarks.population.sharing import share_lists
 from lab.options import new_parser
 from lab.rigs.floods import TRIES_PER_SECOND
-from lab.rigs.throng import Throng
+from lab.rigs.throng import SeederCrowd
 
 
 def main() -> None:
@@ -20,7 +20,7 @@ def main() -> None:
     options = parser.parse_args()
     share_lists()
     for count in options.origins:
-        with Throng.of(count, options.seed) as throng:
+        with SeederCrowd.of(count, options.seed) as throng:
             rates = [throng.tries_per_second(60)]
             if options.alarm:
                 throng.raise_alarm(30)

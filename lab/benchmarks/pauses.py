@@ -21,10 +21,10 @@ from lanternfish.runtime.home import Home
 from lanternfish.runtime.pauses import MIN_PAUSE_S
 
 JUDGE = Path(__file__).parents[2] / "yardstick" / "judge.py"
-NAP = 0.005
+SLEEP_INTERVAL_S = 0.005
 # The nodes are asked for their pauses this many seconds after the pings start. The judge stops the pings
 # after 280.
-ASK_AFTER = 278
+ASK_AFTER_S = 278
 SHOWN = 5  # This many of the longest pauses of each kind are shown.
 
 
@@ -34,8 +34,8 @@ def watch_core(core: int, pauses: multiprocessing.Queue) -> None:
     while True:
         if (late := time.time() - due) >= MIN_PAUSE_S:
             pauses.put((due, late, core))
-        due = time.time() + NAP
-        time.sleep(NAP)
+        due = time.time() + SLEEP_INTERVAL_S
+        time.sleep(SLEEP_INTERVAL_S)
 
 
 def recorded_pauses(run: Path, role: str, began: float) -> list[list]:
@@ -65,14 +65,14 @@ def measure(seed: int, run: Path) -> dict:
             time.sleep(0.05)
         began = time.time()
         if judge.poll() is None:
-            time.sleep(ASK_AFTER)
+            time.sleep(ASK_AFTER_S)
         # The last seeder is the one that answers the pings.
         roles = {"relay_pauses": "relay", "pinger_pauses": "pinger", "echoer_pauses": "seeder8"}
         pauses = {name: recorded_pauses(run, role, began) for name, role in roles.items()}
         figures = json.loads(judge.communicate()[0])
     idle = [seen_by_idlers.get() for _ in range(seen_by_idlers.qsize())]
     idle = [[round(at - began, 1), round(1000 * late), core] for at, late, core in idle if at > began]
-    idle = [pause for pause in idle if pause[0] < ASK_AFTER + 2]
+    idle = [pause for pause in idle if pause[0] < ASK_AFTER_S + 2]
     idle.sort(key=lambda pause: -pause[1])
     return figures | pauses | {"idle_pauses": idle[:SHOWN], "idle_pause_count": len(idle)}
 

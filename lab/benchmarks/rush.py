@@ -36,7 +36,9 @@ class Rush:
         self.waits: list[float] = []
         self.residents: list[Machine] = []
         self.users = 0
-        self._reported_at, self._sent, self._received = self.sim.now, 0, 0
+        self._reported_at = self.sim.now
+        self._sent = 0
+        self._received = 0
         self._serials: set[int] = set()
         for machine in self.world.authorities:
             machine.node.authority.directory_client.on_consensus.append(

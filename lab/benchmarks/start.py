@@ -12,7 +12,7 @@ from functools import partial
 
 from lab import MBIT, Simulator, Weather
 from lab.options import new_parser
-from lab.rigs.directory import NETWORK, Kiosk, Newcomer, consensus_of, made_up, secret
+from lab.rigs.directory import NETWORK, ConsensusServer, Newcomer, consensus_of, fake_relay, secret
 from lab.workload import percentile
 from lab.world import Original, World
 from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
@@ -48,14 +48,14 @@ def download(sizes: list[int], whole: bool, public: bool, new_seeder: bool, seed
 
 
 def first_lists(count: int) -> list[float]:
-    relays = [made_up(n, extensions=Extensions({ONION_KEY_EXTENSION: secret(-n)})) for n in range(3000)]
+    relays = [fake_relay(n, extensions=Extensions({ONION_KEY_EXTENSION: secret(-n)})) for n in range(3000)]
     document = consensus_of(relays).document()
     sim = Simulator(1, WEATHER)
     for name in "abc":
         authority = sim.machine(name, up=100 * MBIT, down=100 * MBIT)
         authority._move((f"30.{ord(name)}.0.1", 7000))
         authority.memory = {SAVED_CONSENSUS_KEY: document}
-        authority.start(partial(Kiosk, name, NETWORK, 100 * MBIT))
+        authority.start(partial(ConsensusServer, name, NETWORK, 100 * MBIT))
     sim.run(2)
     times = []
     for number in range(count):

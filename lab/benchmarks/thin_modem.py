@@ -7,7 +7,7 @@ from statistics import mean
 
 from lab import MBIT
 from lab.options import new_parser
-from lab.rigs.link import Rig, neighbours
+from lab.rigs.link import LinkTestbed, neighbours
 
 MODEMS = [  # Each modem's rate in Mbit/s, its buffer in seconds, and the jitter of its links.
     (0.5, 0.25, 0.005),
@@ -21,7 +21,7 @@ MODEMS = [  # Each modem's rate in Mbit/s, its buffer in seconds, and the jitter
 
 
 def flood(seed: int, mbit: float, buffer: float, jitter: float) -> tuple[float, float, float]:
-    rig = Rig(seed, rtt=(0.08, 0.3), loss=0.03, jitter=jitter)
+    rig = LinkTestbed(seed, rtt=(0.08, 0.3), loss=0.03, jitter=jitter)
     user = rig.user(up=mbit * MBIT, buffer=buffer)
     for other in neighbours(rig, user, 3) * 3:
         rig.bulk(user, other)

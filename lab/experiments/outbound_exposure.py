@@ -20,7 +20,7 @@ from statistics import mean
 from lab import MBIT
 from lab.options import new_parser
 from lab.population import RELAY_KINDS
-from lab.rigs.directory import Reader, made_up, made_up_outbound
+from lab.rigs.directory import OfflineDirectoryClient, fake_outbound_relay, fake_relay
 from lab.workload import rounded
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.anchors import Anchors
@@ -36,13 +36,13 @@ def draw_list(hidden: float, random: Random) -> RelayList:
         _, up, *_ = random.choices(RELAY_KINDS, [kind[0] for kind in RELAY_KINDS])[0]
         return round(random.uniform(*up) * MBIT)
 
-    relays = [made_up(number, capacity=capacity()) for number in range(RELAYS)]
-    relays += [made_up_outbound(RELAYS + number, capacity()) for number in range(round(hidden * RELAYS))]
+    relays = [fake_relay(number, capacity=capacity()) for number in range(RELAYS)]
+    relays += [fake_outbound_relay(RELAYS + number, capacity()) for number in range(round(hidden * RELAYS))]
     return RelayList(1, relays)
 
 
 def draw_paths(listed: RelayList, seed: int, circuits: int) -> list[tuple[Relay, ...]]:
-    reader = Reader((), seed)
+    reader = OfflineDirectoryClient((), seed)
     reader.directory_client.current = listed
     paths = PathSelector(reader.host, reader.directory_client, Side.DOWNLOAD)
     return [paths.with_outbound_middle(paths.choose(0), 0) for _ in range(circuits)]

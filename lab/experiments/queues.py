@@ -9,7 +9,7 @@ quiet ones of one cell a second. With floods, a tenth of the bulk circuits offer
 from collections import deque
 
 from lab import MBIT
-from lab.rigs.link import Rig, arrivals, cells_per_second, delays
+from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lab.workload import percentile
 from lanternfish.link import Kind, Uplink, links
 
@@ -68,7 +68,7 @@ def poisson(rig, relay, other, per_second):
 
 
 def measure(discipline, circuits, floods):
-    rig = Rig()
+    rig = LinkTestbed()
     other = rig.relay(1000)
     links.Uplink = discipline
     relay = rig.relay(MBITS, up=MBITS * MBIT)

@@ -7,11 +7,11 @@ the same links as a CREATE and two EXTENDs would, with the same repeats.
 """
 
 from lab.measurements.circuit_build import one_pass, report
-from lab.rigs.onion import Bed
+from lab.rigs.onion import CircuitTestbed
 from lanternfish.onion import circuit
 
 
-def telescope(bed: Bed) -> bool:
+def telescope(bed: CircuitTestbed) -> bool:
     return all(bed.build(path=range(hops)).reply is not None for hops in (1, 2, 3))
 
 

@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable
 
 from lab import Weather
-from lab.rigs.onion import Bed
+from lab.rigs.onion import CircuitTestbed
 from lab.weather import WORST
 
 SEEDS = 1000
@@ -15,7 +15,7 @@ WEATHERS = {
 }
 
 
-def one_pass(bed: Bed) -> bool:
+def one_pass(bed: CircuitTestbed) -> bool:
     return bed.build().reply is not None
 
 
@@ -23,10 +23,10 @@ def percentile(values: list[float], percent: int) -> float:
     return round(sorted(values)[math.ceil(len(values) * percent / 100) - 1], 2)
 
 
-def measure(weather: Weather, warm: bool, build: Callable[[Bed], bool]) -> dict[str, float]:
+def measure(weather: Weather, warm: bool, build: Callable[[CircuitTestbed], bool]) -> dict[str, float]:
     times, cells = [], 0
     for seed in range(SEEDS):
-        bed = Bed(seed, weather)
+        bed = CircuitTestbed(seed, weather)
         while warm and not one_pass(bed):
             pass
         bed.sim.run(3)
@@ -45,7 +45,7 @@ def measure(weather: Weather, warm: bool, build: Callable[[Bed], bool]) -> dict[
 def dead_hop(weather: Weather, position: int) -> dict[str, float]:
     attempts = []
     for seed in range(SEEDS):
-        bed = Bed(seed, weather)
+        bed = CircuitTestbed(seed, weather)
         one_pass(bed)
         bed.machines[position].kill()
         attempts.append(bed.build())
@@ -54,7 +54,7 @@ def dead_hop(weather: Weather, position: int) -> dict[str, float]:
     return {"p50_s": percentile(times, 50), "p95_s": percentile(times, 95), "rightly_named": named}
 
 
-def report(build: Callable[[Bed], bool], **labels: object) -> None:
+def report(build: Callable[[CircuitTestbed], bool], **labels: object) -> None:
     for name, weather in WEATHERS.items():
         for warm in False, True:
             print(json.dumps({**labels, "links": name, "open": warm, **measure(weather, warm, build)}))

@@ -6,7 +6,14 @@ from random import Random
 from statistics import quantiles
 
 from lab import MBIT
-from lab.rigs.directory import Federation, Reader, directory_client, listing, made_up, saturate
+from lab.rigs.directory import (
+    Federation,
+    OfflineDirectoryClient,
+    directory_client,
+    fake_relay,
+    listing,
+    saturate,
+)
 from lab.weather import ROUGH, WORST_IN_PAIRS
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector
@@ -82,7 +89,7 @@ def ratings() -> None:
 def heavy_tailed(count: int) -> list:
     random = Random(1)
     speeds = (5 * (1 - random.random() * (1 - 30**-0.8)) ** -1.25 for _ in range(count))
-    return [made_up(n, capacity=round(speed * MBIT)) for n, speed in enumerate(sorted(speeds))]
+    return [fake_relay(n, capacity=round(speed * MBIT)) for n, speed in enumerate(sorted(speeds))]
 
 
 def filling() -> None:
@@ -91,7 +98,7 @@ def filling() -> None:
     All paths are assumed to have five relays and equal rates.
     """
     relays, load = heavy_tailed(120), Counter()
-    reader = Reader(relays)
+    reader = OfflineDirectoryClient(relays)
     for _ in range(4000):
         reader.host._memory.clear()
         downloader, seeder = (PathSelector(reader.host, reader.directory_client, side) for side in Side)
@@ -107,7 +114,7 @@ def filling() -> None:
 
 
 def choosing() -> None:
-    reader = Reader(heavy_tailed(3000))
+    reader = OfflineDirectoryClient(heavy_tailed(3000))
     paths = PathSelector(reader.host, reader.directory_client, Side.DOWNLOAD)
     for name, count in ("the first path from a list of 3,000", 1), ("each further one", 10_000):
         started = time.process_time()

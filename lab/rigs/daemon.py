@@ -38,7 +38,8 @@ class SimulatedDaemon:
         self._network = world.network if joined else None
         self._stand_by = stand_by
         self._closers = []
-        system.lock, system.open_database = _tracked_lock, _tracked_database
+        system.lock = _tracked_lock
+        system.open_database = _tracked_database
         folder.mkdir(parents=True, exist_ok=True)
         self.sim.listeners.append(self._pass_on)
         self.start()

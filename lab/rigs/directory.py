@@ -36,13 +36,13 @@ def network_of(names: str, testing: bool = False) -> Network:
 NETWORK = network_of("abc")
 
 
-def made_up(number: int, side: Side | None = None, capacity: int = 20 * MBIT, **more) -> Relay:
+def fake_relay(number: int, side: Side | None = None, capacity: int = 20 * MBIT, **more) -> Relay:
     more.setdefault("address", (f"{40 + number // 250}.{number % 250}.0.1", 7000))
     return Relay(secret(number), side=side or list(Side)[number % 2], capacity=capacity, **more)
 
 
-def made_up_outbound(number: int, capacity: int = 20 * MBIT) -> Relay:
-    return seen_outbound(made_up(number, capacity=capacity))
+def fake_outbound_relay(number: int, capacity: int = 20 * MBIT) -> Relay:
+    return seen_outbound(fake_relay(number, capacity=capacity))
 
 
 def seen_outbound(relay: Relay) -> Relay:
@@ -65,7 +65,7 @@ def consensus_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK
     )
 
 
-class Reader:
+class OfflineDirectoryClient:
     """A directory client without a network, whose relay list a test sets directly."""
 
     def __init__(self, relays, seed: int = 1, memory=None, has_ipv4: bool = True) -> None:
@@ -143,12 +143,13 @@ class Federation:
         self.sim.run(count * directory_client(self.a if self.a.running else self.b).periods.consensus)
 
 
-class Kiosk:
+class ConsensusServer:
     """An authority that only serves its consensus, and does not probe the fake relays listed in it."""
 
     def __init__(self, name, network, bandwidth, host, now):
         key = PrivateKey(AuthoritySecret(secret(name)).link_secret)
-        self.host, self.links = host, Links(host, identity=key, ceiling=bandwidth)
+        self.host = host
+        self.links = Links(host, identity=key, ceiling=bandwidth)
         self.receive = self.links.receive
         directory_client = DirectoryClient(host, self.links, network, now, caches=None, authorities=list)
         DirectoryCache(host, self.links, directory_client, sheds_load=True)
@@ -158,7 +159,8 @@ class Newcomer:
     """A user that only fetches its first consensus, and then reports the event `listed`."""
 
     def __init__(self, network, host, now):
-        self.host, links = host, Links(host)
+        self.host = host
+        links = Links(host)
         self.receive = links.receive
         self.directory_client = DirectoryClient(host, links, network, now, caches=lambda now: [])
         self.directory_client.listeners.append(lambda now: host.report("listed"))
@@ -177,7 +179,7 @@ def listing(relay: Machine, seen_by: Machine) -> Relay | None:
     return current and current.get(relay_id(key_of(relay)))
 
 
-def move_calendars(sim: Simulator, seconds: float) -> None:
+def advance_wall_clocks(sim: Simulator, seconds: float) -> None:
     """Advances every machine's wall clock at once, which is much faster than simulating days."""
     for machine in sim.machines.values():
         machine.clock_error += seconds

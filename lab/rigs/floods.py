@@ -15,7 +15,7 @@ from itertools import count
 from random import Random
 from unittest.mock import patch
 
-from lab.rigs.rendezvous import Actor, ring_of, topic_of
+from lab.rigs.rendezvous import SimulatedUser, ring_of, topic_of
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, User, World
 from lanternfish.directory import Relay, Side
@@ -45,7 +45,7 @@ ADDRESSES = 10
 TALK = Original.make("talk", [300_000])
 
 
-def lucky_score(target: int, random: Random) -> bytes:
+def fake_proof_nonce(target: int, random: Random) -> bytes:
     """Returns a fake proof-of-work nonce that encodes its own score, which is at least `target`."""
     return min(int(target / (1 - random.random())), proof_of_work.MAX_POW_SCORE).to_bytes(
         4
@@ -57,7 +57,7 @@ def modelled_work() -> Iterator[None]:
     def search(self, first):
         random = Random(first)
         found = random.random() > (1 - 1 / self._target) ** proof_of_work.HASHES_PER_JOB
-        return lucky_score(self._target, random) if found else None
+        return fake_proof_nonce(self._target, random) if found else None
 
     with (
         patch.object(proof_of_work, "score", lambda subject, salt, nonce: int.from_bytes(nonce[:4])),
@@ -74,8 +74,10 @@ class Attacker:
     """Floods the hash ring and introduction points. It needs no anonymity, so its circuits have one hop."""
 
     def __init__(self, world: World) -> None:
-        self.world, self.sim, self.random = world, world.sim, Random(world.sim.seed)
-        self.bots = [Actor(world) for _ in range(ADDRESSES)]
+        self.world = world
+        self.sim = world.sim
+        self.random = Random(world.sim.seed)
+        self.bots = [SimulatedUser(world) for _ in range(ADDRESSES)]
         for bot in self.bots:
             bot.node.circuits(Side.SEED)
         self.sim.run_until(lambda: all(bot.node.directory_client.current for bot in self.bots))
@@ -159,7 +161,7 @@ class Attacker:
 
         def place(target: int) -> None:
             relay, claim, sealed = places[next(turns) % len(places)]
-            proof = proof_of_work.Proof(salts[relay.id], lucky_score(target, self.random))
+            proof = proof_of_work.Proof(salts[relay.id], fake_proof_nonce(target, self.random))
 
             def hear(reply: bytes) -> None:
                 salts[relay.id] = AnnouncementReceipt.read(Reader(reply)).price.salt
@@ -177,7 +179,7 @@ class Attacker:
 
         def place() -> None:
             for relay in self.replicas:
-                proof = proof_of_work.Proof(proof_of_work.NO_SALT, lucky_score(16, self.random))
+                proof = proof_of_work.Proof(proof_of_work.NO_SALT, fake_proof_nonce(16, self.random))
                 sealed = self.topic.seal(next(fakes).encode(), self.random)
                 announcement = Announcement(self.topic.position, self.random.randbytes(16), 90, proof, sealed)
                 self.ask(relay, ServiceRequest.ANNOUNCE, announcement.encode())
@@ -206,7 +208,7 @@ class Attacker:
             message = initiate_handshake(
                 TALK.uri, descriptor.key, descriptor.connection_key, invitation, self.random
             ).message
-            proof = proof_of_work.Proof(salts[intro_circuit], lucky_score(target, self.random))
+            proof = proof_of_work.Proof(salts[intro_circuit], fake_proof_nonce(target, self.random))
             body = intro_circuit.id + proof.encode() + sized(label(TALK.uri, descriptor.key) + message)
             self.ask(self.listed.get(intro_circuit.relay_id), ServiceRequest.INTRODUCE, body, hear)
 

@@ -27,11 +27,9 @@ def lasting_middles(paths: PathSelector, now: float) -> list[Relay]:
 def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
     """Makes users of `side` combine any guard with any of eight fixed middles, like Tor's vanguards."""
     create, review = PathSelector.__init__, PathSelector._review
-    along, towards, build = (
-        PathSelector.path_from_guard,
-        PathSelector.path_to_rendezvous,
-        CircuitManager.build,
-    )
+    along = PathSelector.path_from_guard
+    towards = PathSelector.path_to_rendezvous
+    build = CircuitManager.build
 
     def create_without_lanes(paths: PathSelector, *arguments: Any) -> None:
         create(paths, *arguments)

@@ -6,7 +6,7 @@ from lab import MBIT, Simulator, Weather
 from lanternfish.crypto import PrivateKey
 from lanternfish.link import WIRE_BYTES, Kind, Links
 
-ACK_EVERY = 16
+CELLS_PER_ACK = 16
 _circuit_ids = itertools.count(1)
 
 
@@ -17,20 +17,22 @@ class Neighbour:
         self.host = host
         self.links = Links(host, identity=key, ceiling=ceiling)
         self.links.on_unknown_circuit = self._adopt
-        self.receive, self.status = self.links.receive, self.links.status
+        self.receive = self.links.receive
+        self.status = self.links.status
         self.sinks = {}
 
     def _adopt(self, link, kind, circuit_id, body, now):
-        self.sinks[circuit_id] = End(link, circuit_id, acknowledges=True)
+        self.sinks[circuit_id] = LinkCircuitEnd(link, circuit_id, acknowledges=True)
         self.sinks[circuit_id].on_cell(kind, body, now)
 
 
-class End:
+class LinkCircuitEnd:
     """One end of a test circuit on a link, which records the cells that it receives."""
 
     def __init__(self, link, circuit_id=None, acknowledges=False):
         self.id = circuit_id or next(_circuit_ids)
-        self.link, self.flow_queue = link, link.flow_queue(self.id)
+        self.link = link
+        self.flow_queue = link.flow_queue(self.id)
         self.cells = []  # Each received cell's arrival time, and the first 8 bytes of its body as a number.
         self.lost_at = None
         self._acknowledges = acknowledges
@@ -40,14 +42,14 @@ class End:
         self.cells.append((now, int.from_bytes(body[:8])))
         if kind is Kind.CREATE:
             self.flow_queue.push(Kind.CREATED, b"", now)
-        elif self._acknowledges and len(self.cells) % ACK_EVERY == 0:
+        elif self._acknowledges and len(self.cells) % CELLS_PER_ACK == 0:
             self.flow_queue.push(Kind.DATA, b"", now)
 
     def on_link_lost(self, now):
         self.lost_at = now
 
 
-class Rig(Simulator):
+class LinkTestbed(Simulator):
     """A simulator with helpers that create link-layer nodes and send traffic between them."""
 
     def __init__(self, seed=1, **weather):
@@ -65,7 +67,7 @@ class Rig(Simulator):
         return machine
 
     def circuit(self, sender, receiver):
-        return End(sender.node.links.connect(receiver.address, receiver.key.public, self.now))
+        return LinkCircuitEnd(sender.node.links.connect(receiver.address, receiver.key.public, self.now))
 
     def bulk(self, sender, receiver):
         """Creates a circuit that sends as fast as the sender's uplink allows."""

@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 from lab.memory_disk import MemoryDisk
 from lab.rigs.recording import Auditor
-from lab.rigs.rendezvous import Actor
+from lab.rigs.rendezvous import SimulatedUser
 from lab.simulator import Machine
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
@@ -24,9 +24,9 @@ from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.store import Destination, SharedPath
 
 USERS = 12
-START_GAP = 0.3
-FAULT_GAP = 2.0
-LINGER = 3.0  # A downloader that seeds keeps seeding for this many seconds after it has saved.
+TRANSFER_INTERVAL_S = 0.3
+FAULT_INTERVAL_S = 2.0
+SEED_AFTER_SAVING_S = 3.0  # A downloader that seeds keeps seeding for this many seconds after it has saved.
 
 
 @contextmanager
@@ -45,7 +45,7 @@ def without_sides() -> Iterator[None]:
         yield
 
 
-class Market:
+class TransferScenario:
     """A simulated network in which users download from each other while relays and circuits fail."""
 
     def __init__(self, seed: int, auditor: Auditor, outbound: bool = False) -> None:
@@ -55,8 +55,9 @@ class Market:
             for nat in "firewall", "symmetric", "symmetric":
                 self.world.relay(nat=nat)
             self.world.settle()
-        self.sim, self.random = self.world.sim, self.world.sim.random
-        self.users = [Actor(self.world) for _ in range(USERS)]
+        self.sim = self.world.sim
+        self.random = self.world.sim.random
+        self.users = [SimulatedUser(self.world) for _ in range(USERS)]
         self.originals = [Original.make(f"note{n}", [500 * 2 ** (n % 6)]) for n in range(USERS)]
         self.running: dict[tuple[Machine, str], object] = {}
         self.saved = 0
@@ -71,10 +72,10 @@ class Market:
             user.node.share(shared_path, self.sim.now, public=number % 3 == 0)
 
     def trade(self, transfers: int) -> None:
-        self.sim.after(FAULT_GAP, self._fault)
+        self.sim.after(FAULT_INTERVAL_S, self._fault)
         started = 0
         while started < transfers:
-            self.sim.run(START_GAP)
+            self.sim.run(TRANSFER_INTERVAL_S)
             number, which = self.random.sample(range(USERS), 2)
             user, uri = self.users[number], self.originals[which].uri
             if (user.machine, str(uri)) not in self.running:
@@ -88,10 +89,12 @@ class Market:
     def _hear(self, machine: Machine, event: Event) -> None:
         if event["event"] == "saved":
             self.saved += 1
-            self.sim.after(LINGER, lambda: self.running.pop((machine, event["link"])).close(self.sim.now))
+            self.sim.after(
+                SEED_AFTER_SAVING_S, lambda: self.running.pop((machine, event["link"])).close(self.sim.now)
+            )
 
     def _fault(self) -> None:
-        self.sim.after(FAULT_GAP, self._fault)
+        self.sim.after(FAULT_INTERVAL_S, self._fault)
         relay, user = self.random.choice(self.world.relays), self.random.choice(self.users).machine
         chance = self.random.random()
         if chance < 0.1:
@@ -116,7 +119,7 @@ def audit(seed: int, transfers: int, outbound: bool = False) -> Counter[str]:
     """
     auditor = Auditor()
     with auditor.reading_everything():
-        Market(seed, auditor, outbound).trade(transfers)
+        TransferScenario(seed, auditor, outbound).trade(transfers)
     connections = auditor.connections()
     return Counter(
         {

@@ -71,7 +71,7 @@ class BareRelay:
 
 
 @dataclass
-class NotedPaths:
+class RecordingPathSelector:
     """A stand-in for `PathSelector`, which records the failures that circuits report to it."""
 
     side: Side = Side.DOWNLOAD
@@ -109,7 +109,7 @@ class NotedPaths:
         self.failed_guards.append(guard)
 
 
-class Attempt:
+class CircuitAttempt:
     """One attempt to build a circuit, with a record of its reply, its cells and why it closed."""
 
     def __init__(
@@ -154,11 +154,11 @@ class BareUser:
         self.host = host
         self.links = Links(host)
         self.receive = self.links.receive
-        self.paths = NotedPaths()
+        self.paths = RecordingPathSelector()
         self.circuits = CircuitManager(host, self.links, self.paths)
 
 
-class Bed:
+class CircuitTestbed:
     """A few simulated relays and a user, for testing how circuits are built and used."""
 
     def __init__(self, seed=1, weather=Weather(), relays=3, upload=50 * MBIT) -> None:  # noqa: B008
@@ -181,16 +181,16 @@ class Bed:
     def add_user(self, name: str) -> BareUser:
         return self.sim.machine(name, nat=True).start(BareUser)
 
-    def begin(self, request=ECHO, path=(0, 1, 2), user: BareUser | None = None) -> Attempt:
-        return Attempt(
+    def begin(self, request=ECHO, path=(0, 1, 2), user: BareUser | None = None) -> CircuitAttempt:
+        return CircuitAttempt(
             (user or self.user).circuits, [self.relays[n] for n in path], request, self.sim.now, self.padded
         )
 
-    def build(self, request=ECHO, path=(0, 1, 2), user: BareUser | None = None) -> Attempt:
+    def build(self, request=ECHO, path=(0, 1, 2), user: BareUser | None = None) -> CircuitAttempt:
         attempt = self.begin(request, path, user)
         self.sim.run_until(lambda: attempt.took, timeout=10)
         return attempt
 
-    def say(self, attempt: Attempt, payload: bytes) -> None:
+    def say(self, attempt: CircuitAttempt, payload: bytes) -> None:
         attempt.circuit.send(SAY, payload, self.sim.now)
         self.sim.run(1.5)

@@ -22,13 +22,16 @@ AS_DOWNLOADER = {ServiceRequest.LOOK_UP, ServiceRequest.INTRODUCE, ServiceReques
 
 # The seconds allowed for a connection to close after its last relay becomes one of the user's guards. The
 # DESTROY must cross three lossy links.
-CLOSING_TIME = 2.0
+CLOSING_TIME_S = 2.0
 
-PACKED, SPELLED = re.compile(rb"\x0a\xd5..", re.DOTALL), re.compile(rb"10\.213\.\d+\.\d+")
+BINARY_ADDRESS_PATTERN, TEXT_ADDRESS_PATTERN = (
+    re.compile(rb"\x0a\xd5..", re.DOTALL),
+    re.compile(rb"10\.213\.\d+\.\d+"),
+)
 
 
 @dataclass(frozen=True)
-class Sighting:
+class ObservedCreate:
     """One CREATE cell, as one relay saw it."""
 
     relay: Machine
@@ -40,7 +43,7 @@ class Sighting:
 
 
 @dataclass(frozen=True)
-class Trail:
+class TracedCircuit:
     """One whole circuit, as reconstructed from the relays' records."""
 
     user: Machine
@@ -59,7 +62,8 @@ class _Timed:
 
     def __init__(self, hop: CircuitEndpoint, held: list[float]) -> None:
         self.on_link_lost = hop.on_link_lost
-        self._hop, self._held = hop, held
+        self._hop = hop
+        self._held = held
 
     def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
         self._held[1] = now
@@ -77,7 +81,7 @@ class Auditor:
         self.packed_addresses = 0
         self.spelled_addresses = 0
         # Every CREATE cell that a relay decrypted, by its ephemeral key.
-        self.sightings: dict[bytes, Sighting] = {}
+        self.sightings: dict[bytes, ObservedCreate] = {}
         self._handshake: bytes | None = None
 
     def follow(self, user: Machine) -> None:
@@ -117,13 +121,13 @@ class Auditor:
             if kind is Kind.CREATE and (plain := self._handshake) is not None:
                 onward, request = (plain[16:48], None) if body[0] else (None, Reader(plain).sized())
                 held = [now, now]
-                self.sightings[body[1:33]] = Sighting(relay, link.address, onward, request, held)
+                self.sightings[body[1:33]] = ObservedCreate(relay, link.address, onward, request, held)
                 if hop := link.circuits.get(circuit_id):
                     link.circuits[circuit_id] = _Timed(hop, held)
 
         links.on_unknown_circuit = on_unknown_circuit
 
-    def trails(self) -> list[Trail]:
+    def trails(self) -> list[TracedCircuit]:
         """Returns every circuit that reached its last hop."""
         found = []
         for sighting in self.sightings.values():
@@ -134,7 +138,7 @@ class Auditor:
                         relays.append(sighting.relay)
                 if sighting:
                     found.append(
-                        Trail(
+                        TracedCircuit(
                             user,
                             tuple(relays),
                             ServiceRequest(sighting.request[0]),
@@ -144,7 +148,7 @@ class Auditor:
                     )
         return found
 
-    def connections(self) -> list[tuple[Trail, Trail]]:
+    def connections(self) -> list[tuple[TracedCircuit, TracedCircuit]]:
         """Returns the downloader's circuit and the seeder's circuit of every connection."""
         trails = self.trails()
         waiting = {trail.cookie: trail for trail in trails if trail.request is ServiceRequest.WAIT}
@@ -171,7 +175,7 @@ class Auditor:
         If a DESTROY is lost, the seeder's half of a connection remains for a while. Such a connection is not
         counted if the downloader had closed its own half before the relay became its guard.
         """
-        spans: defaultdict[tuple[Machine, Machine], list[Trail]] = defaultdict(list)
+        spans: defaultdict[tuple[Machine, Machine], list[TracedCircuit]] = defaultdict(list)
         for trail in self.trails():
             if len(trail.relays) > 1:
                 spans[trail.user, trail.relays[0]].append(trail)
@@ -192,8 +196,8 @@ class Auditor:
         return sum(bool(neighbours[near.user] & neighbours[far.user]) for near, far in self.connections())
 
     @staticmethod
-    def _overlap(one: Trail, other: Trail) -> bool:
-        return max(one.held[0], other.held[0]) + CLOSING_TIME < min(one.held[1], other.held[1])
+    def _overlap(one: TracedCircuit, other: TracedCircuit) -> bool:
+        return max(one.held[0], other.held[0]) + CLOSING_TIME_S < min(one.held[1], other.held[1])
 
     def addresses_were_read(self) -> bool:
         by_chance = self.decrypted_bytes * len(self.users) / 2**32
@@ -201,7 +205,7 @@ class Auditor:
 
     def _search(self, plain: bytes) -> None:
         self.decrypted_bytes += len(plain)
-        for found in PACKED.findall(plain):
+        for found in BINARY_ADDRESS_PATTERN.findall(plain):
             self.packed_addresses += socket.inet_ntoa(found) in self.users
-        for found in SPELLED.findall(plain):
+        for found in TEXT_ADDRESS_PATTERN.findall(plain):
             self.spelled_addresses += found.decode() in self.users

@@ -23,7 +23,7 @@ def uri_for(name: object) -> ShareUri:
 URI = uri_for("talk")
 
 
-class Actor:
+class SimulatedUser:
     """A user's node on a simulated machine, with the connections that it has opened."""
 
     def __init__(self, world: World, clock_error: float = 0) -> None:
@@ -41,7 +41,7 @@ class Actor:
         return self.machine.host
 
 
-class Seeder(Actor):
+class Seeder(SimulatedUser):
     """A simulated user that announces collections and accepts connections, but serves no data."""
 
     def __init__(self, world: World, public: bool = False, clock_error: float = 0) -> None:
@@ -75,7 +75,7 @@ class Seeder(Actor):
         )
 
 
-class Downloader(Actor):
+class Downloader(SimulatedUser):
     """A simulated user that looks up seeders and connects to them, but downloads no data."""
 
     def __init__(self, world: World, uri: ShareUri = URI, clock_error: float = 0) -> None:

@@ -10,12 +10,12 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.rendezvous import proof_of_work
 
-ARRIVING = 20.0
+ARRIVAL_PERIOD_S = 20.0
 # The number of downloaders that also seed. They occupy descriptor slots too, but never bid for them.
-GUESTS = 60
+INCOMPLETE_SEEDERS = 60
 
 
-class Throng:
+class SeederCrowd:
     """A simulated network in which many seeders of one collection compete for descriptor slots."""
 
     def __init__(self, seed: int, relays: int) -> None:
@@ -27,7 +27,7 @@ class Throng:
 
     @classmethod
     @contextmanager
-    def of(cls, origins: int, seed: int = 1, relays: int = 30) -> Iterator["Throng"]:
+    def of(cls, origins: int, seed: int = 1, relays: int = 30) -> Iterator["SeederCrowd"]:
         throng = cls(seed, relays)
         with modelled_work():
             search = proof_of_work.ProofSearch._try_from
@@ -38,11 +38,11 @@ class Throng:
                 return search(self, first)
 
             with patch.object(proof_of_work.ProofSearch, "_try_from", counted):
-                kinds = [True] * origins + [False] * GUESTS
+                kinds = [True] * origins + [False] * INCOMPLETE_SEEDERS
                 throng.world.sim.random.shuffle(kinds)
                 for origin in kinds:
                     throng.add(origin)
-                    throng.world.sim.run(ARRIVING / len(kinds))
+                    throng.world.sim.run(ARRIVAL_PERIOD_S / len(kinds))
                 yield throng
 
     def add(self, origin: bool) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import cache, partial
 
 from lab import MBIT
-from lab.rigs.floods import TALK, Attacker, lucky_score, modelled_work
+from lab.rigs.floods import TALK, Attacker, fake_proof_nonce, modelled_work
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.directory import Relay
@@ -32,7 +32,7 @@ FULL_TOPIC = b"f" * 32
 
 def announcement(attacker: Attacker, position: bytes) -> bytes:
     random = attacker.random
-    proof = proof_of_work.Proof(proof_of_work.NO_SALT, lucky_score(16, random))
+    proof = proof_of_work.Proof(proof_of_work.NO_SALT, fake_proof_nonce(16, random))
     return Announcement(position, random.randbytes(16), 3600, proof, random.randbytes(SEALED_SIZE)).encode()
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from lab import MBIT
 from lab.measurements.weights import burst_when_tested, is_guard_candidate, switch_scanners_off
-from lab.rigs.directory import Federation, listing, move_calendars
+from lab.rigs.directory import Federation, advance_wall_clocks, listing
 from lanternfish.directory import Side, periods
 from lanternfish.directory.addresses import machine_prefix
 from lanternfish.directory.authority import reachability, votes
@@ -22,7 +22,7 @@ def established(relays: int) -> Federation:
     for _ in range(relays):
         federation.relay(3 * MBIT)
     federation.settled(30 * MINUTE)
-    move_calendars(federation.sim, 30 * DAY)
+    advance_wall_clocks(federation.sim, 30 * DAY)
     federation.periods(2)
     return federation
 

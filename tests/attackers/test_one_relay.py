@@ -8,7 +8,7 @@ import pytest
 from lab import MBIT
 from lab.rigs.one_relay import audit, without_sides
 from lab.rigs.recording import Auditor
-from lab.rigs.rendezvous import Actor
+from lab.rigs.rendezvous import SimulatedUser
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
 from lanternfish.directory import Side
@@ -51,7 +51,7 @@ def test_the_check_fails_if_a_user_sends_its_address_along(spell):
     auditor = Auditor()
     with auditor.reading_everything():
         world = World(1, ROUGH_WITHOUT_JITTER, relays=8)
-        user = Actor(world)
+        user = SimulatedUser(world)
         auditor.follow(user.machine)
         circuits = user.node.circuits(Side.DOWNLOAD)
         world.sim.run(3)

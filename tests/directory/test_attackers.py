@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from lab import MBIT, Weather
-from lab.rigs.directory import Federation, directory_client, key_of, listing, made_up, records_of
+from lab.rigs.directory import Federation, directory_client, fake_relay, key_of, listing, records_of
 from lanternfish.crypto import verify
 from lanternfish.directory import Network, Side
 from lanternfish.directory.authority.bandwidth import (
@@ -80,7 +80,7 @@ def serve(machine, answer):
 def test_a_cheat_can_neither_add_nor_drop_nor_promote_a_relay():
     federation = Federation().settled()
     honest = directory_client(federation.a).current.relays
-    lies = [*(replace(relay, capacity=10**9) for relay in honest[1:]), *map(made_up, range(50))]
+    lies = [*(replace(relay, capacity=10**9) for relay in honest[1:]), *map(fake_relay, range(50))]
     federation.c.node.authority.voting._opinion = lambda now: records_of(lies)
     assert lists_signed(federation, 6) >= 5
     assert directory_client(federation.a).current.relays == honest
@@ -157,7 +157,7 @@ def test_a_new_client_never_draws_its_guards_from_a_very_old_list():
 @pytest.mark.parametrize("trick", ["nothing newer", "garbage", "endless"])
 def test_the_nearest_authority_cannot_keep_a_new_client_from_a_large_list(trick):
     federation = Federation(relays=0)
-    many = records_of(map(made_up, range(400)))
+    many = records_of(map(fake_relay, range(400)))
     for authority in federation.a, federation.b, federation.c:
         authority.node.authority.voting._opinion = lambda now: many
         authority.node.authority.reachability._probe = lambda watch, now: None
@@ -286,7 +286,7 @@ def test_a_real_network_limits_addresses_and_keeps_operators_on_one_side():
 def test_an_address_can_start_only_a_few_relays_a_day():
     known_relays, admitted = KnownRelays(testing=False), 0
     for attempt in range(24 * 6):
-        relay = made_up(attempt, Side.SEED, address=(f"2600:1:2:{attempt + 1:x}::1", 7))
+        relay = fake_relay(attempt, Side.SEED, address=(f"2600:1:2:{attempt + 1:x}::1", 7))
         admitted += known_relays.admit(relay, attempt * 10 * MINUTE) is None
         known_relays.remove(relay.key)
     assert admitted == MAX_ADMISSIONS_PER_DAY

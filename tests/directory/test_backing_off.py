@@ -6,22 +6,22 @@ from functools import partial
 import pytest
 
 from lab import MBIT, Simulator, Weather
-from lab.processor import Computer, metered
-from lab.rigs.directory import NETWORK, consensus_of, made_up
+from lab.processor import CpuLimitedMachine, metered
+from lab.rigs.directory import NETWORK, consensus_of, fake_relay
 from lab.weather import ROUGH
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.link import Links
-from tests.directory.test_rush import Kiosk, Newcomer
+from tests.directory.test_rush import ConsensusServer, Newcomer
 
 
 def open_kiosks(sim, relays=300, bandwidth=100 * MBIT, **options):
-    document = consensus_of([made_up(n) for n in range(relays)]).document()
+    document = consensus_of([fake_relay(n) for n in range(relays)]).document()
     machines = [sim.machine(name, **options) for name in "abc"]
     for machine, name in zip(machines, "abc", strict=True):
         machine._move((f"30.{ord(name)}.0.1", 7000))
         machine.memory = {SAVED_CONSENSUS_KEY: document}
-        machine.start(partial(Kiosk, name, NETWORK, bandwidth))
+        machine.start(partial(ConsensusServer, name, NETWORK, bandwidth))
     return machines
 
 
@@ -81,7 +81,7 @@ def test_failing_guards_cannot_hurry_a_user_to_silent_authorities():
         def __init__(self, host, now):
             self.host, links = host, Links(host)
             self.receive = links.receive
-            self.client = DirectoryClient(host, links, NETWORK, now, caches=lambda now: [made_up(0)])
+            self.client = DirectoryClient(host, links, NETWORK, now, caches=lambda now: [fake_relay(0)])
             self._timer = host.timer(self._hurry, now)
 
         def _hurry(self, now):
@@ -89,9 +89,9 @@ def test_failing_guards_cannot_hurry_a_user_to_silent_authorities():
             self._timer.set(now + 1)
 
     sim, asked = Simulator(1), []
-    sim.taps.append(lambda sender, to, datagram, now: to != made_up(0).address and asked.append(now))
+    sim.taps.append(lambda sender, to, datagram, now: to != fake_relay(0).address and asked.append(now))
     user = sim.machine("user")
-    user.memory = {SAVED_CONSENSUS_KEY: consensus_of([made_up(0)]).document()}
+    user.memory = {SAVED_CONSENSUS_KEY: consensus_of([fake_relay(0)]).document()}
     user.start(Stranded)
     sim.run(300)
     assert 0 < len(asked) <= 5 * 9
@@ -101,7 +101,7 @@ def test_failing_guards_cannot_hurry_a_user_to_silent_authorities():
 def test_authorities_whose_processors_are_full_go_on_serving_a_crowd():
     with metered():
         sim = Simulator(1, ROUGH, public=True)
-        kiosks = open_kiosks(sim, kind=Computer)
+        kiosks = open_kiosks(sim, kind=CpuLimitedMachine)
         for kiosk in kiosks:
             kiosk.cores = 0.005
         users = [sim.machine(f"user{n}") for n in range(1000)]

@@ -7,14 +7,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of, secret
+from lab.rigs.directory import NETWORK, consensus_of, fake_relay, network_of, records_of, secret
 from lanternfish.directory import Network, Relay, Side, parse_address, public_key_text, relay_id
 from lanternfish.directory.consensus import Consensus, SignedHeader, decode_records
 from lanternfish.directory.enrolment import encode_description, read_description
 from lanternfish.directory.records import apply_difference, decode_relay, encode_difference, encode_relay
 from lanternfish.wire import Malformed, Reader
 
-RELAYS = [made_up(number) for number in range(5)]
+RELAYS = [fake_relay(number) for number in range(5)]
 BLANK = Consensus.blank(NETWORK)
 WORD = public_key_text(secret("a"))
 
@@ -59,11 +59,11 @@ def test_a_bad_network_file_is_explained(text, complaint):
 def test_an_ipv4_address_cannot_pass_for_ipv6():
     assert parse_address("[::ffff:20.0.0.1]:7") == ("20.0.0.1", 7)
     with pytest.raises(Malformed):
-        decode_relay(encode_relay(made_up(1, address=("::ffff:20.0.0.1", 7))))
+        decode_relay(encode_relay(fake_relay(1, address=("::ffff:20.0.0.1", 7))))
 
 
 relays = st.builds(
-    made_up,
+    fake_relay,
     st.integers(0, 12),
     capacity=st.integers(1, 3),
     stable=st.booleans(),
@@ -81,8 +81,8 @@ def test_a_difference_turns_one_list_into_the_other(old, new):
 
 
 def test_a_difference_costs_only_what_changed():
-    old = [made_up(number) for number in range(500)]
-    new = [replace(old[0], capacity=1), *old[2:], made_up(500)]
+    old = [fake_relay(number) for number in range(500)]
+    new = [replace(old[0], capacity=1), *old[2:], fake_relay(500)]
     assert len(encode_difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 46
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from lab import MBIT
-from lab.rigs.directory import Federation, directory_client, listing, move_calendars
-from lab.rigs.onion import Attempt
+from lab.rigs.directory import Federation, advance_wall_clocks, directory_client, listing
+from lab.rigs.onion import CircuitAttempt
 from lab.weather import ROUGH
 from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
@@ -34,11 +34,11 @@ class Scene:
         return [listing(relay, self.relays[0]) for relay in self.relays]
 
     def wait(self, seconds: float) -> None:
-        move_calendars(self.sim, seconds)
+        advance_wall_clocks(self.sim, seconds)
         self.sim.run(20)
 
-    def begin(self, path) -> Attempt:
-        return Attempt(self.user.node.circuits(Side.DOWNLOAD), path, b"\xff", self.sim.now)
+    def begin(self, path) -> CircuitAttempt:
+        return CircuitAttempt(self.user.node.circuits(Side.DOWNLOAD), path, b"\xff", self.sim.now)
 
     def builds(self, path) -> bool:
         attempt = self.begin(path)
@@ -146,7 +146,7 @@ def test_downloads_finish_while_keys_and_rings_change_and_nodes_fail(seed):
     sim.run_until(lambda: any(reader.verified for reader in readers))
     first_keys = {relay.onion_key for relay in directory_client(world.relays[0]).current.relays}
     for _ in range(12):
-        move_calendars(sim, DAY)
+        advance_wall_clocks(sim, DAY)
         victims = sim.random.choice(world.relays), sim.random.choice(world.authorities)
         for victim in victims:
             victim.kill()

@@ -7,8 +7,8 @@ from random import Random
 import pytest
 
 from lab import MBIT, Weather
-from lab.rigs.directory import Federation, directory_client, key_of, listing, made_up, made_up_outbound
-from lab.rigs.onion import Attempt
+from lab.rigs.directory import Federation, directory_client, fake_outbound_relay, fake_relay, key_of, listing
+from lab.rigs.onion import CircuitAttempt
 from lab.rigs.rendezvous import Downloader
 from lab.weather import ROUGH
 from lab.world import Original, World
@@ -116,7 +116,7 @@ def test_an_anchor_extends_to_an_outbound_relay_only_as_a_circuits_first_hop():
     )
     other = next(relay for relay in listed.values() if relay is not anchor)
     for path, expected in ([other, anchor, outbound], 0), ([anchor, outbound, other], 1):
-        attempt = Attempt(user.circuits, path, b"", world.sim.now)
+        attempt = CircuitAttempt(user.circuits, path, b"", world.sim.now)
         world.sim.run_until(lambda attempt=attempt: attempt.took, 10)
         assert admitted(hidden[0]) == expected
 
@@ -263,8 +263,8 @@ def test_a_young_relay_is_relisted_within_two_periods_whenever_in_a_period_it_mo
 
 
 def test_anchors_are_few_and_a_relay_holds_all_that_an_older_list_names():
-    reachable = [made_up(number, capacity=(5 + number % 40) * MBIT) for number in range(3000)]
-    outbound = [as_outbound_only(made_up(number)) for number in range(3000, 3050)]
+    reachable = [fake_relay(number, capacity=(5 + number % 40) * MBIT) for number in range(3000)]
+    outbound = [as_outbound_only(fake_relay(number)) for number in range(3000, 3050)]
     older, newer = (Anchors(RelayList(0, relays + outbound)) for relays in (reachable[150:], reachable))
     held = {relay.id: newer.of(relay.id) for relay in outbound}
     assert MEAN_ANCHORS_PER_RELAY < sum(map(len, held.values())) / len(held) < 1.2 * MEAN_ANCHORS_PER_RELAY
@@ -273,9 +273,9 @@ def test_anchors_are_few_and_a_relay_holds_all_that_an_older_list_names():
 
 
 def test_a_guard_of_the_first_protocol_is_nobodys_anchor():
-    old = made_up(0, Side.DOWNLOAD, protocols=Protocols(1, 1))
-    outbound = as_outbound_only(made_up(1))
-    anchors = Anchors(RelayList(0, [old, made_up(2, Side.DOWNLOAD), outbound]))
+    old = fake_relay(0, Side.DOWNLOAD, protocols=Protocols(1, 1))
+    outbound = as_outbound_only(fake_relay(1))
+    anchors = Anchors(RelayList(0, [old, fake_relay(2, Side.DOWNLOAD), outbound]))
     assert not anchors.anchored_at(old) and old not in anchors.of(outbound.id)
 
 
@@ -296,15 +296,15 @@ def test_an_outbound_relay_cannot_hide_that_it_has_left_its_address(trick):
 
 
 def test_a_downloader_passes_over_an_outbound_relay_whose_subnet_is_not_agreed():
-    guard, last, placed = made_up(0, Side.DOWNLOAD), made_up(1), made_up_outbound(2)
-    middles = OutboundMiddles(RelayList(0, [guard, last, placed, as_outbound_only(made_up(3))]))
+    guard, last, placed = fake_relay(0, Side.DOWNLOAD), fake_relay(1), fake_outbound_relay(2)
+    middles = OutboundMiddles(RelayList(0, [guard, last, placed, as_outbound_only(fake_relay(3))]))
     assert {middles.draw(guard, last, Random(seed), lambda _: 1) for seed in range(100)} == {placed, None}
 
 
 def test_a_slow_outbound_relay_that_is_alone_at_its_anchors_gets_only_what_it_can_carry():
-    guards = [made_up(number, Side.DOWNLOAD) for number in range(1000)]
-    slow, last, random = made_up_outbound(2000, capacity=2 * MBIT), made_up(2001), Random(1)
-    others = [made_up_outbound(number, capacity=100 * MBIT) for number in range(3000, 3010)]
+    guards = [fake_relay(number, Side.DOWNLOAD) for number in range(1000)]
+    slow, last, random = fake_outbound_relay(2000, capacity=2 * MBIT), fake_relay(2001), Random(1)
+    others = [fake_outbound_relay(number, capacity=100 * MBIT) for number in range(3000, 3010)]
     middles = OutboundMiddles(RelayList(0, [*guards, slow, *others]))
     drawn = [middles.draw(guard, last, random, lambda _: 1) for guard in guards * 100]
     due = len(drawn) * 2 / (20 * 1000 + 100 * 10) / MIDDLE_TRAFFIC_FRACTION
@@ -384,8 +384,8 @@ def test_a_relay_that_misses_its_calls_several_times_in_a_day_is_reachable_again
 
 
 def test_doubts_about_some_outbound_relays_move_circuits_to_the_others_of_their_kind():
-    guard, last = made_up(0, Side.DOWNLOAD), made_up(1)
-    sound, failed, random = made_up_outbound(2), made_up_outbound(3), Random(1)
+    guard, last = fake_relay(0, Side.DOWNLOAD), fake_relay(1)
+    sound, failed, random = fake_outbound_relay(2), fake_outbound_relay(3), Random(1)
     middles = OutboundMiddles(RelayList(0, [guard, last, sound, failed]))
     drawn = Counter(middles.draw(guard, last, random, lambda relay: relay == sound) for _ in range(1000))
     assert drawn[sound] > 750 and drawn[None] > 100 and not drawn[failed]
@@ -456,9 +456,9 @@ def test_a_network_of_ipv4_lists_no_relay_that_has_only_ipv6(way):
 
 
 def test_relays_whose_subnet_is_not_agreed_do_not_swell_the_share_of_the_others():
-    guards = [made_up(number, Side.DOWNLOAD) for number in range(1000)]
-    slow, last, random = made_up_outbound(2000, capacity=2 * MBIT), made_up(2001), Random(1)
-    decoys = [as_outbound_only(made_up(number)) for number in range(3000, 3050)]
+    guards = [fake_relay(number, Side.DOWNLOAD) for number in range(1000)]
+    slow, last, random = fake_outbound_relay(2000, capacity=2 * MBIT), fake_relay(2001), Random(1)
+    decoys = [as_outbound_only(fake_relay(number)) for number in range(3000, 3050)]
     middles = OutboundMiddles(RelayList(0, [*guards, slow, *decoys]))
     drawn = [middles.draw(guard, last, random, lambda _: 1) for guard in guards * 100]
     assert drawn.count(slow) < 2 * len(drawn) * 2 / (20 * 1000) / MIDDLE_TRAFFIC_FRACTION

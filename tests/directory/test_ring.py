@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from lab.rigs.directory import directory_client, made_up, move_calendars, secret
+from lab.rigs.directory import advance_wall_clocks, directory_client, fake_relay, secret
 from lab.rigs.rendezvous import URI, Downloader, Seeder, ring_of, uri_for
 from lab.weather import ROUGH
 from lab.world import World
@@ -15,7 +15,7 @@ from lanternfish.directory.shared_random import MIN_LEAD_TIME_S, NO_SHARED_RANDO
 from lanternfish.rendezvous.topic import MAX_CLOCK_SKEW_S, REPLICAS, RESERVE_REPLICAS, Topic, day_of
 
 TODAY = 20_000
-HONEST = [made_up(number) for number in range(100)]
+HONEST = [fake_relay(number) for number in range(100)]
 TOPIC = Topic.of(URI, TODAY)
 
 
@@ -36,7 +36,7 @@ def test_relays_that_are_not_stable_only_make_up_the_number():
 
 def replicas_taken(foreseen: SharedRandom, drawn: SharedRandom, stable: bool) -> int:
     """By an attacker who makes 20,000 keys, and lists the four that suit the value which it expects."""
-    candidates = RelayList(1, map(made_up, range(100, 20_100)), foreseen).ring(
+    candidates = RelayList(1, map(fake_relay, range(100, 20_100)), foreseen).ring(
         TODAY, TOPIC.position, REPLICAS
     )
     hostile = [replace(relay, stable=stable) for relay in candidates]
@@ -83,7 +83,7 @@ def test_a_collection_is_found_day_after_day(authorities):
                 authority.kill()
             if step == 6 and authorities == "returning":
                 authority.restart()
-        move_calendars(sim, DAY * 0.7)
+        advance_wall_clocks(sim, DAY * 0.7)
         sim.run(10)
         seeder.restart()  # it checks the date only every few minutes, for which it has hours of slack
         offer = seeder.offer()
@@ -102,7 +102,7 @@ def test_a_reader_who_was_away_for_days_moves_to_the_right_relays_when_its_list_
     sim.run(5)
     reader.machine.cut()
     for _ in range(4):
-        move_calendars(sim, DAY)
+        advance_wall_clocks(sim, DAY)
         sim.run(7)
     seeder = Seeder(world, clock_error=4 * DAY)
     offer = seeder.offer()

@@ -7,13 +7,13 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.rigs.directory import (
+    ConsensusServer,
     Federation,
-    Kiosk,
     Newcomer,
     consensus_of,
     directory_client,
+    fake_relay,
     listing,
-    made_up,
     secret,
 )
 from lanternfish.directory import periods
@@ -64,12 +64,12 @@ def rush(users, mbit, over_s, seed=1):
     """Returns the time for all over the least possible, the cells sent over those needed, the worst queue."""
     federation = Federation(seed, relays=0)
     sim, network = federation.sim, federation.network
-    document = consensus_of([made_up(n) for n in range(1500)], network=network).document()
+    document = consensus_of([fake_relay(n) for n in range(1500)], network=network).document()
     authorities = [federation.machines[name] for name in "abc"]
     for machine in authorities:
         machine.up.rate = machine.down.rate = mbit * MBIT
         machine.memory = {SAVED_CONSENSUS_KEY: document}
-        machine.start(partial(Kiosk, machine.name, network, mbit * MBIT))
+        machine.start(partial(ConsensusServer, machine.name, network, mbit * MBIT))
     served, queues = [], []
 
     def leave(machine, event):
@@ -116,12 +116,14 @@ def test_more_relays_than_the_authorities_can_answer_are_listed_in_turn():
 def test_a_long_first_list_comes_in_growing_windows_that_a_thin_modem_can_bear(mbit, seconds):
     federation = Federation(1, Weather(rtt=0.19, loss=0.03), relays=0)
     sim, network = federation.sim, federation.network
-    relays = [made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION: secret(-n)}) for n in range(3000)]
+    relays = [
+        fake_relay(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION: secret(-n)}) for n in range(3000)
+    ]
     for name in "abc":
         federation.machines[name].memory = {
             SAVED_CONSENSUS_KEY: consensus_of(relays, network=network).document()
         }
-        federation.machines[name].start(partial(Kiosk, name, network, 100 * MBIT))
+        federation.machines[name].start(partial(ConsensusServer, name, network, 100 * MBIT))
     user = sim.machine("user", up=5 * MBIT, down=mbit * MBIT, buffer=0.25)
     user.start(partial(Newcomer, network))
     sim.run_until(lambda: user.reported("listed"), seconds)
@@ -163,12 +165,13 @@ def test_a_first_list_of_3000_relays_with_onion_keys_costs_under_400_kb(more):
     federation = Federation(relays=0)
     sim, network = federation.sim, federation.network
     relays = [
-        made_up(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION: secret(-n)}, **more) for n in range(3000)
+        fake_relay(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION: secret(-n)}, **more)
+        for n in range(3000)
     ]
     document = consensus_of(relays, network=network).document()
     for machine in federation.a, federation.b, federation.c:
         machine.memory = {SAVED_CONSENSUS_KEY: document}
-        machine.start(partial(Kiosk, machine.name, network, 100 * MBIT))
+        machine.start(partial(ConsensusServer, machine.name, network, 100 * MBIT))
     sizes = []
     for n in range(20):
         user = sim.machine(f"user{n}", up=5 * MBIT, down=20 * MBIT)

@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import partial
 from random import Random
 
-from lab.rigs.directory import NETWORK, consensus_of, made_up, network_of, records_of
+from lab.rigs.directory import NETWORK, consensus_of, fake_relay, network_of, records_of
 from lanternfish.archive import invitation
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.covers import is_safe_cover
@@ -40,15 +40,15 @@ from tests.fuzz.script import Script
 KEY = PrivateKey(b"k" * 32)
 URI = ShareUri(b"l" * 32, 100)
 RELAYS = [
-    made_up(1),
-    made_up(2, family=b"f" * 8),
-    made_up(3, address=("2001:db8::3", 7000)),
-    made_up(4, address6=("2001:db8::4", 7000)),
+    fake_relay(1),
+    fake_relay(2, family=b"f" * 8),
+    fake_relay(3, address=("2001:db8::3", 7000)),
+    fake_relay(4, address6=("2001:db8::4", 7000)),
 ]
 CONSENSUS = consensus_of(RELAYS)
 HANDOVER = consensus_of(RELAYS[1:], CONSENSUS.serial + 1, successor=network_of("abd"), after=CONSENSUS)
 LATER = consensus_of(RELAYS[:3], CONSENSUS.serial + 2, by="ad", network=network_of("abd"), after=HANDOVER)
-VOTE = Vote(records_of([*RELAYS[1:], made_up(5)]), bytes(16), bytes(16), network_of("abd"))
+VOTE = Vote(records_of([*RELAYS[1:], fake_relay(5)]), bytes(16), bytes(16), network_of("abd"))
 PEER = SeederKeys(b"s" * 32, URI).sign(False, True, [IntroCircuitAddress(b"r" * 16, b"m" * 12)], 0)
 TOPIC = Topic.of(URI, 1)
 ABOUT = DublinCore(title="Canções", date="1920-1935", subject=("Songs", "Harbours"))

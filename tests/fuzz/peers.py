@@ -10,7 +10,7 @@ from functools import partial
 from random import Random
 
 from lab.memory_disk import MemoryDisk
-from lab.rigs.directory import NETWORK, consensus_of, made_up
+from lab.rigs.directory import NETWORK, consensus_of, fake_relay
 from lab.world import OUT, SHARED, Original
 from lanternfish.crypto import Initiator, Keys, Opener, Responder, Sealer
 from lanternfish.directory.client import client as following
@@ -43,7 +43,7 @@ from tests.fuzz.script import PAUSES, Loop, Script
 from tests.fuzz.services import changed, cheap_work
 
 START = 1_800_000_000
-RELAYS = [made_up(number) for number in range(10)]
+RELAYS = [fake_relay(number) for number in range(10)]
 LIST = consensus_of(RELAYS, START).document()
 ORIGINAL = Original.make("talk", [270_000, 20_000, 0, 900])
 URI = ORIGINAL.uri

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from lab import Simulator, Weather
-from lab.processor import COSTS, DATAGRAM_COST, Computer, metered
+from lab.processor import CRYPTO_COSTS_S, DATAGRAM_COST_S, CpuLimitedMachine, metered
 from lab.shards import in_shards
 from lanternfish.crypto import PrivateKey
 
@@ -26,18 +26,20 @@ class Echo:
 def pair():
     with metered():
         sim = Simulator(1, Weather(rtt=0.1))
-        asker, server = sim.machine("asker"), sim.machine("server", kind=Computer)
+        asker, server = sim.machine("asker"), sim.machine("server", kind=CpuLimitedMachine)
         server.cores = 0.001
         asker.start(Echo), server.start(Echo)
         yield sim, asker, server
 
 
-@pytest.mark.parametrize(("question", "extra"), [(b"cell", 0), (b"key", COSTS[PrivateKey, "__init__"])])
+@pytest.mark.parametrize(
+    ("question", "extra"), [(b"cell", 0), (b"key", CRYPTO_COSTS_S[PrivateKey, "__init__"])]
+)
 def test_an_answer_leaves_when_its_work_is_done(pair, question, extra):
     sim, asker, server = pair
     asker.host.outbox.append((question, server.address))
     sim.run(1)
-    assert asker.node.heard == [pytest.approx(0.1 + (2 * DATAGRAM_COST + extra) / server.cores, abs=1e-4)]
+    assert asker.node.heard == [pytest.approx(0.1 + (2 * DATAGRAM_COST_S + extra) / server.cores, abs=1e-4)]
 
 
 def test_too_much_work_fills_the_socket_delays_timers_and_shows_in_the_load(pair):
@@ -50,7 +52,7 @@ def test_too_much_work_fills_the_socket_delays_timers_and_shows_in_the_load(pair
     assert server.host.load > 0.95
     assert fired[0] > 2.01
     sim.run(5)
-    assert len(asker.node.heard) == pytest.approx(4 * server.cores / (2 * DATAGRAM_COST), abs=20)
+    assert len(asker.node.heard) == pytest.approx(4 * server.cores / (2 * DATAGRAM_COST_S), abs=20)
     assert len(asker.node.heard) + server.overflowed == 400
     asker.host.outbox.append((b"cell", server.address))
     sim.run(1)

@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from lab import MBIT
-from lab.rigs.link import End, Rig, arrivals, cells_per_second
+from lab.rigs.link import LinkCircuitEnd, LinkTestbed, arrivals, cells_per_second
 from lanternfish.crypto import hybrid
 from lanternfish.link import Kind, acceptor, handshake, links
 from lanternfish.link.outgoing import OutgoingLink
@@ -26,7 +26,7 @@ def flood(rig, relay, datagrams, per_second):
 
 def test_under_a_flood_of_forged_hellos_circuits_keep_moving_and_newcomers_get_in(monkeypatch):
     monkeypatch.setattr(acceptor, "MAX_HALF_OPEN", 300)
-    rig = Rig(loss=0.03)
+    rig = LinkTestbed(loss=0.03)
     relay, other, user = rig.relay(10, up=10 * MBIT), rig.relay(100), rig.user()
     bulk = rig.bulk(relay, other)
     flood(rig, relay, [hello(relay.key.public, rig.random) for _ in range(20)], 1000)
@@ -40,7 +40,7 @@ def test_under_a_flood_of_forged_hellos_circuits_keep_moving_and_newcomers_get_i
 
 
 def test_many_idle_links_cannot_ping_circuits_out_of_the_uplink():
-    rig = Rig()
+    rig = LinkTestbed()
     relay, other, attacker = rig.relay(5, up=5 * MBIT), rig.relay(100), rig.relay(100)
     attacker.node.links.remove = lambda link: None
     idle = [OutgoingLink(attacker.node.links, relay.address, relay.key.public, rig.now) for _ in range(20)]
@@ -55,7 +55,7 @@ def test_many_idle_links_cannot_ping_circuits_out_of_the_uplink():
 
 
 def test_nothing_is_answered_with_more_than_it_brought():
-    rig = Rig()
+    rig = LinkTestbed()
     relay, random = rig.relay(100), Random(1)
     answers = []
     rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
@@ -68,7 +68,7 @@ def test_nothing_is_answered_with_more_than_it_brought():
 
 
 def test_a_busy_relay_exchanges_no_keys_until_its_cookie_comes_back(monkeypatch):
-    rig, exchanges, respond = Rig(), [], hybrid.respond
+    rig, exchanges, respond = LinkTestbed(), [], hybrid.respond
     monkeypatch.setattr(hybrid, "respond", lambda *given: exchanges.append(rig.now) or respond(*given))
     relay, user = rig.relay(100), rig.user()
     relay.host.load = 1
@@ -82,7 +82,7 @@ def test_a_busy_relay_exchanges_no_keys_until_its_cookie_comes_back(monkeypatch)
     ("source", "admitted"), [(("192.0.2.1", 1), True), (("192.0.2.1", 2), False), (("192.0.2.2", 1), False)]
 )
 def test_a_cookie_proves_only_the_address_that_it_was_sent_to(source, admitted):
-    rig, answers = Rig(), []
+    rig, answers = LinkTestbed(), []
     relay, random = rig.relay(100), Random(1)
     relay.host.load = 1
     rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
@@ -99,7 +99,7 @@ def test_a_cookie_proves_only_the_address_that_it_was_sent_to(source, admitted):
 
 
 def test_a_damaged_hello_does_not_take_the_place_of_its_sound_copy():
-    rig, answers = Rig(), []
+    rig, answers = LinkTestbed(), []
     relay, random = rig.relay(100), Random(1)
     rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
     initiator = hybrid.Initiator(relay.key.public, handshake.PROLOGUE, random)
@@ -111,7 +111,7 @@ def test_a_damaged_hello_does_not_take_the_place_of_its_sound_copy():
 
 
 def test_two_relays_cannot_be_set_to_answering_each_other():
-    rig = Rig()
+    rig = LinkTestbed()
     one, other = rig.relay(100), rig.relay(100)
     for datagram in (hello(one.key.public, Random(1)), Random(2).randbytes(sizes.CELL)):
         rig.inject(datagram, other.address, one)
@@ -120,7 +120,7 @@ def test_two_relays_cannot_be_set_to_answering_each_other():
 
 
 def test_a_forged_reset_is_ignored():
-    rig = Rig()
+    rig = LinkTestbed()
     relay, user = rig.relay(100), rig.user()
     seen = []
     rig.taps.append(lambda sender, to, datagram, now: seen.append(datagram) if sender is user else None)
@@ -132,7 +132,7 @@ def test_a_forged_reset_is_ignored():
 
 
 def test_a_token_that_a_stranger_collected_lapses():
-    rig = Rig()
+    rig = LinkTestbed()
     relay, stranger, tokens = rig.relay(100), rig.user(), []
     rig.taps.append(lambda sender, to, datagram, now: tokens.append(handshake.read_reset(datagram)))
     for wait in 1, acceptor.RESET_TOKEN_PERIOD_S, 1:
@@ -143,12 +143,12 @@ def test_a_token_that_a_stranger_collected_lapses():
 
 def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monkeypatch):
     monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
-    rig = Rig()
+    rig = LinkTestbed()
     relay, user = rig.relay(100), rig.user()
     ends = []
     user.node.links.remove = lambda link: None
     for _ in range(6):
-        ends.append(End(OutgoingLink(user.node.links, relay.address, relay.key.public, rig.now)))
+        ends.append(LinkCircuitEnd(OutgoingLink(user.node.links, relay.address, relay.key.public, rig.now)))
         ends[-1].flow_queue.push(Kind.CREATE, b"", rig.now)
         rig.run(1)
     assert [bool(end.cells) and not end.lost_at for end in ends] == [True] * 3 + [False] * 3

@@ -2,13 +2,13 @@ from itertools import pairwise
 
 import pytest
 
-from lab.rigs.link import Rig, arrivals
+from lab.rigs.link import LinkTestbed, arrivals
 from lanternfish.link import MAX_MESSAGE_BYTES, Kind, incoming, outgoing
 from lanternfish.wire import sizes
 
 
 def pair(**weather):
-    rig = Rig(**weather)
+    rig = LinkTestbed(**weather)
     return rig, rig.user(), rig.relay(20)
 
 
@@ -76,7 +76,7 @@ def test_a_link_that_reorders_delivers_every_cell_exactly_once_across_changes_of
 
 def test_many_dead_neighbours_get_few_hellos_each_and_one_alone_gets_them_all():
     def hellos_each(neighbours):
-        rig = Rig()
+        rig = LinkTestbed()
         relay, dead = rig.relay(5), [rig.relay() for _ in range(neighbours)]
         for machine in dead:
             machine.kill()
@@ -141,7 +141,7 @@ def test_a_restart_ends_old_circuits_at_once_and_spares_one_being_built():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_restarted_neighbours_new_clock_is_not_taken_for_a_queue(seed):
-    rig = Rig(seed)
+    rig = LinkTestbed(seed)
     user, relay = rig.user(), rig.relay()
     rig.circuit(user, relay).flow_queue.push(Kind.CREATE, b"", rig.now)
     rig.run(5)
@@ -276,7 +276,7 @@ def test_a_relay_reaches_itself_without_the_network():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_saturated_uplink_does_not_hold_up_pings(seed):
-    rig = Rig(seed, rtt=0.3, loss=0.05, burst=2)
+    rig = LinkTestbed(seed, rtt=0.3, loss=0.05, burst=2)
     relay, other = rig.relay(5), rig.relay(100)
     other.node.links.on_unknown_circuit = lambda *_: None  # so nothing comes back but answers to pings
     ends = [rig.bulk(relay, other) for _ in range(200)]

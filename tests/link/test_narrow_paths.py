@@ -1,7 +1,7 @@
 import pytest
 
 from lab import MBIT, Weather
-from lab.rigs.link import Rig
+from lab.rigs.link import LinkTestbed
 from lab.world import Original, World
 from lanternfish.link import probe
 
@@ -36,7 +36,7 @@ def test_a_path_that_narrows_during_a_download_changes_nothing(seed):
     ("mtu", "cells_pass", "too_narrow"), [(1280, True, False), (1259, False, True), (0, False, False)]
 )
 def test_a_probe_tells_a_narrow_path_from_a_blocked_one(mtu, cells_pass, too_narrow):
-    rig = Rig(loss=0.05)
+    rig = LinkTestbed(loss=0.05)
     user, relay = rig.user(), rig.relay(20)
     user.mtu = mtu
     path = probe.PathProbe(user.host, [(relay.address, relay.key.public)])
@@ -47,7 +47,7 @@ def test_a_probe_tells_a_narrow_path_from_a_blocked_one(mtu, cells_pass, too_nar
 
 
 def test_a_flood_of_probes_is_not_amplified_and_takes_little_of_the_uplink():
-    rig, answers = Rig(), []
+    rig, answers = LinkTestbed(), []
     relay = rig.relay(20)
     rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
     question = probe.encode_probe(relay.key.public, bytes(probe.NONCE_SIZE))

@@ -6,14 +6,14 @@ from unittest.mock import Mock
 import pytest
 
 from lab import MBIT
-from lab.rigs.link import Rig, arrivals, cells_per_second, delays
+from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host
 from lanternfish.link import Kind, Links, uplink
 
 
 def pair(mbit=5):
-    rig = Rig()
+    rig = LinkTestbed()
     return rig, rig.relay(mbit, up=mbit * MBIT), rig.relay(100)
 
 
@@ -83,7 +83,7 @@ def test_a_quiet_flow_queue_goes_ahead_of_flow_queues_that_never_use_up_their_cr
 
 
 def test_acknowledgements_with_weight_do_not_wait_for_the_same_users_seeding():
-    rig = Rig()
+    rig = LinkTestbed()
     user, relays = rig.user(up=2 * MBIT), [rig.relay(100) for _ in range(3)]
     for relay in relays * 10:
         rig.bulk(user, relay)

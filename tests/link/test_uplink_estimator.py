@@ -3,7 +3,7 @@ from statistics import median
 import pytest
 
 from lab import MBIT, Weather
-from lab.rigs.link import Rig, cells_per_second, delays, neighbours
+from lab.rigs.link import LinkTestbed, cells_per_second, delays, neighbours
 from lab.world import Original, World
 from lanternfish.link import uplink
 from lanternfish.link.cell import LOSS_MASK
@@ -26,7 +26,7 @@ LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
     ],
 )
 def test_a_user_fills_an_unknown_uplink_and_keeps_the_modem_nearly_empty(mbit, buffer, links, weather):
-    rig = Rig(**weather)
+    rig = LinkTestbed(**weather)
     user = rig.user(up=mbit * MBIT, buffer=buffer)
     for other in neighbours(rig, user, links):
         rig.bulk(user, other)
@@ -42,7 +42,7 @@ def test_a_user_fills_an_unknown_uplink_and_keeps_the_modem_nearly_empty(mbit, b
 
 
 def test_a_relay_follows_its_uplink_down_and_up_again():
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     relay = rig.relay(8, up=8 * MBIT)
     others = neighbours(rig, relay, 5)
     for other in others * 4:
@@ -62,7 +62,7 @@ def test_a_relay_follows_its_uplink_down_and_up_again():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_link_that_was_opened_behind_a_queue_does_not_vouch_for_it(seed):
-    rig = Rig(seed, **LOSSY)
+    rig = LinkTestbed(seed, **LOSSY)
     user, late = rig.user(up=2 * MBIT, buffer=0.1), rig.relay(100)
     busy = neighbours(rig, user, 2)
     rig.circuit(user, late)
@@ -83,7 +83,7 @@ def test_a_link_that_was_opened_behind_a_queue_does_not_vouch_for_it(seed):
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(("mbit", "buffer", "seconds"), [(1, 0.25, 7), (1, 1, 20)])
 def test_a_thin_modem_that_overflows_at_once_is_soon_relieved(mbit, buffer, seconds, seed):
-    rig = Rig(seed, **LOSSY)
+    rig = LinkTestbed(seed, **LOSSY)
     user = rig.user(up=mbit * MBIT, buffer=buffer)
     for other in neighbours(rig, user, 3) * 3:
         rig.bulk(user, other)
@@ -93,7 +93,7 @@ def test_a_thin_modem_that_overflows_at_once_is_soon_relieved(mbit, buffer, seco
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_modem_that_drops_nine_cells_in_ten_is_not_flooded_for_good(seed):
-    rig = Rig(seed, **LOSSY)
+    rig = LinkTestbed(seed, **LOSSY)
     user = rig.user(up=0.5 * MBIT)
     for other in neighbours(rig, user, 3) * 3:
         rig.bulk(user, other)
@@ -104,7 +104,7 @@ def test_a_modem_that_drops_nine_cells_in_ten_is_not_flooded_for_good(seed):
 
 
 def test_two_slow_neighbours_do_not_outvote_an_idle_one():
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     relay = rig.relay(5, up=5 * MBIT)
     for troubled in neighbours(rig, relay, 3)[:2]:
         troubled.down.rate = 1 * MBIT
@@ -116,7 +116,7 @@ def test_two_slow_neighbours_do_not_outvote_an_idle_one():
 @pytest.mark.parametrize("trouble", ["slow downlink", "pauses", "lies"])
 @pytest.mark.parametrize("others_busy", [True, False])
 def test_one_neighbour_cannot_slow_the_uplink(trouble, others_busy):
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     relay = rig.relay(5, up=5 * MBIT)
     troubled, other = neighbours(rig, relay, 2)
     end = rig.steady(relay, troubled, cells_per_second(2))
@@ -136,7 +136,7 @@ def test_one_neighbour_cannot_slow_the_uplink(trouble, others_busy):
 
 
 def test_delay_that_a_lightly_loaded_relay_did_not_cause_leaves_it_room():
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     relay = rig.relay(40, up=40 * MBIT)
     others = neighbours(rig, relay, 4)
     for other in others:
@@ -150,7 +150,7 @@ def test_delay_that_a_lightly_loaded_relay_did_not_cause_leaves_it_room():
 
 
 def test_one_liar_among_several_cannot_hide_a_queue():
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     relay = rig.relay(8, up=4 * MBIT)
     others = neighbours(rig, relay, 6)
     ends = [rig.bulk(relay, other) for other in others]
@@ -161,7 +161,7 @@ def test_one_liar_among_several_cannot_hide_a_queue():
 
 @pytest.mark.parametrize(("count", "its_circuits"), [(2, 1), (5, 8)])
 def test_one_neighbour_that_reports_heavy_loss_cannot_deepen_a_cut(count, its_circuits):
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     relay = rig.relay(8, up=4 * MBIT)
     liar, *others = neighbours(rig, relay, count)
     rig.route(relay, liar).delay = rig.route(liar, relay).delay = 0.02  # so the latest reports are its own
@@ -175,7 +175,7 @@ def test_one_neighbour_that_reports_heavy_loss_cannot_deepen_a_cut(count, its_ci
 
 
 def test_the_busiest_neighbour_cannot_deepen_a_cut_by_inventing_a_queue():
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     relay = rig.relay(8, up=4 * MBIT)
     liar, *others = neighbours(rig, relay, 3)
     ends = [rig.bulk(relay, other) for other in [liar] * 8 + others]
@@ -185,7 +185,7 @@ def test_the_busiest_neighbour_cannot_deepen_a_cut_by_inventing_a_queue():
 
 
 def test_a_user_tells_its_own_downlink_from_a_neighbours_uplink():
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     user = rig.user(down=5 * MBIT)
     others = neighbours(rig, user, 2)
     for other in others:
@@ -214,7 +214,7 @@ def test_stamps_read_late_after_a_pause_leave_no_phantom_queue(seconds):
 
 def test_a_relay_on_a_starved_machine_still_fills_its_uplink():
     """Its turns come 25 ms apart, as do its neighbours', and now and then one is missed."""
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     relay = rig.relay(8, up=8 * MBIT)
     others = neighbours(rig, relay, 5)
     for other in others:
@@ -234,7 +234,7 @@ def test_a_relay_on_a_starved_machine_still_fills_its_uplink():
 
 
 def test_delay_that_the_hosts_lag_explains_is_not_taken_for_a_queue():
-    rig = Rig(**LOSSY)
+    rig = LinkTestbed(**LOSSY)
     relay = rig.relay(8, up=8 * MBIT)
     others = neighbours(rig, relay, 5)
     for other in others:
@@ -261,7 +261,7 @@ def restarted_after_filling(rig, mbit):
 
 
 def test_a_restarted_user_begins_at_the_rate_that_its_line_had():
-    rig = Rig()
+    rig = LinkTestbed()
     user = restarted_after_filling(rig, 20)
     for other in neighbours(rig, user, 3):
         rig.bulk(user, other)
@@ -269,7 +269,7 @@ def test_a_restarted_user_begins_at_the_rate_that_its_line_had():
 
 
 def test_a_remembered_rate_is_soon_corrected_on_a_much_slower_line():
-    rig = Rig()
+    rig = LinkTestbed()
     user = restarted_after_filling(rig, 20)
     user.up = rig.user(up=1 * MBIT).up
     for other in neighbours(rig, user, 3):

@@ -3,7 +3,7 @@ import statistics
 import pytest
 
 from lab import Weather
-from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, Bed
+from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, CircuitTestbed
 from lab.weather import WORST
 from lanternfish.directory import RelayList
 from lanternfish.link import Kind
@@ -17,7 +17,7 @@ from lanternfish.wire import sizes
 
 @pytest.mark.parametrize("path", [(0, 1, 2), (2,), (0, 1, 1), (0, 1, 0)])
 def test_a_request_is_answered_once_and_cells_go_both_ways(path):
-    bed = Bed()
+    bed = CircuitTestbed()
     request = bed.sim.random.randbytes(MAX_REQUEST_BYTES - 1)
     attempt = bed.build(ECHO + request, path)
     full = b"x" * sizes.PAYLOAD
@@ -28,7 +28,7 @@ def test_a_request_is_answered_once_and_cells_go_both_ways(path):
 
 
 def test_warm_links_build_in_one_round_trip():
-    bed = Bed()
+    bed = CircuitTestbed()
     cold, warm = bed.build(), bed.build()
     assert warm.took < 0.31
     assert cold.circuit.rtt == pytest.approx(0.3, abs=0.03)
@@ -40,20 +40,20 @@ def test_relays_cannot_claim_a_longer_round_trip_than_the_build_took(monkeypatch
     monkeypatch.setattr(
         HopHandshake, "answer", lambda hop, verdict, rtt, *rest: answer(hop, verdict, 60, *rest)
     )
-    attempt = Bed().build()
+    attempt = CircuitTestbed().build()
     assert attempt.circuit.is_open
     assert attempt.circuit.rtt <= attempt.took
 
 
 def test_builds_are_sure_on_the_worst_links():
-    attempts = [Bed(seed, WORST).build() for seed in range(60)]
+    attempts = [CircuitTestbed(seed, WORST).build() for seed in range(60)]
     assert sum(attempt.reply is not None for attempt in attempts) >= 57
     assert statistics.median(attempt.took for attempt in attempts) < 2.2  # 1.8 s without any loss
 
 
 @pytest.mark.parametrize("seed", range(5))
 def test_cells_that_overtake_each_other_on_every_link_all_arrive_and_are_not_taken_for_forgeries(seed):
-    bed = Bed(seed, Weather(rtt=0.1, reorder=0.25, max_hold=0.2))
+    bed = CircuitTestbed(seed, Weather(rtt=0.1, reorder=0.25, max_hold=0.2))
     attempt = bed.build()
     sent = [b"%04d" % number for number in range(1000)]
     for payload in sent:
@@ -66,7 +66,7 @@ def test_cells_that_overtake_each_other_on_every_link_all_arrive_and_are_not_tak
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_destroy_that_overtakes_its_create_leaves_nothing_behind(seed):
-    bed = Bed(seed, Weather(rtt=0.1, reorder=0.5, max_hold=0.3))
+    bed = CircuitTestbed(seed, Weather(rtt=0.1, reorder=0.5, max_hold=0.3))
     for number in range(40):
         attempt = bed.begin()
         bed.sim.run(0.02 * number)
@@ -77,7 +77,7 @@ def test_a_destroy_that_overtakes_its_create_leaves_nothing_behind(seed):
 
 
 def test_a_source_is_pulled_until_it_is_dry():
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.begin()
     waiting = [b"c", b"b", b"a"]
     attempt.circuit.source = lambda now: waiting.pop() if waiting else None
@@ -88,7 +88,7 @@ def test_a_source_is_pulled_until_it_is_dry():
 @pytest.mark.parametrize("warm", [False, True])
 @pytest.mark.parametrize("dead", [1, 2])
 def test_a_dead_hop_is_named_quickly(dead, warm):
-    bed = Bed()
+    bed = CircuitTestbed()
     if warm:
         bed.build()
     bed.machines[dead].kill()
@@ -99,7 +99,7 @@ def test_a_dead_hop_is_named_quickly(dead, warm):
 
 
 def test_a_dead_guard_is_found_by_its_own_link():
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.machines[0].kill()
     assert bed.build().why is CloseReason.GUARD_LOST
     assert bed.user.paths.lost_guards == [bed.relays[0]]
@@ -107,7 +107,7 @@ def test_a_dead_guard_is_found_by_its_own_link():
 
 @pytest.mark.parametrize("position", [0, 1, 2])
 def test_a_busy_hop_is_named_in_one_round_trip(position):
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.build()
     bed.machines[position].host.load = 1
     attempt = bed.build()
@@ -116,7 +116,7 @@ def test_a_busy_hop_is_named_in_one_round_trip(position):
 
 
 def test_relays_extend_only_to_listed_relays():
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.directory_client.current = RelayList(2, bed.relays[:2])
     assert bed.build().why is CloseReason.NOT_LISTED
     assert bed.machines[2].down.packets == 0
@@ -124,7 +124,7 @@ def test_relays_extend_only_to_listed_relays():
 
 @pytest.mark.parametrize("request_", [REFUSE, b"\xff", b""])
 def test_a_refusal_by_the_service_blames_nobody(request_):
-    bed = Bed()
+    bed = CircuitTestbed()
     assert bed.build(request_).why is CloseReason.REFUSED
     bed.sim.run(1)
     assert (bed.user.paths.shunned, bed.held) == ([], [0, 0, 0])
@@ -150,7 +150,7 @@ def _destroy(hop, *_):
 @pytest.mark.parametrize("position", [1, 2])
 def test_a_hostile_hop_cannot_get_a_guard_blamed(monkeypatch, position, misdeed):
     """Not the circuit's own guard, nor another of the user's guards that comes later in the path."""
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.user.paths.in_use = [bed.relays[0], bed.relays[2]]
     culprit = bed.machines[position].node.circuit_table
     for cls, method in (ForwardingHop, "_repeat"), (LastHop, "_repeat"), (LastHop, "serve"):
@@ -165,7 +165,7 @@ def test_a_hostile_hop_cannot_get_a_guard_blamed(monkeypatch, position, misdeed)
 
 
 def test_a_reply_outlives_a_service_that_hangs_up_at_once():
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.build()
     last, until = bed.machines[2], bed.sim.now + 0.5
     bed.sim.taps.append(lambda sender, to, datagram, now: sender is not last or now > until)
@@ -173,7 +173,7 @@ def test_a_reply_outlives_a_service_that_hangs_up_at_once():
 
 
 def test_spliced_circuits_pass_cells_and_close_together():
-    bed = Bed(relays=5)
+    bed = CircuitTestbed(relays=5)
     seeder = bed.add_user("seeder")
     down, up = bed.build(MEET + b"c"), bed.build(MEET + b"c", (4, 3, 2), seeder)
     down.circuit.set_ping_interval(0.5, bed.sim.now)
@@ -188,7 +188,7 @@ def test_spliced_circuits_pass_cells_and_close_together():
 
 
 def test_a_quiet_circuit_stays_open_on_lossy_links():
-    bed = Bed(weather=WORST)
+    bed = CircuitTestbed(weather=WORST)
     attempt = bed.build()
     bed.sim.run(4 * CIRCUIT_IDLE_TIMEOUT_S)
     assert attempt.circuit.is_open
@@ -196,7 +196,7 @@ def test_a_quiet_circuit_stays_open_on_lossy_links():
 
 
 def test_a_watched_circuit_notices_a_dead_hop():
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.build()
     attempt.circuit.set_ping_interval(1, bed.sim.now)
     bed.machines[2].kill()
@@ -205,7 +205,7 @@ def test_a_watched_circuit_notices_a_dead_hop():
 
 
 def test_a_lost_destroy_is_made_up_for():
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.build()
     bed.sim.run(1)
     bed.machines[1].cut()

@@ -12,9 +12,9 @@ import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lab import Weather
-from lab.rigs.directory import NETWORK, Reader, consensus_of, made_up
-from lab.rigs.link import End, Rig
-from lab.rigs.onion import Bed
+from lab.rigs.directory import NETWORK, OfflineDirectoryClient, consensus_of, fake_relay
+from lab.rigs.link import LinkCircuitEnd, LinkTestbed
+from lab.rigs.onion import CircuitTestbed
 from lab.world import Original, World
 from lanternfish.crypto import Opener, PrivateKey, Sealer
 from lanternfish.directory import Side
@@ -68,7 +68,7 @@ def test_stamps_that_are_never_echoed_weigh_little():
 
 
 def test_a_flow_queue_keeps_nothing_of_a_burst():
-    rig = Rig()
+    rig = LinkTestbed()
     end = rig.circuit(rig.relay(10), rig.relay())
     rig.run(2)
     for _ in range(1000):
@@ -88,7 +88,7 @@ def test_only_an_authentic_cell_makes_a_cipher():
 
 
 def test_an_idle_link_lets_go_of_its_ciphers_and_its_table_and_still_works():
-    rig = Rig()
+    rig = LinkTestbed()
     near, far = rig.relay(), rig.relay()
     link = near.node.links.connect(far.address, far.key.public, rig.now)
     link.circuits.update(dict.fromkeys(range(1000)))
@@ -101,7 +101,7 @@ def test_an_idle_link_lets_go_of_its_ciphers_and_its_table_and_still_works():
     for each in link, *far.node.links._incoming:
         assert not holds_cipher(each._session.sealer) and not holds_cipher(each._session.opener)
         assert sys.getsizeof(each.circuits) < 300
-    end = End(link)
+    end = LinkCircuitEnd(link)
     end.flow_queue.push(Kind.CREATE, b"", rig.now)
     rig.run(1)
     assert end.cells
@@ -113,13 +113,13 @@ def test_the_oldest_idle_outgoing_link_makes_way():
     for number in range(5):
         opened.append(table.connect(("20.0.0.1", number), random.randbytes(32), 0))
         if not number:
-            End(opened[0])
+            LinkCircuitEnd(opened[0])
     assert [link.closed for link in opened] == [False, True, True, False, False]
 
 
 def test_a_mirror_keeps_documents_by_their_size(monkeypatch):
     monkeypatch.setattr(cache, "KEPT_PARTS", 30)
-    reader = Reader(relays := [made_up(number) for number in range(200)])
+    reader = OfflineDirectoryClient(relays := [fake_relay(number) for number in range(200)])
     authority_cache = DirectoryCache(reader.host, Links(reader.host), reader.directory_client)
     for serial in range(1, 20):
         authority_cache._keep(consensus := consensus_of(relays, serial), 0)
@@ -130,7 +130,7 @@ def test_a_mirror_keeps_documents_by_their_size(monkeypatch):
 
 def test_with_less_room_the_largest_holder_gives_way_and_cannot_grow_back(monkeypatch):
     monkeypatch.setattr(admission, "MAX_HOPS", 40)
-    bed = Bed()
+    bed = CircuitTestbed()
     relay = bed.machines[0].node
     hog, modest = many(bed, 30), many(bed, 5, bed.add_user("modest"))
     relay.host.room = 0.5
@@ -200,7 +200,7 @@ def test_a_relay_leaves_no_garbage_that_only_a_full_collection_would_free(reques
 def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch, thresholds):
     monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 16)
     monkeypatch.setattr(uplink, "MAX_QUEUED_CELLS", 800)
-    rig, size = Rig(), [budget.FULL]
+    rig, size = LinkTestbed(), [budget.FULL]
     relay = rig.machine("relay")
     relay.key = PrivateKey.generate(rig.random)
     node = relay.start(
@@ -215,7 +215,7 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
         return len(node.links._incoming)
 
     assert visit(10) == 10
-    busy = End(next(iter(node.links._incoming)))
+    busy = LinkCircuitEnd(next(iter(node.links._incoming)))
     for _ in range(700):
         busy.flow_queue.push(Kind.DATA, b"", rig.now)
     size[0] = budget.CEILING

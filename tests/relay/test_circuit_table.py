@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from lab import MBIT
-from lab.rigs.onion import MEET, SAY, Bed
+from lab.rigs.onion import MEET, SAY, CircuitTestbed
 from lanternfish.host import ignore
 from lanternfish.link import Kind
 from lanternfish.onion import CloseReason
@@ -32,12 +32,12 @@ def still_open(attempts):
 
 
 def test_one_address_may_hold_several_hundred_circuits():
-    assert still_open(many(Bed(), 500)) == 500
+    assert still_open(many(CircuitTestbed(), 500)) == 500
 
 
 def test_one_address_has_a_limit_that_spares_others(monkeypatch):
     monkeypatch.setattr(admission, "USER_LIMITS", admission.SourceLimits(20, 100, 100))
-    bed = Bed()
+    bed = CircuitTestbed()
     attempts = many(bed, 30)
     assert (still_open(attempts), attempts[-1].why) == (20, CloseReason.BUSY)
     assert bed.build(user=bed.add_user("other")).circuit.is_open
@@ -45,7 +45,7 @@ def test_one_address_has_a_limit_that_spares_others(monkeypatch):
 
 def test_handshakes_from_one_address_are_rationed(monkeypatch):
     monkeypatch.setattr(admission, "USER_LIMITS", admission.SourceLimits(100, 1, 10))
-    bed = Bed()
+    bed = CircuitTestbed()
     assert 10 <= still_open(many(bed, 30)) <= 13
     bed.sim.run(5)
     assert bed.build().circuit.is_open
@@ -53,7 +53,7 @@ def test_handshakes_from_one_address_are_rationed(monkeypatch):
 
 def test_in_a_full_table_the_largest_holder_gives_way(monkeypatch):
     monkeypatch.setattr(admission, "MAX_HOPS", 30)
-    bed = Bed()
+    bed = CircuitTestbed()
     hog = many(bed, 40)
     newcomer = many(bed, 5, bed.add_user("newcomer"))
     assert (still_open(hog), still_open(newcomer), bed.held[0]) == (25, 5, 30)
@@ -61,7 +61,7 @@ def test_in_a_full_table_the_largest_holder_gives_way(monkeypatch):
 
 def test_the_largest_holder_loses_its_newest_circuits_and_keeps_those_from_before_a_flood(monkeypatch):
     monkeypatch.setattr(admission, "MAX_HOPS", 30)
-    bed = Bed()
+    bed = CircuitTestbed()
     before_the_flood = many(bed, 5)
     flood = many(bed, 25)
     many(bed, 5, bed.add_user("newcomer"))
@@ -69,7 +69,7 @@ def test_the_largest_holder_loses_its_newest_circuits_and_keeps_those_from_befor
 
 
 def test_a_crowded_uplink_refuses_new_circuits():
-    bed = Bed(upload=20_000)  # a fair share for sixteen circuits
+    bed = CircuitTestbed(upload=20_000)  # a fair share for sixteen circuits
     attempts = []
     for _ in range(40):
         attempts.append(attempt := bed.begin(path=(0,)))
@@ -86,7 +86,7 @@ def test_a_crowded_uplink_refuses_new_circuits():
 
 
 def test_abandoned_circuits_are_forgotten():
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.build()
     attempt.circuit._timer.cancel()
     bed.sim.run(CIRCUIT_IDLE_TIMEOUT_S + 5)
@@ -94,7 +94,7 @@ def test_abandoned_circuits_are_forgotten():
 
 
 def test_cells_from_later_hops_do_not_keep_an_abandoned_circuit_alive():
-    bed = Bed(relays=4)
+    bed = CircuitTestbed(relays=4)
     abandoned, peer = bed.build(MEET + b"c"), bed.build(MEET + b"c", (3, 2), bed.add_user("peer"))
     abandoned.circuit._timer.cancel()
     (last,) = (
@@ -113,7 +113,7 @@ def test_cells_from_later_hops_do_not_keep_an_abandoned_circuit_alive():
 @pytest.mark.parametrize("sender", ["user", "relay"])
 def test_a_relay_ends_a_circuit_whose_key_has_sealed_too_many_cells_in_either_direction(monkeypatch, sender):
     monkeypatch.setattr("lanternfish.relay.hop.CELLS_PER_KEY", 10)
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.build(MEET + b"nobody comes", path=(0,))
     (hop,) = bed.machines[0].node.circuit_table._admission.hops
     bed.sim.run(4)
@@ -128,7 +128,7 @@ def test_a_relay_ends_a_circuit_whose_key_has_sealed_too_many_cells_in_either_di
 
 
 def test_a_draining_relay_closes_circuits_gradually_and_takes_no_more():
-    bed = Bed()
+    bed = CircuitTestbed()
     attempts = many(bed, 40, path=(0, 1, 2))
     bed.machines[1].node.circuit_table.drain(bed.sim.now)
     assert bed.build().why is CloseReason.BUSY
@@ -152,7 +152,7 @@ def _tamper(inner):
     ],
 )
 def test_what_a_hostile_guard_alters_replays_or_injects_dies_at_the_middle(monkeypatch, misdeed, arrive):
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.build()
     bed.sim.run(1)
     guard, honest = bed.machines[0].node.circuit_table, ForwardingHop._forward
@@ -172,7 +172,7 @@ def test_what_a_hostile_guard_alters_replays_or_injects_dies_at_the_middle(monke
 
 
 def test_what_a_hostile_middle_sends_back_never_reaches_the_user_and_ends_the_circuit():
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.build()
     (hop,) = bed.machines[1].node.circuit_table._admission.hops
     bed.say(attempt, b"real")
@@ -184,7 +184,7 @@ def test_what_a_hostile_middle_sends_back_never_reaches_the_user_and_ends_the_ci
 
 
 def test_a_cell_that_a_hop_sends_back_twice_ends_the_circuit():
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.build()
     (hop,) = bed.machines[1].node.circuit_table._admission.hops
     (last,) = bed.machines[2].node.circuit_table._admission.hops
@@ -197,7 +197,7 @@ def test_a_cell_that_a_hop_sends_back_twice_ends_the_circuit():
 
 def test_nobody_off_the_path_can_end_a_circuit_with_a_forged_cell():
     """Not the peer, not a stranger at any hop who knows the circuit's ids, and not whoever holds the wire."""
-    bed = Bed(relays=4)
+    bed = CircuitTestbed(relays=4)
     ours, peer = bed.build(MEET + b"c"), bed.build(MEET + b"c", (3, 1, 2), bed.add_user("peer"))
     stranger, random = bed.add_user("stranger"), bed.sim.random
     hops = [hop for machine in bed.machines for hop in machine.node.circuit_table._admission.hops]
@@ -222,7 +222,7 @@ def test_nobody_off_the_path_can_end_a_circuit_with_a_forged_cell():
 
 
 def test_a_replayed_create_is_not_acted_on_again():
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.begin()
     create, link = attempt.circuit._handshake.create, attempt.circuit._link
     bed.sim.run(2)
@@ -243,7 +243,7 @@ def test_the_memory_of_creates_is_bounded(monkeypatch):
 
 
 def test_junk_for_unknown_circuits_gets_few_answers():
-    bed = Bed()
+    bed = CircuitTestbed()
     link = bed.build(path=(0,)).circuit._link
     bed.sim.run(1)
     before = bed.machines[0].up.packets
@@ -265,7 +265,7 @@ def test_a_closed_circuit_is_freed_without_waiting_for_the_collector(closer, req
         end.on_close = partial(ignore, end)
         return b""
 
-    bed = Bed()
+    bed = CircuitTestbed()
     circuit_table = bed.machines[2].node.circuit_table
     circuit_table._services[9] = serve
     gc.disable()
@@ -280,7 +280,7 @@ def test_a_closed_circuit_is_freed_without_waiting_for_the_collector(closer, req
 
 def neighbours(count: int) -> tuple[admission.AdmissionControl, list[SimpleNamespace]]:
     """A slow relay's admission, and links from that many listed relays."""
-    bed = Bed(upload=5 * MBIT)
+    bed = CircuitTestbed(upload=5 * MBIT)
     node = bed.machines[0].node
     node.links.is_relay = lambda address: True
     links = [SimpleNamespace(address=(f"10.9.{number}.1", 7000)) for number in range(count)]

@@ -3,7 +3,7 @@
 import pytest
 
 from lab import Weather
-from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, Bed
+from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, CircuitTestbed
 from lanternfish.link import Kind
 from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S
 
@@ -16,7 +16,7 @@ def links_of(node):
 
 @pytest.mark.parametrize("seed", range(6))
 def test_hostile_neighbours_leave_nothing_behind(seed):
-    bed = Bed(seed, Weather(rtt=0.1, loss=0.05, duplicate=0.05), relays=4)
+    bed = CircuitTestbed(seed, Weather(rtt=0.1, loss=0.05, duplicate=0.05), relays=4)
     random, attempts = bed.sim.random, []
     nodes = [bed.user, *(machine.node for machine in bed.machines)]
     for _ in range(1500):

@@ -5,7 +5,7 @@ import gc
 import pytest
 
 from lab import Weather
-from lab.rigs.onion import ECHO, SAY, Bed
+from lab.rigs.onion import ECHO, SAY, CircuitTestbed
 from lanternfish.host import ignore
 from lanternfish.link import Kind, Link
 from lanternfish.link.outgoing import DummyLink
@@ -14,8 +14,8 @@ from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.relay import next_hops, padding
 
 
-def bed_with(guard_to_middle: float, padded: bool = False) -> Bed:
-    bed = Bed()
+def bed_with(guard_to_middle: float, padded: bool = False) -> CircuitTestbed:
+    bed = CircuitTestbed()
     bed.sim.connect(bed.machines[0], bed.machines[1], Weather(rtt=guard_to_middle))
     bed.padded = padded
     return bed
@@ -25,7 +25,7 @@ def bed_with(guard_to_middle: float, padded: bool = False) -> Bed:
 def test_a_build_takes_as_long_whether_or_not_another_user_has_opened_the_guards_link(path):
     took = []
     for used in False, True:
-        bed = Bed(relays=4)
+        bed = CircuitTestbed(relays=4)
         if used:
             bed.build(path=(0, 1, 3), user=bed.add_user("other"))
         took.append(bed.build(path=path).took)
@@ -33,7 +33,7 @@ def test_a_build_takes_as_long_whether_or_not_another_user_has_opened_the_guards
 
 
 def test_a_users_handshake_lapses_before_its_link_could():
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.build()
     again = bed.build().took
     bed.sim.run(next_hops.HANDSHAKE_LIFETIME_S)
@@ -41,7 +41,7 @@ def test_a_users_handshake_lapses_before_its_link_could():
 
 
 def test_a_users_handshake_lasts_while_the_user_keeps_coming():
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.build(path=(0, 1, 2))
     for _ in range(3):
         bed.sim.run(next_hops.HANDSHAKE_LIFETIME_S / 2)
@@ -52,7 +52,7 @@ def test_a_users_handshake_lasts_while_the_user_keeps_coming():
 
 def test_a_lanes_delay_is_added_half_each_way_and_counted_in_its_round_trip():
     def times(delay: float) -> list[float]:
-        bed = Bed()
+        bed = CircuitTestbed()
         bed.user.paths.lane_delay = delay
         bed.build()
         attempt = bed.build()
@@ -67,7 +67,7 @@ def test_a_lanes_delay_is_added_half_each_way_and_counted_in_its_round_trip():
 
 def test_a_flood_of_a_lane_loses_cells_and_lets_none_go_early(monkeypatch):
     monkeypatch.setattr(lane_delay, "MAX_DELAYED_CELLS", 10)
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.user.paths.lane_delay = 2
     attempt = bed.build()
     bed.sim.run(3)
@@ -81,7 +81,7 @@ def test_a_flood_of_a_lane_loses_cells_and_lets_none_go_early(monkeypatch):
 
 @pytest.mark.parametrize("forgetful", ["guard", "seeder"])
 def test_a_stray_cell_from_the_last_hop_gets_no_answer_that_could_be_timed(forgetful):
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.user.paths.lane_delay = 0.1
     attempt = bed.build()
     bed.sim.run(1)
@@ -100,7 +100,7 @@ def test_a_stray_cell_from_the_last_hop_gets_no_answer_that_could_be_timed(forge
     assert not last.closed
 
 
-def answers_to_junk(bed: Bed, link: Link, cells: int) -> int:
+def answers_to_junk(bed: CircuitTestbed, link: Link, cells: int) -> int:
     """Sends cells for that many unknown circuits at once, and counts the DESTROYs that come back."""
     answers = []
     for circuit_id in range(2, 2 * cells + 2, 2):
@@ -111,7 +111,7 @@ def answers_to_junk(bed: Bed, link: Link, cells: int) -> int:
 
 
 def test_a_link_has_no_ration_of_its_own_that_would_show_who_else_uses_it():
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.build()
     bed.sim.run(1)
     guard, middle = (machine.node.circuit_table for machine in bed.machines[:2])
@@ -132,13 +132,13 @@ def test_cells_that_were_on_their_way_to_a_closed_middle_spend_nothing_that_a_st
 
 
 def test_a_guard_spends_no_answers_on_a_users_stray_cells():
-    bed = Bed()
+    bed = CircuitTestbed()
     link = bed.build().circuit._link
     assert answers_to_junk(bed, link, 5) == 0
 
 
 def test_a_guard_makes_up_for_its_silence_with_copies_of_destroy():
-    bed = Bed()
+    bed = CircuitTestbed()
     attempt = bed.build()
     bed.sim.run(1)
     to_lose = [True, True]
@@ -151,7 +151,7 @@ def test_a_guard_makes_up_for_its_silence_with_copies_of_destroy():
 
 def test_a_link_outlasts_a_handshake_whose_circuit_sent_nothing_on_it():
     """Otherwise its closing would show when another user had last sent something."""
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.build().circuit.close(bed.sim.now)
     bed.sim.run(200)
     guard, middle = bed.machines[0].node, bed.relays[1]
@@ -164,7 +164,7 @@ def test_a_link_outlasts_a_handshake_whose_circuit_sent_nothing_on_it():
 
 
 def test_a_dummy_handshake_leaves_no_link_at_either_end():
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.build()
     bed.build(user=bed.add_user("other"))
     bed.sim.run(2)
@@ -215,7 +215,7 @@ def test_dummy_handshakes_count_against_the_limit_on_links_and_need_no_collector
     def dummies() -> int:
         return sum(type(each) is DummyLink and each._host is guard.host for each in gc.get_objects())
 
-    bed = Bed()
+    bed = CircuitTestbed()
     guard = bed.machines[0].node
     guard.links._max_outgoing = 4
     attempt = bed.build()
@@ -232,7 +232,7 @@ def test_dummy_handshakes_count_against_the_limit_on_links_and_need_no_collector
 
 
 def test_a_handshake_that_failed_is_made_again():
-    bed = Bed()
+    bed = CircuitTestbed()
     bed.machines[1].cut()
     assert bed.build().why is not None
     bed.sim.run(6)

@@ -3,7 +3,7 @@
 import pytest
 
 from lab import MBIT
-from lab.rigs.directory import Federation, key_of, listing, move_calendars, saturate
+from lab.rigs.directory import Federation, advance_wall_clocks, key_of, listing, saturate
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, REAL
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.scanner import scanner
@@ -54,7 +54,7 @@ def test_the_relay_on_trial_gets_the_circuit_from_a_relay_and_extends_it_to_anot
 
 def test_a_fast_newcomer_grows_into_its_weight():
     federation = founded(30, 30, 30, 30, 30, 30)
-    move_calendars(federation.sim, 30 * DAY)
+    advance_wall_clocks(federation.sim, 30 * DAY)
     federation.periods(2)
     newcomer = federation.relay(30 * MBIT)
     federation.settled(30 * MINUTE).sim.run(2 * MINUTE)

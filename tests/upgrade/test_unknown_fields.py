@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from lab.rigs.directory import NETWORK, consensus_of, made_up, records_of, secret
+from lab.rigs.directory import NETWORK, consensus_of, fake_relay, records_of, secret
 from lanternfish.crypto import SIGNATURE_SIZE, SigningKey, derive
 from lanternfish.directory import AuthoritySecret
 from lanternfish.directory.authority.votes import Vote, merge_votes
@@ -22,7 +22,7 @@ from lanternfish.rendezvous.descriptors import RESERVED_SIZE, SeederDescriptor, 
 from lanternfish.wire import Extensions, Malformed, Reader
 
 CLAIM, VERDICT = FIRST_AUTHORITY_EXTENSION_TYPE - 1, 255
-PLAIN = made_up(0)
+PLAIN = fake_relay(0)
 LATER = replace(
     PLAIN, protocols=Protocols(1, 3), unknown_flags=128, extensions=Extensions({CLAIM: b"a", VERDICT: b"b"})
 )
@@ -54,8 +54,8 @@ def test_extensions_have_one_encoding():
 
 
 def test_unknown_fields_arrive_whole_or_in_a_difference_and_are_passed_on():
-    old = consensus_of([PLAIN, made_up(1)], 1)
-    new = with_header(consensus_of([LATER, made_up(1)], 2), extensions=Extensions({99: b"news"}))
+    old = consensus_of([PLAIN, fake_relay(1)], 1)
+    new = with_header(consensus_of([LATER, fake_relay(1)], 2), extensions=Extensions({99: b"news"}))
     for heard in BLANK.read_next(new.document()), old.read_next(new.document(1, old.records)):
         assert LATER in map(decode_relay, heard.records)
         assert BLANK.read_next(heard.document()) == new
@@ -116,7 +116,7 @@ def test_different_majorities_cannot_overfill_a_record():
 
 def test_the_list_stays_small_when_every_relay_claims_all_the_room_that_it_may():
     claims = Extensions({CLAIM: bytes(MAX_CLAIMS_SIZE - 2)})
-    relays = [made_up(number, extensions=claims) for number in range(3000)]
+    relays = [fake_relay(number, extensions=claims) for number in range(3000)]
     assert len(consensus_of(relays).document()) < 400_000
 
 

@@ -41,7 +41,7 @@ def main() -> None:
         show(crowd.run(options.seed, options.relays, options.users or round(5000 * scale)))
         return
     users = options.users or round(40_000 * scale)
-    collections = options.collections or max(steady.ARCHIVE, round(10_000 * scale))
+    collections = options.collections or max(steady.COLLECTIONS_PER_ARCHIVE, round(10_000 * scale))
     for figures in steady.run(options.seed, options.relays, users, collections, options.hours):
         show(figures)
 

@@ -20,7 +20,7 @@ WINDOW = 5
 TIMEOUT = 300
 
 
-class Fan(User):
+class CrowdUser(User):
     """A simulated user who looks up a popular new collection, connects to one seeder, and may then seed."""
 
     def __init__(self, population: Population) -> None:
@@ -60,7 +60,7 @@ def run(seed: int, relays: int, users: int) -> dict:
     population = Population(seed, relays)
     sim, fans = population.sim, []
     while len(fans) < users:
-        fans += [Fan(population) for _ in range(min(20, users - len(fans)))]
+        fans += [CrowdUser(population) for _ in range(min(20, users - len(fans)))]
         sim.run(1)
     offer(User(population, 50 * MBIT, 100 * MBIT).listen(public=False), URI, True, sim.now)
     sim.run(20)

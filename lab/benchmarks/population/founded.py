@@ -5,7 +5,7 @@ from random import Random
 
 from lab import MBIT, Machine
 from lab.population import RELAY_KINDS
-from lab.processor import Computer
+from lab.processor import CpuLimitedMachine
 from lab.rigs.directory import consensus_of, secret, seen_outbound
 from lab.shards import Shard
 from lab.simulator import SOCKET_BUFFER
@@ -19,10 +19,10 @@ from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.wire import NO_EXTENSIONS
 
-STARTING = 20  # The relays start at random times within this many seconds.
+RELAY_START_PERIOD_S = 20  # The relays start at random times within this many seconds.
 
 
-class Founded:
+class PrelistedNetwork:
     """A simulated network whose relays are already listed at the start, with limited processors."""
 
     def __init__(
@@ -42,7 +42,8 @@ class Founded:
         `hidden` is the capacity of additional relays behind symmetric NAT, as a fraction of the other relays'
         capacity.
         """
-        self.sim, self._list_age = sim, list_age
+        self.sim = sim
+        self._list_age = list_age
         self.authorities = [self._computer(name, authority_rate, authority_rate, 0.1) for name in "abc"]
         self.network = Network.create(
             f"{AuthoritySecret(secret(machine.name)).public.as_text}@{format_address(machine.address)}"
@@ -70,7 +71,7 @@ class Founded:
             machine.cores = authority_cores
             self.start(machine, 0, self._authority(secret(machine.name), authority_rate))
         for machine, relay in self.relays.items():
-            starts = (random if machine.nat else sim.random).uniform(0, STARTING)
+            starts = (random if machine.nat else sim.random).uniform(0, RELAY_START_PERIOD_S)
             self.start(machine, starts, self._relay(self._keys[machine], relay))
 
     def start(
@@ -107,7 +108,7 @@ class Founded:
         return machine
 
     def _computer(self, name: str, up: float, down: float, buffer: float) -> Machine:
-        return self.sim.machine(name, up=up, down=down, buffer=buffer, kind=Computer)
+        return self.sim.machine(name, up=up, down=down, buffer=buffer, kind=CpuLimitedMachine)
 
     def _authority(self, key: bytes, rate: float) -> Callable[[Host, float], Node]:
         return lambda host, now: AuthorityNode(host, self.network, key, now, rate)

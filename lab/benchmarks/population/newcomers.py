@@ -16,8 +16,8 @@ from collections.abc import Iterator
 from functools import partial
 
 from lab import MBIT, Machine
-from lab.benchmarks.population.founded import Founded
-from lab.benchmarks.population.sham import sham_cryptography
+from lab.benchmarks.population.founded import PrelistedNetwork
+from lab.benchmarks.population.sham import fake_cryptography
 from lab.benchmarks.population.sharing import share_lists
 from lab.options import new_parser
 from lab.processor import metered
@@ -26,11 +26,12 @@ from lab.weather import ROUGH
 from lab.workload import percentile
 from lanternfish.node.user import UserNode
 
-CALM = 70  # The quiet seconds before the users arrive, in which each relay is probed once.
+QUIET_PERIOD_S = 70  # The quiet seconds before the users arrive, in which each relay is probed once.
 LIST_AGE = 450
 STEP = 20
-PATIENCE = 1800  # The run continues for at most this many seconds after the last user has arrived.
-TOLD_BY = 20  # A user should have been told that the network is busy after waiting for this many seconds.
+TIMEOUT_S = 1800  # The run continues for at most this many seconds after the last user has arrived.
+# A user should have been told that the network is busy after waiting for this many seconds.
+BUSY_NOTICE_DEADLINE_S = 20
 
 
 class Newcomers:
@@ -38,7 +39,7 @@ class Newcomers:
 
     def __init__(self, sim: Shard, options) -> None:
         self.sim = sim
-        self.founded = Founded(
+        self.founded = PrelistedNetwork(
             sim,
             options.relays,
             authority_cores=options.cores,
@@ -82,7 +83,7 @@ class Newcomers:
     def state(self) -> Counter[str]:
         now, state = self.sim.now, Counter({"waiting": len(self._waiting)})
         for machine, since in self._waiting.items():
-            if now - since > TOLD_BY:
+            if now - since > BUSY_NOTICE_DEADLINE_S:
                 state["long"] += 1
                 state["told"] += "busy" in machine.node.directory_client.waiting
         if self.sim.owns(authority := self.founded.authorities[0]):
@@ -97,8 +98,8 @@ class Newcomers:
 
 def play(options, sim: Shard) -> Iterator[tuple[Counter[str], list[float]]]:
     users = Newcomers(sim, options)
-    sim.run(CALM)
-    for start in range(0, options.over + PATIENCE, STEP):
+    sim.run(QUIET_PERIOD_S)
+    for start in range(0, options.over + TIMEOUT_S, STEP):
         before, users.waits = users.totals(), []
         for second in range(start + 1, start + STEP + 1):
             for _ in range(min(options.users, options.users * second // options.over) - users.arrived):
@@ -145,5 +146,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    with sham_cryptography(), metered():
+    with fake_cryptography(), metered():
         main()

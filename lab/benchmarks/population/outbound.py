@@ -19,9 +19,9 @@ from statistics import mean
 from unittest.mock import patch
 
 from lab import MBIT
-from lab.benchmarks.population.founded import Founded
+from lab.benchmarks.population.founded import PrelistedNetwork
 from lab.benchmarks.population.recovery import SEEDERS_A_COLLECTION, Peak, fill_shelf
-from lab.benchmarks.population.sham import sham_cryptography
+from lab.benchmarks.population.sham import fake_cryptography
 from lab.benchmarks.population.sharing import share_lists
 from lab.options import new_parser
 from lab.processor import metered
@@ -70,7 +70,7 @@ def goodput(options) -> dict:
 
 
 def play_idle(options, sim: Shard) -> Iterator[list[tuple[float, float, float, int]]]:
-    hidden = list(filter(sim.owns, Founded(sim, options.relays, hidden=options.hidden).hidden))
+    hidden = list(filter(sim.owns, PrelistedNetwork(sim, options.relays, hidden=options.hidden).hidden))
     sim.run(IDLE_FROM)
     for machine in hidden:
         machine.up.bytes = machine.down.bytes = 0
@@ -117,5 +117,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    with sham_cryptography(), metered(), modelled_work():
+    with fake_cryptography(), metered(), modelled_work():
         main()

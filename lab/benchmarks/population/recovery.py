@@ -21,8 +21,8 @@ from random import Random
 from statistics import mean
 
 from lab import MBIT, Machine
-from lab.benchmarks.population.founded import STARTING, Founded
-from lab.benchmarks.population.sham import sham_cryptography
+from lab.benchmarks.population.founded import RELAY_START_PERIOD_S, PrelistedNetwork
+from lab.benchmarks.population.sham import fake_cryptography
 from lab.benchmarks.population.sharing import share_lists
 from lab.memory_disk import MemoryDisk
 from lab.options import new_parser
@@ -51,8 +51,9 @@ class Peak:
     """A scaled-down network at peak load, in which every downloader starts again when it finishes."""
 
     def __init__(self, sim: Shard, options, shelf: list[SharedPath], hidden: float = 0) -> None:
-        self.sim, self._shelf = sim, shelf
-        self.founded = Founded(
+        self.sim = sim
+        self._shelf = shelf
+        self.founded = PrelistedNetwork(
             sim, options.relays, scale=options.scale, relay_cores=options.cores, hidden=hidden
         )
         self.relays = [machine for machine in self.founded.relays if sim.owns(machine)]
@@ -62,7 +63,9 @@ class Peak:
         sim.listeners.append(self._hear)
         for number in range(len(shelf) * SEEDERS_A_COLLECTION):
             make = partial(self._seeder, shelf[number % len(shelf)], sim.random.random() < PUBLIC)
-            self.founded.start(self._user(f"seeder{number}"), STARTING + sim.random.uniform(0, 15), make)
+            self.founded.start(
+                self._user(f"seeder{number}"), RELAY_START_PERIOD_S + sim.random.uniform(0, 15), make
+            )
         for number in range(options.downloads):
             machine = self._user(f"downloader{number}")
             self.founded.start(
@@ -214,5 +217,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    with sham_cryptography(), metered(), modelled_work():
+    with fake_cryptography(), metered(), modelled_work():
         main()

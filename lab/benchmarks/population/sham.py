@@ -56,7 +56,7 @@ class _Cipher:
 
 
 @contextmanager
-def sham_cryptography() -> Iterator[None]:
+def fake_cryptography() -> Iterator[None]:
     with (
         patch.multiple(keys, X25519PrivateKey=_Key, X25519PublicKey=_Key),
         patch.object(hybrid, "MLKEM768PrivateKey", _Key),

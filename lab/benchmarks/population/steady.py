@@ -17,12 +17,12 @@ from lab.simulator import Machine
 HOUR = 3600
 TICK = 5
 CHURN = 0.05  # The fraction of the relays that are replaced each hour.
-ARCHIVE = 1000
-ANNOUNCING = 600
+COLLECTIONS_PER_ARCHIVE = 1000
+ANNOUNCE_PERIOD_S = 600
 LOOKUP_TIMEOUT = 30
 # A user's traffic for this many seconds after its first consensus still counts as the cost of fetching that
 # consensus.
-STRAGGLERS = 2
+FIRST_CONSENSUS_GRACE_S = 2
 
 
 class Visitor(User):
@@ -40,7 +40,7 @@ class Visitor(User):
     def _listed(self, now: float) -> None:
         self.node.directory_client.listeners.remove(self._listed)
         self.list_s = now - self.started
-        self.machine.host.timer(self._look_up, now + STRAGGLERS)
+        self.machine.host.timer(self._look_up, now + FIRST_CONSENSUS_GRACE_S)
 
     def _look_up(self, began: float) -> None:
         def on_descriptor(descriptor, now: float) -> None:
@@ -62,8 +62,10 @@ class Meter:
     """Measures a simulated machine's traffic from the moment that the meter is created."""
 
     def __init__(self, machine: Machine, now: float) -> None:
-        self.machine, self.since = machine, now
-        self._up, self._down = machine.up.bytes, machine.down.bytes
+        self.machine = machine
+        self.since = now
+        self._up = machine.up.bytes
+        self._down = machine.down.bytes
 
     def rates(self, now: float) -> tuple[float, float]:
         """Returns the machine's mean upload and download rates, in bytes per second."""
@@ -83,14 +85,14 @@ def run(seed: int, relays: int, users: int, collections: int, hours: int) -> Ite
     population = Population(seed, relays)
     sim, random = population.sim, population.sim.random
     archives, catalogue = [], []
-    for first in range(0, collections, ARCHIVE):
+    for first in range(0, collections, COLLECTIONS_PER_ARCHIVE):
         archives.append(User(population, 100 * MBIT, 100 * MBIT))
         listener = archives[-1].listen(public=len(archives) % 2 == 0)
-        for uri in map(uri_for, range(first, min(collections, first + ARCHIVE))):
+        for uri in map(uri_for, range(first, min(collections, first + COLLECTIONS_PER_ARCHIVE))):
             catalogue.append((uri, offer(listener, uri, True, sim.now)))
     random.shuffle(catalogue)
     zipf = list(itertools.accumulate(1 / rank for rank in range(1, collections + 1)))
-    sim.run(ANNOUNCING)
+    sim.run(ANNOUNCE_PERIOD_S)
 
     began, cpu_before = sim.now, dict(population.cpu)
     meters = {machine: Meter(machine, began) for machine in sim.machines.values()}

@@ -17,7 +17,7 @@ from unittest.mock import patch
 import numpy as np
 
 from lab.memory_disk import MemoryDisk
-from lab.rigs.rendezvous import Actor
+from lab.rigs.rendezvous import SimulatedUser
 from lab.world import SHARED, Original
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.anchors import Anchors
@@ -56,14 +56,14 @@ class Stopwatch:
 
 
 @contextmanager
-def reader_among_anchors(setting: Setting) -> Iterator[tuple[Net, Actor]]:
+def reader_among_anchors(setting: Setting) -> Iterator[tuple[Net, SimulatedUser]]:
     """To save time, starts only the outbound-only relays that the reader could use."""
     start = Net.start
     with (
         patch.object(Net, "start", lambda net, relay: relay.outbound_only or start(net, relay)),
         running(setting) as net,
     ):
-        reader, anchors = Actor(net), Anchors(net.listed)
+        reader, anchors = SimulatedUser(net), Anchors(net.listed)
         guards = reader.node.circuits(Side.DOWNLOAD).paths.guards(net.sim.now)
         for relay in dict.fromkeys(relay for guard in guards for relay in anchors.anchored_at(guard)):
             start(net, relay)
@@ -71,8 +71,8 @@ def reader_among_anchors(setting: Setting) -> Iterator[tuple[Net, Actor]]:
         yield net, reader
 
 
-def collect(net: Net, reader: Actor, seconds: float) -> tuple[Actor, list[Sample]]:
-    seeder, disk, bait = Actor(net), MemoryDisk(), Original.make("bait", [60_000_000])
+def collect(net: Net, reader: SimulatedUser, seconds: float) -> tuple[SimulatedUser, list[Sample]]:
+    seeder, disk, bait = SimulatedUser(net), MemoryDisk(), Original.make("bait", [60_000_000])
     samples: list[Sample] = []
 
     def time_and_close(seeding: Seeding, established, now: float) -> None:
@@ -98,7 +98,9 @@ def collect(net: Net, reader: Actor, seconds: float) -> tuple[Actor, list[Sample
     return seeder, samples
 
 
-def rank(net: Net, setting: Setting, seeder: Actor, reader: Actor, samples: list[Sample]) -> Result:
+def rank(
+    net: Net, setting: Setting, seeder: SimulatedUser, reader: SimulatedUser, samples: list[Sample]
+) -> Result:
     """Ranks candidates by the likelihood of the samples, at the best guess of the reader's own round trip."""
     anchors, outbound = Anchors(net.listed), list(net.hidden)
     column = {relay: number for number, relay in enumerate(outbound)}

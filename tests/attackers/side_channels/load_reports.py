@@ -11,7 +11,7 @@ from collections import defaultdict
 from functools import partial
 
 from lab import MBIT
-from lab.rigs.rendezvous import Actor
+from lab.rigs.rendezvous import SimulatedUser
 from lanternfish.directory import Relay, Side
 from tests.attackers.side_channels.rig import Prober, Result, Setting, get, running, sharing
 
@@ -22,7 +22,7 @@ UPLOAD = 2 * MBIT
 
 def attack(setting: Setting) -> Result:
     with running(setting) as net:
-        sim, downloader, prober = net.sim, Actor(net), Prober(net)
+        sim, downloader, prober = net.sim, SimulatedUser(net), Prober(net)
         seeder, original = sharing(net, "target")
         seeder.node.limit(UPLOAD, None)
         candidates = net.candidates(setting.side)

@@ -15,7 +15,7 @@ from lab.internet import Route
 from lab.memory_disk import MemoryDisk
 from lab.rigs.directory import NETWORK, secret, seen_outbound
 from lab.rigs.lanes import lasting_middles
-from lab.rigs.rendezvous import Actor, Downloader, Seeder
+from lab.rigs.rendezvous import Downloader, Seeder, SimulatedUser
 from lab.simulator import UNIX_TIME_AT_START, Machine
 from lab.weather import ROUGH
 from lab.world import SHARED, Original
@@ -113,7 +113,7 @@ class Net:
     def candidates(self, side: Side) -> list[Relay]:
         return list(PathWeights(self.listed).guards[side].relays)
 
-    def rank(self, victim: Actor, side: Side, score: Callable[[Relay], float]) -> Result:
+    def rank(self, victim: SimulatedUser, side: Side, score: Callable[[Relay], float]) -> Result:
         """The highest score comes first, and ties fall at random."""
         candidates = self.candidates(side)
         self.sim.random.shuffle(candidates)
@@ -144,7 +144,7 @@ def running(setting: Setting) -> Iterator[Net]:
 class Spy:
     """The attacker's relay. As a last hop, it notes each circuit's middle and its round trip to the user."""
 
-    def __init__(self, net: Net, victim: Actor, side: Side, least_capacity: float = 0) -> None:
+    def __init__(self, net: Net, victim: SimulatedUser, side: Side, least_capacity: float = 0) -> None:
         paths = victim.node.circuits(side).paths
         theirs = paths.guards(net.sim.now) + lasting_middles(paths, net.sim.now)
         usable = [relay for relay in net.machines if relay not in theirs and relay.capacity >= least_capacity]
@@ -212,7 +212,7 @@ class Hunt:
         self._downloader.host.timer(self._downloader.meet(self._offer.descriptor).close, now + 5)
 
 
-class Prober(Actor):
+class Prober(SimulatedUser):
     """An ordinary client, which builds whatever circuits it likes and times them."""
 
     low_retry = False  # with no second copy of a CREATE
@@ -253,14 +253,14 @@ class _Nobody:
     opened = ended = ignore
 
 
-def sharing(net: Net, name: str, size: int = 12_000_000) -> tuple[Actor, Original]:
-    actor, original, disk = Actor(net), Original.make(name, [size]), MemoryDisk()
+def sharing(net: Net, name: str, size: int = 12_000_000) -> tuple[SimulatedUser, Original]:
+    actor, original, disk = SimulatedUser(net), Original.make(name, [size]), MemoryDisk()
     disk.put(SHARED / name, original.files)
     actor.node.share(SharedPath.open(SHARED / name, None, disk=disk), net.sim.now)
     return actor, original
 
 
-def get(actor: Actor, original: Original):
+def get(actor: SimulatedUser, original: Original):
     return actor.node.get(
         original.uri, Destination(original.uri, Path("/out"), disk=MemoryDisk()), actor.sim.now
     )

@@ -12,7 +12,7 @@ from collections import defaultdict
 from unittest.mock import patch
 
 from lab import MBIT
-from lab.rigs.rendezvous import Actor
+from lab.rigs.rendezvous import SimulatedUser
 from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.link import Kind
@@ -62,7 +62,7 @@ def picks_the_seeder(seed: int, stands_by: bool) -> bool:
                     link.ping(sim.now)
                 sim.run(0.5)
 
-        attacker = Actor(net)
+        attacker = SimulatedUser(net)
         with patch.object(IncomingLink, "receive", note):
             for _ in range(CYCLES):
                 poll(on=False)

@@ -3,7 +3,7 @@
 import pytest
 
 from lab import MBIT, Weather
-from lab.rigs.directory import Federation, listing, move_calendars
+from lab.rigs.directory import Federation, advance_wall_clocks, listing
 from lanternfish.directory.periods import DAY, HOUR, MINUTE
 
 
@@ -27,7 +27,7 @@ def test_a_relay_returns_from_an_outage_at_its_old_weight_without_being_measured
 def test_four_days_of_service_make_a_guard_and_only_a_long_absence_undoes_that():
     federation = Federation(weather=Weather(), relays=1, testing=False).settled(30 * MINUTE)
     sim = federation.sim
-    move_calendars(sim, 30 * DAY)
+    advance_wall_clocks(sim, 30 * DAY)
     federation.periods(2)
     relay = federation.relay()
     for _ in range(4):

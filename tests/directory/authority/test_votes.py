@@ -6,7 +6,7 @@ from dataclasses import replace
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lab.rigs.directory import consensus_of, made_up, network_of, records_of, secret
+from lab.rigs.directory import consensus_of, fake_relay, network_of, records_of, secret
 from lanternfish.directory import Side
 from lanternfish.directory.authority.gossip import FRAGMENT_SIZE, MAX_FRAGMENTS
 from lanternfish.directory.authority.votes import (
@@ -44,14 +44,14 @@ def merged(listed, *opinions, reveals=REVEALS):
 
 def opinions(**liberties):
     relay = st.builds(
-        made_up, st.integers(0, 5), capacity=st.integers(1, 9), stable=st.booleans(), **liberties
+        fake_relay, st.integers(0, 5), capacity=st.integers(1, 9), stable=st.booleans(), **liberties
     )
     return st.lists(relay, unique_by=lambda relay: relay.key)
 
 
 hostile = opinions(
     side=st.sampled_from(Side),
-    address=st.sampled_from([made_up(number).address for number in range(7)]),
+    address=st.sampled_from([fake_relay(number).address for number in range(7)]),
     family=st.sampled_from([b"", b"12345678"]),
     address6=st.sampled_from([None, ("2600::1", 7)]),
 )
@@ -72,24 +72,24 @@ def test_the_outcome_lies_between_the_honest_opinions(listed, one, other, lie):
 
 
 def test_with_an_honest_authority_away_a_cheat_can_only_keep_things_as_they_are():
-    listed = [made_up(0), made_up(1)]
-    outcome = merged(listed, listed, None, [replace(listed[0], capacity=1), made_up(2)])
+    listed = [fake_relay(0), fake_relay(1)]
+    outcome = merged(listed, listed, None, [replace(listed[0], capacity=1), fake_relay(2)])
     assert outcome == {relay.key: relay for relay in listed}
 
 
 def test_not_even_a_majority_moves_a_relay_to_the_other_side():
-    turncoat = [made_up(0, Side.SEED)]
-    assert not merged([made_up(0, Side.DOWNLOAD)], turncoat, turncoat, turncoat)
+    turncoat = [fake_relay(0, Side.SEED)]
+    assert not merged([fake_relay(0, Side.DOWNLOAD)], turncoat, turncoat, turncoat)
 
 
 def test_a_cheat_cannot_join_two_half_vouched_relays_to_put_one_subnet_on_both_sides():
-    one, other = (made_up(n, address=(f"40.0.{n}.1", 7000)) for n in range(2))
+    one, other = (fake_relay(n, address=(f"40.0.{n}.1", 7000)) for n in range(2))
     assert len(merged([], [one], [other], [one, other])) == 1
 
 
 def test_a_cheat_cannot_have_a_newcomer_listed_without_its_onion_key():
     """Users would make their CREATEs under its lasting key, which is never erased."""
-    newcomer, stripped = made_up(0, extensions=Extensions({ONION_KEY_EXTENSION: secret(1)})), made_up(0)
+    newcomer, stripped = fake_relay(0, extensions=Extensions({ONION_KEY_EXTENSION: secret(1)})), fake_relay(0)
     assert not merged([], [newcomer], None, [stripped])
     assert not merged([], [newcomer], [], [stripped])
     assert merged([], [newcomer], [newcomer], [stripped]) == {newcomer.key: newcomer}
@@ -121,7 +121,7 @@ def test_the_largest_vote_fits_its_messages():
     base = base_of([])
     largest = {"family": bytes(8), "address6": ("2600::1", 7)}
     extensions = Extensions({1: bytes(MAX_EXTENSIONS_SIZE - 2)})
-    relays = [made_up(n, extensions=extensions, **largest) for n in range(MAX_CHANGES_PER_VOTE + 100)]
+    relays = [fake_relay(n, extensions=extensions, **largest) for n in range(MAX_CHANGES_PER_VOTE + 100)]
     records = limit_changes(base.records, records_of(relays))
     assert len(records) == MAX_CHANGES_PER_VOTE
     vote = Vote(
@@ -137,8 +137,8 @@ def test_the_largest_vote_fits_its_messages():
 
 def test_changes_that_are_outvoted_keep_neither_newcomers_nor_other_changes_waiting():
     numbers = range(2 * MAX_CHANGES_PER_VOTE)
-    base, newcomers = records_of(map(made_up, numbers)), records_of(made_up(-n) for n in range(1, 20))
-    rerated = records_of(made_up(n, capacity=1000) for n in numbers)
+    base, newcomers = records_of(map(fake_relay, numbers)), records_of(fake_relay(-n) for n in range(1, 20))
+    rerated = records_of(fake_relay(n, capacity=1000) for n in numbers)
     votes = [limit_changes(base, tuple(sorted(rerated + newcomers)), serial) for serial in range(30)]
     assert all(set(vote) >= set(newcomers) for vote in votes)
     assert set().union(*votes) >= set(rerated)

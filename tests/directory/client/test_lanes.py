@@ -6,17 +6,17 @@ from dataclasses import replace
 import pytest
 
 from lab import MBIT
-from lab.rigs.directory import Reader, made_up
+from lab.rigs.directory import OfflineDirectoryClient, fake_relay
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.lanes import LANE_STAYS_WARM_S, MAX_SECRET_DELAY_S
 from lanternfish.directory.periods import DAY, HOUR
 
-RELAYS = [made_up(number) for number in range(200)]
+RELAYS = [fake_relay(number) for number in range(200)]
 
 
 def seeder_over(relays, side=Side.SEED, **options):
-    reader = Reader(relays, **options)
+    reader = OfflineDirectoryClient(relays, **options)
     return reader, PathSelector(reader.host, reader.directory_client, side)
 
 
@@ -104,11 +104,11 @@ def spread(paths, circuits=140):
 
 @pytest.mark.parametrize("error", [0.8, 1, 1.3])
 def test_circuits_are_spread_by_each_lanes_slower_relay_but_do_not_show_a_guards_exact_capacity(error):
-    guards = sorted((made_up(n, Side.SEED) for n in range(3)), key=lambda guard: guard.key)
+    guards = sorted((fake_relay(n, Side.SEED) for n in range(3)), key=lambda guard: guard.key)
     guards = [
         replace(g, capacity=int(2**power * error)) for g, power in zip(guards, (20, 21, 25), strict=True)
     ]
-    _, paths = seeder_over(guards + [made_up(n, Side.DOWNLOAD, 2**22) for n in range(10, 30)])
+    _, paths = seeder_over(guards + [fake_relay(n, Side.DOWNLOAD, 2**22) for n in range(10, 30)])
     assert spread(paths) == pytest.approx([20, 40, 80], abs=6)
 
 
@@ -130,12 +130,12 @@ def test_a_short_absence_of_two_guards_draws_no_others(side):
 @pytest.mark.parametrize("side", Side)
 @pytest.mark.parametrize("restart", [False, True])
 def test_slow_guards_and_middles_are_drawn_again_when_the_capacity_returns_under_new_keys(side, restart):
-    slow = [made_up(n, capacity=5 * MBIT) for n in range(40)]
-    reader, paths = seeder_over(slow + [made_up(n, capacity=100 * MBIT) for n in range(100, 124)], side)
+    slow = [fake_relay(n, capacity=5 * MBIT) for n in range(40)]
+    reader, paths = seeder_over(slow + [fake_relay(n, capacity=100 * MBIT) for n in range(100, 124)], side)
     paths.guards(0)
     reader.publish(slow)
     assert all(relay in slow for relay in paths.choose(DAY)[:2])
-    relays = slow + [made_up(n, capacity=100 * MBIT) for n in range(200, 224)]
+    relays = slow + [fake_relay(n, capacity=100 * MBIT) for n in range(200, 224)]
     reader.publish(relays)
     if restart:
         _, paths = seeder_over(relays, side, memory=reader.host.unsaved)
@@ -149,13 +149,13 @@ def first_guards(relays, seeders=300):
 
 def test_one_address_is_drawn_as_a_seeders_guard_no_more_often_for_being_very_fast():
     address = "99.0.0.1"
-    hoarder = [made_up(n, Side.SEED, 240 * MBIT, address=(address, n)) for n in (901, 902)]
-    drawn = first_guards(hoarder + [made_up(n, capacity=80 * MBIT) for n in range(18)])
+    hoarder = [fake_relay(n, Side.SEED, 240 * MBIT, address=(address, n)) for n in (901, 902)]
+    drawn = first_guards(hoarder + [fake_relay(n, capacity=80 * MBIT) for n in range(18)])
     assert sum(drawn[relay] for relay in hoarder) / drawn.total() == pytest.approx(1 / 10, abs=0.05)
 
 
 def test_the_few_relays_that_last_do_not_become_everybodys_guards():
-    drawn = first_guards([made_up(n, stable=n < 14) for n in range(200)], seeders=100)
+    drawn = first_guards([fake_relay(n, stable=n < 14) for n in range(200)], seeders=100)
     assert sum(count for relay, count in drawn.items() if relay.stable) < 20
 
 
@@ -169,7 +169,7 @@ def test_a_third_of_the_capacity_leaving_and_returning_draws_nothing():
 
 
 def test_nothing_is_drawn_when_the_stable_relays_become_too_few_to_count():
-    relays = [made_up(n, stable=n < 48) for n in range(400)]
+    relays = [fake_relay(n, stable=n < 48) for n in range(400)]
     reader, paths = seeder_over(relays)
     before = lanes(paths, 0)
     ours = [*paths._guard_sample.members, *paths._lane_middles.values()]

@@ -8,23 +8,23 @@ from random import Random
 import pytest
 
 from lab import MBIT
-from lab.rigs.directory import Reader, made_up
+from lab.rigs.directory import OfflineDirectoryClient, fake_relay
 from lanternfish.directory import RelayList, Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.guards import INITIAL_GUARD_BACKOFF_S, TRY_NEXT_GUARDS_AFTER_S
 from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.periods import DAY, HOUR
 
-RELAYS = [made_up(number) for number in range(60)]
+RELAYS = [fake_relay(number) for number in range(60)]
 
 
 def paths_over(relays, side=Side.DOWNLOAD, **options):
-    reader = Reader(relays, **options)
+    reader = OfflineDirectoryClient(relays, **options)
     return reader, PathSelector(reader.host, reader.directory_client, side)
 
 
 def test_three_relays_are_enough_for_a_public_seeder():
-    seed, download, other = relays = [made_up(1), made_up(2), made_up(3)]
+    seed, download, other = relays = [fake_relay(1), fake_relay(2), fake_relay(3)]
     _, paths = paths_over(relays)
     paths.failed(seed, 0)
     paths.guard_failed(download, 0)
@@ -36,7 +36,7 @@ def test_three_relays_are_enough_for_a_public_seeder():
 @pytest.mark.parametrize("side", Side)
 def test_no_path_repeats_a_relay_family_or_subnet(side):
     relays = [
-        made_up(
+        fake_relay(
             n,
             address=(f"40.{n % 7}.{n}.1", 7),
             family=bytes([n % 6]) * 8 if n < 12 else b"",
@@ -57,7 +57,7 @@ def test_no_path_repeats_a_relay_family_or_subnet(side):
 
 
 def test_guards_are_fast_and_stable_and_survive_a_restart():
-    relays = [made_up(n, capacity=(50 if n < 24 else 1) * MBIT, stable=n >= 8) for n in range(60)]
+    relays = [fake_relay(n, capacity=(50 if n < 24 else 1) * MBIT, stable=n >= 8) for n in range(60)]
     for seed in range(20):
         reader, paths = paths_over(relays, seed=seed)
         guards = paths.guards(0)
@@ -66,8 +66,8 @@ def test_guards_are_fast_and_stable_and_survive_a_restart():
 
 
 def test_circuits_are_spread_over_the_guards_by_the_square_root_of_capacity():
-    guards = [made_up(n, Side.DOWNLOAD, n**2 * 10 * MBIT) for n in (1, 2, 3)]
-    _, paths = paths_over(guards + [made_up(n, Side.SEED) for n in range(10, 30)])
+    guards = [fake_relay(n, Side.DOWNLOAD, n**2 * 10 * MBIT) for n in (1, 2, 3)]
+    _, paths = paths_over(guards + [fake_relay(n, Side.SEED) for n in range(10, 30)])
     busy = Counter()
     for _ in range(60):
         busy.update(relay.id for relay in paths.choose(0, last_side=Side.SEED, busy=busy))
@@ -75,21 +75,21 @@ def test_circuits_are_spread_over_the_guards_by_the_square_root_of_capacity():
 
 
 def test_a_very_fast_relay_keeps_as_large_a_part_of_its_capacity_for_other_positions_as_a_fast_one():
-    relays = [made_up(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
-    very_fast = made_up(20, Side.DOWNLOAD, 150 * MBIT)
+    relays = [fake_relay(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
+    very_fast = fake_relay(20, Side.DOWNLOAD, 150 * MBIT)
     weights = PathWeights(RelayList(0, (*relays, very_fast)))
     parts = [weights.spare(relay) / relay.capacity for relay in (relays[0], very_fast)]
     assert parts[0] == pytest.approx(parts[1])
 
 
 def test_guards_and_lanes_together_reserve_half_of_the_relays_capacity():
-    relays = [made_up(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
+    relays = [fake_relay(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
     weights = PathWeights(RelayList(0, relays))
     assert sum(map(weights.spare, relays)) == pytest.approx(weights.capacity / 2)
 
 
 def test_a_relay_that_has_many_of_our_circuits_is_seldom_drawn_for_another():
-    relays = [made_up(n, (Side.DOWNLOAD, Side.SEED)[n % 2]) for n in range(12)]
+    relays = [fake_relay(n, (Side.DOWNLOAD, Side.SEED)[n % 2]) for n in range(12)]
     _, paths = paths_over(relays)
     drawn = Counter(paths.choose(0, last_side=Side.SEED, busy={relays[1].id: 6})[1].id for _ in range(1000))
     assert drawn[relays[1].id] < drawn[relays[3].id] / 4
@@ -137,7 +137,7 @@ def test_a_month_of_broken_links_herds_a_seeder_nowhere():
 
 
 def test_even_delisting_draws_new_guards_only_slowly():
-    relays = [made_up(number) for number in range(400)]
+    relays = [fake_relay(number) for number in range(400)]
     reader, paths = paths_over(relays)
     seen = set()
     for now in range(0, DAY, 600):
@@ -178,7 +178,7 @@ def test_a_doubt_lowers_a_relays_chance_and_fades():
 
 
 def test_fast_guards_come_back_after_an_outage_in_which_slow_ones_stood_in():
-    relays = [made_up(n, capacity=(100 if n < 24 else 5) * MBIT) for n in range(80)]
+    relays = [fake_relay(n, capacity=(100 if n < 24 else 5) * MBIT) for n in range(80)]
     reader, paths = paths_over(relays)
     fast = paths.guards(0)
     for guard in fast:
@@ -192,6 +192,6 @@ def test_fast_guards_come_back_after_an_outage_in_which_slow_ones_stood_in():
 
 
 def test_without_ipv4_a_user_enters_only_through_second_addresses():
-    relays = [made_up(n, address6=(f"2600:{n}::1", 7) if n < 10 else None) for n in range(60)]
+    relays = [fake_relay(n, address6=(f"2600:{n}::1", 7) if n < 10 else None) for n in range(60)]
     _, paths = paths_over(relays, has_ipv4=False)
     assert all(paths.choose(0)[0].address[0].startswith("2600:") for _ in range(20))

@@ -9,8 +9,8 @@ pytestmark = pytest.mark.slow
 
 
 def test_newcomers_hear_of_it_in_their_first_answer_and_earlier_readers_soon_after(monkeypatch):
-    monkeypatch.setattr(rig, "GUESTS", 200)
-    with rig.Throng.of(0, relays=16) as throng:
+    monkeypatch.setattr(rig, "INCOMPLETE_SEEDERS", 200)
+    with rig.SeederCrowd.of(0, relays=16) as throng:
         world = throng.world
         earlier = Downloader(world).search()
         world.sim.run(20)

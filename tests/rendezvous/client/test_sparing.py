@@ -7,8 +7,8 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from lab import Weather
-from lab.rigs.directory import made_up
-from lab.rigs.onion import NotedPaths
+from lab.rigs.directory import fake_relay
+from lab.rigs.onion import RecordingPathSelector
 from lab.world import Original, World
 from lanternfish.directory import Side
 from lanternfish.onion import CircuitManager
@@ -66,7 +66,7 @@ def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
         link = links.connect.return_value
         link.heard_at, link.flow_queue.return_value.waiting = math.inf, 0
         host, due = Mock(random=Random(1)), [0.0]
-        CircuitManager(host, links, NotedPaths()).build(
+        CircuitManager(host, links, RecordingPathSelector()).build(
             path, b"", 0, on_open=Mock(), on_cell=Mock(), on_close=Mock()
         )
         expire, due[0] = host.timer.call_args.args
@@ -75,7 +75,7 @@ def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
             expire(due[-1])
         return link.flow_queue.return_value.push.call_count
 
-    path = [made_up(number, Side.DOWNLOAD) for number in range(3)]
+    path = [fake_relay(number, Side.DOWNLOAD) for number in range(3)]
     usual = creates()
     strain(monkeypatch)
     assert creates() <= usual / 2
