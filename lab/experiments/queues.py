@@ -37,8 +37,8 @@ class SparseFirst(Uplink):
 class Fifo(Uplink):
     """A single first-in, first-out queue of 250 ms, as in a modem."""
 
-    def __init__(self, host, estimator):
-        super().__init__(host, estimator)
+    def __init__(self, host, estimator, **options):
+        super().__init__(host, estimator, **options)
         self._line = deque()
 
     def _enqueue(self, flow_queue, head, body, now):
@@ -50,7 +50,8 @@ class Fifo(Uplink):
         while self._handshakes:
             self._host.outbox.append(self._handshakes.popleft())
         while self._line and self._free_at <= now:
-            self._send(*self._line.popleft(), now)
+            flow_queue, head, body = self._line.popleft()
+            self._send(flow_queue, head, body, now)
         self._idle = not self._line
         if self._line:
             self._timer.set(self._free_at)

@@ -60,7 +60,10 @@ RULES: dict[str, Switch] = {
     "youth": constant(SCHEDULER, "STARTUP_DEPTH_FACTOR", 1),
     "overdue": constant(SCHEDULER, "REQUEST_TIMEOUT_PIPELINES", math.inf),
     "overloaded": edit(
-        SCHEDULER, "RequestScheduler._reclaim_excess_requests", "if connection.outstanding >", "if 0 >"
+        SCHEDULER,
+        "RequestScheduler._reclaim_excess_requests",
+        "connection.rate * REQUEST_BATCH_TIME_S",
+        "float('inf')",
     ),
     "rarities": edit(PICKER, "PiecePicker.has_unique_pieces", "bool(self.in_swarm and", "bool(False and"),
     "taken": edit(UPLOAD, "UploadConnection._newly_taken", "self._watched", "False"),
