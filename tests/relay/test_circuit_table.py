@@ -311,6 +311,23 @@ def test_a_full_table_does_not_show_which_neighbour_holds_many_circuits(monkeypa
     assert {table.consider(link, 10) for link in links} == {admission.CircuitRefusal.MEMORY}
 
 
+def test_idle_circuits_spread_over_many_relays_give_way_to_new_circuits_from_any_relay(monkeypatch):
+    table, links = full_table(monkeypatch, [40, *[5] * 40])
+    hops = list(table.hops)
+    for hop in hops:
+        hop.heard_at = 29
+    revived, idlest, idle = hops[70], hops[100], hops[3]
+    revived.heard_at, idlest.heard_at, idle.heard_at = 0, 1, 2
+    table.sweep(30)
+    revived.heard_at = 30
+    assert all(isinstance(table.consider(link, 30), admission.CircuitSource) for link in links)
+    for link, evicted in (links[0], idlest), (links[-1], idle):
+        assert evicted in table.hops
+        table.add(Mock(), table.consider(link, 30), 30)
+        assert evicted not in table.hops and len(table.hops) == len(hops)
+    assert {table.consider(link, 30) for link in links} == {admission.CircuitRefusal.MEMORY}
+
+
 def test_a_relay_that_holds_a_large_part_of_a_full_table_gives_way_to_other_relays(monkeypatch):
     table, (hoarder, *_, newcomer) = full_table(monkeypatch, [100, *[5] * 20])
     assert table.consider(hoarder, 10) is admission.CircuitRefusal.MEMORY

@@ -6,7 +6,8 @@ begun.
 
 Limits apply to each source, which is a listed relay or a user's netblock. When the circuit table is full, the
 source with the most circuits loses one, so that a few addresses cannot lock everybody else out. A relay is
-singled out for this only if it holds a large fraction of the table.
+singled out for this only if it holds a large fraction of the table. Otherwise a relay's new circuit can
+replace only an idle circuit.
 """
 
 import math
@@ -73,6 +74,11 @@ DOMINANT_RELAY_TABLE_FRACTION = 1 / 4
 # A user with fewer circuits than this is admitted even when other relays have filled the circuit table.
 GUARANTEED_HOPS_PER_USER = 64
 
+# In a table that other relays have filled, a relay's new circuit replaces the circuit that has been idle for
+# longest, if that is at least this long. To keep the table closed, an attacker must therefore send a cell on
+# every circuit this often. Connections and introduction circuits send their keepalives more often.
+EVICTABLE_AFTER_S = 12.0
+
 # A relay with a slower uplink than this still allows as many handshakes as a relay of this speed.
 MIN_UPLINK_CELLS_PER_S = 500.0
 
@@ -129,6 +135,8 @@ class AdmissionControl:
         }
         # The circuits that came from other relays, as opposed to directly from users.
         self._relayed: Hops = {}
+        # The relayed circuits that were idle at the last sweep, with the longest idle last.
+        self._idle: Hops = {}
         # The user and the relay that hold the most circuits. This is exact after a sweep, and is updated
         # between sweeps only when a source grows.
         self._largest = {kind: CircuitSource(kind, 0) for kind in (USER_LIMITS, RELAY_LIMITS)}
@@ -144,7 +152,7 @@ class AdmissionControl:
         if self._host.load > MAX_CPU_LOAD:
             return CircuitRefusal.PROCESSOR
         source = self._source_of(link, now)
-        if source is None or (self._is_full and self._eviction_candidates(source) is None):
+        if source is None or (self._is_full and self._eviction_candidates(source, now) is None):
             return CircuitRefusal.MEMORY
         limits, active = source.limits, self._active_sources[source.limits]
         if self._links.uplink.fair_rate(now) < limits.min_fair_rate:
@@ -174,9 +182,9 @@ class AdmissionControl:
         return True
 
     def add(self, hop: Hop, source: CircuitSource, now: float) -> None:
-        if self._is_full and (candidates := self._eviction_candidates(source)):
-            # The newest circuit is evicted, so that a flood sent through an honest relay does not displace
-            # that relay's established users.
+        if self._is_full and (candidates := self._eviction_candidates(source, now)):
+            # Unless a circuit is idle, the newest is evicted, so that a flood sent through an honest relay
+            # does not displace that relay's established users.
             next(reversed(candidates)).destroy(now)
             self._host.drops["circuit evicted"] += 1
         self.hops[hop] = source
@@ -189,6 +197,7 @@ class AdmissionControl:
     def remove(self, hop: Hop) -> None:
         del self.hops.pop(hop).hops[hop]
         self._relayed.pop(hop, None)
+        self._idle.pop(hop, None)
 
     def fit(self, now: float) -> None:
         """Evicts circuits until the table fits the host's memory `room`.
@@ -211,6 +220,8 @@ class AdmissionControl:
             kind: {each for each in active if each.limits is kind} for kind in (USER_LIMITS, RELAY_LIMITS)
         }
         self._relayed = dict(self._relayed)
+        idle = [hop for hop in self._relayed if now - hop.heard_at >= EVICTABLE_AFTER_S]
+        self._idle = dict.fromkeys(sorted(idle, key=lambda hop: -hop.heard_at))
         for source in self._sources.values():
             if len(source.hops) > len(self._largest[source.limits].hops):
                 self._largest[source.limits] = source
@@ -219,8 +230,8 @@ class AdmissionControl:
     def _uplink_cells_per_s(self) -> float:
         return max(MIN_UPLINK_CELLS_PER_S, self._links.uplink.rate / WIRE_BYTES)
 
-    def _eviction_candidates(self, source: CircuitSource) -> Hops | None:
-        """Returns the circuits whose newest must be evicted for a full table to admit one more from `source`.
+    def _eviction_candidates(self, source: CircuitSource, now: float) -> Hops | None:
+        """Returns the circuits whose last must be evicted for a full table to admit one more from `source`.
 
         Returns None if the new circuit should be refused instead.
         """
@@ -230,10 +241,16 @@ class AdmissionControl:
             return relay
         mostly_relayed = 2 * len(self._relayed) > size
         if source.limits is RELAY_LIMITS:
-            return None if mostly_relayed else user or None
+            return (self._still_idle(now) if mostly_relayed else user) or None
         if mostly_relayed and held < GUARANTEED_HOPS_PER_USER:
             return self._relayed
         return user if len(user) > 2 * held + 1 else None
+
+    def _still_idle(self, now: float) -> Hops:
+        """Returns the idle hops, after removing from their end any that carried a cell since the sweep."""
+        while self._idle and now - next(reversed(self._idle)).heard_at < EVICTABLE_AFTER_S:
+            self._idle.popitem()
+        return self._idle
 
     def _source_of(self, link: Link, now: float) -> CircuitSource | None:
         key: Address | bytes | str
