@@ -16,6 +16,7 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import RelayList, Side, relay_id
 from lanternfish.directory.anchors import MEAN_ANCHORS_PER_RELAY, Anchors
 from lanternfish.directory.client import client
+from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.weights import MIDDLE_TRAFFIC_FRACTION
 from lanternfish.directory.enrolment import as_outbound_only
@@ -462,3 +463,15 @@ def test_relays_whose_subnet_is_not_agreed_do_not_swell_the_share_of_the_others(
     middles = OutboundMiddles(RelayList(0, [*guards, slow, *decoys]))
     drawn = [middles.draw(guard, last, random, lambda _: 1) for guard in guards * 100]
     assert drawn.count(slow) < 2 * len(drawn) * 2 / (20 * 1000) / MIDDLE_TRAFFIC_FRACTION
+
+
+def test_each_circuit_through_an_outbound_relay_gets_its_own_secret_delay():
+    """Exact round trips would show a seeder which guard's anchored relays are the reader's middles."""
+    world, _ = world_with_outbound_relays()
+    circuits = world.downloader(TALK).machine.node.circuits(Side.DOWNLOAD)
+    build, built = circuits.build, []
+    circuits.build = lambda *arguments, **options: built.append(build(*arguments, **options)) or built[-1]
+    world.sim.run(30)
+    delays = [circuit._secret_delay_s for circuit in built if circuit.path[1].outbound_only]
+    assert len(set(delays)) == len(delays) > 2 and 0 < min(delays) < max(delays) <= MAX_SECRET_DELAY_S
+    assert not any(circuit._secret_delay_s for circuit in built if not circuit.path[1].outbound_only)

@@ -7,10 +7,13 @@ sends a little on each connection and then closes it, so that the reader builds 
 
 Like the other attacks, it is given the round trips between relays. Any user can measure those, since the
 reply to a CREATE reports them.
+
+Without the fix, the reader adds no secret delay to these circuits. With it, the attacker knows the range of
+the delays and allows for them, which takes many more connections.
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import cache, partial
 from unittest.mock import patch
 
@@ -21,6 +24,8 @@ from lab.rigs.rendezvous import SimulatedUser
 from lab.world import SHARED, Original
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.anchors import Anchors
+from lanternfish.directory.client import PathSelector
+from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
 from lanternfish.store import SharedPath
 from lanternfish.swarm.upload.seeding import Seeding
 from tests.attackers.side_channels.rig import Net, Result, Setting, get, running
@@ -30,6 +35,7 @@ CONNECTION_LASTS = 2.5
 CELLS_PER_S = 25.0
 SPREAD = 0.003  # of a connection's shortest round trip, from jitter
 STEP = 0.001
+BINS = 600
 PART_OF_ONE_GUARD = 0.3  # of the reader's connections
 
 Sample = tuple[Relay, float]  # a rendezvous point, and the shortest round trip through it
@@ -115,10 +121,17 @@ def rank(
     beyond = np.array([trip - rtt(seeder.machine.name, net.machines[point].name) for point, trip in samples])
     behind = beyond[:, None] - np.array([to_outbound(point) for point, _ in samples])
     offsets = np.arange(*setting.weather.rtt, STEP * 2) + 0.015
-    kernel = np.exp(-((np.arange(-12, 13) * STEP / SPREAD) ** 2) / 2)
+    delays = np.arange(0, MAX_SECRET_DELAY_S if setting.fixed else STEP, STEP)
+    unexplained = (
+        np.arange(BINS)[:, None] * STEP - offsets
+    )  # The secret delay and jitter that each bin implies.
+    kernel = sum(np.exp(-(((unexplained - delay) / SPREAD) ** 2) / 2) for delay in delays)
+    kernel /= kernel.sum(axis=0) * STEP
     shortest, longest = setting.weather.rtt
     width = longest - shortest
-    usual = np.maximum(0.3, (width - abs(beyond[:, None] - offsets - shortest - longest)) / width**2)
+    off_centre = beyond[:, None] - offsets - shortest - longest
+    usual = sum(np.maximum(0, width - abs(off_centre - delay)) for delay in delays) / len(delays) / width**2
+    usual = np.maximum(0.3, usual)
 
     def likelihood(guard: Relay) -> float:
         middles = anchors.anchored_at(guard)
@@ -126,18 +139,17 @@ def rank(
             return 0
         links = np.array([rtt(net.machines[guard].name, net.hidden[middle].name) for middle in middles])
         remainders = behind[:, [column[middle] for middle in middles]] - links
-        counts = np.zeros((len(samples), 400))
-        rows, places = np.nonzero((remainders > 0) & (remainders < 399 * STEP))
+        counts = np.zeros((len(samples), BINS))
+        rows, places = np.nonzero((remainders > 0) & (remainders < (BINS - 1) * STEP))
         np.add.at(counts, (rows, np.rint(remainders[rows, places] / STEP).astype(int)), 1)
-        at = np.rint(offsets / STEP).astype(int)
-        density = sum(weight * counts[:, at + shift] for shift, weight in enumerate(kernel, -12))
-        density /= kernel.sum() * STEP * len(middles)
+        density = counts @ kernel / len(middles)
         return np.log(1 - PART_OF_ONE_GUARD + PART_OF_ONE_GUARD * density / usual).sum(axis=0).max()
 
     return net.rank(reader, Side.DOWNLOAD, likelihood)
 
 
 def attack(setting: Setting) -> Result:
-    with reader_among_anchors(setting) as (net, reader):
+    undelayed = nullcontext() if setting.fixed else patch.object(PathSelector, "delay", lambda *_: None)
+    with undelayed, reader_among_anchors(setting) as (net, reader):
         seeder, samples = collect(net, reader, setting.seconds)
         return rank(net, setting, seeder, reader, samples)

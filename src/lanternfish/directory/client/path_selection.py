@@ -16,7 +16,7 @@ from lanternfish.directory.addresses import is_ipv6, subnet
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.guard_sample import GuardSample
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT, Guards
-from lanternfish.directory.client.lanes import Lane, Lanes
+from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S, Lane, Lanes
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.path_bias import WARN_BELOW_SUCCESS_RATIO, PathBias
 from lanternfish.directory.client.weights import PathWeights, RelayPenalties, WeightedRelayPool
@@ -139,7 +139,13 @@ class PathSelector:
         return [(guard, lane) for guard in self.guards(now) if (lane := self._lane(guard))]
 
     def delay(self, path: Sequence[Relay]) -> float | None:
-        """Returns the secret delay added to a path's round trip, or None if the path is not on a lane."""
+        """Returns the secret delay to add to the round trip of a new circuit on this path, or None.
+
+        A lane has one lasting delay. A circuit through an outbound-only middle gets a delay of its own. Only
+        a few dozen such relays can follow each guard, so exact round trips would identify the guard.
+        """
+        if len(path) > 1 and path[1].outbound_only:
+            return self._random.uniform(0, MAX_SECRET_DELAY_S)
         lane = self._lane(path[0]) if len(path) > 1 else None
         return lane.delay if lane else None
 
