@@ -101,16 +101,97 @@ stranger can both change and read, still names the guard behind one middle, beca
 | attack | its cause | the remedy, and its price |
 |---|---|---|
 | `stray_answers` | Each link had half of a middle's ration of answers to stray cells | One ration for all links. Users' strays get no answer, and three DESTROYs instead |
-| A full table | Only neighbours that held many hops were refused | Treat relays alike unless one holds a quarter of the table. Idle circuits spread over four or more relays can then shut out other relays' new circuits |
+| A full table | Only neighbours that held many hops were refused | Treat relays alike unless one holds a quarter of the table. Idle circuits could then shut out new ones, so [those now give way](#idle-circuits-in-a-full-table) |
 | An idle link | A circuit that ended at once renewed a user's handshake, but not the link, whose closing then showed its last use | Renew the link too. A link that is closed to make room can still show this |
 | The common ration | It showed for how long a guard's cells kept coming after a DESTROY | Give each closed hop a few answers of its own |
 | The stable relays | The pool's capacity jumped when stability ceased to count, and that looked like returning capacity | Go by the capacity of all relays |
-| A guard times the ring | Delay and padding lie before the middle, so the guard sees the distance from the middle to each replica | The last hop would have to add a delay that the user names, which changes the wire |
-| `anchor_round_trips` | Behind one guard only a few dozen relays behind NAT can be the middle, and the list says which | Not tried: padding those circuits, or a secret delay for each |
+| A guard times the ring | Delay and padding lie before the middle, so the guard sees the distance from the middle to each replica | [None](#a-guard-that-names-the-collection) |
+| `anchor_round_trips` | Behind one guard only a few dozen relays behind NAT can be the middle, and the list says which | [A secret delay for each circuit](#round-trips-through-relays-behind-nat), which only slows the attack |
 
     python -m tests.attackers.side_channels anchor_round_trips --relays 3000 --outbound 900 --downloader --seeds 10 --seconds 600
 
 That run was at 15b7a45. With 3,000 relays behind NAT and half the time, the attack won neither of two runs.
+
+### Idle circuits in a full table
+
+Once a full table treated all relays alike, it refused them all alike. An attacker could fill a relay's 6,144 places through four neighbours, and
+keep them with one cell on each circuit every 90 s: 0.7 Mbit/s, whatever the relay's speed. Any remedy must ignore which neighbour a circuit
+came from, or the leak returns.
+
+| option | what it leaves |
+|---|---|
+| Evict the newest circuit, or a random one | A flood of new circuits ends honest downloads. Not built |
+| Evict the circuit that has been idle for longest, however briefly | New circuits always get in, but a flood can turn a fast relay's table over in five seconds, and so end introduction circuits. Not built |
+| **The same, but only if it has been idle for 12 s** | Keeping the table closed takes 512 cells a second, or 5 Mbit/s |
+
+Twelve seconds is just above a connection's keepalive. The figures are calculations. A higher price would gain little, because exceeding a relay's
+common limit on handshakes also shuts out new circuits, and takes 9% of its uplink. That is the cheaper attack on any relay under 57 Mbit/s.
+
+### A guard that names the collection
+
+A guard sees past a lane's delay and past its own padding, so it can time the link from the middle to each ring relay. Each collection of a
+catalogue predicts four such round trips. The simplest remedy is to have the middle pad that link, as a guard pads the link before it.
+We tried it by patching the middles, and then asked what else the guard could do.
+
+    python -m tests.attackers.side_channels.guard_names_collection timing [--padded-middles]
+    python -m tests.attackers.side_channels.guard_names_collection probing --padded-middles
+
+| seeders' guards that had the collection among their best three, seeds 1 to 5 | as built | with padded middles |
+|---|---|---|
+| timing, among 2,000 collections | 11 of 15 | 0 of 15 |
+| probing, among 100 collections | not run | 14 of 15 |
+
+Padding stops the timing. But a guard that has the links can ask each collection's seeders for connections, and watch whether its user builds
+circuits. That is easier than the timing, since it needs no table of round trips, and it looks like any other download. Only cover traffic could
+hide it. By our reading, even a guard that sends nothing has other clues: a reader's bytes approach the collection's size, and a seeder's
+announcements double around the collection's own midnight.
+
+So we did not build the padding. It would need a new protocol number, would add 110 ms on average to every lookup and introduction, and would let
+us promise nothing more. The threat model says instead that a guard which has the link can learn the collection.
+
+### Round trips through relays behind NAT
+
+A seeder knows each connection's rendezvous point and round trip. Behind one guard only a few dozen outbound-only relays can be the middle, so each
+candidate guard predicts a few dozen round trips, and only a true guard's predictions keep coming true.
+
+| option | why not |
+|---|---|
+| The guard pads its link to the middle | The middle's link to the rendezvous point still identifies the middles, and so the guard |
+| The reader pads every such circuit to the longest possible round trip | This would close the leak, but adds 220 ms on average, and fails on links longer than we design for |
+| Only a download's first few dozen circuits use these relays | Long downloads would leave their capacity idle |
+| Ten times as many anchors | Ten times as many standing links on home lines, to slow the attack by about as much as the delay does |
+| **A secret delay of 0-220 ms for each circuit** | Chosen. It reuses the lanes' delay line, and changes nothing on the wire |
+
+The delay blurs the predictions, and the attacker makes up for that with more connections. So the leak is slowed, and not closed. In a model where
+the attacker also knows the reader's round trips to its guards, these many runs of 20 had a true guard among the best three:
+
+    python -m lab.experiments.outbound_delay
+
+| secret delay | after 125 connections | 250 | 500 | 1,000 | 2,000 | 4,000 |
+|---|---|---|---|---|---|---|
+| none | 19 | 20 | 20 | 20 | 20 | 20 |
+| 0-60 ms | 6 | 14 | 18 | 20 | 20 | 20 |
+| **0-220 ms** | 1 | 1 | 4 | 12 | 17 | 20 |
+
+A download makes some 800 circuits an hour, so this attack is now about as slow as waiting to be drawn as a middle, which needs one relay.
+
+On production code the attack gets 110 to 250 connections in ten minutes. Without the delay it won 2 runs of 10, and the true guards' mean place was
+0.21, where 0 is first and chance gives 0.5. It had won 9 of 10 at 15b7a45, and we did not find out which change weakened it. With the delay, and
+allowing for it, the attack won none, and the mean place was 0.48.
+
+    python -m tests.attackers.side_channels anchor_round_trips --relays 3000 --outbound 900 --downloader --seeds 10 --seconds 600 [--without-fix]
+
+The delay applies only where relays behind NAT are in use. On `home-relays` its cost is within the variation between seeds. The median time rose by 0.3% on
+average, and the 95th percentile by 2%, with a standard error of 3 points. Five seeds of seven were slower there, so a small cost is likely.
+
+    python -m lab.benchmarks.defences yardstick/workloads/home-relays.json --scale 0.3 --seeds 1 2 3 5 6 7 9 --without nothing outbound-delay
+
+| time over ideal time | seed 1 | 2 | 3 | 5 | 6 | 7 | 9 |
+|---|---|---|---|---|---|---|---|
+| p50, with the delay and without | 1.92, 1.91 | 1.92, 1.77 | 2.09, 2.11 | 2.03, 2.02 | 2.09, 2.19 | 1.85, 1.82 | 1.74, 1.81 |
+| p95 | 2.93, 2.67 | 2.76, 2.54 | 3.99, 4.60 | 2.83, 2.79 | 3.36, 3.19 | 2.85, 2.97 | 2.59, 2.41 |
+
+The figures in these three sections were measured on 283a40c with these changes applied.
 
 ## Becoming the guard
 
