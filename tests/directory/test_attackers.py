@@ -255,7 +255,7 @@ def test_a_relay_cannot_change_sides(absence):
     for _ in range(12):
         federation.periods(1)
         assert (listed := listing(turncoat, federation.a)) is None or listed.side is Side.DOWNLOAD
-    assert not listed and "sides never change" in turncoat.reported("waiting")[-1]["cause"]
+    assert not listed and "on the other side" in turncoat.reported("waiting")[-1]["cause"]
 
 
 def test_a_real_network_limits_addresses_and_keeps_operators_on_one_side():
@@ -266,7 +266,7 @@ def test_a_real_network_limits_addresses_and_keeps_operators_on_one_side():
     cousin = federation.relay(side=Side.SEED, family="the mill")
     federation.sim.run(MINUTE)
     refused = {
-        "as many relays": federation.relay(side=Side.SEED, address=("50.0.0.1", 3)),
+        "too many relays": federation.relay(side=Side.SEED, address=("50.0.0.1", 3)),
         "other side": federation.relay(side=Side.DOWNLOAD, address=("50.0.0.1", 4)),
         "subnet or": federation.relay(side=Side.DOWNLOAD, address=("50.0.200.7", 1)),
         "family is on the other side": federation.relay(side=Side.DOWNLOAD, family="the mill"),

@@ -143,7 +143,7 @@ def crowd(count: int, folders: tuple[str, ...], name: str) -> bytes:
 
 
 def test_many_files_cannot_share_a_very_long_path():
-    with pytest.raises(BadManifest, match="paths so long"):
+    with pytest.raises(BadManifest, match="paths is too large"):
         parse(crowd(13_000, ("n" * 250,) * 8, ""))
 
 

@@ -31,7 +31,7 @@ def test_streams_leave_room_for_questions_and_end_with_their_readers(tmp_path):
         assert all([next(one), next(one)] == [{"n": 0}, {"n": 1}] for one in readers)
         for _ in range(MAX_CONTROL_CONNECTIONS + 1):
             assert list(stream_method(path, "endless", {})) == [{"n": 0}, {"n": 1}]
-        assert call_method(path, "call_method") == "yes"
+        assert call_method(path, "ask") == "yes"
         with pytest.raises(Refused, match="no more"):
             list(stream_method(path, "short", {}))
         for reader in readers:
