@@ -51,7 +51,7 @@ def shows_drafts() -> Patch:
     def commit(real, store, parcels):
         real(store, parcels)
         if not store.path.exists():
-            store.path.symlink_to(store._places.draft)
+            store.path.symlink_to(store._locations.draft)
 
     return around(PieceStore, "commit", commit)
 
