@@ -38,12 +38,12 @@ the other's choice. The yardstick is the best fixed choice, made with hindsight 
 | **Zipf 1.0**, seeds 1-3 | **91%, 92%, 90%** | 58%, 63%, 50% | 1.09-1.10 | 4% |
 | `shift=0.1`, Zipf 0.8 and 1.0 | 85%, 87% | 34%, 53% | 1.04, 1.08 | 6% |
 | *Zipf 0.8 and seed 1, with one change:* | | | | |
-| `RESCUE_SHARE=1`: all that is scarce comes first | 6% | 3% | 1.00 | 2% |
-| `RESCUE_SHARE=0` | 93% | 42% | 1.06 | 5% |
+| `SCARCE_DISK_FRACTION=1`: all that is scarce comes first | 6% | 3% | 1.00 | 2% |
+| `SCARCE_DISK_FRACTION=0` | 93% | 42% | 1.06 | 5% |
 | `RIVALRY=1`: other mirrors are ignored | 41% | 19% | 2.06 | 2% |
 | `RIVALRY=2` | 78% | 35% | 1.30 | 2% |
 | `faked=100`: a hundred false favourites a day | 57% | 26% | 1.00 | 6% |
-| the same, with `TURNOVER=1 MAX_SAVED_TURNOVER=1` | 49% | 22% | 1.21 | 55% |
+| the same, with `DELETE_FRACTION_PER_PERIOD=1 MAX_ACCRUED_DELETE_FRACTION=1` | 49% | 22% | 1.21 | 55% |
 
 So the scarce get a fifth of the disk and no more, unless nothing else wants it. Most of a catalogue has one seeder, and
 would fill every disk. That fifth costs two points, and doubles the rescued collections, from 160 to 322.
