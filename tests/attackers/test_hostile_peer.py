@@ -105,7 +105,7 @@ def test_a_seeder_goes_to_no_rendezvous_point_that_is_unlisted_or_on_the_wrong_s
     stalker = Stalker(scene.world, rendezvous_point)
     stalker.invite_blindly(offer.descriptor)
     scene.sim.run(5)
-    assert seeder.host.drops["meeting relay not allowed"] > 0
+    assert seeder.host.drops["rendezvous point not allowed"] > 0
     assert rendezvous_point.address not in scene.contacted and not seeder.hellos
 
 

@@ -108,7 +108,7 @@ def test_a_seeder_with_no_protocol_in_common_is_passed_over_and_the_reader_is_to
     world.settle()
     reader = world.downloader(TALK)
     world.sim.run(30)
-    assert not reader.verified and "cannot speak with" in causes(reader.machine)
+    assert not reader.verified and "incompatible version" in causes(reader.machine)
 
 
 def test_a_recommendation_takes_a_majority_is_told_once_a_run_and_stops_nothing():

@@ -1,7 +1,7 @@
-"""Circuits as their users see them, and the formats that users and relays share.
+"""Onion circuits as their originator sees them, and the cell formats that originators and relays share.
 
-A circuit is built in one pass and then carries cells under one authenticated layer for each hop. Nothing
-here repairs loss, except that the originator repeats its own CREATE and its own pings.
+A circuit is built in a single round trip, and then carries cells under one layer of authenticated encryption
+for each hop. This package does not retransmit lost cells, except for the originator's own CREATE and pings.
 """
 
 from lanternfish.onion.circuit import Circuit, CloseReason

@@ -1,4 +1,4 @@
-"""One circuit, at the user who builds it: the repeats of its CREATE, its layers, and its keepalive."""
+"""The originator's end of one circuit: CREATE retransmission, onion layers and keepalive pings."""
 
 from collections.abc import Callable, Sequence
 from enum import Enum
@@ -14,40 +14,45 @@ from lanternfish.onion.lane_delay import DelayedLink
 from lanternfish.onion.layers import CARRY, CIRCUIT_KEEPALIVE_S, PING, PONG, encode_cell_plaintext, layer_size
 from lanternfish.onion.outbound import OutboundCircuit, destroy_copies
 
-# A CREATE and its answer cross six lossy links. Waiting out a round trip to learn of a loss would double
-# the build, so copies are sent before any could be missed. journal/circuit-building.md has the figures.
+# A CREATE cell and its reply cross six lossy links. Waiting a round trip to detect a loss would double the
+# build time, so the originator sends further copies before any reply is due. journal/circuit-building.md has
+# the measurements.
 CREATE_SECOND_COPY_DELAY_S = 0.03
 CREATE_RETRANSMIT_INTERVAL_S = 0.4
-LOW_RETRY_CREATE_INTERVAL_S = 0.8  # used instead, with no second copy, while relays are refusing circuits
-GUARD_TIMEOUT_S = 3.0  # without any cell from the guard, which answers every repeat if it is alive
-BUILD_TIMEOUT_S = 8.0  # hops give up on each other sooner, so only a faulty guard lets this run out
+# While relays are refusing circuits, the originator omits the second copy and retransmits at this interval.
+LOW_RETRY_CREATE_INTERVAL_S = 0.8
+# A build fails if the guard sends no cell for this long. A live guard answers every retransmitted CREATE.
+GUARD_TIMEOUT_S = 3.0
+# The overall limit on building a circuit. Relays report an unresponsive next hop sooner, so only a faulty
+# guard lets this timeout expire.
+BUILD_TIMEOUT_S = 8.0
 
-# A ping fails one time in four on the worst links, so this many in a row fail once in 50,000.
+# A circuit is closed after this many consecutive unanswered pings. One ping in four is lost on the worst
+# links, so a working circuit is closed by mistake about once in 50,000 checks.
 MAX_UNANSWERED_PINGS = 8
 MIN_PING_INTERVAL_S = 0.4
-FIRST_PING_TIMEOUT_RTTS = (
-    1.25  # Most pings are answered, so the first is not repeated for this many round trips.
-)
+# Most pings are answered, so the originator waits this many round trips before retransmitting the first ping.
+FIRST_PING_TIMEOUT_RTTS = 1.25
 
-GUARD_HEALTH_REPORT_VALID_S = (
-    0.6  # a good delay report from the first hop clears it of suspicion for this long
-)
+# After a healthy delay report on the link to the guard, the guard is not blamed for a slow circuit for this
+# long.
+GUARD_HEALTH_REPORT_VALID_S = 0.6
 
 
 class CloseReason(Enum):
-    """Why a circuit ended. The values are for people."""
+    """The reason that a circuit ended. The values are phrases that are shown to the user."""
 
     BUSY = "a relay is too busy"
     UNREACHABLE = "a relay does not answer"
     NOT_LISTED = "a relay is no longer listed"
     REFUSED = "the last relay refused the request"
-    GARBLED = "a relay's answer was not authentic"
+    GARBLED = "a relay's reply failed authentication"
     FORGED = "a relay forged or replayed a cell"
     TIMED_OUT = "building the circuit took too long"
     GUARD_LOST = "the first relay does not answer"
     DESTROYED = "a relay closed the circuit"
-    SILENT = "the circuit went silent"
-    OWN_GUARD = "its last relay has become one of our entry relays"
+    SILENT = "the circuit stopped responding"
+    OWN_GUARD = "the circuit's last relay has become one of your entry relays"
 
 
 _NEXT_HOP_FAILURES = {
@@ -58,6 +63,8 @@ _NEXT_HOP_FAILURES = {
 
 
 class CircuitOwner(Protocol):
+    """Receives a circuit's opening, rate measurements and closing, for use in choosing later paths."""
+
     def opened(self, circuit: "Circuit", now: float) -> None: ...
 
     def measured(self, circuit: "Circuit", rate: float, now: float) -> None: ...
@@ -66,6 +73,12 @@ class CircuitOwner(Protocol):
 
 
 class Circuit:
+    """A circuit that this node built, through which it exchanges cells with the last hop.
+
+    `on_open` receives the last hop's reply to `request`. `on_close` is called if the circuit ends for any
+    reason other than a call to `close`.
+    """
+
     def __init__(
         self,
         host: Host,
@@ -85,24 +98,29 @@ class Circuit:
         self.path = tuple(path)
         self.is_open = self.has_opened = False
         self.closed = False
-        self.spare = False  # we chose every hop, and have told no peer of it, so only a hop can end it
-        self.rtt = 0.0  # to the last hop, without queues
-        self.failed_at: int | None = None  # the position of the hop at which it failed, if that is known
+        # True while no peer knows of this circuit and we chose all its hops. Only one of those relays can
+        # then have caused a failure.
+        self.spare = False
+        self.rtt = 0.0  # The round-trip time to the last hop, in seconds, excluding queueing delay.
+        # The index in `path` of the relay at which the circuit failed, if that is known.
+        self.failed_at: int | None = None
         self.on_cell = on_cell
         self.on_close = on_close
-        self.source: Callable[[float], bytes | None] | None = None  # of CARRY payloads; see `wake`
+        # Supplies the payloads of outgoing CARRY cells on demand. See `wake`.
+        self.source: Callable[[float], bytes | None] | None = None
 
         self._host = host
         self._owner = owner
         self._on_open = on_open
-        self._on_confirmed: Callable[[bytes, float], object] | None = None  # while we wait for that PONG
+        # The callback given to `confirm`. It is set only until the last hop's PONG arrives.
+        self._on_confirmed: Callable[[bytes, float], object] | None = None
         self._handshake: OriginatorHandshake | None = OriginatorHandshake(path, request, host.random, padded)
-        self._sealers: list[Sealer] = []  # innermost first
-        self._openers: list[Opener] = []  # outermost first
+        self._sealers: list[Sealer] = []  # Ordered from the last hop to the guard.
+        self._openers: list[Opener] = []  # Ordered from the guard to the last hop.
         self._size = layer_size(len(path) - 1)
         self._started_at = self._heard_at = self._sent_at = now
         self._ping_after_s = CIRCUIT_KEEPALIVE_S
-        self._unanswered_pings = 0  # since the last hop was heard
+        self._unanswered_pings = 0  # Reset whenever a cell arrives from the last hop.
         self._pinged_at = now
 
         self._link = link
@@ -127,7 +145,7 @@ class Circuit:
 
     @property
     def weight(self) -> float:
-        """This circuit's weight in our own uplink's fair queue."""
+        """The circuit's weight in the fair queue of this node's uplink."""
         return self._flow_queue.weight
 
     @weight.setter
@@ -135,45 +153,46 @@ class Circuit:
         self._flow_queue.weight = weight
 
     def suspect_hops(self, now: float) -> tuple[Relay, ...]:
-        """The hops that may be at fault. The first is left out if our own link to it is doing well."""
+        """Returns the relays that may be slowing the circuit, omitting the guard if its link is healthy."""
         return self.path[1:] if now < self._link.healthy_at + GUARD_HEALTH_REPORT_VALID_S else self.path
 
     def send(self, command: int, payload: bytes, now: float) -> None:
-        """Sends one cell, unreliably. It does nothing unless the circuit is open."""
+        """Sends one cell to the last hop, without retransmission. Does nothing unless the circuit is open."""
         if self.is_open:
             self._flow_queue.push(DATA, self._wrap(command, payload, now), now)
 
     def wake(self, now: float) -> None:
-        """Says that `source` has a cell.
+        """Signals that `source` has data to send.
 
-        It is then asked whenever the uplink has room, until it returns None.
+        The uplink then calls `source` whenever there is room for a cell, until `source` returns None.
         """
         if self.is_open:
             self._flow_queue.wake(now)
 
     def confirm(self, now: float, on_confirmed: Callable[[bytes, float], object] = ignore) -> None:
-        """Shows the last hop that the CREATE was no replay, by pinging it until it answers.
+        """Pings the last hop until it answers, which proves to that relay that the CREATE was not a replay.
 
-        `on_confirmed` is given the payload of the PONG. If none comes, the circuit closes as silent.
+        `on_confirmed` receives the payload of the PONG. If no PONG arrives, the circuit closes as
+        unresponsive.
         """
         self._on_confirmed = on_confirmed
         self._ping(now)
 
     def set_ping_interval(self, interval: float, now: float) -> None:
-        """Pings the last hop after this much silence, and closes the circuit if it stays silent."""
+        """Pings the last hop after `interval` seconds of silence, and closes the circuit if pings fail."""
         self._ping_after_s = interval
         if self.is_open:
             self._timer.set_by(max(now, self._heard_at + interval))
 
     def report_rate(self, rate: float, now: float) -> None:
-        """Says how many chunks a second the circuit is carrying, for the choice of later paths."""
+        """Reports the circuit's throughput, in chunks a second, for use in choosing later paths."""
         self._owner.measured(self, rate, now)
 
     def close(self, now: float) -> None:
         self._end(None, now)
 
     def abort(self, why: CloseReason, now: float) -> None:
-        """Closes the circuit and, unlike `close`, calls `on_close`."""
+        """Closes the circuit and, unlike `close`, passes the reason to the `on_close` callback."""
         self._end(why, now)
 
     def _on_timer(self, now: float) -> None:
@@ -184,7 +203,8 @@ class Circuit:
         elif now - self._started_at > BUILD_TIMEOUT_S:
             self._end(CloseReason.TIMED_OUT, now)
         else:
-            # Until the link opens, or the last copy has left, more would only pile up behind it.
+            # Skip this retransmission if the link is not yet open or the previous copy is still queued,
+            # because further copies would only accumulate in the queue.
             if not self._flow_queue.waiting and (
                 self._link.is_open or now - self._started_at < CREATE_RETRANSMIT_INTERVAL_S
             ):
@@ -215,7 +235,8 @@ class Circuit:
         self._handshake = None
         self._sealers = [Sealer(report.keys.send) for report in reversed(reports)]
         self._openers = [Opener(report.keys.receive) for report in reports]
-        # The build's own time includes link handshakes and repeats, so it is only a cap on the hops' reports.
+        # The round-trip time is estimated from the hops' reports. The measured build time includes link
+        # handshakes and retransmissions, so it serves only as an upper bound.
         reported = self._link.rtt + self._secret_delay_s + sum(report.rtt for report in reports)
         self.rtt = min(reported, now - self._started_at)
         self.is_open = self.has_opened = True
@@ -244,9 +265,9 @@ class Circuit:
         for opener in self._openers:
             inner = opener.open(body)
             if inner is None:
-                # Links authenticate every cell, and the last hop seals whatever a peer sends. So one of our
-                # own hops forged this. Closing at once stops it from using a pattern of forgeries as a
-                # signal.
+                # Links authenticate every cell, and the last hop encrypts whatever a peer sends, so one of
+                # the circuit's own relays must have forged this cell. Closing the circuit at once stops that
+                # relay from signalling to an accomplice with a pattern of forgeries.
                 self._host.drops["layer forged or replayed"] += 1
                 self._end(CloseReason.FORGED, now)
                 return

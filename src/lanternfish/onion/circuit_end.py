@@ -1,27 +1,35 @@
-"""A circuit's end at its last hop, as a service sees it. `relay` implements it."""
+"""The interface between a relay's services and the circuits that end at that relay.
+
+The `relay` package implements this interface, and `rendezvous.relay` provides the services.
+"""
 
 from collections.abc import Callable
 from typing import Protocol
 
 
 class CircuitEnd(Protocol):
-    """What a service holds of one circuit that ends at its relay."""
+    """A service's handle on one circuit whose last hop is this relay."""
 
-    on_cell: Callable[[int, bytes, float], object]  # (command, padded payload, now)
+    # Called for each incoming cell, with the command, the zero-padded payload and the current time.
+    on_cell: Callable[[int, bytes, float], object]
     on_close: Callable[[float], object]
-    # Called at the originator's first cell, which shows that the CREATE was no replay. Every PONG then
-    # carries the bytes that it returned.
+    # Called when the originator's first cell arrives, which proves that the CREATE was not a replay. The
+    # bytes that the callback returns become the payload of every later PONG.
     on_confirmed: Callable[[float], bytes] | None
 
     def send(self, command: int, payload: bytes, now: float) -> None:
-        """Sends one cell, unreliably. It does nothing until the service has returned its reply."""
+        """Sends one cell to the originator, without retransmission.
+
+        Cells that are sent before the service has returned its reply are discarded.
+        """
 
     def splice(self, other: "CircuitEnd") -> None:
-        """Joins two circuits: from now on they pass each other every cell but pings, and close together."""
+        """Joins two circuits, which then forward all cells except pings to each other, and close together."""
 
     def close(self, now: float) -> None:
-        """Closes the circuit. If the service is still answering its request, the reply is delivered first."""
+        """Closes the circuit. If the service is still handling the request, the reply is delivered first."""
 
 
-# Called once for a circuit, with the request. Returns the reply, or None to refuse.
+# A service is called once for each new circuit, with the request from its CREATE cell. The service returns
+# the reply, or None to refuse the circuit.
 Service = Callable[[CircuitEnd, bytes, float], bytes | None]

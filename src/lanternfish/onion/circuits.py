@@ -1,4 +1,4 @@
-"""A user's circuits in one role: builds them, and reports their failures to paths and the retry budget."""
+"""Builds a user's circuits, and reports their outcomes to path selection and to the retry budget."""
 
 import math
 from collections import Counter
@@ -16,42 +16,54 @@ from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
 from lanternfish.wire import sizes
 
 LAST_HOP_INDEX = sizes.HOPS - 1
+# The ways in which a guard could end an open circuit without breaking its link to the user.
 CLOSED_BY_OTHERS_REASONS = (
     CloseReason.DESTROYED,
     CloseReason.SILENT,
     CloseReason.FORGED,
-)  # how a guard can end a circuit and keep its link
+)
 
-# No circuit is begun while our own uplink has more seconds queued than this. More circuits would make the
-# others late, and those would then be replaced too.
+# No circuit is started while this node's uplink has more than this much traffic queued. Additional circuits
+# would delay the existing ones, which would then time out and be replaced too.
 MAX_UPLINK_BACKLOG_S = 0.25
 
-# A cut circuit keeps its place at its guard for the rest of the time that we keep a circuit open. Circuits
-# that only fetch an answer, and so are open for less than this, would make that time too short.
+# A circuit that somebody else closed still counts towards its guard's load for the rest of a typical
+# circuit's lifetime. Circuits that last less than this long, such as single requests, are left out of that
+# typical lifetime because they would make it too short.
 SHORT_LIVED_CIRCUIT_S = 1.0
 
-MAX_DELAYED_LINKS = 6  # then the least recently used is left to the circuits that it still has
+# The number of guards whose delay queues are cached for reuse. The least recently used queue is dropped from
+# the cache, but keeps serving its existing circuits.
+MAX_DELAYED_LINKS = 6
 
 
 class CircuitManager:
+    """Builds and tracks all of a user's circuits in one role, either downloading or seeding."""
+
     def __init__(
         self, host: Host, links: Links, paths: PathSelector, seed_guards: SeedGuards | None = None
     ) -> None:
         self.paths = paths
-        self.seed_guards = seed_guards or SeedGuards(host)  # both roles of a user share it
-        self.circuits_per_relay: Counter[bytes] = (
-            Counter()
-        )  # open or building circuits through each relay, by id
+        # Shared between the user's downloading and seeding roles.
+        self.seed_guards = seed_guards or SeedGuards(host)
+        # The number of open or half-built circuits through each relay, by relay id.
+        self.circuits_per_relay: Counter[bytes] = Counter()
         self.budget = RetryBudget()
         self._host = host
-        self._turnover = 0.0  # rises by one in the time for which we keep a circuit open, on average
-        self._open: dict[Circuit, tuple[float, float]] = {}  # when each opened, and the turnover then
-        self._delayed_links: dict[bytes, DelayedLink] = {}  # by guard id
+        # A clock that counts in mean circuit lifetimes: it advances by about one each time that we have
+        # closed as many circuits as are open.
+        self._turnover = 0.0
+        # For each open circuit, the time at which it opened and the value of `_turnover` at that time.
+        self._open: dict[Circuit, tuple[float, float]] = {}
+        self._delayed_links: dict[bytes, DelayedLink] = {}  # Keyed by the guard's id.
         self.links = links
         links.on_unknown_circuit = UnknownCircuitResponder(links).answer_with_destroy
 
     def build_delay_s(self, now: float) -> float:
-        """Seconds until a new circuit may be begun. A step that finishes something under way need not ask."""
+        """Returns how many seconds a caller must wait before starting a new circuit.
+
+        A circuit that completes an operation already in progress may be built without waiting.
+        """
         return max(self.budget.wait(now), self.links.uplink.backlog_s - MAX_UPLINK_BACKLOG_S)
 
     def build(
@@ -65,10 +77,11 @@ class CircuitManager:
         on_close: Callable[[CloseReason, float], object],
         padded: bool = False,
     ) -> Circuit:
-        """Builds a circuit. The request's first byte names a service, whose reply goes to `on_open`.
+        """Builds a circuit along `path`, and delivers `request` to the last hop.
 
-        `padded` is for a downloader's last hop that a stranger chose, and hides the guard from its timing. A
-        seeder has lanes for that instead.
+        The request's first byte selects a service, whose reply is passed to `on_open`. A downloader sets
+        `padded` when an attacker could have chosen the last hop. The guard then pads its round trip to the
+        middle, so that timing does not identify the guard. A seeder relies on lanes instead.
         """
         link = self.links.connect(path[0].address, path[0].key, now)
         low_retry = self.budget.is_backing_off(now)
@@ -122,13 +135,13 @@ class CircuitManager:
             self._charge_failed_build(circuit, why, now)
 
     def penalise_suspect_hops(self, circuit: Circuit, now: float) -> None:
-        """Lowers the weights of a slow circuit's suspect hops, when nothing says which is at fault."""
+        """Lowers the selection weights of a slow circuit's relays, when the relay at fault is unknown."""
         for relay in self._counted_hops(circuit.path):
             if relay in circuit.suspect_hops(now):
                 self.paths.penalise(relay, now)
 
     def _delayed_link_for(self, link: Link, path: Sequence[Relay]) -> DelayedLink | None:
-        """What adds the secret delay to the circuits of this path's lane, if it has one."""
+        """Returns the queue that adds this path's secret delay, or None if the path has no such delay."""
         delay = self.paths.delay(path)
         if delay is None:
             return None
@@ -142,7 +155,7 @@ class CircuitManager:
     def _charge_failed_build(self, circuit: Circuit, why: CloseReason, now: float) -> None:
         """Charges a failed build to the retry budget.
 
-        The last hop's failure is exempt: a stranger may have chosen it.
+        A failure at the last hop is not charged, because an attacker may have chosen that relay.
         """
         first_hop = circuit.path[0]
         if why is CloseReason.GUARD_LOST:
@@ -160,22 +173,24 @@ class CircuitManager:
     def _update_budget_rate(self, circuit: Circuit, now: float) -> None:
         if len(circuit.path) > 1:
             self.budget.select_best_first_hop([guard.id for guard in self.paths.guards(now)], now)
-        else:  # a public seeder has no guards for these
+        else:  # A public seeder's one-hop circuits do not use guards.
             self.budget.select_best_first_hop(self.budget.first_hops, now)
 
     def _counted_hops(self, path: Sequence[Relay]) -> Sequence[Relay]:
-        """The hops that count as busy.
+        """Returns the hops of a path that are counted in `circuits_per_relay`.
 
-        A seeder's third does not, or strangers could steer it off its guards.
+        A seeder's last hop is not counted. Peers choose that relay, and could otherwise steer the seeder away
+        from a guard by naming the guard as their rendezvous point.
         """
         return path[:2] if self.paths.side is Side.SEED else path
 
     def _record_relay_failure(
         self, circuit: Circuit, relay: Relay, why: CloseReason | None, now: float
     ) -> None:
-        """Holds a failure against a relay.
+        """Tells path selection that a relay caused a circuit to fail.
 
-        A guard is judged by our own link to it alone, or other relays could herd us off it.
+        A guard is judged only by our own link to it. If other relays' reports counted, those relays could
+        force us to change guards.
         """
         if circuit.failed_at == 0:
             if why is CloseReason.GUARD_LOST and len(circuit.path) > 1:

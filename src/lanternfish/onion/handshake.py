@@ -1,7 +1,8 @@
-"""The CREATE and CREATED that build a whole circuit in one round trip.
+"""The CREATE and CREATED cells, which build a whole circuit in one round trip.
 
-CREATE nests a Noise first message for each hop, and CREATED nests the replies. The size of each depends
-only on the hop's depth, so no hop can tell what is asked of a later one, or what it answered.
+CREATE holds one nested Noise handshake message for each hop, and CREATED holds the nested replies. The size
+of each message depends only on the hop's depth, which is the number of hops after it. A relay therefore
+learns nothing about the request to a later hop, or about that hop's reply.
 """
 
 from collections.abc import Sequence
@@ -15,9 +16,11 @@ from lanternfish.wire import Malformed, Reader, sizes
 from lanternfish.wire.reader import sized
 
 GUARD_DEPTH = sizes.HOPS - 1
-PADDING_FLAG = 0x80  # a flag in the depth's byte, which asks a guard for padding: see `relay/padding.py`
+# A flag in the first byte of a CREATE cell, which asks the guard to pad its round trip to the middle. See
+# `relay/padding.py`.
+PADDING_FLAG = 0x80
 
-_HOP_REPORT_BYTES = 1 + 2  # verdict, round trip
+_HOP_REPORT_BYTES = 1 + 2  # One byte for the verdict, and two for the round-trip time in milliseconds.
 _CREATE_BYTES_PER_HOP = HANDSHAKE_OVERHEAD + ID_SIZE
 _CREATED_BYTES_PER_HOP = HANDSHAKE_OVERHEAD + _HOP_REPORT_BYTES
 
@@ -26,18 +29,21 @@ MAX_REPLY_BYTES = sizes.BODY - 1 - sizes.HOPS * _CREATED_BYTES_PER_HOP - 2
 
 
 class CreatedStatus(IntEnum):
-    """The first byte of CREATED. It is for the neighbour alone, and costs the sender no handshake."""
+    """The first byte of a CREATED cell, which tells the neighbouring node how the build is going.
+
+    This byte is outside the onion handshake, so a relay can send it without doing a key exchange.
+    """
 
     ANSWERED = 0
-    WAITING = 1  # for the next hop; shows that this one is alive
+    WAITING = 1  # The relay is alive, but is still waiting for the next hop to answer.
     BUSY = 2
 
 
 class HopVerdict(IntEnum):
-    """What a hop tells the originator, under their handshake."""
+    """The result that each hop reports to the originator, inside its encrypted handshake reply."""
 
     ACCEPTED = 0
-    REFUSED = 1  # by the service
+    REFUSED = 1  # The service at the last hop refused the request.
     NEXT_BUSY = 2
     NEXT_UNREACHABLE = 3
     NEXT_NOT_LISTED = 4
@@ -45,12 +51,13 @@ class HopVerdict(IntEnum):
 
 @dataclass(frozen=True, slots=True)
 class HopReport:
-    """One hop's part of CREATED."""
+    """One hop's decrypted part of a CREATED cell."""
 
     verdict: HopVerdict
-    rtt: float  # the round trip to its next hop
+    rtt: float  # The round-trip time from this hop to the next, in seconds.
     keys: Keys
-    inner: bytes = field(repr=False)  # the next hop's part; at the last hop, the service's reply
+    # The next hop's encrypted reply or, at the last hop, the service's reply.
+    inner: bytes = field(repr=False)
 
 
 def _prologue(depth: int) -> bytes:
@@ -66,14 +73,14 @@ def reply_size(depth: int) -> int:
 
 
 class OriginatorHandshake:
-    """The originator's side of the handshakes."""
+    """The originator's side of the handshakes with all hops: it writes CREATE and reads CREATED."""
 
     __slots__ = ("_initiators", "create")
 
     def __init__(self, path: Sequence[Relay], request: bytes, random: Random, padded: bool = False) -> None:
         if len(request) > MAX_REQUEST_BYTES or not 1 <= len(path) <= sizes.HOPS:
-            raise ValueError("the request or the path is too long for a CREATE")
-        self._initiators: list[Initiator] = []  # by depth
+            raise ValueError("the request or the path does not fit in a CREATE cell")
+        self._initiators: list[Initiator] = []  # Ordered from the last hop to the guard.
         payload = sized(request).ljust(2 + MAX_REQUEST_BYTES, b"\0")
         for depth, relay in enumerate(reversed(path)):
             initiator = Initiator(relay.onion_key, _prologue(depth), payload, random)
@@ -84,7 +91,10 @@ class OriginatorHandshake:
         ).to_bytes() + initiator.message
 
     def read(self, answer: bytes) -> list[HopReport]:
-        """The reports, from the guard on. They stop after a refusal, or before one that is not authentic."""
+        """Decrypts a CREATED cell, and returns the hops' reports, starting with the guard's.
+
+        The list ends early after a hop that reports a failure, or before a reply that fails authentication.
+        """
         reports = []
         for depth in reversed(range(len(self._initiators))):
             try:
@@ -101,15 +111,19 @@ class OriginatorHandshake:
         keys, payload = self._initiators[depth].finish(answer[: reply_size(depth)])
         reader = Reader(payload)
         verdict = reader.uint(1)
-        # Only the last hop has a service to refuse, and only the others have a next hop to complain of.
+        # Only the last hop can report a refusal by a service, and only the other hops can report a failure of
+        # the next hop.
         if verdict > max(HopVerdict) or (verdict and (verdict == HopVerdict.REFUSED) != (depth == 0)):
-            raise Malformed("impossible verdict")
+            raise Malformed("a hop reported a verdict that is not valid at its position")
         rtt = reader.uint(2) / 1000
         return HopReport(HopVerdict(verdict), rtt, keys, reader.rest() if depth else reader.sized())
 
 
 class HopHandshake:
-    """A hop's side of its handshake. Raises `Malformed` unless the CREATE was made for this relay."""
+    """A relay's side of a circuit handshake: it decrypts its layer of CREATE, and writes CREATED.
+
+    The constructor raises `Malformed` if the CREATE cell was not encrypted for this relay.
+    """
 
     __slots__ = ("_responder", "depth", "inner", "next_id", "padded")
 
@@ -117,18 +131,21 @@ class HopHandshake:
         self.padded = create[0] == GUARD_DEPTH | PADDING_FLAG
         depth = self.depth = GUARD_DEPTH if self.padded else create[0]
         if depth > GUARD_DEPTH:
-            raise Malformed("path too long")
+            raise Malformed("the CREATE cell asks for too many hops")
         self._responder = Responder(identity, _prologue(depth), create[1 : 1 + _first_message_size(depth)])
         reader = Reader(self._responder.payload)
         self.next_id = reader.take(ID_SIZE) if depth else b""
-        # The next hop's CREATE; at the last hop, the request for a service.
+        # The CREATE cell to send to the next hop or, at the last hop, the request for a service.
         self.inner = (depth - 1).to_bytes() + reader.rest() if depth else reader.sized()
 
     def answer(self, verdict: HopVerdict, rtt: float, inner: bytes, random: Random) -> tuple[Keys, bytes]:
-        """The hop's keys, and the body of its CREATED. `inner` is as in `HopReport`."""
+        """Completes the handshake, and returns this hop's circuit keys and the body of its CREATED cell.
+
+        `inner` is the next hop's encrypted reply or, at the last hop, the service's reply.
+        """
         room = reply_size(self.depth) - _CREATED_BYTES_PER_HOP
         if self.depth == 0 and len(inner) > MAX_REPLY_BYTES:
-            raise ValueError("the reply is too long for a CREATED")
+            raise ValueError("the service's reply does not fit in a CREATED cell")
         payload = (
             verdict.to_bytes()
             + int(min(rtt * 1000, 2**16 - 1)).to_bytes(2)

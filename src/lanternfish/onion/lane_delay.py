@@ -1,7 +1,8 @@
-"""Adds a lane's secret delay to one of a seeder's circuits, half in each direction.
+"""Adds a secret delay to a circuit at its originator, so that a peer cannot measure the true round trip.
 
-All of it on the way in would be simpler. But a peer can compare one-way times, by sending an introduction
-down one lane and seeing the circuit come up another.
+Seeders delay their lanes, and downloaders delay circuits through outbound-only relays. Half of the delay is
+added in each direction. Delaying only incoming cells would be simpler, but a peer could then compare one-way
+times, by sending an introduction along one lane and timing the circuit that arrives along another.
 """
 
 from collections import deque
@@ -12,15 +13,15 @@ from lanternfish.host import Host
 from lanternfish.link import FlowQueue, Kind, Link
 from lanternfish.link.uplink import HeldCell
 
-# In each direction of a lane, which allows 700 Mbit/s at the longest delay. Further cells are dropped:
-# letting them go early would let a flood switch the delay off.
+# The most cells that are held in each direction, which allows 700 Mbit/s at the longest delay. Further cells
+# are dropped. If they were released early instead, an attacker could remove the delay with a flood.
 MAX_DELAYED_CELLS = 8192
 
 T = TypeVar("T")
 
 
 class _FixedDelayQueue(Generic[T]):
-    """Holds cells for a fixed time, and delivers them in order."""
+    """Holds each cell for a fixed time, and then delivers the cells in their original order."""
 
     def __init__(self, host: Host, delay: float) -> None:
         self._host = host
@@ -46,11 +47,11 @@ class _FixedDelayQueue(Generic[T]):
 
 
 class DelayedLink:
-    """Stands between a lane's circuits and the link to its guard."""
+    """Wraps the link to a guard, and delays the cells of the circuits that use the wrapper."""
 
     def __init__(self, host: Host, link: Link, delay: float) -> None:
         self.link = link
-        self.delay = delay  # of a round trip
+        self.delay = delay  # The delay added to a round trip, in seconds.
         self._outward: _FixedDelayQueue[int] = _FixedDelayQueue(host, delay / 2)
         self._inward: _FixedDelayQueue[Kind] = _FixedDelayQueue(host, delay / 2)
 

@@ -1,23 +1,24 @@
-"""What is inside a DATA cell: one sealed layer for each hop, around a command and a payload."""
+"""The layout of a DATA cell: a command and a payload, inside one layer of encryption for each hop."""
 
 from lanternfish.wire import sizes
 
-# Commands below 16 belong to circuits themselves; the rest to the service at the last hop.
-CARRY = 0  # a connection's cell, for the other side of a rendezvous point
+# Commands below 16 are handled by the circuit layer. Higher commands go to the service at the last hop.
+CARRY = 0  # Carries end-to-end data, which a rendezvous point forwards to the peer.
 PING = 1
 PONG = 2
 
-# An originator sends something at least this often, so relays can forget circuits that have been abandoned.
+# An originator sends a cell on each circuit at least this often, so that relays can detect and remove
+# abandoned circuits.
 CIRCUIT_KEEPALIVE_S = 30.0
 
 
 def layer_size(depth: int) -> int:
-    """The size of a hop's sealed layer. A hop's depth is the number of hops that come after it."""
+    """Returns the size in bytes of the encrypted layer for a hop that has `depth` hops after it."""
     return 1 + sizes.PAYLOAD + (depth + 1) * sizes.LAYER
 
 
 def encode_cell_plaintext(command: int, payload: bytes) -> bytes:
-    """What the innermost layer seals."""
+    """Returns the plaintext of a cell's innermost layer: the command and the zero-padded payload."""
     if len(payload) > sizes.PAYLOAD:
         raise ValueError("the payload does not fit in a cell")
     return command.to_bytes() + payload.ljust(sizes.PAYLOAD, b"\0")

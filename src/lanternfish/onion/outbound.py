@@ -1,4 +1,4 @@
-"""The end of a circuit that we began on a link, as a user or as a relay that extends."""
+"""A circuit's registration on a link, at the user or relay that sent the CREATE on that link."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -8,29 +8,30 @@ from lanternfish.link import Kind, Link
 
 CIRCUIT_ID_BITS = 24
 
-# A node usually answers a stray cell with DESTROY. But a last hop could time that answer, and so measure the
-# link between a middle and a guard alone, or a lane without its secret delay. So guards and seeders mark
-# their circuits as *silent* with an odd id, never answer strays for those, and make up for it with copies.
+# A node normally answers a cell for an unknown circuit with DESTROY. A hostile last hop could time that
+# answer, and so measure the link between a guard and a middle, or a round trip without its secret delay.
+# Guards, and users that add a secret delay, therefore mark their circuits as silent by giving them odd ids.
+# Stray cells for a silent circuit get no answer, so its DESTROY is sent several times in case of loss.
 SILENT_CIRCUIT_ID_FLAG = 1
 SILENT_CIRCUIT_DESTROY_COPIES = 3
 
 
 def destroy_copies(circuit_id: int) -> int:
-    """How many times the node that began this circuit on a link sends its DESTROY."""
+    """Returns how many copies of DESTROY are sent by the node that created this circuit on a link."""
     return SILENT_CIRCUIT_DESTROY_COPIES if circuit_id & SILENT_CIRCUIT_ID_FLAG else 1
 
 
 @dataclass(frozen=True, slots=True)
 class OutboundCircuit:
-    """The callbacks that a link uses for one circuit."""
+    """The callbacks through which a link delivers one circuit's cells, and reports its own failure."""
 
     on_cell: Callable[[Kind, bytes, float], None]
     on_link_lost: Callable[[float], None]
 
     def attach(self, link: Link, random: Random, *, silent: bool = False) -> int:
-        """Adds the circuit to a link, and returns its id.
+        """Registers the circuit on a link, and returns the circuit id that it was given.
 
-        Ids are random, so a late cell of a closed circuit rarely meets a new one.
+        Ids are random, so a late cell from a closed circuit is unlikely to match a new circuit.
         """
         circuit_id = 0
         while not circuit_id or circuit_id in link.circuits:

@@ -1,11 +1,13 @@
-"""How fast a user may ask relays for new circuits: one budget, which shrinks with refusals and silence.
+"""Limits how fast a user builds circuits, with exponential backoff when relays refuse them or time out.
 
-Every circuit is paid for from it, whatever it is for: a lookup, an introduction, a rendezvous or an
-announcement. So is every link handshake, since only a circuit opens a link. A step that finishes something
-already begun may run into debt. Everything else waits until the debt is paid, and so do spare copies.
+The budget is a token bucket, and every circuit spends one token, whether it is for a lookup, an introduction,
+a rendezvous or an announcement. This also limits link handshakes, because only a circuit opens a link. A
+circuit that completes an operation already in progress may overdraw the bucket. Other circuits wait until the
+balance is no longer negative.
 
-Failures are kept by first hop, and the budget follows the first hop that fails least. One flooded or lying
-relay therefore slows nothing but the circuits that would have gone through it.
+Failures add strikes, and each strike halves the refill rate. Strikes are counted separately for each first
+hop, and the rate is set by the first hop with the fewest. One flooded or dishonest relay therefore does not
+slow down the circuits through other relays.
 """
 
 import math
@@ -14,27 +16,35 @@ from dataclasses import dataclass
 
 from lanternfish.host import trim
 
-# Circuits a second while nothing fails, which is what three guards allow. Each strike halves it.
+# The rate of new circuits when nothing is failing, which is the rate that three guards admit from one user.
+# Each strike halves the rate.
 MAX_CIRCUITS_PER_S = 120.0
 BUDGET_BURST_S = 1.0
 
-# A refusal is two strikes. An open circuit takes back half of one, so the budget shrinks once a fifth fail.
+# A refused circuit adds two strikes and a successful one removes half a strike, so the rate starts to fall
+# when more than a fifth of circuits are refused.
 STRIKES_PER_REFUSAL = 2.0
-STRIKES_PER_LATER_HOP_TIMEOUT = 0.5  # a later hop that does not answer is more often dead than busy
-MAX_STRIKES = 10.0  # a circuit in eight seconds
+# A timeout beyond the first hop counts for less than a refusal, because that relay is more likely dead than
+# overloaded.
+STRIKES_PER_LATER_HOP_TIMEOUT = 0.5
+MAX_STRIKES = 10.0  # The cap on strikes, which sets a minimum rate of about one circuit every eight seconds.
 STRIKES_REMOVED_PER_SUCCESS = 0.5
-STRIKE_DECAY_PER_S = 1 / 6  # so the budget is whole again within a minute
+STRIKE_DECAY_PER_S = 1 / 6  # Even the maximum number of strikes expires within a minute.
 
-# Silence is a strike too. As with TCP's retransmission timer, the first answer takes them all back, because
-# it may have been our own line that was down.
+# Each timeout at the first hop adds a strike, up to this limit. As with TCP's retransmission backoff, the
+# first success removes all these strikes, because our own network connection may have been down.
 MAX_FIRST_HOP_TIMEOUT_STRIKES = 5
 
-BACKOFF_THRESHOLD_STRIKES = 1.5  # strikes
-MAX_TRACKED_FIRST_HOPS = 16  # a public seeder has many, and the least recently used is forgotten
+# Above this many refusal strikes, the user stops sending redundant copies of requests.
+BACKOFF_THRESHOLD_STRIKES = 1.5
+# A public seeder uses many first hops. Beyond this many, the least recently used one's strikes are forgotten.
+MAX_TRACKED_FIRST_HOPS = 16
 
 
 @dataclass(slots=True)
 class _Strikes:
+    """The recent failures of circuits through one first hop."""
+
     refusals: float = 0.0
     refused_at: float = 0.0
     timeouts: int = 0
@@ -48,14 +58,16 @@ class _Strikes:
 
 
 class RetryBudget:
+    """A token bucket for new circuits, whose refill rate falls as builds fail."""
+
     def __init__(self) -> None:
-        self._strikes: dict[bytes, _Strikes] = {}  # by the first hop's id
+        self._strikes: dict[bytes, _Strikes] = {}  # Keyed by the first hop's relay id.
         self._best = _Strikes()
         self._balance = MAX_CIRCUITS_PER_S * BUDGET_BURST_S
         self._balanced_at = -math.inf
 
     def wait(self, now: float) -> float:
-        """Seconds until something new may be begun."""
+        """Returns how many seconds remain until the budget allows a new circuit."""
         rate = MAX_CIRCUITS_PER_S / 2 ** self._strikes_against(self._best, now)
         self._balance = min(rate * BUDGET_BURST_S, self._balance + (now - self._balanced_at) * rate)
         self._balanced_at = now
@@ -66,7 +78,7 @@ class RetryBudget:
         self._balance -= 1
 
     def is_backing_off(self, now: float) -> bool:
-        """Relays are turning us away, so nothing should be sent twice merely to save time."""
+        """Returns whether relays are refusing our circuits, so that redundant copies must not be sent."""
         return self._best.recent_refusals(now) > BACKOFF_THRESHOLD_STRIKES
 
     def opened(self, first_hop: bytes, now: float) -> None:
@@ -85,7 +97,7 @@ class RetryBudget:
         strikes.timeouts = min(strikes.timeouts + 1, MAX_FIRST_HOP_TIMEOUT_STRIKES)
 
     def select_best_first_hop(self, first_hops: Iterable[bytes], now: float) -> None:
-        """Sets the pace by the best of the first hops that are open to us."""
+        """Bases the refill rate on whichever of these first hops has the fewest strikes."""
         self.wait(now)
         self._best = min(
             (self._strikes.get(first_hop, _Strikes()) for first_hop in first_hops),
@@ -95,7 +107,7 @@ class RetryBudget:
 
     @property
     def first_hops(self) -> list[bytes]:
-        """Those used lately."""
+        """The ids of the relays that were recently used as first hops."""
         return list(self._strikes)
 
     def _strikes_for(self, first_hop: bytes) -> _Strikes:

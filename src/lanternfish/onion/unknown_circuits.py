@@ -1,26 +1,30 @@
-"""Answers to cells for circuits that do not exist here.
+"""Replies to cells that belong to no circuit known at this node.
 
-DESTROY may be lost. Whoever missed it goes on sending, and is told again, unless the circuit was a silent
-one.
+A DESTROY cell can be lost. The neighbour that missed it keeps sending cells, and each of those stray cells
+prompts another DESTROY, unless the circuit was marked as silent.
 
-No link has a ration or a queue of its own for these answers. A peer can make a seeder's cells arrive at its
-middle as strays, and could then ask through each candidate guard whose ration had been spent.
+All links share one rate limit for these replies. With a limit for each link, a peer could make a seeder's
+cells arrive at its middle as strays. The peer could then identify the seeder's guard, by testing which
+candidate's link had used up its limit.
 """
 
 from lanternfish.link import Kind, Link, Links
 from lanternfish.onion.outbound import SILENT_CIRCUIT_ID_FLAG
 from lanternfish.wire import sizes
 
-# A closed circuit may have hundreds of cells on their way, and junk has no end, so answers are rate-limited.
+# Replies are rate-limited, because a closed circuit may still have hundreds of cells in flight, and an
+# attacker can send any number of invalid cells.
 ANSWER_LIMIT_PERIOD_S = 0.25
 ANSWER_UPLINK_FRACTION = 0.05
-MIN_ANSWERS_PER_PERIOD, MAX_ANSWERS_PER_PERIOD = (
-    8,
-    256,
-)  # in a period, one for each circuit. The rest go unanswered
+# Bounds on the number of replies in one period. Each circuit gets at most one reply, and cells beyond the
+# limit get none.
+MIN_ANSWERS_PER_PERIOD = 8
+MAX_ANSWERS_PER_PERIOD = 256
 
 
 class UnknownCircuitResponder:
+    """Sends rate-limited replies, such as DESTROY, to cells for circuits that are not in any table."""
+
     def __init__(self, links: Links) -> None:
         self._links = links
         self._period_ends = 0.0

@@ -1,10 +1,12 @@
-"""How a downloader finds seeders and opens a connection to one, with neither learning the other's address.
+"""How a downloader finds seeders and connects to one, without either learning the other's address.
 
-service   a seeder holds circuits open to introduction points, and announces a descriptor that names them
-client    a downloader looks descriptors up, waits at a rendezvous point, and sends an introduction
-relay     relays store descriptors, pass introductions on, and join the two circuits
+The design follows Tor's onion services, and has three subpackages:
 
-The modules here are the formats that all three share.
+    service   A seeder keeps circuits open to introduction points, and publishes a descriptor listing them.
+    client    A downloader fetches descriptors, waits at a rendezvous point, and sends an introduction.
+    relay     Relays store descriptors, forward introductions, and join the two users' circuits.
+
+The modules at this level define the formats that all three share.
 """
 
 from lanternfish.rendezvous.connection import Connection

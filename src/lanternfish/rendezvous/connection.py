@@ -1,4 +1,4 @@
-"""Two circuits joined at a rendezvous point, as either end sees them once the handshake is done."""
+"""An established end-to-end connection: two circuits joined at a rendezvous point, and their shared keys."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -9,7 +9,11 @@ from lanternfish.onion import CARRY, Circuit
 
 @dataclass(frozen=True, slots=True)
 class Connection:
-    """An open connection. Its owner sends with `circuit.source` and `circuit.wake`, and closes `circuit`."""
+    """One end of a connection between a downloader and a seeder, after their handshake has completed.
+
+    The owner sends data through `circuit.source` and `circuit.wake`, and ends the connection by closing
+    `circuit`.
+    """
 
     circuit: Circuit
     keys: Keys
@@ -20,8 +24,10 @@ class Connection:
     def attach(
         self, on_payload: Callable[[bytes, float], object], on_close: Callable[[float], object]
     ) -> None:
+        """Sets the callbacks for the peer's data cells and for the closing of the circuit."""
+
         def on_cell(command: int, payload: bytes, now: float) -> None:
-            if command == CARRY:  # anything else is a late copy of the greeting
+            if command == CARRY:  # Any other cell is a late duplicate of the seeder's greeting.
                 on_payload(payload, now)
 
         def on_first_cell(command: int, payload: bytes, now: float) -> None:

@@ -1,4 +1,7 @@
-"""A seeder's descriptor for one collection. It is signed, so anyone may pass it on."""
+"""Seeder descriptors, which tell downloaders how to contact one seeder of one collection.
+
+A descriptor is signed by its seeder, so ring relays and other peers can pass it on without being trusted.
+"""
 
 import hashlib
 from collections.abc import Sequence
@@ -14,8 +17,8 @@ from lanternfish.wire import Malformed, Reader, parity
 INTRO_CIRCUITS_PER_DESCRIPTOR = 3
 INTRO_CIRCUIT_ID_SIZE = 12
 VERSION_SIZE = 6
-# These bytes are signed but not read. Ring relays store descriptors of one size only, so room for later
-# versions is reserved now.
+# Space in the descriptor for future fields, which is signed but currently ignored. It must be reserved in
+# advance, because ring relays store descriptors of only one size.
 RESERVED_SIZE = 4
 _INTRO_CIRCUITS_SIZE = INTRO_CIRCUITS_PER_DESCRIPTOR * (ID_SIZE + INTRO_CIRCUIT_ID_SIZE)
 DESCRIPTOR_SIZE = (
@@ -28,7 +31,10 @@ _NO_RELAY = bytes(ID_SIZE)
 
 
 class Descriptor(Protocol):
-    """What the ring can store: a `SeederDescriptor`, or anything else that is signed and has its size."""
+    """A signed, versioned record of `DESCRIPTOR_SIZE` bytes that can be stored on the ring.
+
+    Seeder descriptors and catalogue pointers both implement this interface.
+    """
 
     @property
     def key(self) -> bytes: ...
@@ -41,37 +47,44 @@ class Descriptor(Protocol):
 
 @dataclass(frozen=True, slots=True)
 class IntroCircuitAddress:
-    """Where introductions reach a seeder."""
+    """Identifies one of a seeder's introduction circuits: the relay, and the circuit's id at that relay."""
 
     relay_id: bytes = field(repr=False)
     id: bytes = field(repr=False)
 
 
 def intro_circuit_id(claim: bytes) -> bytes:
-    """The public id for a secret claim. Only the introduction point is told the claim itself."""
+    """Derives an introduction circuit's public id from the secret claim that proves its ownership.
+
+    The seeder reveals the claim only to the introduction point.
+    """
     return hashlib.sha256(b"lanternfish mailbox" + claim).digest()[:INTRO_CIRCUIT_ID_SIZE]
 
 
 @dataclass(frozen=True, slots=True)
 class SeederDescriptor:
-    key: bytes = field(repr=False)  # Ed25519; names the peer, in this collection only
-    connection_key: bytes = field(repr=False)  # X25519
-    version: int = field(repr=False)  # the higher replaces the lower
-    public: bool
-    complete: bool
+    """A seeder's signed statement of its keys, features and introduction circuits for one collection."""
+
+    # The Ed25519 public key that identifies the seeder. The seeder has a different key for each collection.
+    key: bytes = field(repr=False)
+    connection_key: bytes = field(repr=False)  # The X25519 public key for the connection handshake.
+    version: int = field(repr=False)  # A descriptor with a higher version replaces one with a lower version.
+    public: bool  # The seeder lets rendezvous points see its address.
+    complete: bool  # The seeder has every piece of the collection.
     intro_circuits: tuple[IntroCircuitAddress, ...]
     _encoded: bytes = field(repr=False)
     protocols: Protocols = PROTOCOLS
-    has_parity: bool = False  # it serves parity chunks, and a hello's first request
-    takes_bundles: bool = False  # of introductions
+    # The seeder serves parity chunks, and accepts a first request for data inside the downloader's hello.
+    has_parity: bool = False
+    takes_bundles: bool = False  # The seeder accepts several introductions bundled in one message.
 
     def encode(self) -> bytes:
-        """Always `DESCRIPTOR_SIZE` bytes."""
+        """Returns the signed descriptor, which is always `DESCRIPTOR_SIZE` bytes long."""
         return self._encoded
 
     @classmethod
     def decode(cls, encoded: bytes) -> "SeederDescriptor":
-        """Raises `Malformed` unless the peer signed it. Whatever follows the descriptor is ignored."""
+        """Parses a descriptor, ignoring trailing bytes. Raises `Malformed` if the signature is invalid."""
         reader = Reader(encoded)
         key, connection_key = reader.take(KEY_SIZE), reader.take(KEY_SIZE)
         version, flags = reader.uint(VERSION_SIZE), reader.uint(1)
@@ -83,7 +96,7 @@ class SeederDescriptor:
         signature = reader.take(SIGNATURE_SIZE)
         signed = _SIGNATURE_CONTEXT + encoded[: DESCRIPTOR_SIZE - SIGNATURE_SIZE]
         if not verify(key, signed, signature):
-            raise Malformed("a peer's record is not signed")
+            raise Malformed("a seeder's descriptor has an invalid signature")
         intro_circuits = tuple(
             intro_circuit for intro_circuit in places if intro_circuit.relay_id != _NO_RELAY
         )
@@ -96,15 +109,19 @@ class SeederDescriptor:
 
 
 class SeederKeys:
-    """A seeder's keys for one collection: the same after a restart, and unrelated to those for any other."""
+    """A seeder's secret keys for one collection.
+
+    The keys are the same after a restart, and cannot be linked to the same seeder's keys for other
+    collections.
+    """
 
     def __init__(self, secret: bytes, uri: ShareUri) -> None:
         self.secret = derive(secret, b"lanternfish persona" + uri.info_hash)
         self._signer = SigningKey(derive(self.secret, b"signing"))
         self.key = self._signer.public
         self.connection_key = PrivateKey(derive(self.secret, b"channel"))
-        # Versions follow the clock, so that they rise across restarts. The secret offset hides the clock's
-        # reading.
+        # Descriptor versions are based on the clock, so that they keep increasing across restarts. A secret
+        # offset hides the clock's actual value from readers.
         self._offset = int.from_bytes(derive(self.secret, b"version", VERSION_SIZE - 1))
         self._version = 0
 

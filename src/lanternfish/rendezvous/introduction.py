@@ -1,12 +1,13 @@
-"""The first message of a connection's handshake, which tells a seeder where a downloader is waiting.
+"""The introduction: the first handshake message, which tells a seeder where a downloader is waiting.
 
     label (8) | Noise NKpsk0 first message of:  day (4) | rendezvous point (16) | cookie (16) | hello
 
-The label picks one of the collections that share an introduction circuit. The label and the psk are derived
-from the share URI, so an introduction point can neither write an introduction nor tell which collection one
-is for.
+The label selects one of the collections that share an introduction circuit. The label and the pre-shared key
+are derived from the share URI. An introduction point that lacks the URI can therefore neither forge an
+introduction nor tell which collection an introduction is for.
 
-Several introductions for one seeder may travel as a bundle, which an introduction point takes for one.
+Several introductions for one seeder can be sent as a bundle, which the introduction point treats as a single
+introduction.
 """
 
 from collections.abc import Sequence
@@ -31,25 +32,29 @@ _PROLOGUE = b"lanternfish connection 1"
 
 
 def label(uri: ShareUri, peer_key: bytes) -> bytes:
+    """Returns the prefix that tells a seeder which of its collections an introduction is for."""
     return derive(uri.info_hash, b"lanternfish label" + peer_key, LABEL_SIZE)
 
 
 def initiate_handshake(
     uri: ShareUri, peer_key: bytes, connection_key: bytes, invitation: bytes, random: Random
 ) -> Initiator:
-    """The downloader's side of the handshake."""
+    """Starts the downloader's side of the end-to-end handshake, with `invitation` as the payload."""
     return Initiator(connection_key, _PROLOGUE + peer_key, invitation, random, _psk(uri))
 
 
 def respond_to_handshake(
     uri: ShareUri, peer_key: bytes, connection_key: PrivateKey, message: bytes
 ) -> Responder:
-    """The seeder's side."""
+    """Starts the seeder's side of the end-to-end handshake, by decrypting the downloader's first message."""
     return Responder(connection_key, _PROLOGUE + peer_key, message, _psk(uri))
 
 
 def _psk(uri: ShareUri) -> bytes:
-    """The pre-shared key. A prologue would authenticate the share URI, but leave it out of the keys."""
+    """Derives the handshake's pre-shared key from the share URI.
+
+    Putting the URI in the Noise prologue would authenticate it, but would not mix it into the session keys.
+    """
     return derive(uri.info_hash, b"lanternfish connection psk")
 
 
@@ -61,9 +66,10 @@ def bundle(introductions: Sequence[bytes]) -> bytes:
 
 
 def unbundle(delivered: bytes) -> list[bytes]:
-    """The introductions in what an introduction point delivered. A malformed bundle has none.
+    """Splits a message from an introduction point into introductions. A malformed bundle yields none.
 
-    Anybody with the link can send one, and it shares its cell with other people's introductions.
+    Malformed bundles do not raise an exception, because anybody with the share URI can send one, and the same
+    cell may also hold other users' valid introductions.
     """
     if not delivered.startswith(_BUNDLE_LABEL):
         return [delivered]
@@ -74,20 +80,23 @@ def unbundle(delivered: bytes) -> list[bytes]:
             introductions.append(reader.sized())
     except Malformed:
         return []
-    # A bid is weighed by length, so shorter entries would cost the seeder more than was paid for.
+    # A proof-of-work bid is divided by the bundle's length. Entries shorter than a real introduction would
+    # make the seeder do more work than the bid paid for.
     return introductions if all(len(each) >= MIN_INTRODUCTION_BYTES for each in introductions) else []
 
 
 def bid_divisor(introduction: bytes) -> int:
-    """What a bid is divided by, since a long introduction takes the room of several short ones."""
+    """Returns the number by which a bid is divided, so that longer introductions need more proof of work."""
     return len(introduction) // MIN_INTRODUCTION_BYTES
 
 
 @dataclass(frozen=True, slots=True)
 class Invitation:
-    """What an introduction holds."""
+    """The decrypted contents of an introduction: where the downloader is waiting, and its hello."""
 
-    day: int  # limits how long it can be replayed, and says next to nothing about the sender's clock
+    # The day on which the invitation was made. It limits the time for replays, and is too coarse to reveal
+    # the sender's clock error.
+    day: int
     rendezvous_point_id: bytes = field(repr=False)
     cookie: bytes = field(repr=False)
     hello: bytes = field(repr=False)

@@ -1,4 +1,4 @@
-"""What users and the last hops of their circuits say to each other (docs/protocol.md, section 5)."""
+"""The messages between a user and the services at a circuit's last hop (docs/protocol.md, section 5)."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -10,24 +10,29 @@ from lanternfish.rendezvous.proof_of_work import BidQuote, Proof
 from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
 from lanternfish.wire import Malformed, Reader, sizes
 
-CLAIM_SIZE = 16  # a secret that proves who owns a slot or an introduction circuit
-COOKIE_SIZE = 16  # a secret by which a rendezvous point matches two circuits
+CLAIM_SIZE = 16  # A claim is a secret that proves ownership of a descriptor slot or an introduction circuit.
+# A cookie is a secret that a rendezvous point uses to match the downloader's and the seeder's circuits.
+COOKIE_SIZE = 16
 
-# A guard can record a CREATE and deliver it again, or for the first time, days later. So a request whose
-# effect others could see ends with this byte, which asks the relay to act only once the originator has
-# confirmed the circuit. Earlier releases neither send nor read it.
+# A guard can record a CREATE cell and replay it, or deliver it days late, and then watch for the effect. A
+# request with a publicly visible effect therefore ends with this byte, which tells the relay to act only
+# after the originator has sent a cell on the open circuit. Earlier releases neither send nor read this byte.
 DEFER_UNTIL_CONFIRMED = b"\1"
 
-MIN_ANNOUNCEMENT_POW_SCORE = 16  # the least work behind any announcement
-ALARM_DURATION_S = 20.0  # longer than the interval at which origins announce to a full topic
+# Ring relays refuse any announcement whose proof of work scores less than this.
+MIN_ANNOUNCEMENT_POW_SCORE = 16
+# How long a ring relay remembers a downloader's report that no announced seeder works. This exceeds the
+# interval at which seeders re-announce to a full topic, so each of them sees the report.
+ALARM_DURATION_S = 20.0
 DESCRIPTORS_PER_REPLY = 3
-MAX_TALLIES_PER_REQUEST = 30  # in one request, which has room for no more positions
-PAGE_HEADER_BYTES = 3 * 4 + 2  # three serial numbers, the hot flag and a count
+MAX_TALLIES_PER_REQUEST = 30  # No more ring positions than this fit in one CREATE cell.
+# Three serial numbers, the flag for a hot topic, and the number of descriptors.
+PAGE_HEADER_BYTES = 3 * 4 + 2
 DESCRIPTORS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER_BYTES) // SEALED_SIZE
 
 
 class ServiceRequest(IntEnum):
-    """The first byte of the request that a circuit is built with."""
+    """The first byte of the request in a CREATE cell, which selects the service at the last hop."""
 
     ANNOUNCE = 1
     LOOK_UP = 2
@@ -39,7 +44,7 @@ class ServiceRequest(IntEnum):
 
 
 class ServiceCommand(IntEnum):
-    """Cells on an open circuit."""
+    """The commands of the cells that rendezvous services exchange with a user on an open circuit."""
 
     POLL = 16
     PAGE = 17
@@ -48,7 +53,10 @@ class ServiceCommand(IntEnum):
 
 
 class IntroduceStatus(IntEnum):
-    """The reply to `ServiceRequest.INTRODUCE`. A price follows, if there is an introduction circuit."""
+    """The first byte of an introduction point's reply to an INTRODUCE request.
+
+    A `BidQuote` follows, unless the introduction circuit does not exist.
+    """
 
     ACCEPTED = 0
     NO_INTRO_CIRCUIT = 1
@@ -56,6 +64,8 @@ class IntroduceStatus(IntEnum):
 
 
 def service(host: Host, handle: Callable[[CircuitEnd, Reader, float], bytes | None]) -> Service:
+    """Wraps a request handler as a `Service` that refuses and counts malformed requests."""
+
     def serve(circuit_end: CircuitEnd, request: bytes, now: float) -> bytes | None:
         try:
             return handle(circuit_end, Reader(request), now)
@@ -81,7 +91,10 @@ def act_when_confirmed(
 
 
 def last_hop_failed(circuit: Circuit, why: CloseReason) -> bool:
-    """Whether another path to the same last hop would fail too. A busy relay may soon accept."""
+    """Returns whether a circuit failed because of its last hop, so that another path would fail too.
+
+    A last hop that was only busy does not count, because it may accept a circuit soon afterwards.
+    """
     return why is CloseReason.REFUSED or (
         why is not CloseReason.BUSY and circuit.failed_at == len(circuit.path) - 1
     )
@@ -89,12 +102,16 @@ def last_hop_failed(circuit: Circuit, why: CloseReason) -> bool:
 
 @dataclass(frozen=True, slots=True)
 class Announcement:
+    """A seeder's request that a ring relay store its encrypted descriptor at a position on the ring."""
+
     position: bytes = field(repr=False)
-    claim: bytes = field(repr=False)  # differs at each ring relay, so none can overwrite the slot at another
-    lifetime: int  # seconds
-    proof: Proof  # of work on `position + claim`
+    # Proves ownership of the slot. The seeder uses a different claim at each ring relay, so that one relay
+    # cannot overwrite the seeder's slot at another.
+    claim: bytes = field(repr=False)
+    lifetime: int  # How long the relay should keep the descriptor, in seconds.
+    proof: Proof  # A proof of work on `position + claim`.
     sealed: bytes = field(repr=False)
-    public: bool = False  # the seeder's own word, which the relay cannot check
+    public: bool = False  # Whether the seeder says that it is public. The relay cannot verify this.
 
     def encode(self) -> bytes:
         head = self.position + self.claim + self.lifetime.to_bytes(2) + self.proof.encode()
@@ -109,12 +126,12 @@ class Announcement:
 
 @dataclass(frozen=True, slots=True)
 class AnnouncementReceipt:
-    """The reply to an announcement."""
+    """A ring relay's reply to an announcement."""
 
     stored: bool
-    hot: bool
-    price: BidQuote  # a score of 0 while there is room for all
-    alarm: bool = False  # a downloader has lately reported that no seeder here serves it
+    hot: bool  # The topic is so popular that readers are being sent to further relays.
+    price: BidQuote  # The current bid for a slot. Its score is 0 while there are free slots.
+    alarm: bool = False  # A downloader has recently reported that none of the announced seeders serves it.
 
     def encode(self) -> bytes:
         return bytes([self.stored, self.hot]) + self.price.encode() + bytes([self.alarm])
@@ -126,7 +143,11 @@ class AnnouncementReceipt:
 
 @dataclass(frozen=True, slots=True)
 class DescriptorPage:
-    """A topic's announcements with serial numbers above `after`, up to and including `through`."""
+    """A batch of a topic's encrypted descriptors, which a ring relay sends to a downloader.
+
+    The page holds every descriptor whose serial number is above `after` and at most `through`. `latest` is
+    the highest serial number that the relay has issued for the topic.
+    """
 
     after: int
     through: int
@@ -148,11 +169,13 @@ class DescriptorPage:
 
 @dataclass(frozen=True, slots=True)
 class TopicTally:
-    """What one ring relay says of one topic."""
+    """One ring relay's counts of the seeders and the recent downloads of one collection."""
 
-    seeders: int  # its slots, which any lookup could count
-    public: int  # those of them that claim to be public
-    downloads: int  # begun in the last whole period. The noise in it can make it negative
+    seeders: int  # The number of stored descriptors, which any downloader could also count by a lookup.
+    public: int  # The number of those seeders that say they are public.
+    # The number of downloads started in the last complete counting period, plus random noise that can make
+    # the figure negative.
+    downloads: int
 
     def encode(self) -> bytes:
         downloads = min(self.downloads, 2**15 - 1)

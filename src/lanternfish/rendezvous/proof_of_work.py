@@ -1,9 +1,9 @@
-"""Proofs of work: the price of a slot or an introduction when there is too little room.
+"""Proofs of work, with which users bid for descriptor slots and introductions when those are scarce.
 
-The hash is scrypt, because nearly all of its time is spent in native code: an attacker gains little by
-leaving Python. A proof has no set difficulty. It has a score, about the number of tries that it took, and
-where room is short the lowest score is displaced. A bid includes a salt that the relay changes every minute,
-so that nobody can save up for an attack.
+The hash function is scrypt, which spends nearly all its time in native code, so an attacker gains little by
+using a faster language than Python. A proof has no fixed difficulty. Its score estimates the number of hashes
+that it took, and a relay that is short of space evicts the lowest score. Each bid includes a salt that the
+relay changes every minute, so an attacker cannot compute proofs in advance.
 """
 
 import hashlib
@@ -19,18 +19,24 @@ SALT_SIZE = 8
 NONCE_SIZE = 8
 NO_SALT = bytes(SALT_SIZE)
 MAX_POW_SCORE = 2**32 - 1
-SALT_PERIOD_S = 60.0  # a salt is honoured in its own period and the next
+# A relay accepts a salt during the period in which it was issued and the following period.
+SALT_PERIOD_S = 60.0
 
-HASHES_PER_JOB = 256  # some 25 ms, so that a long search does not hold up a short one
+# A search runs in background jobs of this many hashes, about 25 ms each, so that a long search does not block
+# a short one.
+HASHES_PER_JOB = 256
 
 
 def score(subject: bytes, salt: bytes, nonce: bytes) -> int:
+    """Returns a proof's score, which is about the expected number of hashes needed to find such a proof."""
     digest = hashlib.scrypt(subject + nonce, salt=salt, n=32, r=8, p=1, dklen=8)
     return min(2**64 // (int.from_bytes(digest) + 1), MAX_POW_SCORE)
 
 
 @dataclass(frozen=True, slots=True)
 class Proof:
+    """A proof of work: the relay's salt, and the nonce that the user found."""
+
     salt: bytes = NO_SALT
     nonce: bytes = bytes(NONCE_SIZE)
 
@@ -44,7 +50,7 @@ class Proof:
 
 @dataclass(frozen=True, slots=True)
 class BidQuote:
-    """What the others are bidding, and the salt to bid with."""
+    """A relay's statement of the score that competing users are bidding, and the salt to use in a new bid."""
 
     salt: bytes
     score: int
@@ -58,7 +64,7 @@ class BidQuote:
 
 
 class SaltIssuer:
-    """Issues a relay's salts, and says whether one is still good."""
+    """Issues a relay's proof-of-work salts, and checks whether a given salt is still valid."""
 
     def __init__(self, host: Host) -> None:
         self._secret = host.random.randbytes(32)
@@ -67,7 +73,7 @@ class SaltIssuer:
         return self._salt(int(now // SALT_PERIOD_S))
 
     def expires_at(self, salt: bytes, now: float) -> float:
-        """When bids with this salt stop counting: `now`, if they have already or never did."""
+        """Returns when bids with this salt expire, or `now` if the salt is already expired or unknown."""
         period = int(now // SALT_PERIOD_S)
         for issued in (period, period - 1):
             if salt == self._salt(issued):
@@ -79,7 +85,10 @@ class SaltIssuer:
 
 
 class ProofSearch:
-    """Looks for a proof away from the network loop. All of a node's searches take turns on one core."""
+    """Searches for a proof with at least the target score, in a background thread.
+
+    All of a node's searches share one processor core.
+    """
 
     def __init__(
         self, host: Host, subject: bytes, salt: bytes, target: int, done: Callable[[Proof, float], None]

@@ -1,4 +1,4 @@
-"""Where a collection is announced on a given day, and under which key. Both follow from its share URI."""
+"""Derives a collection's daily ring position, and its descriptors' encryption key, from its share URI."""
 
 from dataclasses import dataclass, field
 from random import Random
@@ -12,25 +12,33 @@ from lanternfish.rendezvous.descriptors import DESCRIPTOR_SIZE
 from lanternfish.wire import Malformed, sizes
 
 DAY_S = 86_400
-MAX_CLOCK_SKEW_S = 2 * 3600 + 600  # a seeder an hour slow, a downloader an hour fast, and time to announce
+# A seeder announces for every day that is within this time of its own clock. That allows for a seeder's clock
+# being an hour slow, a downloader's being an hour fast, and ten minutes to announce.
+MAX_CLOCK_SKEW_S = 2 * 3600 + 600
 POSITION_SIZE = 32
 NONCE_SIZE = 12
 SEALED_SIZE = NONCE_SIZE + DESCRIPTOR_SIZE + sizes.TAG
 
-REPLICAS = 4
-RESERVE_REPLICAS = 4  # the next relays on the ring, which stand in for replicas that do not answer
-HOT_TOPIC_REPLICAS = 32
+REPLICAS = 4  # The number of ring relays that store each descriptor.
+RESERVE_REPLICAS = 4  # The number of further ring relays that can substitute for replicas that do not answer.
+HOT_TOPIC_REPLICAS = 32  # The number of ring relays that share the lookups of a very popular collection.
 
 
 def day_of(uri: ShareUri, unix_time: float) -> int:
-    """The collection's day. Each has its own midnight, so that they do not all move at once."""
+    """Returns the day number that determines a collection's ring position at the given time.
+
+    Each collection's day starts at a different time, so that collections do not all move on the ring at once.
+    """
     return int(unix_time + int.from_bytes(derive(uri.info_hash, b"lanternfish midnight", 4)) % DAY_S) // DAY_S
 
 
 @dataclass(frozen=True, slots=True)
 class Topic:
+    """A collection's position on the ring for one day, with the key that encrypts its descriptors there."""
+
     day: int = field(repr=False)
-    position: bytes = field(repr=False)  # on the ring; all that a ring relay learns of the collection
+    # The position on the ring, which is the only identifier of the collection that a ring relay sees.
+    position: bytes = field(repr=False)
     _key: bytes = field(repr=False)
 
     @classmethod
@@ -44,8 +52,8 @@ class Topic:
 
     def open(self, sealed: bytes) -> bytes:
         if len(sealed) < NONCE_SIZE:
-            raise Malformed("an announcement is cut short")
+            raise Malformed("an encrypted descriptor is truncated")
         try:
             return AESGCM(self._key).decrypt(sealed[:NONCE_SIZE], sealed[NONCE_SIZE:], None)
         except InvalidTag:
-            raise Malformed("an announcement is not for this topic") from None
+            raise Malformed("a descriptor was not encrypted with this topic's key") from None

@@ -224,7 +224,7 @@ def test_a_seeder_does_not_answer_for_one_collection_on_the_intro_circuits_of_an
     world.sim.run_until(lambda: stranger.node.directory_client.current)
     stranger.meet(replace(offer.descriptor, intro_circuits=other.descriptor.intro_circuits))
     world.sim.run_until(lambda: stranger.failures or stranger.connections, 20)
-    assert seeder.host.drops["introduction for no offer"]
+    assert seeder.host.drops["introduction for an unknown collection"]
     assert not seeder.hellos
 
 

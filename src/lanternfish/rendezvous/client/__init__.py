@@ -1,4 +1,4 @@
-"""A downloader's part: looking up descriptors, building rendezvous circuits, and sending introductions."""
+"""The downloader's side of rendezvous: descriptor lookups, rendezvous circuits and introductions."""
 
 from lanternfish.rendezvous.client.circuit_pool import CircuitPool
 from lanternfish.rendezvous.client.introducer import IntroductionBatcher

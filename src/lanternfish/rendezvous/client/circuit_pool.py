@@ -1,6 +1,6 @@
-"""Circuits to rendezvous points, built before they are needed.
+"""Spare circuits to rendezvous points, which are built before they are needed.
 
-A new connection then costs one introduction.
+With a spare circuit ready, opening a new connection to a seeder takes only an introduction.
 """
 
 from collections import Counter
@@ -14,30 +14,40 @@ from lanternfish.rendezvous.descriptors import SeederDescriptor
 
 MAX_CONCURRENT_BUILDS = 12
 
-# A spare circuit is closed after this long, since keeping it alive costs relays as much as building another.
+# An unused spare circuit is closed after this long, because keeping it alive any longer would cost the relays
+# as much as building a replacement.
 MAX_SPARE_IDLE_S = 20.0
 
-# The wait after a failure, so that a dead network is not asked in a tight loop.
+# The pause after a failed build, which avoids a tight retry loop when the network is down.
 BUILD_FAILURE_BACKOFF_S = 0.25
 
-# A build that takes longer is probably stuck at a relay in trouble, so another is begun beside it.
+# A build that takes longer than this is probably stuck at a failing relay, so another build is started in
+# parallel.
 SLOW_BUILD_THRESHOLD_S = 2.0
 
-# Or the guard that answers first would get every connection. A spare that is still being built is waited for
-# if it shares this many hops fewer.
+# When a spare circuit is chosen, one that is still being built counts as sharing this many extra relays with
+# the circuits in use. The pool waits for such a circuit if it is still the best. Without this wait, the guard
+# that answers fastest would carry every connection.
 UNFINISHED_CIRCUIT_PENALTY_HOPS = 2.5
 
-FRESH_PATH_AGE_S = 0.7  # a path this new was chosen with the present trouble in mind
+# `avoid` keeps spare circuits younger than this, because their paths were chosen after the relay's failure
+# had already been taken into account.
+FRESH_PATH_AGE_S = 0.7
 
 
 class CircuitPool:
+    """Keeps a stock of spare rendezvous circuits, and hands out the best one for each new connection."""
+
     def __init__(self, host: Host, circuits: CircuitManager) -> None:
         self._host = host
         self._circuits = circuits
         self.on_ready: Callable[[float], None] = ignore
-        self.on_failed: Callable[[RendezvousCircuit, float], None] = ignore  # for one that was taken
-        self._spares: dict[RendezvousCircuit, bool] = {}  # every spare, ready or not
-        self._ready_since: dict[RendezvousCircuit, float] = {}  # since when
+        # Called when a circuit fails after it has been taken from the pool.
+        self.on_failed: Callable[[RendezvousCircuit, float], None] = ignore
+        # Every spare circuit, open or not, with whether it was built for a public seeder.
+        self._spares: dict[RendezvousCircuit, bool] = {}
+        # The open spare circuits, with the time since which each has been idle.
+        self._ready_since: dict[RendezvousCircuit, float] = {}
         self._resume_at = 0.0
 
     def __len__(self) -> int:
@@ -46,6 +56,7 @@ class CircuitPool:
     def replenish(
         self, for_public: int, for_hidden: int, now: float, max_idle_time: float = MAX_SPARE_IDLE_S
     ) -> None:
+        """Closes expired spares, and builds more until there are enough for public and hidden seeders."""
         for rendezvous, since in list(self._ready_since.items()):
             if now > since + max_idle_time:
                 self._discard(rendezvous, now)
@@ -81,7 +92,7 @@ class CircuitPool:
             rendezvous.circuit.set_ping_interval(interval, now)
 
     def suitable(self, descriptor: SeederDescriptor, now: float) -> list[RendezvousCircuit]:
-        """The spares for that seeder that are ready, or soon will be."""
+        """Returns the spare circuits that can be used for this seeder and are open, or should open soon."""
         return [
             spare
             for spare in self._spares
@@ -92,7 +103,11 @@ class CircuitPool:
     def take(
         self, descriptor: SeederDescriptor, in_use: Iterable[Circuit], now: float
     ) -> RendezvousCircuit | None:
-        """The spare that has least in common with those circuits, so that one relay's death takes few."""
+        """Removes and returns the spare circuit that shares the fewest relays with the circuits `in_use`.
+
+        This limits how many connections one relay's failure can break. Returns None if the best spare is not
+        open yet.
+        """
         used = Counter(relay.id for circuit in in_use for relay in circuit.path)
 
         def cost(spare: RendezvousCircuit) -> float:
@@ -106,6 +121,7 @@ class CircuitPool:
         return best
 
     def avoid(self, relay: Relay, now: float) -> None:
+        """Closes the spare circuits that pass through a failing relay."""
         for rendezvous in [rendezvous for rendezvous in self._spares if rendezvous.passes_through(relay)]:
             if now > rendezvous.begun_at + FRESH_PATH_AGE_S:
                 self._discard(rendezvous, now)

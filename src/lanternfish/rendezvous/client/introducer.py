@@ -1,7 +1,7 @@
-"""Delivers introductions to a seeder's introduction points.
+"""Delivers a downloader's introductions to a seeder's introduction points.
 
-An introduction travels in the CREATE of a new circuit, which is closed as soon as the reply comes. A download
-begins with several invitations to one seeder, and those share their circuits as one bundle.
+An introduction travels in the CREATE cell of a new circuit, which is closed as soon as the reply arrives. A
+download starts by sending several introductions to one seeder, and those are sent together as one bundle.
 """
 
 import math
@@ -18,26 +18,31 @@ from lanternfish.rendezvous.proof_of_work import NO_SALT, BidQuote, Proof, Proof
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
-# The last leg, from the introduction point to the seeder, is one cell that nobody repeats. A bundle of more
-# introductions than this gets one more copy, since its loss would hold up most of a download's connections.
+# Each introduction is sent to this many introduction points, because the cell from an introduction point to
+# the seeder is never retransmitted. A bundle of more introductions than this gets one extra copy, because its
+# loss would delay most of a download's connections.
 INTRODUCTION_COPIES = 2
-ACCEPTED_INTRODUCTION_WAIT_S = 2.0  # if the seeder has not come by then, the introduction was lost or outbid
+# If the seeder has not connected this long after an introduction point accepted the introduction, the
+# introduction is assumed to have been lost or outbid.
+ACCEPTED_INTRODUCTION_WAIT_S = 2.0
 MIN_INTRODUCTION_BID = 16
-# This takes under a second of one core. Yet ten cores cannot outbid it for all that an introduction circuit
-# carries.
+# The highest proof-of-work bid for an introduction. It takes under a second on one core, yet an attacker with
+# ten cores cannot fill an introduction circuit with higher bids.
 MAX_INTRODUCTION_BID = 2**13
 
 
 class Introducer:
-    """Delivers one introduction or one bundle, for as long as any of its invitations is waiting."""
+    """Sends one introduction or bundle to a seeder, and retries while any of its invitations is pending."""
 
     def __init__(self, host: Host, circuits: CircuitManager, descriptor: SeederDescriptor) -> None:
         self.reached_intro_point = False
         self._host = host
         self._circuits = circuits
         self._takes_bundles = descriptor.takes_bundles
-        self._introduction = b""  # or the bundle. It never changes once it has been sent
-        # For each introduction, what to call when every introduction circuit is gone.
+        # The introduction or bundle to deliver. It does not change after the first send.
+        self._introduction = b""
+        # For each introduction, the callback to run if all the seeder's introduction circuits turn out to be
+        # gone.
         self._on_undeliverable: dict[bytes, Callable[[float], None]] = {}
         self._warm_paths: list[Sequence[Relay]] = []
         self._first_send = host.timer(self._send_first)
@@ -49,6 +54,7 @@ class Introducer:
         self._bid = 0
 
     def has_room_for(self, introduction: bytes) -> bool:
+        """Returns whether another introduction can still be added to the bundle before it is first sent."""
         size = len(bundle([*self._on_undeliverable, introduction]))
         return self._first_send.armed and self._takes_bundles and size <= MAX_INTRODUCTION_BYTES
 
@@ -57,15 +63,15 @@ class Introducer:
         self._introduction = bundle(list(self._on_undeliverable))
 
     def start(self, warm_paths: Sequence[Sequence[Relay]], now: float) -> None:
-        """Sends at the end of this turn, so that more introductions can still be added.
+        """Schedules the first send for the end of this event-loop turn, so that the bundle can still grow.
 
-        The first copies take the guards and middles of `warm_paths`, which saves a link handshake.
+        The first copies reuse the guards and middles of `warm_paths`, which saves a link handshake.
         """
         self._warm_paths = list(warm_paths)
         self._first_send.set(now)
 
     def send(self, now: float, copies: int = INTRODUCTION_COPIES) -> None:
-        """Sends copies of the introduction, to each of the introduction circuits in turn."""
+        """Sends copies of the introduction, rotating through the seeder's introduction circuits."""
         self._first_send.cancel()
         if self._circuits.budget.is_backing_off(now):
             copies = 0 if self._attempts else 1
@@ -80,7 +86,7 @@ class Introducer:
                 on_undeliverable(now)
 
     def update_descriptor(self, descriptor: SeederDescriptor, now: float) -> None:
-        """Takes a newer descriptor, in which the seeder may have other introduction circuits."""
+        """Switches to the introduction circuits in a newer descriptor from the seeder, and sends again."""
         added = [
             intro_circuit
             for intro_circuit in dict.fromkeys(descriptor.intro_circuits)
@@ -95,7 +101,7 @@ class Introducer:
         self.send(now)
 
     def withdraw(self, introduction: bytes, now: float) -> None:
-        """Notes that an invitation is no longer waiting, and stops if that was the last."""
+        """Notes that an invitation is no longer pending, and cancels all sending if it was the last one."""
         self._on_undeliverable.pop(introduction, None)
         if self._on_undeliverable:
             return
@@ -114,7 +120,7 @@ class Introducer:
         self._intro_circuits.remove(intro_circuit)
         relay = self._circuits.paths.listed(intro_circuit.relay_id)
         path = None if relay is None else self._path_to(relay, now)
-        if path is None:  # it has left the list, or is our only guard
+        if path is None:  # The introduction point is no longer listed, or is our only guard.
             return False
         self._intro_circuits.append(intro_circuit)
         self._attempts[intro_circuit] = self._circuits.build(
@@ -153,8 +159,9 @@ class Introducer:
             self._raise_bid(intro_circuit, price, now)
 
     def _raise_bid(self, intro_circuit: IntroCircuitAddress, price: BidQuote, now: float) -> None:
-        # We bid only if no copy has been accepted or is on its way. An honest crowd fills introduction
-        # circuits too, and must not raise the price for the sake of second copies.
+        # We bid only if no copy of the introduction is in flight or was recently accepted. A crowd of honest
+        # downloaders can also fill an introduction circuit, and should not raise the price merely to deliver
+        # duplicates.
         if self._attempts or now < self._accepted_at + ACCEPTED_INTRODUCTION_WAIT_S:
             return
         self._bid = min(MAX_INTRODUCTION_BID, max(MIN_INTRODUCTION_BID, 2 * price.score, 2 * self._bid))
@@ -185,21 +192,23 @@ class Introducer:
 
 
 class IntroductionBatcher:
-    """Gives one download's invitations their introducers, so that those made together share one."""
+    """Groups the introductions that one download sends to the same seeder at the same time into bundles."""
 
     def __init__(
         self, host: Host, circuits: CircuitManager, warm_paths: Callable[[], Sequence[Sequence[Relay]]] = list
     ) -> None:
-        """`warm_paths` must name only padded circuits of the same download.
+        """Creates the batcher for one download.
 
-        The seeder may run the introduction point, which sees the middle. If that middle also carried an
-        unpadded connection, the seeder could time the guard. If it carried another download, the seeder
-        could link the two.
+        `warm_paths` must return only the paths of padded circuits that belong to the same download. The
+        seeder may run the introduction point, which sees the middle relay. If that middle also carried an
+        unpadded connection, the seeder could identify the guard by timing. If it carried another download,
+        the seeder could link the two downloads.
         """
         self._host = host
         self._circuits = circuits
         self._warm_paths = warm_paths
-        self._latest: dict[bytes, Introducer] = {}  # by the seeder's key
+        # The bundles that have not been sent yet, by the seeder's key.
+        self._latest: dict[bytes, Introducer] = {}
 
     def send(
         self,

@@ -1,4 +1,4 @@
-"""A downloader's search for seeders: it reads a collection's descriptors at three ring relays at once."""
+"""A downloader's search for seeders, which reads descriptors from three ring relays in parallel."""
 
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
@@ -21,36 +21,47 @@ from lanternfish.rendezvous.topic import HOT_TOPIC_REPLICAS, REPLICAS, RESERVE_R
 from lanternfish.wire import Malformed, Reader
 
 PARALLEL_RING_READERS = 3
-# Ring relays tell their readers of changes. Polls repair losses, and show that the circuit is alive.
+# The intervals between polls of a ring relay, when more seeders are wanted and when they are not. Relays push
+# changes without being asked, so polls serve to recover lost pages and to check that the circuit is alive.
 FAST_POLL_INTERVAL_S = 4.0
 SLOW_POLL_INTERVAL_S = 15.0
-CONGESTED_LOOKUP_PAUSE_S = (
-    120.0  # on a crowded network, a reader that has read everything leaves for about this long
-)
-MAX_UNANSWERED_POLLS = 4  # then the circuit is taken for dead
+# When the network is congested, a lookup that has read all of a relay's descriptors closes its circuit for
+# about this long.
+CONGESTED_LOOKUP_PAUSE_S = 120.0
+MAX_UNANSWERED_POLLS = 4  # After this many unanswered polls in a row, the circuit is assumed to be dead.
 POLL_TIMEOUT_S = 1.5
-# A ring relay may be new, lying or flooded, so one reader moves from relay to relay.
+# A ring relay may have just restarted, be dishonest or be flooded, so one of a lookup's circuits keeps moving
+# to other relays. It moves sooner if the current relay has no descriptors.
 EMPTY_RELAY_ROTATION_S = 5.0
 RELAY_ROTATION_S = 20.0
 AVOID_FAILED_RING_RELAY_S = 20.0
 LOOKUP_RETRY_PAUSE_S = 0.5
 NO_PATH_BACKOFF_S = 2.0
 
-# A hot topic's replicas are left at once. Its further relays get brief visits, with these pauses between.
+# When a topic is hot (very popular), a lookup leaves its usual replicas at once, and makes brief visits to
+# the overflow replicas further along the ring. These are the pauses between visits, when more seeders are
+# wanted and when they are not.
 HOT_TOPIC_SHORT_PAUSE_S = 20.0
 HOT_TOPIC_LONG_PAUSE_S = 80.0
 HOT_TOPIC_MEMORY_S = 300.0
 
-MAX_REMEMBERED_PEERS = 2048  # remembered, so as to report each descriptor once; the oldest is forgotten
-# A rate limit on descriptors from one ring relay, so that it cannot bury real ones under forgeries.
+# Descriptors are remembered so that each is reported only once. Beyond this many, the oldest is forgotten.
+MAX_REMEMBERED_PEERS = 2048
+# A token bucket limits the new descriptors accepted from each ring relay, so that one relay cannot bury the
+# real seeders under fake ones.
 DESCRIPTOR_BURST = 80.0
-DESCRIPTORS_PER_RELAY_PER_S = 1.0  # doubled during an alarm, when an origin's descriptor may come last
+# This rate is doubled while no announced seeder works, because the real seeder's descriptor may then be the
+# last one on the relay.
+DESCRIPTORS_PER_RELAY_PER_S = 1.0
 
 R = TypeVar("R", bound=Descriptor)
 
 
 class Lookup(Generic[R]):
-    """Reports each descriptor that `decode` accepts, unless it knows a later version from the same signer."""
+    """Watches the ring for one topic's descriptors, and reports the new ones to `on_descriptor`.
+
+    A descriptor is reported if `decode` accepts it, and no later version from the same signer has been seen.
+    """
 
     def __init__(
         self,
@@ -62,10 +73,9 @@ class Lookup(Generic[R]):
         decode: Callable[[bytes], R],
         on_descriptor: Callable[[R, float], object],
     ) -> None:
-        self.answered = False  # whether any ring relay has answered
-        self.congested = (
-            False  # our connections are so slow that polling would be a large part of our traffic
-        )
+        self.answered = False  # Whether any ring relay has answered yet.
+        # Set by the owner when its connections are so slow that polling would be a large part of its traffic.
+        self.congested = False
         self._host = host
         self._circuits = circuits
         self._directory_client = directory_client
@@ -76,9 +86,11 @@ class Lookup(Generic[R]):
         self._alarmed = False
         self._closed = False
         self._versions: dict[bytes, int] = {}
-        self._descriptors: dict[bytes, bytes] = {}  # each one seen, with its signer's key
+        # Each descriptor that has been seen, with its signer's key.
+        self._descriptors: dict[bytes, bytes] = {}
         self._avoided_until: dict[bytes, float] = {}
-        self._buckets: dict[bytes, TokenBucket] = {}  # by ring relay, the most recent last
+        # The rate limit for each ring relay, with the most recently used last.
+        self._buckets: dict[bytes, TokenBucket] = {}
         self._readers = [
             _RingReader(self, now, rotates=number == 0) for number in range(PARALLEL_RING_READERS)
         ]
@@ -86,7 +98,7 @@ class Lookup(Generic[R]):
 
     @property
     def wants_more_seeders(self) -> bool:
-        """Whether more seeders would help. It decides how often we ask."""
+        """Whether the download needs more seeders, in which case the ring is polled more often."""
         return self._wants_more_seeders
 
     @wants_more_seeders.setter
@@ -98,9 +110,10 @@ class Lookup(Generic[R]):
 
     @property
     def alarmed(self) -> bool:
-        """Whether the announced seeders fail to serve us.
+        """Whether none of the announced seeders is serving this download.
 
-        The ring tells the origins, who then bid for slots.
+        The ring relays pass this alarm on to the collection's original seeders, which then bid for descriptor
+        slots with proofs of work.
         """
         return self._alarmed
 
@@ -113,25 +126,28 @@ class Lookup(Generic[R]):
 
     @property
     def interval(self) -> float:
-        """The usual time between polls."""
+        """The current interval between polls of a ring relay, in seconds."""
         return FAST_POLL_INTERVAL_S if self._wants_more_seeders else SLOW_POLL_INTERVAL_S
 
     @property
     def waiting(self) -> str:
-        """Why there may be no seeder to download from, for people."""
+        """The likely reason that no seeder is available, as a phrase to show to the user."""
         if cause := self._directory_client.waiting:
             return cause
         if not self.answered:
-            return "no relay that would know of seeders has answered yet"
-        return "the seeders that were announced do not answer" if self._versions else "nobody is seeding this"
+            return "none of the relays that list this collection's seeders has answered yet"
+        return "the seeders that were found do not answer" if self._versions else "nobody is seeding this"
 
     def paths(self) -> list[tuple[Relay, ...]]:
-        """The paths of the readers' circuits, those that are open first."""
+        """Returns the paths of the lookup's circuits, with the open circuits first."""
         circuits = [reader._circuit for reader in self._readers if reader._circuit is not None]
         return [circuit.path for circuit in sorted(circuits, key=lambda circuit: not circuit.is_open)]
 
     def forget(self, key: bytes) -> None:
-        """Forgets a signer's version, so that its next descriptor is reported even if its clock went back."""
+        """Forgets a signer's descriptors, so that the next one is reported even if its version is lower.
+
+        A seeder's versions can decrease if its clock is set back.
+        """
         if self._versions.pop(key, None) is not None:
             self._descriptors = {
                 descriptor: signer for descriptor, signer in self._descriptors.items() if signer != key
@@ -162,7 +178,7 @@ class Lookup(Generic[R]):
         )
 
     def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
-        """The ring relays to try, best first: the replicas, their reserves, and last those that failed us."""
+        """Returns the ring relays to try, in order: replicas, reserves, and relays that recently failed."""
         ring = self._ring(topic, HOT_TOPIC_REPLICAS if hot else REPLICAS + RESERVE_REPLICAS)
         first, rest = (ring[REPLICAS:], ring[:REPLICAS]) if hot else (ring[:REPLICAS], ring[REPLICAS:])
         self._host.random.shuffle(first)
@@ -172,7 +188,11 @@ class Lookup(Generic[R]):
         return sorted(free, key=lambda relay: self._avoided_until.get(relay.id, 0))
 
     def _accept_descriptor(self, topic: Topic, relay_id: bytes, sealed: bytes, now: float) -> bool:
-        """Takes one descriptor. Returns False if this relay is over its rate limit. Raises `Malformed`."""
+        """Decrypts and verifies one descriptor, and reports it if it is new.
+
+        Returns False if the relay has exceeded its rate limit. Raises `Malformed` if the descriptor is
+        invalid.
+        """
         descriptor = topic.open(sealed)
         if descriptor in self._descriptors:
             return True
@@ -193,6 +213,8 @@ class Lookup(Generic[R]):
 
 
 class SeederLookup(Lookup[SeederDescriptor]):
+    """Looks up the seeders of a collection, skipping those that share no protocol version with this node."""
+
     def __init__(
         self,
         host: Host,
@@ -216,12 +238,12 @@ class SeederLookup(Lookup[SeederDescriptor]):
     @property
     def waiting(self) -> str:
         if self._incompatible:
-            return f"{super().waiting}, and some run a version that this Lanternfish cannot speak with"
+            return f"{super().waiting}, and some seeders run an incompatible version of Lanternfish"
         return super().waiting
 
 
 class _RingReader:
-    """Reads descriptors from one ring relay at a time, over one circuit."""
+    """Reads a topic's descriptors over one circuit, from one ring relay at a time."""
 
     def __init__(self, lookup: Lookup[Any], now: float, rotates: bool) -> None:
         self.relay_id = b""
@@ -229,12 +251,15 @@ class _RingReader:
         self._lookup = lookup
         self._topic = lookup._topic(now)
         self._circuit: Circuit | None = None
-        self._cursor = 0  # we have every descriptor up to this serial number
+        self._cursor = 0  # All of this relay's descriptors up to this serial number have been read.
         self._unanswered = 0
-        self._first = True  # until a relay answers, so that each download is counted once
+        # Marks requests as the download's first until a relay answers, so that ring relays count each
+        # download only once.
+        self._first = True
         self._found = False
-        self._rate_limited = False  # the relay reached its rate limit at the cursor
-        self._at_overflow_replica = False  # we are at one of a hot topic's further relays
+        # The last page was cut short by our rate limit on this relay's descriptors.
+        self._rate_limited = False
+        self._at_overflow_replica = False  # The current relay is one of a hot topic's overflow replicas.
         self._hot_until = self._paused_until = self._built_at = self._polled_at = self._asked_at = now
         self._timer = lookup._host.timer(self._on_timer, now)
 
@@ -249,7 +274,10 @@ class _RingReader:
             self._timer.set_by(self._polled_at)
 
     def on_relay_list_changed(self, now: float) -> None:
-        """Moves if a new list names other relays, as it does when the stored list was days old."""
+        """Moves to another relay if the new relay list assigns the topic elsewhere.
+
+        This is common at startup, when the stored list may be days old.
+        """
         if self._circuit is None:
             self._timer.set_by(max(now, self._paused_until))
         elif self._is_at_wrong_relay(now):
@@ -280,7 +308,8 @@ class _RingReader:
             return True
         if self._is_at_wrong_relay(now):
             return True
-        # A relay that only stands in for a replica hears no more from seeders once the replica is back.
+        # A reserve relay receives no more announcements once the replica that it replaced has recovered, so
+        # the reader does not stay there for long.
         stands_in = all(relay.id != self.relay_id for relay in self._lookup._ring(self._topic, REPLICAS))
         return stands_in and now > self._built_at + AVOID_FAILED_RING_RELAY_S
 
@@ -303,7 +332,8 @@ class _RingReader:
             self._timer.set(now + wait + LOOKUP_RETRY_PAUSE_S)
             return
         if lookup._should_save_traffic(now) and not self._rotates:
-            self._timer.set(now + HOT_TOPIC_SHORT_PAUSE_S)  # one reader is enough on crowded relays
+            # While the network is congested, only the rotating reader builds circuits.
+            self._timer.set(now + HOT_TOPIC_SHORT_PAUSE_S)
             return
         self._topic, self._at_overflow_replica = lookup._topic(now), now < self._hot_until
         for relay in lookup._candidates(self._topic, self._at_overflow_replica, now):
@@ -318,7 +348,9 @@ class _RingReader:
                     on_open=self._on_circuit_open,
                     on_cell=self._receive,
                     on_close=self._on_circuit_failed,
-                    padded=True,  # the author of a link can vary it until its own relay is a replica
+                    # The author of a collection can vary its contents until the author's own relay is a
+                    # replica, so the last hop may be hostile.
+                    padded=True,
                 )
                 return
         self._timer.set(now + NO_PATH_BACKOFF_S)
@@ -343,12 +375,12 @@ class _RingReader:
             return
         self._first = False
         lookup.answered, self._unanswered, self._polled_at = True, 0, now
-        # Under the rate limit we take the oldest descriptors first, or a stream of new ones would hide those
-        # for good.
+        # While the relay is rate-limited, pages are accepted only in order. Otherwise a stream of new
+        # descriptors could use up the limit, and the older ones would never be read.
         is_contiguous = page.after <= self._cursor
         accepted_all = (is_contiguous or not self._rate_limited) and self._accept_page(page, now)
         if self._circuit is None:
-            return  # our owner has closed us
+            return  # The `on_descriptor` callback has closed the lookup.
         if accepted_all and is_contiguous:
             self._cursor = max(self._cursor, page.through)
         self._rate_limited = not accepted_all
@@ -357,9 +389,10 @@ class _RingReader:
         if page.hot:
             self._hot_until = now + HOT_TOPIC_MEMORY_S
         elif self._at_overflow_replica and not self._found:
-            self._hot_until = now  # no seeder has announced further out, so go back to the replicas
-        # A visit to a further relay lasts while it has more that we want. A hot replica is left once it has
-        # given us any descriptor.
+            # No seeder has announced to this overflow replica, so return to the usual replicas.
+            self._hot_until = now
+        # The reader stays at an overflow replica only while that relay has more descriptors and more are
+        # wanted. It leaves a hot topic's usual replica as soon as it has received any descriptor.
         done_here = (
             not (behind and lookup.wants_more_seeders)
             if self._at_overflow_replica
@@ -372,13 +405,15 @@ class _RingReader:
             )
         elif self._found and accepted_all and not behind and lookup._should_save_traffic(now):
             self._leave(CONGESTED_LOOKUP_PAUSE_S * jitter, now)
-        elif self._should_move(now):  # checked here too, as a stream of pages postpones the timer
+        # This is checked here as well as on the timer, because each incoming page postpones the timer.
+        elif self._should_move(now):
             self._move(now)
         elif behind:
-            self._timer.set(
-                now + LOOKUP_RETRY_PAUSE_S / 2
-            )  # the rest of this poll's pages may be on their way
-        elif lookup.alarmed or not accepted_all:  # only a poll helps, so pages must not postpone it
+            # Wait briefly, because more pages from the last poll may be in flight.
+            self._timer.set(now + LOOKUP_RETRY_PAUSE_S / 2)
+        # Only a poll can repeat the alarm or fetch skipped descriptors, so pushed pages must not postpone the
+        # next poll.
+        elif lookup.alarmed or not accepted_all:
             self._timer.set(max(now, self._asked_at + lookup.interval / 2))
         else:
             self._timer.set(now + lookup.interval * jitter)

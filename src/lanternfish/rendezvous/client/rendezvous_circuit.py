@@ -1,4 +1,4 @@
-"""A downloader's circuit to a rendezvous point, which is built first and then invites one seeder."""
+"""A downloader's circuit to a rendezvous point, at which it invites one seeder to connect."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -16,16 +16,22 @@ from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceCommand, Service
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
-SPARE_PING_INTERVAL_S = 12.0  # longer than an invitation waits, so that only a spare circuit is pinged
-NO_PATH_BACKOFF_S = 0.5  # so that an owner who tries again at once does not spin
+# This exceeds the introduction timeout, so a rendezvous circuit is pinged only while it is an unused spare.
+SPARE_PING_INTERVAL_S = 12.0
+# When no path can be chosen, the failure is reported after this delay, so that a caller who retries
+# immediately does not loop without pause.
+NO_PATH_BACKOFF_S = 0.5
 
-# An answer crosses up to twelve links, and usually takes one to two seconds.
+# An introduction is sent again if the seeder has not connected after this long. The exchange crosses up to
+# twelve links, and usually takes one to two seconds.
 INTRODUCTION_RETRY_S = 3.0
 INTRODUCTION_TIMEOUT_S = 10.0
 
 
 @dataclass(frozen=True, slots=True, repr=False)
 class _PendingInvitation:
+    """The state of an invitation that has been sent to a seeder, and not yet answered."""
+
     initiator: Initiator
     hello: bytes
     introduction: bytes
@@ -34,7 +40,10 @@ class _PendingInvitation:
 
 
 class RendezvousCircuit:
-    """One such circuit. `on_failed` is called at most once, and never after a connection has opened."""
+    """Builds a circuit to a rendezvous point, invites a seeder to it, and completes the handshake.
+
+    `on_failed` is called at most once, and never after the connection has opened.
+    """
 
     def __init__(
         self,
@@ -47,7 +56,7 @@ class RendezvousCircuit:
         on_failed: Callable[["RendezvousCircuit", float], object],
     ) -> None:
         self._circuit: Circuit | None = None
-        self.cause = "too few relays are usable"  # why it failed, for people
+        self.cause = "too few relays are usable"  # The reason for a failure, as a phrase to show to the user.
         self.begun_at = self.invited_at = now
         self._host = host
         self._circuits = circuits
@@ -59,9 +68,8 @@ class RendezvousCircuit:
         self._retry = host.timer(self._send_again)
         own_guards = circuits.seed_guards.current(now) if seed_side else []
         last = circuits.paths.pick(now, side=Side.SEED, avoid=own_guards) if own_guards else None
-        self._only_own_guards_available = (
-            bool(own_guards) and last is None
-        )  # the network has no other `seed` relay
+        # True if every relay on the `seed` side is one of our own guards, or is related to one.
+        self._only_own_guards_available = bool(own_guards) and last is None
         last_side = Side.SEED if seed_side else None
         path = circuits.paths.choose(now, last=last, last_side=last_side, busy=circuits.circuits_per_relay)
         if path is None:
@@ -82,25 +90,25 @@ class RendezvousCircuit:
 
     @property
     def circuit(self) -> Circuit:
-        """The circuit, which exists by the time of `on_ready`, and whenever `is_usable_for` is true."""
+        """The underlying circuit, which exists once `on_ready` is called or `is_usable_for` is true."""
         assert self._circuit is not None
         return self._circuit
 
     @property
     def is_pending(self) -> bool:
-        """Whether a peer has been invited, and may still come."""
+        """Whether a seeder has been invited, and the invitation has not yet succeeded or timed out."""
         return self._invited is not None and self._deadline.armed
 
     @property
     def is_delivered(self) -> bool:
-        """Whether the invitation has reached one of the peer's introduction points."""
+        """Whether the invitation has reached one of the seeder's introduction points."""
         return self._invited is not None and self._invited.introducer.reached_intro_point
 
     def is_usable_for(self, descriptor: SeederDescriptor) -> bool:
-        """Whether that peer may be invited here.
+        """Returns whether this seeder may be invited to this circuit's rendezvous point.
 
-        A public seeder is next to the rendezvous point, which must be on the `seed` side, and not one of our
-        own guards.
+        A public seeder connects to the rendezvous point directly. For such a seeder, the relay must be on the
+        `seed` side, and must not be one of our own guards.
         """
         if self._circuit is None or not descriptor.public:
             return self._circuit is not None
@@ -123,9 +131,10 @@ class RendezvousCircuit:
         introducers: IntroductionBatcher | None = None,
         on_open: Callable[[Connection, float], object],
     ) -> None:
-        """Invites a peer, through its introduction circuits or `via` a connection to it.
+        """Invites a seeder through its introduction points, or over an existing connection with `via`.
 
-        It may be called before `on_ready`. Invitations with the same `introducers` may share circuits.
+        This may be called before `on_ready`. Invitations that pass the same `introducers` may be bundled
+        together.
         """
         assert self._invited is None and len(hello) <= MAX_HELLO_BYTES
         self.circuit.spare = False
@@ -151,20 +160,19 @@ class RendezvousCircuit:
         else:
             introducer = Introducer(self._host, self._circuits, descriptor)
             introducer.add(introduction, self._on_undeliverable)
-            self._retry.set(
-                now + 2 * INTRODUCTION_RETRY_S
-            )  # a connection repairs its own losses, unless it is dead
+            # Wait longer before resending, because a working connection retransmits lost messages itself.
+            self._retry.set(now + 2 * INTRODUCTION_RETRY_S)
             via(introduction, now)
         self._invited = _PendingInvitation(initiator, hello, introduction, introducer, on_open)
         self.invited_at = now
 
     def resend_via_intro_points(self, now: float) -> None:
-        """Sends the invitation through the introduction circuits too, as its connection may be failing."""
+        """Resends the invitation through the introduction points, in case its connection has failed."""
         if self.is_pending:
             self._retry.set(now)
 
     def update_descriptor(self, descriptor: SeederDescriptor, now: float) -> None:
-        """Takes a newer descriptor of the invited peer, which may have other introduction circuits."""
+        """Takes a newer descriptor from the invited seeder, which may list other introduction circuits."""
         if self._invited is not None and self.is_pending:
             self._invited.introducer.update_descriptor(descriptor, now)
 
@@ -184,13 +192,13 @@ class RendezvousCircuit:
             self._invited.introducer.send(now)
 
     def _on_undeliverable(self, now: float) -> None:
-        self.cause = "the seeder has left its introduction points"
+        self.cause = "the seeder is no longer connected to its introduction points"
         self._deadline.set(now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         invited = self._invited
         if command != ServiceCommand.GREETING or invited is None:
-            return  # any data that overtook the greeting will be sent again
+            return  # Data cells that arrive before the greeting are dropped, and the seeder retransmits them.
         try:
             keys, greeting = invited.initiator.finish(Reader(payload).sized())
         except Malformed:

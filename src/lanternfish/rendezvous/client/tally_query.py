@@ -1,7 +1,8 @@
-"""Asks the ring for the numbers of seeders and downloads of many collections.
+"""Asks the ring how many seeders and recent downloads each of many collections has.
 
-Every replica is asked, since their noise then averages out and no one of them decides. One circuit asks a
-relay about all its topics, so a survey of 10,000 collections costs each of 3,000 relays about one.
+Every replica of a topic is asked, so that the noise in their counts averages out and no single relay decides
+the result. One circuit asks a relay about all the topics that it stores, so a query for 10,000 collections
+sends about one circuit to each of 3,000 relays.
 """
 
 from collections.abc import Callable, Iterable
@@ -18,13 +19,17 @@ from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
 TALLY_CIRCUITS_PER_S = 4.0
-MAX_CONCURRENT_TALLY_CIRCUITS = 16  # the rest wait their turn
+MAX_CONCURRENT_TALLY_CIRCUITS = 16  # Further requests are queued.
 
-RingPositions = dict[ShareUri, bytes]  # each collection with its position
+# The collections that one request asks about, each with its ring position.
+RingPositions = dict[ShareUri, bytes]
 
 
 class TallyQuery:
-    """One survey. Nothing is retried: a collection gets the tallies that came, which may be none."""
+    """Collects the ring relays' tallies for a set of collections, and passes them to `on_done`.
+
+    Failed requests are not retried, so a collection may get fewer tallies than it has replicas, or none.
+    """
 
     def __init__(
         self,
@@ -56,7 +61,8 @@ class TallyQuery:
         if relays is None:
             return []
         requests: list[tuple[Relay, RingPositions]] = []
-        latest: dict[bytes, RingPositions] = {}  # by relay
+        # The request that is currently being filled for each relay, by relay id.
+        latest: dict[bytes, RingPositions] = {}
         for uri in self._tallies:
             topic = Topic.of(uri, day_of(uri, self._host.unix_time(now)))
             for relay in relays.ring(topic.day, topic.position, REPLICAS):

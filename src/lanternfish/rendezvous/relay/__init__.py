@@ -1,4 +1,4 @@
-"""A relay's part: it is a descriptor store, an introduction point and a rendezvous point."""
+"""The relay's side of rendezvous: the descriptor store, the introduction point and the rendezvous point."""
 
 from lanternfish.directory.periods import REAL
 from lanternfish.host import Host
@@ -10,7 +10,7 @@ from lanternfish.rendezvous.relay.rendezvous_point import RendezvousPoint
 
 
 def services(host: Host, demand_period: float = REAL.demand) -> dict[int, Service]:
-    """All that a relay does as the last hop of a circuit."""
+    """Creates the services that a relay offers as a circuit's last hop, keyed by request type."""
     store = DescriptorStore(host, demand_period)
     introductions, rendezvous = IntroductionPoint(host), RendezvousPoint(host)
     return {

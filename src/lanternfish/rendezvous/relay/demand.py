@@ -1,8 +1,9 @@
-"""Counts the downloads that begin at each topic, in a form that anybody may be told.
+"""Counts the downloads that start for each topic, in a form that is safe to publish.
 
-An exact or a fresh count would show that one reader had come, and when. So only the last whole period is
-told, with noise added and then rounded, much as Tor's relays report on onion services. Rounding alone would
-not do: a spy could add downloads of its own until one more tipped the figure.
+An exact or up-to-date count would reveal that one user had started a download, and when. A relay therefore
+publishes only the count for the last complete period, with random noise added and then rounded, much as Tor's
+relays report statistics on onion services. Rounding alone would not be enough, because an attacker could add
+its own downloads until a single further download changed the rounded figure.
 """
 
 import hashlib
@@ -11,18 +12,20 @@ from collections import Counter
 
 from lanternfish.host import Host
 
-# Topics are hashed into this many counters, so no flood can fill the table. Two that collide add up.
+# Topics are hashed into this many counters, so a flood of topics cannot grow the table. Topics that collide
+# share one count.
 TOPIC_HASH_BUCKETS = 4096
-LAPLACE_NOISE_SCALE = (
-    2.0  # the scale of a Laplace distribution: one download changes any figure's odds by at most 1.65
-)
+# The scale of the Laplace noise added to a count. One extra download changes the probability of any published
+# figure by a factor of at most 1.65.
+LAPLACE_NOISE_SCALE = 2.0
 COUNT_ROUNDING_MULTIPLE = 4
 
 
 def noisy_count(count: int, quantile: float) -> int:
-    """Adds noise to a count, and rounds it.
+    """Adds Laplace noise to a count, and rounds the result.
 
-    `quantile` is uniform between 0 and 1. The result may be negative, so that its mean is the count.
+    `quantile` is a uniform random number between 0 and 1, which determines the noise. Negative results are
+    allowed, so that the expected result equals the true count.
     """
     noise = (
         LAPLACE_NOISE_SCALE * math.log(2 * quantile)
@@ -33,11 +36,13 @@ def noisy_count(count: int, quantile: float) -> int:
 
 
 class DemandCounter:
+    """Counts new downloads for each topic in fixed periods, and publishes the last period's noisy counts."""
+
     def __init__(self, host: Host, period: float) -> None:
         self._host = host
         self._period = period
         self._secret = host.random.randbytes(32)
-        self._period_number = 0  # of the period that is being counted
+        self._period_number = 0  # The period that is currently being counted, numbered from the Unix epoch.
         self._current_counts: Counter[int] = Counter()
         self._previous_counts: Counter[int] = Counter()
 
@@ -46,9 +51,9 @@ class DemandCounter:
         self._current_counts[self._keyed_hash(self._period_number, position) % TOPIC_HASH_BUCKETS] += 1
 
     def published_count(self, position: bytes, now: float) -> int:
-        """The last whole period's count.
+        """Returns a topic's noisy download count for the last complete period.
 
-        Asking again brings the same noise, so it cannot be averaged away.
+        Repeated queries get the same noise, so an attacker cannot remove the noise by averaging.
         """
         self._advance(now)
         counter = self._keyed_hash(self._period_number - 1, position) % TOPIC_HASH_BUCKETS

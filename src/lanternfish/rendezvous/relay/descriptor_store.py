@@ -1,7 +1,8 @@
-"""A ring relay's descriptors. It can read none of them, and keeps them in memory only.
+"""A ring relay's store of seeder descriptors, which are encrypted and are kept only in memory.
 
-Seeders repeat their descriptors, so a relay that comes back empty fills up again. Until then it is one
-replica of four, and an empty answer never means that there are no seeders.
+Seeders re-announce their descriptors periodically, so a relay that restarts soon fills up again. Meanwhile
+the other three replicas still hold the descriptors, and downloaders never take one empty answer to mean that
+there are no seeders.
 """
 
 import math
@@ -30,30 +31,37 @@ from lanternfish.rendezvous.relay.demand import DemandCounter
 from lanternfish.rendezvous.topic import POSITION_SIZE
 from lanternfish.wire import Reader
 
-# At either limit, a newcomer displaces the lowest bid if it bids more, and is refused otherwise. Within a
-# topic, seeders that do not bid displace each other in turn, so that a reader comes to know all of a large
-# swarm.
-MAX_SLOTS_PER_TOPIC = 64  # few enough for a downloader to try those of three relays within a minute
+# When a topic or the whole store is full, a new announcement evicts the lowest bid if it bids more, and is
+# refused otherwise. Within a topic, announcements without bids evict each other in rotation, so that a
+# downloader eventually learns of every seeder in a large swarm.
+# Few enough that a downloader can try all the seeders at three ring relays within a minute.
+MAX_SLOTS_PER_TOPIC = 64
 MAX_SLOTS = budget.ANNOUNCEMENTS.entries
-PROTECTED_OLDEST_SLOTS = 4  # a topic's longest held, which no latecomer to that topic can displace
-# Public seeders cost the relays least, so this many of their slots are the last to be displaced, and one is
-# named in every reply. Anybody can claim to be public: liars gain these slots and that one place, and nothing
-# else.
+# This many of a topic's oldest descriptors cannot be evicted by newer announcements for the same topic.
+PROTECTED_OLDEST_SLOTS = 4
+# Public seeders use the least relay capacity, so this many of their descriptors are evicted last among equal
+# bids, and the first page of every lookup includes one. Anybody can claim to be public, but gains nothing
+# beyond those two advantages.
 PREFERRED_PUBLIC_SLOTS = 8
 MAX_SLOT_LIFETIME_S = 4 * 3600
 EXPIRY_SWEEP_INTERVAL_S = 10.0
-# A full store is swept in steps, with time between them for forwarding cells.
+# Expired descriptors are removed in steps of this many topics, so that a sweep of a full store does not stall
+# the forwarding of cells.
 TOPICS_PER_SWEEP_STEP = 1000
 SWEEP_STEP_INTERVAL_S = 0.02
 
 PAGES_PER_POLL = 4
-PAGES_PER_S = 100.0  # for all readers together: about 1 Mbit/s
+PAGES_PER_S = 100.0  # The rate limit on pages sent to all downloaders together, about 1 Mbit/s.
 PAGE_BURST = 64
-MIN_PUSH_INTERVAL_S = 0.5  # open readers are told of changes unasked, this often at most
-MAX_READERS_FOR_PUSH = 64  # beyond this they have to poll, or one descriptor would cost us too many cells
-SECOND_PAGE_DELAY_S = 0.02  # lets the reply that opens the circuit get ahead
+MIN_PUSH_INTERVAL_S = 0.5  # Changes to a topic are pushed to each connected downloader at most this often.
+# A topic with more connected downloaders than this gets no pushes, and they must poll. Otherwise one
+# announcement would make the relay send too many cells.
+MAX_READERS_FOR_PUSH = 64
+# A short delay that lets the CREATED cell, with the first page, arrive before the following pages.
+SECOND_PAGE_DELAY_S = 0.02
 
-# A topic is hot above either figure. Its readers are then sent on to a wider part of the ring.
+# A topic is hot when its lookup rate or its number of connected downloaders exceeds these limits. Downloaders
+# are then redirected to more relays further along the ring.
 HOT_TOPIC_LOOKUPS_PER_S = 5.0
 HOT_TOPIC_READERS = 200
 LOOKUP_RATE_WINDOW_S = 20.0
@@ -61,6 +69,8 @@ LOOKUP_RATE_WINDOW_S = 20.0
 
 @dataclass(slots=True, repr=False, eq=False)
 class _Slot:
+    """One seeder's stored descriptor, with its expiry time and its proof-of-work bid."""
+
     sealed: bytes
     serial: int
     expires_at: float = 0.0
@@ -73,12 +83,12 @@ class _Slot:
 
 
 class _StoredTopic:
-    """One topic's slots and readers. It is kept for as long as it has either."""
+    """One topic's descriptors and connected downloaders. It is deleted when it has neither."""
 
     __slots__ = ("_lookup_rate", "_lookup_rate_at", "alarm_until", "latest", "readers", "slots")
 
     def __init__(self, now: float) -> None:
-        self.slots: dict[bytes, _Slot] = {}  # by claim, the longest held first
+        self.slots: dict[bytes, _Slot] = {}  # Keyed by the seeder's claim, with the oldest slot first.
         self.latest = 0
         self.readers: dict[_ReaderSession, None] = {}
         self.alarm_until = now
@@ -94,20 +104,24 @@ class _StoredTopic:
             self.alarm_until = now + ALARM_DURATION_S
 
     def is_hot(self, now: float, arriving: int = 0) -> bool:
-        """`arriving` is the number of readers that are asking, and have not been added yet."""
+        """Returns whether the topic is busy enough that downloaders should be redirected to further relays.
+
+        `arriving` is the number of downloaders whose lookups are being handled, and are not yet in `readers`.
+        """
         crowded = len(self.readers) + arriving > HOT_TOPIC_READERS
         return crowded or self._lookups_per_second(now) > HOT_TOPIC_LOOKUPS_PER_S
 
     def price(self, same_topic: bool, now: float) -> int:
-        """The median bid among the slots that can be displaced.
+        """Returns the median bid among the slots that can be evicted.
 
-        If senior slots were counted, token bids could take all the others.
+        The protected oldest slots are left out. Their low bids would lower the median, and an attacker could
+        then hold all the other slots with bids that the quoted price does not beat.
         """
         slots = list(self.slots.values())[PROTECTED_OLDEST_SLOTS if same_topic else 0 :]
         return max(1, median_low(slot.current_bid(now) for slot in slots))
 
     def public_slots(self) -> list[_Slot]:
-        """The newest public slots, so that those who came first cannot shut out a new mirror."""
+        """Returns the newest public seeders' slots, so that earlier claimants cannot exclude a new mirror."""
         return [slot for slot in self.slots.values() if slot.public][-PREFERRED_PUBLIC_SLOTS:]
 
     def page(self, after: int, size: int, now: float) -> DescriptorPage:
@@ -122,6 +136,8 @@ class _StoredTopic:
 
 
 class DescriptorStore:
+    """Handles the ANNOUNCE, LOOK_UP and TALLY requests at a ring relay."""
+
     def __init__(self, host: Host, demand_period: float) -> None:
         self._host = host
         self._demand = DemandCounter(host, demand_period)
@@ -129,7 +145,8 @@ class DescriptorStore:
         self._topics: OrderedDict[bytes, _StoredTopic] = OrderedDict()
         self._scheduler = _PageScheduler(host)
         self.slot_count = 0
-        self._unswept: list[bytes] = []  # the positions that the sweep under way has yet to visit
+        # The ring positions that the current expiry sweep has not yet checked.
+        self._unswept: list[bytes] = []
         self._sweeper = host.timer(self._sweep)
 
     def announce(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
@@ -137,12 +154,12 @@ class DescriptorStore:
         position, claim, proof = announcement.position, announcement.claim, announcement.proof
         score = proof_of_work.score(position + claim, proof.salt, proof.nonce)
         if score < MIN_ANNOUNCEMENT_POW_SCORE:
-            self._host.drops["announcement without work"] += 1
+            self._host.drops["announcement lacks proof of work"] += 1
             return None
         return act_when_confirmed(circuit_end, request, partial(self._store, announcement, score), now)
 
     def _store(self, announcement: Announcement, score: int, now: float) -> bytes:
-        """Stores an announcement unless it is outbid, and returns the receipt."""
+        """Stores an announcement unless it is outbid, and returns the encoded receipt."""
         position, claim = announcement.position, announcement.claim
         lapses_at = self._salts.expires_at(announcement.proof.salt, now)
         bid = score if lapses_at > now else 0
@@ -167,7 +184,10 @@ class DescriptorStore:
         return AnnouncementReceipt(stored, topic.is_hot(now), quote, now < topic.alarm_until).encode()
 
     def look_up(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
-        """Replies with a first page. That changes nothing here, so it need not wait for a confirmation."""
+        """Replies to a lookup with the first page of descriptors.
+
+        Sending that page changes no state, so it does not wait for the circuit to be confirmed.
+        """
         position = request.take(POSITION_SIZE)
         flags = request.take(min(2, request.remaining))
         page = self._first_page(self._topics.get(position) or _StoredTopic(now), now)
@@ -178,11 +198,11 @@ class DescriptorStore:
     def _add_reader(
         self, circuit_end: CircuitEnd, position: bytes, flags: bytes, hot: bool, through: int, now: float
     ) -> bytes:
-        """Counts a lookup, and sends its reader whatever follows the first page."""
+        """Counts a confirmed lookup, and starts sending the descriptors that follow the first page."""
         topic = self._topic(position, now)
         topic.count_lookup(now)
         topic.note_alarm(flags[:1], now)
-        if any(flags[1:2]):  # a download's first lookup
+        if any(flags[1:2]):  # This flag marks a download's first lookup.
             self._demand.count(position, now)
         reader = _ReaderSession(self._scheduler, circuit_end, topic)
         topic.readers[reader] = None
@@ -190,7 +210,8 @@ class DescriptorStore:
         circuit_end.on_close = partial(self._reader_left, position, reader)
         if not hot:
             reader.follow_up(through, now)
-            if topic.is_hot(now):  # a crowd came together, so its first pages could not say so
+            # The topic became hot after this downloader's first page was sent, so push a page that says so.
+            if topic.is_hot(now):
                 reader.schedule_push(now)
         return b""
 
@@ -209,7 +230,8 @@ class DescriptorStore:
         public = [random.choice(public_slots).sealed] if public_slots and crowded else []
         room = DESCRIPTORS_PER_REPLY - len(public)
         if topic.is_hot(now, arriving=1):
-            # The sample is random, or every downloader would go to the same few seeders.
+            # The descriptors are sampled at random, so that downloaders do not all connect to the same few
+            # seeders.
             others = [slot.sealed for slot in topic.slots.values() if slot.sealed not in public]
             sample = random.sample(others, min(len(others), room))
             return DescriptorPage(0, 0, topic.latest, True, (*sample, *public))
@@ -222,15 +244,16 @@ class DescriptorStore:
         return self._topics[position]
 
     def _topic_to_evict_from(self, topic: _StoredTopic) -> _StoredTopic | None:
-        """The board that must give up a slot before this one can have another, if any."""
+        """Returns the topic that must lose a slot before `topic` can gain one, or None if there is room."""
         if len(topic.slots) >= MAX_SLOTS_PER_TOPIC:
             return topic
         if self.slot_count < MAX_SLOTS * self._host.room:
             return None
-        while True:  # the topics take turns
+        while True:  # The whole store is full, so the topics lose slots in round-robin order.
             position, other = next(iter(self._topics.items()))
             self._topics.move_to_end(position)
-            if other.slots and other is not topic:  # not this one, whose slots may all be senior
+            # The announcing topic is skipped, because all its slots may be protected.
+            if other.slots and other is not topic:
                 return other
 
     def _displace(self, topic: _StoredTopic, same_topic: bool, bid: int, now: float) -> bool:
@@ -278,7 +301,7 @@ class DescriptorStore:
             for claim in [claim for claim, slot in topic.slots.items() if slot.expires_at <= now]:
                 del topic.slots[claim]
                 self.slot_count -= 1
-            # A dict does not shrink when its entries are deleted.
+            # Copy the dicts to free memory, because a dict does not shrink when entries are deleted.
             topic.slots, topic.readers = dict(topic.slots), dict(topic.readers)
             self._forget_if_unused(position)
         if self._unswept:
@@ -288,7 +311,10 @@ class DescriptorStore:
 
 
 class _ReaderSession:
-    """One lookup's circuit. The reader says how far it has got, so nothing here is ever resent unasked."""
+    """One downloader's open lookup circuit at a ring relay.
+
+    Each poll states how far the downloader has read, so the relay keeps no retransmission state.
+    """
 
     __slots__ = ("_after", "_circuit_end", "_pages_owed", "_scheduler", "_sent_at", "_timer", "_topic")
 
@@ -314,14 +340,14 @@ class _ReaderSession:
             self._topic.note_alarm(payload[4:5], now)
             self._queue_up(now)
         else:
-            self._scheduler.host.drops["unwanted cell at a ring relay"] += 1
+            self._scheduler.host.drops["unexpected command on a lookup circuit"] += 1
 
     def close(self) -> None:
         self._timer.close()
         self._scheduler.waiting.pop(self, None)
 
     def send_page(self, now: float) -> bool:
-        """Sends one page, and says whether another is owed."""
+        """Sends the next page of descriptors, and returns whether another page should follow."""
         page = self._topic.page(self._after, DESCRIPTORS_PER_CELL, now)
         self._circuit_end.send(ServiceCommand.PAGE, page.encode(), now)
         self._after, self._sent_at = page.through, now
@@ -335,7 +361,7 @@ class _ReaderSession:
 
 
 class _PageScheduler:
-    """Sends pages to the readers in turn, within one rate limit for all of them."""
+    """Sends pages to the waiting downloaders in round-robin order, under one shared rate limit."""
 
     def __init__(self, host: Host) -> None:
         self.host = host

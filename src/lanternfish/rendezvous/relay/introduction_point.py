@@ -1,8 +1,9 @@
-"""An introduction point, which passes introductions down the circuits that seeders hold open.
+"""The introduction point, which forwards introductions along the circuits that seeders keep open to it.
 
-It cannot read them. An introduction circuit may get as little as two cells a second, so introductions wait
-here, and many leave in each cell. That also limits what a flood can make a seeder do. The relay's limit on
-circuits bounds the number of introduction circuits.
+The relay cannot decrypt the introductions. On a busy relay an introduction circuit may get only two cells a
+second, so introductions are queued here and packed several to a cell. The cell rate also limits the work that
+a flood can cause a seeder. The number of introduction circuits is bounded by the relay's overall limit on
+circuits.
 """
 
 from bisect import insort
@@ -20,28 +21,34 @@ from lanternfish.wire.reader import sized
 INTRO_CELLS_PER_S = 4.0
 INTRO_CELL_BURST = 4.0
 
-# At either limit, a newcomer displaces the introduction circuit's lowest bid if it bids more, and is refused
-# otherwise.
+# When an introduction circuit's queue or the relay's total is full, a new introduction evicts that circuit's
+# lowest bid if it bids more, and is refused otherwise.
 MAX_QUEUED_PER_INTRO_CIRCUIT = 48
-# The limit over all introduction circuits. Each may always hold one introduction, or a flood of the others
-# would block it.
+# The limit on queued introductions across all introduction circuits. Each circuit may always queue one, so
+# that floods aimed at other seeders cannot block it.
 MAX_QUEUED_INTRODUCTIONS = budget.INTRODUCTIONS.entries
-# remembered so that each bids only once; the oldest are forgotten
+# Used proofs of work are remembered so that each counts for only one bid. Beyond this many, the oldest are
+# forgotten.
 MAX_REMEMBERED_PROOFS = budget.SPENT_PROOFS.entries
 
 
 class _IntroCircuit:
+    """One seeder's introduction circuit, with the introductions queued for it."""
+
     __slots__ = ("bucket", "circuit_end", "price", "timer", "waiting")
 
     def __init__(self, point: "IntroductionPoint", host: Host, circuit_end: CircuitEnd) -> None:
         self.circuit_end = circuit_end
-        self.waiting: list[tuple[int, bytes]] = []  # the highest bid first, then the oldest
-        self.price = 0  # the highest bid that the last cell had no room for
+        # Pairs of bid and introduction, sorted by highest bid and then by age.
+        self.waiting: list[tuple[int, bytes]] = []
+        self.price = 0  # The highest bid among the introductions that did not fit in the last cell sent.
         self.bucket = TokenBucket(INTRO_CELL_BURST)
         self.timer = host.timer(partial(point._deliver, self))
 
 
 class IntroductionPoint:
+    """Handles seeders' LISTEN requests and downloaders' INTRODUCE requests at a relay."""
+
     def __init__(self, host: Host) -> None:
         self._host = host
         self._salts = proof_of_work.SaltIssuer(host)
@@ -54,7 +61,10 @@ class IntroductionPoint:
         return act_when_confirmed(circuit_end, request, partial(self._register, id, circuit_end), now)
 
     def _register(self, id: bytes, circuit_end: CircuitEnd, now: float) -> bytes:
-        """Opens an introduction circuit, or replaces one, since a seeder may notice a break before we do."""
+        """Registers an introduction circuit, replacing any earlier circuit that has the same id.
+
+        A seeder may notice that its circuit has broken, and build a new one, before this relay notices.
+        """
         if id in self._intro_circuits:
             self._intro_circuits[id].circuit_end = circuit_end
         else:
@@ -69,7 +79,7 @@ class IntroductionPoint:
             request.sized(),
         )
         if not MIN_INTRODUCTION_BYTES <= len(introduction) <= MAX_INTRODUCTION_BYTES:
-            raise Malformed("not the size of an introduction")
+            raise Malformed("the introduction is too short or too long")
         intro_circuit = self._intro_circuits.get(id)
         if intro_circuit is None:
             return bytes([IntroduceStatus.NO_INTRO_CIRCUIT])

@@ -1,6 +1,6 @@
-"""A rendezvous point, which joins two circuits that present the same cookie.
+"""The rendezvous point, which joins a downloader's and a seeder's circuits when they present the same cookie.
 
-Each waiting cookie has a circuit, so the relay's limit on circuits bounds them.
+Each waiting cookie belongs to a circuit, so the relay's limit on circuits also bounds the table of cookies.
 """
 
 from functools import partial
@@ -11,10 +11,12 @@ from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceCommand
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
 
-GREETING_COPIES = 2
+GREETING_COPIES = 2  # The seeder's handshake reply is forwarded twice, in case one copy is lost.
 
 
 class RendezvousPoint:
+    """Handles downloaders' WAIT requests and seeders' JOIN requests at a relay."""
+
     def __init__(self, host: Host) -> None:
         self._host = host
         self._waiting: dict[bytes, CircuitEnd] = {}
@@ -22,7 +24,7 @@ class RendezvousPoint:
     def wait(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         cookie = request.take(COOKIE_SIZE)
         if cookie in self._waiting:
-            self._host.drops["meeting cookie in use"] += 1
+            self._host.drops["rendezvous cookie already in use"] += 1
             return None
         self._waiting[cookie] = circuit_end
         circuit_end.on_close = partial(self._left, cookie, circuit_end)
@@ -32,7 +34,7 @@ class RendezvousPoint:
         cookie, reply = request.take(COOKIE_SIZE), request.sized()
         downloader = self._waiting.pop(cookie, None)
         if downloader is None:
-            self._host.drops["nobody at the meeting"] += 1
+            self._host.drops["unknown rendezvous cookie"] += 1
             return None
         for _ in range(GREETING_COPIES):
             downloader.send(ServiceCommand.GREETING, sized(reply), now)

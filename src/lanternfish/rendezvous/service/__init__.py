@@ -1,4 +1,7 @@
-"""A seeder's part, as an onion service's in Tor: announcing descriptors, and answering introductions."""
+"""The seeder's side of rendezvous, which announces descriptors and answers introductions.
+
+This is the counterpart of an onion service in Tor.
+"""
 
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
 from lanternfish.rendezvous.service.listener import Listener, Offer, seeder_keys_of

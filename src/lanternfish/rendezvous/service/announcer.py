@@ -1,12 +1,12 @@
-"""Keeps a seeder's descriptors at their ring relays.
+"""Publishes a seeder's descriptors to their ring relays, and re-announces them before they expire.
 
-Every announcement has a circuit of its own, which carries it in the CREATE and closes on the receipt. So a
-ring relay cannot tell that two collections have the same seeder, and a seeder at rest holds nothing open
-there.
+Each announcement travels in the CREATE cell of its own circuit, which is closed when the receipt arrives. A
+ring relay therefore cannot tell that two collections have the same seeder, and an idle seeder keeps no
+circuits open to the ring.
 
-A seeder cannot tell a crowd of honest rivals from a flood, and need not: only a downloader knows whether
-those who hold the slots serve it. So it does not bid merely because a topic is full. It bids when a
-downloader raises the alarm.
+A seeder cannot tell whether a full topic holds honest seeders or an attacker's fakes. Only a downloader knows
+whether the announced seeders serve it. A seeder therefore does not start bidding with proofs of work merely
+because a topic is full, but waits until a downloader raises the alarm.
 """
 
 import math
@@ -41,31 +41,38 @@ from lanternfish.rendezvous.topic import (
 )
 from lanternfish.wire import Malformed, Reader
 
-# Repeats refill a ring relay that has restarted. A large seeder spaces them out to stay within its budget.
+# Re-announcing restores a descriptor to a ring relay that has restarted. A seeder with many collections
+# lengthens the interval, so that its total rate of announcements stays within `REANNOUNCEMENTS_PER_S`.
 MIN_REANNOUNCE_INTERVAL_S = 30.0
 REANNOUNCEMENTS_PER_S = 0.75
 INTERVALS_PER_LIFETIME = 3
-MAX_REQUESTED_LIFETIME_S = 2**16 - 1  # what the field holds; a ring relay may grant less
-MAX_CONCURRENT_ANNOUNCEMENTS = 32  # the rest wait their turn; each placement waits at most once
+# The largest value that fits in the announcement's lifetime field. A ring relay may grant less.
+MAX_REQUESTED_LIFETIME_S = 2**16 - 1
+# Further announcements are queued. The queue is bounded, because it holds at most one entry for each topic at
+# each relay.
+MAX_CONCURRENT_ANNOUNCEMENTS = 32
 DAY_CHECK_INTERVAL_S = 300.0
 
-HOT_TOPIC_EXTRA_REPLICAS = (
-    2  # further relays of a hot topic that a seeder adds; an origin or a public seeder adds all
-)
+# An ordinary seeder announces a hot (very popular) topic to this many overflow replicas. An original or
+# public seeder announces to all of them.
+HOT_TOPIC_EXTRA_REPLICAS = 2
 FULL_TOPIC_REANNOUNCE_S = 15.0
 BIDDING_REANNOUNCE_S = FULL_TOPIC_REANNOUNCE_S / 3
 NEW_BID_PAUSE_S = 1.0
-INITIAL_RETRY_BACKOFF_S = 0.25  # doubles with each failure
+# The delay before retrying a failed announcement, which doubles with each failure.
+INITIAL_RETRY_BACKOFF_S = 0.25
+# A cheap proof of work that an original seeder offers for a slot in a full topic when there is no alarm.
 NOMINAL_SLOT_BID = 4 * MIN_ANNOUNCEMENT_POW_SCORE
 MIN_SLOT_BID = 2 * NOMINAL_SLOT_BID
-MAX_SLOT_BID = 2**17  # some twelve seconds of one core
-# An origin that is refused from the start, or for this long, bids without an alarm. This is so seldom that
-# even hundreds of origins do not keep a topic's price up, and shut each other out again.
+MAX_SLOT_BID = 2**17  # The highest bid for a descriptor slot, which takes about twelve seconds on one core.
+# An original seeder bids without waiting for an alarm if its descriptor has never been stored, or has been
+# refused for this long. The interval is long enough that even hundreds of such seeders do not keep the price
+# high and evict each other repeatedly.
 OUTBID_BACKOFF_S = 1200.0
 
 
 class Announcer:
-    """Sends the announcements of all a seeder's descriptors, within one budget."""
+    """Queues and sends the announcements for all of a seeder's collections, under shared rate limits."""
 
     def __init__(
         self, host: Host, circuits: CircuitManager, directory_client: DirectoryClient, public: bool
@@ -81,6 +88,7 @@ class Announcer:
 
     @property
     def interval(self) -> float:
+        """The time between re-announcements of one descriptor to one relay, in seconds."""
         return max(MIN_REANNOUNCE_INTERVAL_S, self.placement_count / REANNOUNCEMENTS_PER_S)
 
     def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
@@ -105,7 +113,7 @@ class Announcer:
 
 
 class PublishedDescriptor:
-    """One collection's descriptor, kept at all the ring relays where it belongs."""
+    """Keeps one collection's descriptor stored at all the ring relays that are responsible for it."""
 
     def __init__(
         self,
@@ -130,13 +138,18 @@ class PublishedDescriptor:
         self._bids_without_alarm = bids_without_alarm
         self._await_alarm_until = -math.inf
         self._descriptor: Descriptor | None = None
-        self._topics: dict[Topic, bytes] = {}  # each with the descriptor sealed for it
+        # The current topics, each with the descriptor encrypted under that topic's key.
+        self._topics: dict[Topic, bytes] = {}
         self._placements: dict[tuple[Topic, bytes], _Placement] = {}
         self._timer = announcer.host.timer(self._check_days)
 
     @property
     def is_stored(self) -> bool:
-        """Whether a lookup at three of the four replicas would find it, or it is wherever it can be."""
+        """Whether downloaders can find the descriptor.
+
+        That takes two replicas, because a lookup reads three of the four. One is enough if all the other
+        replicas are failing.
+        """
         for topic in self._topics:
             placements = [each for each in self._placements.values() if each.topic == topic]
             stored = sum(each.stored for each in placements)
@@ -145,9 +158,10 @@ class PublishedDescriptor:
         return bool(self._topics)
 
     def must_bid(self, topic: Topic, now: float) -> bool:
-        """Whether to bid.
+        """Returns whether the seeder should bid with proofs of work for slots in a full topic.
 
-        It takes two relays' word, or any ring relay could make its seeders work in vain.
+        At least two ring relays must report the need, so that one dishonest relay cannot make seeders waste
+        processor time.
         """
         placements = [each for each in self._placements.values() if each.topic == topic]
         if sum(each.contested for each in placements) < 2:
@@ -157,13 +171,13 @@ class PublishedDescriptor:
         return self._bids_without_alarm or alarmed or (shut_out and now >= self._await_alarm_until)
 
     def reannounce_to_full_relays(self, topic: Topic, now: float) -> None:
-        """Announces to the topic's other full relays now, to learn their prices without delay."""
+        """Announces at once to the topic's other full relays, to learn their current prices."""
         for each in self._placements.values():
             if each.topic == topic and each.contested and not each.bidding:
                 each.renew(now)
 
     def on_announcement_result(self, now: float) -> None:
-        """Called when a ring relay has answered, or has failed to."""
+        """Updates the set of relays and notifies the owner, after an announcement has succeeded or failed."""
         self.review(now)
         if self.is_stored:
             self._await_alarm_until = now + OUTBID_BACKOFF_S
@@ -180,7 +194,7 @@ class PublishedDescriptor:
         return self._topics[topic]
 
     def review(self, now: float) -> None:
-        """Follows a change in the ring, or in what its relays have answered."""
+        """Recomputes which relays should hold the descriptor, after the ring or their replies change."""
         wanted = {(topic, relay.id): relay for topic in self._topics for relay in self._relays_for(topic)}
         for key in [key for key in self._placements if key not in wanted]:
             self._placements.pop(key).close(now)
@@ -230,7 +244,11 @@ class PublishedDescriptor:
 
 
 class _Placement:
-    """One topic at one ring relay. Its cycle is: wait, find a proof if need be, queue, and announce."""
+    """Keeps one topic's descriptor stored at one ring relay.
+
+    Each cycle waits for the timer, finds a proof of work if one is needed, joins the announcer's queue, and
+    sends the announcement.
+    """
 
     def __init__(self, published: PublishedDescriptor, topic: Topic, relay: Relay, now: float) -> None:
         self.topic = topic
@@ -259,7 +277,11 @@ class _Placement:
         return self._target > NOMINAL_SLOT_BID
 
     def renew(self, now: float) -> None:
-        """Announces again now. One that is under way finishes first, or it could arrive after the new one."""
+        """Announces again without waiting for the timer.
+
+        An announcement that is already in progress finishes first, so that it cannot arrive after the newer
+        one.
+        """
         if self._timer.armed:
             self._timer.set(now)
 
@@ -290,7 +312,7 @@ class _Placement:
         assert self._proof is not None
         announcer = self._announcer
         path = announcer.path_to(self.relay, now)
-        if path is None:  # it may be our only guard
+        if path is None:  # There is no path to the ring relay, for example because it is our only guard.
             self._fail(True, now)
             return False
         self._sent = self._published.sealed(self.topic)
@@ -311,7 +333,8 @@ class _Placement:
 
     def _on_circuit_open(self, reply: bytes, now: float) -> None:
         assert self._circuit is not None
-        if reply:  # a relay of an earlier release stores the announcement at once
+        # A relay running an earlier release stores the announcement without waiting for confirmation.
+        if reply:
             self._on_receipt(reply, now)
         else:
             self._circuit.confirm(now, self._on_receipt)
@@ -340,13 +363,13 @@ class _Placement:
         self._published.on_announcement_result(now)
 
     def _make_nominal_bid(self, price: BidQuote, now: float) -> float:
-        """Makes a token bid, which keeps an origin's slot while origins are few.
+        """Prepares a cheap bid, which keeps an original seeder's slot as long as few other seeders bid.
 
-        Returns the pause to take.
+        Returns the delay before the next announcement, in seconds.
         """
         self._target = NOMINAL_SLOT_BID
-        if price.score > 1:  # most slots are bid for
-            if self.refused:  # all of them are, so we stop bidding for a while
+        if price.score > 1:  # Most of the topic's slots are held by bids.
+            if self.refused:  # Every slot is held by a bid, so stop renewing nominal bids for a while.
                 self._nominal_bids_paused_until = now + OUTBID_BACKOFF_S
         elif self._salt != price.salt and (self.refused or now >= self._nominal_bids_paused_until):
             self._salt, self._proof = price.salt, None
@@ -354,9 +377,13 @@ class _Placement:
         return FULL_TOPIC_REANNOUNCE_S if self.stored else BIDDING_REANNOUNCE_S
 
     def _bid(self, price: BidQuote) -> float:
-        """Stays above the median bid, and doubles whenever that was not enough. Returns the pause to take."""
+        """Prepares a bid above the relay's median bid, doubling the last bid if that one was refused.
+
+        Returns the delay before the next announcement, in seconds.
+        """
         lost_a_bid = not self.stored and self._salt == price.salt
-        # The lowest bid is usually about half the median, and beating that soon may be all that is needed.
+        # The first bid is half of the median. The lowest bid is usually about that high, and a smaller proof
+        # is found sooner.
         needed = price.score + 1 if self.bidding else price.score // 2
         target = min(MAX_SLOT_BID, max(MIN_SLOT_BID, needed, 2 * self._target * lost_a_bid))
         enough = self._target >= MAX_SLOT_BID or (self.stored and self._target > price.score)
@@ -375,7 +402,9 @@ class _Placement:
     def _fail(self, relay_at_fault: bool, now: float) -> None:
         self._failures += 1
         self.failing |= relay_at_fault
-        # A large seeder's interval is hours, and a collection that nobody can find yet cannot wait that long.
+        # A seeder with many collections backs off in proportion to its re-announcement interval, which can be
+        # hours. It does so only if the descriptor is already stored elsewhere, because a collection that
+        # nobody can find must not wait that long.
         dispensable = self.failing and self._published.is_stored
         backoff_factor = self._announcer.interval / MIN_REANNOUNCE_INTERVAL_S if dispensable else 1.0
         self._timer.set(

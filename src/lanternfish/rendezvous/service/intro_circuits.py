@@ -1,4 +1,4 @@
-"""A seeder's introduction circuits, which it holds open to three introduction points and keeps in repair."""
+"""A seeder's circuits to its three introduction points, which it keeps open and rebuilds on failure."""
 
 from collections import Counter
 from collections.abc import Callable
@@ -22,16 +22,23 @@ from lanternfish.rendezvous.messages import (
 from lanternfish.wire import Malformed, Reader
 
 INTRO_CIRCUIT_PING_INTERVAL_S = 5.0
-MAX_ATTEMPTS_PER_INTRO_POINT = 3  # a new point must be announced, so we first retry the old one
-MAX_INTRO_POINT_DRAWS = 8  # attempts to draw a relay that is not one of our points already
-SHARED_HOP_PENALTY_CIRCUITS = (
-    1000  # in path selection, each hop of one introduction circuit counts as this many circuits
-)
+# A broken circuit is first rebuilt to the same introduction point, because changing the point requires
+# announcing a new descriptor.
+MAX_ATTEMPTS_PER_INTRO_POINT = 3
+# The number of attempts to choose a relay that is not already one of our introduction points.
+MAX_INTRO_POINT_DRAWS = 8
+# Path selection treats each relay on an existing introduction circuit as carrying this many extra circuits,
+# which keeps the introduction circuits on separate relays.
+SHARED_HOP_PENALTY_CIRCUITS = 1000
 NO_PATH_BACKOFF_S = 5.0
-MIN_REBUILD_INTERVAL_S = 1.0  # between builds, or a relay that closes each at once would make us spin
+# The minimum time between builds of one introduction circuit, so that a relay that closes each circuit
+# immediately cannot cause a tight loop.
+MIN_REBUILD_INTERVAL_S = 1.0
 
 
 class IntroCircuitSet:
+    """Maintains the three introduction circuits that are listed in a seeder's descriptor."""
+
     def __init__(
         self,
         host: Host,
@@ -46,15 +53,17 @@ class IntroCircuitSet:
         self._circuits = circuits
         self._public = public
         self._on_introduction = on_introduction
-        self._on_change = on_change  # called when an introduction circuit has opened or moved
-        self.times_became_reachable = (
-            0  # how often an introduction circuit has opened while no other was open
-        )
+        self._on_change = on_change  # Called when an introduction circuit is being rebuilt or has opened.
+        # How many times an introduction circuit has opened while none of the others was open.
+        self.times_became_reachable = 0
         self._members = [_OwnIntroCircuit(self, now) for _ in range(INTRO_CIRCUITS_PER_DESCRIPTOR)]
 
     @property
     def current(self) -> tuple[IntroCircuitAddress, ...]:
-        """The introduction circuits, with those still being built, so that announcing need not wait."""
+        """The addresses of the introduction circuits.
+
+        Circuits that are still being built are included, so that the descriptor can be announced in parallel.
+        """
         return tuple(
             IntroCircuitAddress(m.relay.id, intro_circuit_id(m.claim))
             for m in self._members
@@ -66,7 +75,7 @@ class IntroCircuitSet:
         return any(member.is_open for member in self._members)
 
     def review(self, relays: RelayList, now: float) -> None:
-        """Moves any introduction circuit whose point has left the list, as downloaders could not reach it."""
+        """Replaces any introduction point that is no longer listed, as downloaders could not reach it."""
         for member in self._members:
             if member.relay is None or relays.get(member.relay.id) is None:
                 member.move(now)
@@ -98,22 +107,27 @@ class IntroCircuitSet:
         return [relay.id for member in self._members if member.circuit for relay in member.circuit.path]
 
     def _selection_counts(self) -> Counter[bytes]:
-        """Counts for path selection that keep these circuits apart, so that one failure leaves the others."""
+        """Returns each relay's circuit count, inflated for the relays on existing introduction circuits.
+
+        Path selection then avoids those relays, so that one relay's failure does not break several
+        introduction circuits.
+        """
         return self._circuits.circuits_per_relay + Counter(
             dict.fromkeys(self._relays_in_use(), SHARED_HOP_PENALTY_CIRCUITS)
         )
 
 
 class _OwnIntroCircuit:
-    """One introduction circuit at its seeder: the introduction point, the claim, and the circuit."""
+    """The seeder's end of one introduction circuit, which rebuilds itself when the circuit fails."""
 
     def __init__(self, owner: IntroCircuitSet, now: float) -> None:
         self.relay: Relay | None = None
         self.claim = b""
         self.circuit: Circuit | None = None
         self._owner = owner
-        self._confirmed = False  # the introduction point has registered the present circuit
-        self._failures = 0  # in a row, at this relay
+        # The introduction point has confirmed that it registered the current circuit.
+        self._confirmed = False
+        self._failures = 0  # Consecutive failures at the current introduction point.
         self._built_at = now
         self._timer = owner._host.timer(self._build, now)
 
@@ -143,7 +157,8 @@ class _OwnIntroCircuit:
         if path is None:
             path = owner._path_to_new_point(now)
             if path is None:
-                self._failures = 0  # there is nowhere better, so the old one gets another chance
+                # No other relay is available, so the old introduction point will be tried again.
+                self._failures = 0
                 self._timer.set(now + NO_PATH_BACKOFF_S)
                 return
             self.relay, self.claim, self._failures = path[-1], owner._host.random.randbytes(CLAIM_SIZE), 0

@@ -1,4 +1,4 @@
-"""Builds a seeder's circuit to a rendezvous point, and repeats the greeting until the downloader is heard."""
+"""Builds a seeder's circuit to a rendezvous point, and resends its greeting until the downloader replies."""
 
 from collections.abc import Callable
 from functools import partial
@@ -14,20 +14,28 @@ from lanternfish.wire.reader import sized
 
 MAX_BUILD_ATTEMPTS = 3
 
-# A build that has taken this long is probably stuck at a relay that is dying or throttled. Its verdict would
-# take seconds more, so another route is tried beside it. The rendezvous point takes whichever comes first.
+# A build that has taken this long is probably stuck at a failing or overloaded relay. The failure would take
+# seconds more to be reported, so another path is tried in parallel. The rendezvous point accepts whichever
+# circuit arrives first.
 PARALLEL_BUILD_DELAY_S = 1.5
 BUSY_RELAY_BACKOFF_S = 1.0
-RETRY_BUDGET_SLACK_S = (
-    0.05  # so that the joins that wait for the retry budget do not all wake for every circuit
-)
-JOIN_TIMEOUT_S = 8.0  # by then the downloader will have left
-MAX_GREETING_RETRANSMITS = 6  # after these, the connection's own timeout applies
+# Added to each wait for the retry budget, so that the waiting joins do not all wake each time the budget
+# allows one circuit.
+RETRY_BUDGET_SLACK_S = 0.05
+# After this long the downloader will have given up, so the seeder stops waiting for the retry budget.
+JOIN_TIMEOUT_S = 8.0
+# After this many retransmissions, the seeder leaves the connection to its own idle timeout.
+MAX_GREETING_RETRANSMITS = 6
 INITIAL_GREETING_RETRANSMIT_S = 0.5
 GREETING_BACKOFF_FACTOR = 1.5
 
 
 class RendezvousJoin:
+    """Answers one introduction, by building a circuit to the rendezvous point where the downloader waits.
+
+    `done` receives the new connection, or None if every attempt failed.
+    """
+
     def __init__(
         self,
         host: Host,
@@ -44,7 +52,7 @@ class RendezvousJoin:
         self._route = route
         self._invitation = invitation
         self._keys = keys
-        self._reply = reply  # the handshake's second message, which holds the greeting
+        self._reply = reply  # The second handshake message, which contains the encrypted greeting.
         self._greeting = greeting
         self._done = done
         self._deadline = now + JOIN_TIMEOUT_S

@@ -1,7 +1,8 @@
-"""Tests a seeder's lanes with circuits of its own, which keeps them warm and finds those that are broken.
+"""Tests a seeder's lanes by building circuits along them, which keeps them ready and detects broken ones.
 
-A peer can make a circuit fail in a way that looks like the middle's fault. So such a failure only makes the
-lane a suspect. It takes a failed test, whose last hop we drew ourselves, to bring in a stand-in lane.
+A lane is a guard paired with one long-term middle relay. A peer can make a circuit fail in a way that looks
+like the middle's fault, so such a failure only marks the lane as suspect. A lane is replaced by a backup only
+after a test fails, because the seeder chooses a test's last hop itself.
 """
 
 from functools import partial
@@ -12,19 +13,22 @@ from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.wire.reader import sized
 
 LANE_CHECK_INTERVAL_S = 0.5
-IDLE_LANE_TEST_AFTER_S = 90.0  # half of the time for which a lane stays warm
-MIN_LANE_TEST_INTERVAL_S = 3.0  # on one lane, so that a busy network's refusals do not make us ask more
-LANE_TEST_REQUEST = bytes([ServiceRequest.TALLY]) + sized(
-    b""
-)  # of no topics, so it leaves nothing at the last hop
+# An unused lane is tested after this long, which is half of the time for which a lane stays eligible for
+# peers' circuits.
+IDLE_LANE_TEST_AFTER_S = 90.0
+# The minimum time between tests of one lane, so that refusals from a congested network do not cause a burst
+# of further circuits.
+MIN_LANE_TEST_INTERVAL_S = 3.0
+# A tally request for no topics, which changes no state at the last hop.
+LANE_TEST_REQUEST = bytes([ServiceRequest.TALLY]) + sized(b"")
 
 
 class LaneTester:
-    """Runs from `start` to `stop`, which is while the seeder offers anything."""
+    """Tests idle and suspect lanes periodically, for as long as the seeder offers any collection."""
 
     def __init__(self, host: Host, circuits: CircuitManager) -> None:
         self._circuits = circuits
-        self._tests: dict[bytes, Circuit] = {}  # by guard id
+        self._tests: dict[bytes, Circuit] = {}  # The test circuits in progress, by the guard's id.
         self._timer = host.timer(self._test_due_lanes)
 
     def start(self, now: float) -> None:
@@ -60,6 +64,6 @@ class LaneTester:
 
     def _failed(self, guard_id: bytes, was_suspect: bool, why: CloseReason, now: float) -> None:
         circuit = self._tests.pop(guard_id)
-        # A lost guard is judged apart, since our own network may be down.
+        # A failure at the guard is handled separately, because our own network connection may be down.
         if was_suspect and circuit.failed_at in (1, None) and why is not CloseReason.REFUSED:
             self._circuits.paths.lane_failed(circuit.path[0], now)

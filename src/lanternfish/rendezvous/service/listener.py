@@ -1,4 +1,4 @@
-"""A seeder's side: it offers collections, and answers the introductions that come for them."""
+"""Offers a seeder's collections on the network, and answers the introductions that arrive for them."""
 
 from collections.abc import Callable
 from functools import partial
@@ -20,31 +20,38 @@ from lanternfish.rendezvous.service.lane_tester import LaneTester
 from lanternfish.rendezvous.topic import day_of
 from lanternfish.wire import Malformed, Reader
 
-# Collections that share introduction circuits can be seen to have one seeder, but every set of circuits costs
-# traffic while idle.
+# A seeder has at most this many sets of introduction circuits, because each set causes traffic even when
+# idle. Further collections share a set, which lets a downloader see that they have the same seeder.
 MAX_INTRO_CIRCUIT_SETS = 4
-REPLAY_CACHE_INTRODUCTIONS = 32_768  # against replays; the oldest are forgotten
-MAX_PENDING_JOINS = (
-    1024  # circuits still on their way to a rendezvous point; further introductions are ignored
-)
+# This many introductions are remembered in order to reject replays. The oldest are forgotten first.
+REPLAY_CACHE_INTRODUCTIONS = 32_768
+# While this many circuits to rendezvous points are being built, further introductions are ignored.
+MAX_PENDING_JOINS = 1024
 
 AdmitCallback = Callable[[bytes, float], bytes | None]
 
-# Our circuits have failed already, so a shorter silence than usual shows that we are cut off.
+# When the introduction circuits are down and no relay has answered for this long, the user is told that no
+# relay answers. The threshold is shorter than usual, because the failed circuits already suggest an outage.
 OFFLINE_SILENCE_THRESHOLD_S = 3.0
 
 
 def _secret_for(secret: bytes, public: bool) -> bytes:
-    """The keys differ, so that whoever saw a public seeder's address cannot recognise it once hidden."""
+    """Derives separate secrets for public and hidden seeding.
+
+    A relay that learnt a seeder's address while it was public therefore cannot recognise its keys once it is
+    hidden.
+    """
     return derive(secret, b"public" if public else b"hidden")
 
 
 def seeder_keys_of(secret: bytes, uri: ShareUri) -> list[bytes]:
-    """The keys under which a listener with this secret offers a collection, hidden or in public."""
+    """Returns the public keys that identify this seeder for a collection, when hidden and when public."""
     return [SeederKeys(_secret_for(secret, public), uri).key for public in (False, True)]
 
 
 class Listener:
+    """Accepts downloaders' connections for all the collections that one seeder offers."""
+
     def __init__(
         self,
         host: Host,
@@ -60,7 +67,7 @@ class Listener:
         self._public = public
         self._announcer = Announcer(host, circuits, directory_client, public)
         self._lane_tester = LaneTester(host, circuits)
-        self._offers: dict[bytes, Offer] = {}  # by label
+        self._offers: dict[bytes, Offer] = {}  # Keyed by the label that starts each introduction.
         self._sets: dict[IntroCircuitSet, list[Offer]] = {}
         self._replay_cache: dict[bytes, None] = {}
         self._joins: dict[RendezvousJoin, Offer] = {}
@@ -76,9 +83,10 @@ class Listener:
         on_open: Callable[[Connection, float], object],
         on_findable: Callable[[float], object],
     ) -> "Offer":
-        """Offers a collection. `admit` turns a downloader's hello into our greeting, or None to ignore it.
+        """Starts announcing a collection and accepting connections for it.
 
-        A downloader that was admitted may never arrive, so `admit` should reserve nothing.
+        `admit` receives a downloader's hello, and returns the seeder's greeting, or None to ignore the
+        downloader. It should not reserve resources, because the connection may never open.
         """
         if len(self._sets) < MAX_INTRO_CIRCUIT_SETS:
             intro_circuits = self._open_intro_circuits(now)
@@ -93,13 +101,13 @@ class Listener:
 
     def _open_intro_circuits(self, now: float) -> IntroCircuitSet:
         def deliver(introduction: bytes, now: float) -> None:
-            # We answer only for collections that name these circuits, or we would show that others have the
-            # same seeder.
+            # An introduction is answered only if it arrived on a circuit listed in that collection's
+            # descriptor. Otherwise an attacker could test whether two collections have the same seeder.
             offer = self._offers.get(introduction[:LABEL_SIZE])
             if offer is not None and offer._intro_circuits is intro_circuits:
                 offer.introduce(introduction, now)
             else:
-                self._host.drops["introduction for no offer"] += 1
+                self._host.drops["introduction for an unknown collection"] += 1
 
         intro_circuits = IntroCircuitSet(
             self._host,
@@ -124,15 +132,15 @@ class Listener:
             offer._published.review(now)
 
     def _answer(self, offer: "Offer", introduction: bytes, now: float) -> str | None:
-        """Answers an introduction. Returns the reason if it is ignored."""
+        """Answers an introduction and returns None, or returns the reason for ignoring the introduction."""
         message = introduction[LABEL_SIZE:]
-        # The mark includes the label. Otherwise replaying one ephemeral key to two collections would show
-        # that they have one seeder.
+        # The replay cache key includes the collection's label. Otherwise an attacker could send the same
+        # ephemeral key to two collections, and learn from the rejected replay that they have the same seeder.
         replay_key = offer._label + message[:KEY_SIZE]
         if replay_key in self._replay_cache:
             return "introduction repeated"
         if len(self._joins) >= MAX_PENDING_JOINS:
-            return "too many meetings at once"
+            return "too many pending rendezvous circuits"
         try:
             responder = respond_to_handshake(
                 offer._uri, offer.key, offer._seeder_keys.connection_key, message
@@ -145,7 +153,7 @@ class Listener:
         relays = self._directory_client.current
         rendezvous_point = None if relays is None else relays.get(invitation.rendezvous_point_id)
         if rendezvous_point is None or (self._public and rendezvous_point.side is not Side.SEED):
-            return "meeting relay not allowed"
+            return "rendezvous point not allowed"
 
         self._replay_cache[replay_key] = None
         trim(self._replay_cache, REPLAY_CACHE_INTRODUCTIONS)
@@ -189,7 +197,7 @@ class Listener:
 
 
 class Offer:
-    """One collection, as this seeder offers it."""
+    """One collection that a seeder offers, with its keys, its descriptor and its connection callbacks."""
 
     def __init__(
         self,
@@ -204,7 +212,7 @@ class Offer:
     ) -> None:
         self._seeder_keys = SeederKeys(listener._secret, uri)
         self.key = self._seeder_keys.key
-        # Our own descriptor, once it names an introduction circuit.
+        # This seeder's current descriptor, or None until an introduction point has been chosen.
         self.descriptor: SeederDescriptor | None = None
         self._listener = listener
         self._intro_circuits = intro_circuits
@@ -223,7 +231,7 @@ class Offer:
 
     @property
     def waiting(self) -> str | None:
-        """Why downloaders could not find it just now, for people."""
+        """The reason that downloaders cannot find the collection now, as a phrase for the user, or None."""
         directory_client = self._listener._directory_client
         if directory_client.current is None or directory_client.waiting:
             return directory_client.waiting
@@ -231,21 +239,23 @@ class Offer:
             if directory_client.silent_for >= OFFLINE_SILENCE_THRESHOLD_S:
                 return NO_RELAY_ANSWERS_MESSAGE
             return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"
-        return None if self._published.is_stored else "too few relays have taken the announcement"
+        return None if self._published.is_stored else "too few relays have stored the announcement"
 
     def introduce(self, introduction: bytes, now: float) -> None:
-        """Answers an introduction, whether it came from an introduction point or over a connection."""
+        """Answers an introduction that came from an introduction point, or over an existing connection."""
         if not self._closed and (refusal := self._listener._answer(self, introduction, now)):
             self._listener._host.drops[refusal] += 1
 
     def set_complete(self, complete: bool, now: float) -> None:
         self._complete = complete
-        self._published.origin |= complete and self._listener._public  # so a mirror may bid too
+        # A public seeder that has completed the collection, such as a mirror, may bid for slots like an
+        # original seeder.
+        self._published.origin |= complete and self._listener._public
         if not self._closed:
             self._timer.set(now)
 
     def close(self, now: float) -> None:
-        """Withdraws the offer. Open connections stay open, and the announcements expire by themselves."""
+        """Stops offering the collection. Open connections continue, and announcements are left to expire."""
         if not self._closed:
             self._closed = True
             self._timer.cancel()
@@ -254,7 +264,8 @@ class Offer:
 
     def _update(self, now: float) -> None:
         intro_circuits, listener = self._intro_circuits.current, self._listener
-        # After an outage the descriptor may say nothing new, but it tells waiting downloaders to try again.
+        # A new version of the descriptor is published after an outage even if its contents are unchanged,
+        # because that prompts waiting downloaders to try again.
         state = intro_circuits, self._complete, max(1, self._intro_circuits.times_became_reachable)
         if intro_circuits and state != self._announced:
             self._announced = state
