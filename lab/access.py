@@ -29,7 +29,10 @@ LATE = 0.02  # a machine that often releases datagrams later than this is too bu
 # A driver reads at once all that came while it rested, which has in truth been queueing since.
 RESTED = 0.005  # so a wait in the downlink as short as this is not served again
 MAX_ROUTES = 20_000  # forgetting a route is harmless: it is drawn again, the same
-ARRIVAL_TIME = struct.Struct("!d")  # The Unix time that follows each datagram between two of the lab's nodes.
+# A stamp is the Unix time at which a datagram should arrive, and a marker. The marker is needed because a
+# node also sends unstamped datagrams, such as its answers to an authority's temporary ports.
+STAMP = struct.Struct("!d4s")
+STAMP_MARKER = b"\xffLAB"
 
 Datagrams = list[tuple[bytes, Address]]
 
@@ -67,7 +70,7 @@ class DelayLine:
 class EmulatedUdp(Udp):
     """Stands in for the driver's sockets. `attach` gives what must stand in for its node."""
 
-    datagram_bytes = sizes.CELL + ARRIVAL_TIME.size
+    datagram_bytes = sizes.CELL + STAMP.size
 
     def __init__(self, address: Address, member: Member, weather: Weather, seed: int) -> None:
         super().__init__(address)
@@ -118,7 +121,9 @@ class EmulatedUdp(Udp):
             if arrival is None:
                 continue
             if address[1] in self.stamped_ports:
-                stamped.append((datagram + ARRIVAL_TIME.pack(arrival + self._host.unix_offset), address))
+                stamped.append(
+                    (datagram + STAMP.pack(arrival + self._host.unix_offset, STAMP_MARKER), address)
+                )
             else:
                 self._unstamped.hold((datagram, address), arrival)
         if stamped:
@@ -137,15 +142,13 @@ class _Behind:
         self._incoming = DelayLine(node.host, self._deliver)
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        if source[1] not in self._lab_ports:
-            route = self._udp.route(source)
-            if self._udp.chance.random() >= route.loss:
-                self.in_transit.hold((datagram, source), now + route.delay)
-        elif source[1] not in self._udp.stamped_ports:
+        if datagram.endswith(STAMP_MARKER):
+            arrival, _ = STAMP.unpack(datagram[-STAMP.size :])
+            self.in_transit.hold((datagram[: -STAMP.size], source), arrival - self.host.unix_offset)
+        elif source[1] in self._lab_ports:
             self._enter_downlink(datagram, source, now)
-        elif len(datagram) >= ARRIVAL_TIME.size:
-            [arrival] = ARRIVAL_TIME.unpack(datagram[-ARRIVAL_TIME.size :])
-            self.in_transit.hold((datagram[: -ARRIVAL_TIME.size], source), arrival - self.host.unix_offset)
+        elif self._udp.chance.random() >= (route := self._udp.route(source)).loss:
+            self.in_transit.hold((datagram, source), now + route.delay)
 
     def _arrive(self, batch: Datagrams, now: float) -> None:
         for datagram, source in batch:

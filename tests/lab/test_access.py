@@ -17,6 +17,10 @@ class Recorder:
         self.heard.append(now)
 
 
+def stamp_for(arrival):
+    return access.STAMP.pack(arrival, access.STAMP_MARKER)
+
+
 @pytest.fixture
 def link(monkeypatch):
     """1 Mbit/s each way, so 972 bytes take 8 ms; 100 ms of buffer; 50 ms to anywhere; the clock at 0."""
@@ -48,12 +52,12 @@ def test_datagrams_to_another_node_leave_at_once_and_carry_their_time_of_arrival
         node.host.unix_offset = 1000
         udp.send([(bytes(972), other.getsockname())] * 100, node.host.drops)
         assert udp.sent == 13
-        arrivals = [access.ARRIVAL_TIME.unpack(other.recv(2000)[972:])[0] - 1000 for _ in range(13)]
+        arrivals = [access.STAMP.unpack(other.recv(2000)[972:])[0] - 1000 for _ in range(13)]
     assert arrivals == pytest.approx([0.058 + 0.008 * n for n in range(13)], abs=0.001)
 
 
 @pytest.mark.parametrize(
-    ("port", "stamp", "delay"), [(7, access.ARRIVAL_TIME.pack(0.03), 0.03), (8, b"", 0.05)]
+    ("port", "stamp", "delay"), [(7, stamp_for(0.03), 0.03), (8, b"", 0.05), (7, b"", -access.TICK)]
 )
 def test_the_downlink_paces_datagrams_after_their_routes_delay(link, port, stamp, delay):
     _, node, outside = link
@@ -72,6 +76,6 @@ def test_what_gathered_during_a_long_rest_is_not_queued_again_and_keeps_its_orde
     node.host.lag, node.host.unix_offset, order = 0.015, 0, []
     node.receive = lambda datagram, source, now: order.append((datagram[0], now))
     for number, now in enumerate([0, 0, 0, 0, 0.02]):
-        outside.receive(bytes([number]) * 972 + access.ARRIVAL_TIME.pack(-1), ("127.0.0.1", 7), now)
+        outside.receive(bytes([number]) * 972 + stamp_for(-1), ("127.0.0.1", 7), now)
         outside.in_transit.release(now, now)
     assert order == [(0, 0), (1, 0), (2, 0), (3, 0.02), (4, 0.02)]
