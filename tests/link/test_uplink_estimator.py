@@ -297,3 +297,19 @@ def test_a_seeder_that_remembers_a_far_faster_line_does_not_keep_its_modem_full(
         world.sim.run(0.1)
         assert seeder.up.idle_at - world.sim.now < 0.3
     assert int.from_bytes(seeder.memory[uplink.SAVED_RATE_KEY]) < 3 * MBIT
+
+
+@pytest.mark.parametrize("knows", [True, False])
+def test_cells_that_waited_for_a_stalled_process_are_not_taken_for_a_queue(knows):
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(8, up=100 * MBIT)
+    for other in neighbours(rig, relay, 6):
+        rig.steady(relay, other, cells_per_second(0.8))
+    rig.run(3)
+    for _ in range(10):
+        relay.up.idle_at = rig.now + 0.1
+        if knows:
+            relay.host.slow_turns.append((rig.now, rig.now + 0.1))
+        rig.run(0.1)
+    rig.run(0.5)
+    assert (relay.node.links.uplink.estimator.cuts == 0) == knows

@@ -113,6 +113,20 @@ def test_a_timer_that_holds_up_the_loop_is_recorded_by_name(driver):
     assert slow_sweep.__qualname__ in [pause["longest_step"] for pause in recorded]
 
 
+def test_the_host_learns_how_long_a_slow_turn_delayed_its_datagrams(driver):
+    made_at = []
+
+    def stall(now):
+        made_at.append(now)
+        time.sleep(0.05)
+        driver.stop(now)
+
+    driver.host.timer(stall, driver.now())
+    driver.run(Echo(driver.host))
+    assert driver.host.send_delay_s(made_at[0]) >= 0.05
+    assert driver.host.send_delay_s(made_at[0] - 10) == driver.host.send_delay_s(driver.now()) == 0
+
+
 def test_a_datagram_is_never_stamped_before_it_was_read(driver, monkeypatch):
     """As it would be if the process were stopped between reading the clock and reading the socket."""
     receive, read_at, stamps = driver.udp.receive, [], []

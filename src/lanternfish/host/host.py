@@ -1,6 +1,6 @@
 """The interfaces between a node and its driver: the services a node uses, and the calls a driver makes."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from random import Random
@@ -11,6 +11,8 @@ from lanternfish.host.timers import Timer, Timers
 from lanternfish.wire import Address
 
 T = TypeVar("T")
+
+MAX_SLOW_TURNS = 64  # This many slow iterations of the event loop are remembered.
 Event = dict[str, Any]
 SECRET_SIZE = 32
 
@@ -69,6 +71,9 @@ class Host:
         # The seconds by which iterations of the event loop run later than on an idle machine. The driver sets
         # this value.
         self.lag = 0.0
+        # The start and end times of the latest iterations of the event loop that took unusually long to send
+        # their datagrams, oldest first. The driver appends to this.
+        self.slow_turns: deque[tuple[float, float]] = deque(maxlen=MAX_SLOW_TURNS)
         self.room = 1.0  # The fraction of their size limits that the large tables may use. See `budget.room`.
         # An optional callback that receives a trace of the node's decisions.
         self.trace: Callable[[Event], object] | None = None
@@ -83,6 +88,13 @@ class Host:
     def unix_time(self, now: float) -> float:
         """Converts `now` to Unix time. `now` is monotonic time, which is meaningless to other nodes."""
         return now + self.unix_offset
+
+    def send_delay_s(self, made_at: float) -> float:
+        """Returns how long a datagram that was made at this time waited in the outbox, if that was long."""
+        for began, sent_at in reversed(self.slow_turns):
+            if began <= made_at:
+                return max(0.0, sent_at - made_at)
+        return 0.0
 
     def timer(self, callback: Callable[[float], object], due: float | None = None) -> Timer:
         timer = Timer(self.timers, callback)

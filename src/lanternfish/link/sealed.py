@@ -255,7 +255,8 @@ class SealedLink(Link):
             # the round-trip time.
             self.rtt = min(now - sent_at, self.rtt * RTT_GROWTH_FACTOR + RTT_GROWTH_S)
             if queued_s is not None:
-                queued_s = max(0.0, queued_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag)
+                own_delay_s = self._host.send_delay_s(sent_at) + LOOP_LAG_CORRECTION_FACTOR * self._host.lag
+                queued_s = max(0.0, queued_s - own_delay_s)
                 sample = DelaySample(sent_at, sent_cells, queued_s, self.netblock, self._losses.arriving)
                 self._uplink.estimator.observe(sample, now)
                 if queued_s < DEEP_QUEUE_DELAY_S and sample.arriving > HEAVY_LOSS:

@@ -31,6 +31,10 @@ T = TypeVar("T")
 
 SAVE_RETRY_AFTER_S = 30
 
+# An iteration of the event loop that takes longer than this, usually because the process lost its processor,
+# delays its cells by enough to be mistaken for a queue in the modem.
+SLOW_TURN_S = 0.015
+
 # How long a worker thread may hold the GIL while the event loop is waiting for it. The loop would otherwise
 # wait for Python's default of 5 ms after every system call, and so for every datagram.
 GIL_SWITCH_INTERVAL_S = 0.0002
@@ -173,7 +177,10 @@ class Driver:
             now = monotonic()
             timers.expire(now, pauses.finished)
             self._flush_host(now)
-            pauses.end_turn(monotonic())
+            now = monotonic()
+            if now - began > SLOW_TURN_S:
+                host.slow_turns.append((began, now))
+            pauses.end_turn(now)
 
     def _trace(self, path: str, event: Event) -> None:
         def append() -> None:
