@@ -61,7 +61,7 @@ def lanes() -> Iterator[None]:
     with (
         patch.object(UserNode, "get", get_along_lanes),
         patch.object(CircuitManager, "build", build_unpadded),
-        patch.object(weights, "LANE_MIDDLE_TRAFFIC_FRACTION", 2 * weights.LANE_MIDDLE_TRAFFIC_FRACTION),
+        patch.object(weights, "LANE_MIDDLE_TRAFFIC_FRACTION", 3 / 10),
     ):
         yield
 

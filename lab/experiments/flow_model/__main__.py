@@ -22,9 +22,10 @@ from msgspec.structs import replace
 
 from lab.experiments.rules_off import load
 from lab.options import new_parser
+from lab.population import population
 from lab.workload import Cast, Collection, Files, Group, Links, Workload
 
-OLD_WEIGHTS = "download_guard_capacity=0.8 guard_use=1 duty_power=1"
+OLD_WEIGHTS = "download_guard_capacity=0.8 guard_use=1 duty_power=1 lane_duty=0.1"
 OLD_CONTROLLER = """
     max_size=32 typical_size=6.32 rate_exponent=0.5 remaining_exponent=0.3 age_exponent=0 min_remaining=10000
     min_connection_rate=0.01 max_connection_rate=250 size_smoothing=2 resample_interval=8 resample_chunks=1200
@@ -86,15 +87,17 @@ def lasting_peak(scale: int) -> Workload:
 
 
 def workload(name: str, seed: int) -> Workload:
-    """Returns a workload by name.
+    """Returns the named workload, where `random` differs with each seed.
 
-    `random` differs for each seed, and the numbers in `real-85` and `lasting-peak-4` are the load and the
-    scale.
+    The numbers in names such as `real-85`, `lasting-peak-4` and `population-0.2` are the arguments of the
+    functions that generate those workloads. `population-1-10` is the whole peak on ten times the network.
     """
     if name.startswith("real-"):
         return real_sizes(int(name.removeprefix("real-")) / 100)
     if name.startswith("lasting-peak-"):
         return lasting_peak(int(name.removeprefix("lasting-peak-")))
+    if name.startswith("population-"):
+        return replace(population(*map(float, name.split("-")[1:])), idlers=[])
     if name.endswith(".json"):
         return Workload.load(Path(name))
     return load(f"random-{seed}" if name == "random" else name)

@@ -25,11 +25,13 @@ map<string, double> settings{
     // Paths, as in directory/client.
     {"lanes", 1},  // 0: a seeder uses any of eight middles with any guard
     {"seed_guards", 3},
+    {"lane_duty", .2},  // the fraction of all traffic that is reserved for the middle relays of lanes
     {"download_guard_capacity", .9},
     {"guard_use", .5},  // a downloader's guards get circuits by this power of their capacity
     {"duty_power", 0},  // 1: a relay's expected duty counts its capacity twice
     // The controller, as in swarm/download/tuning.py.
     {"max_size", 24},
+    {"min_size", 1},  // The code has no such floor.
     {"typical_size", 7},
     {"rate_exponent", .75},
     {"remaining_exponent", .55},
@@ -153,7 +155,7 @@ void weigh() {
   for (auto& relay : relays) relay.duty = 0, listed_mbit += relay.listed * relay.mbit;
   guard_pool[SEED] = assign_duty(SEED, .8, 6);
   guard_pool[DOWNLOAD] = assign_duty(DOWNLOAD, SETTING(download_guard_capacity), 6);
-  if (SETTING(lanes)) lane_pool = assign_duty(ANY, .7, 12, .1);
+  if (SETTING(lanes)) lane_pool = assign_duty(ANY, .7, 12, SETTING(lane_duty));
   for (auto& pool : free_pool) pool = {};
   for (size_t id = 0; id < relays.size(); id++)
     if (auto& relay = relays[id]; relay.listed)
@@ -285,11 +287,12 @@ double wanted_size(User& user, double rate, double left) {
   double shortness = 20000 / max(SETTING(min_remaining), user.lies ? 0 : left);
   double size = SETTING(typical_size) * pow(rate / 200, SETTING(rate_exponent)) *
                 pow(shortness, SETTING(remaining_exponent)) * pow(age / 60, SETTING(age_exponent));
+  size = max(size, min(SETTING(min_size), 1 + rate / 20));
   size = min(max(size, rate / SETTING(max_connection_rate)), rate / SETTING(min_connection_rate));
   double full_peers = 0, limit = 1;
   for (auto& peer : user.peers)
     if (peer.circuits) full_peers += is_full(peer), limit += useful_circuits(peer);
-  return min({max(size, 1. + int(1.3 * full_peers)), SETTING(max_size), limit});
+  return min({max(size, 1 + 2 * full_peers), SETTING(max_size), limit});
 }
 
 void review(User& user) {

@@ -82,10 +82,10 @@ def test_a_very_fast_relay_keeps_as_large_a_part_of_its_capacity_for_other_posit
     assert parts[0] == pytest.approx(parts[1])
 
 
-def test_guards_and_lanes_together_reserve_half_of_the_relays_capacity():
+def test_guards_and_lanes_together_reserve_three_fifths_of_the_relays_capacity():
     relays = [fake_relay(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
     weights = PathWeights(RelayList(0, relays))
-    assert sum(map(weights.spare, relays)) == pytest.approx(weights.capacity / 2)
+    assert sum(map(weights.spare, relays)) == pytest.approx(weights.capacity * 2 / 5)
 
 
 def test_a_relay_that_has_many_of_our_circuits_is_seldom_drawn_for_another():

@@ -38,11 +38,9 @@ MIN_STABLE_CAPACITY_FRACTION = 0.1
 LANE_MIDDLE_CAPACITY_FRACTION = 0.7
 MIN_MIDDLE_CANDIDATES = 12
 MIDDLE_TRAFFIC_FRACTION = 1 / 5  # Downloaders' middle relays carry this fraction of all relayed bytes.
-# The fraction of all relayed bytes that is reserved for the middle relays of seeders' lanes. They could carry
-# a fifth, but public seeders have no lanes, and a lane fills only its slower relay. Only half of that fifth
-# is reserved, because unused reserved capacity stays idle, whereas circuits soon move away from an overloaded
-# relay.
-LANE_MIDDLE_TRAFFIC_FRACTION = 1 / 10
+# The middle relays of seeders' lanes carry up to this fraction of all relayed bytes. They carry less when
+# seeders are public, but the slower relays, which then get more of the other positions, have room to spare.
+LANE_MIDDLE_TRAFFIC_FRACTION = 1 / 5
 # Even a heavily used guard keeps this fraction of its capacity as its weight for other path positions.
 MIN_SPARE_CAPACITY_FRACTION = 0.1
 
