@@ -306,10 +306,10 @@ def test_cells_that_waited_for_a_stalled_process_are_not_taken_for_a_queue(knows
     for other in neighbours(rig, relay, 6):
         rig.steady(relay, other, cells_per_second(0.8))
     rig.run(3)
-    for _ in range(10):
-        relay.up.idle_at = rig.now + 0.1
+    for _ in range(3):
+        relay.up.idle_at = rig.now + 0.3  # Nothing leaves until the process runs again.
         if knows:
-            relay.host.slow_turns.append((rig.now, rig.now + 0.1))
-        rig.run(0.1)
+            relay.host.slow_turns.append((rig.now, rig.now + 0.3))
+        rig.run(0.3)
     rig.run(0.5)
     assert (relay.node.links.uplink.estimator.cuts == 0) == knows
