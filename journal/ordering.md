@@ -60,11 +60,11 @@ itself is within 4% of the max-min fair rates for the circuits that exist.
 
 ### In the simulator
 
-    python -m lab.experiments.tuning duel-busy --seed 1 [typical_size=10]
+    python -m lab.experiments.tuning duel-busy --seed 1 [reference_size=10]
 
 These were trial builds, and one run varies by about 5%.
 
-| p50 / p95 (seeds) | c5145e2 | with lanes and flatter weights | `little-ageing` | today | today, with `typical_size=10` |
+| p50 / p95 (seeds) | c5145e2 | with lanes and flatter weights | `little-ageing` | today | today, with `reference_size=10` |
 |---|---|---|---|---|---|
 | `duel-busy` (3 to 6) | 1.75 / 2.31 | 1.81 / 2.48 | 1.62 / 2.11 | 1.67 / 2.06 | 1.65 / 2.05 |
 | `slow-relays` (3) | 2.74 / 3.98 | 2.86 / 4.23 | 2.61 / 3.76 | 2.70 / 3.82 | 2.66 / 3.65 |
@@ -76,7 +76,7 @@ So on workloads drawn at random, the ordering wins back what lanes cost, and no 
 
 - **A long download waits.** In a lasting peak, one of 20 GB keeps 84% and 68% of its earlier rate, among downloads of
   `peak`'s sizes and of four times those (`--workloads lasting-peak-1,lasting-peak-4 --seeds 8 --also last_mbit`). With
-  `typical_size=9` the second is 52%.
+  `reference_size=9` the second is 52%.
 - **A modified client can take more.** There is no size or age to lie about, but a client can always keep 24
   connections. If one download in twenty does that, it finishes in 41-55% of the time, and the others' p95 rises by 2%
   (`"today liars=1" --also twentieth`). Opening more circuits has always paid in this way. Only fairness between users

@@ -18,8 +18,8 @@ def draw(events: list[Event], path: Path) -> None:
 
     sizes.step(seconds, [review["size"] for review in reviews], where="post", label="wanted")
     sizes.step(seconds, [len(review["rates"]) for review in reviews], where="post", label="open")
-    strained = [review["strained"] for review in reviews]
-    sizes.fill_between(seconds, 0, 1, where=strained, color="tab:red", label="relays refuse circuits")
+    backing_off = [review["backing_off"] for review in reviews]
+    sizes.fill_between(seconds, 0, 1, where=backing_off, color="tab:red", label="relays refuse circuits")
     sizes.set(ylabel="connections")
     sizes.legend()
 

@@ -82,11 +82,11 @@ class FirstRules(Multipath):
         self._downlink_full_until = now
 
     def update(
-        self, working: Sequence[DownloadConnection], chunks_left: int, strained: bool, now: float
+        self, working: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
     ) -> None:
         # The production controller still runs, to estimate the rate that new connections should expect.
         super().update(working, chunks_left, False, now)
-        pool, self.crowded = self._pool, False
+        pool, self.is_congested = self._pool, False
         if circuits := pool._in_use():
             self._rivals = geometric_mean(map(self._rivals_on, circuits))
         pieces_left = round(chunks_left * CHUNK / MAX_PARCEL)

@@ -34,9 +34,9 @@ class TakingTurns(Multipath):
     _turn_ends_at = float("inf")
 
     def update(
-        self, active: Sequence[DownloadConnection], chunks_left: int, strained: bool, now: float
+        self, active: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
     ) -> None:
-        super().update(active, chunks_left, strained, now)
+        super().update(active, chunks_left, backing_off, now)
         is_crawling = len(active) == 1 and active[0].is_measured
         if is_crawling and now >= self._probe_until and chunks_left <= self._turn_ends_at:
             if active[0].rate_when_heard >= self.min_turn_rate:

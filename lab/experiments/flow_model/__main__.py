@@ -27,8 +27,9 @@ from lab.workload import Cast, Collection, Files, Group, Links, Workload
 
 OLD_WEIGHTS = "download_guard_capacity=0.8 guard_use=1 duty_power=1 lane_duty=0.1"
 OLD_CONTROLLER = """
-    max_size=32 typical_size=6.32 rate_exponent=0.5 remaining_exponent=0.3 age_exponent=0 min_remaining=10000
-    min_connection_rate=0.01 max_connection_rate=250 size_smoothing=2 resample_interval=8 resample_chunks=1200
+    max_size=32 reference_size=6.32 rate_exponent=0.5 remaining_exponent=0.3 age_exponent=0
+    min_remaining_chunks=10000 min_connection_rate=0.01 max_connection_rate=250 size_smoothing_s=2
+    resample_interval_s=8 resample_chunks=1200
 """
 NO_ORDER = f"{OLD_CONTROLLER} remaining_exponent=0"
 DESIGNS = {
@@ -37,7 +38,7 @@ DESIGNS = {
     "flatter-weights": OLD_CONTROLLER,
     "today": "",
     "no-ageing": "age_exponent=0",
-    "little-ageing": "typical_size=9 remaining_exponent=0.65 age_exponent=0.3",
+    "little-ageing": "reference_size=9 remaining_exponent=0.65 age_exponent=0.3",
     "coupled": f"{NO_ORDER} coupled=1",
     "weights-at-relays": f"{NO_ORDER} coupled=1 size_weight=2 age_weight=3",
     "six-lanes": "seed_guards=6",

@@ -32,15 +32,15 @@ map<string, double> settings{
     // The controller, as in swarm/download/tuning.py.
     {"max_size", 24},
     {"min_size", 1},  // The code has no such floor.
-    {"typical_size", 7},
+    {"reference_size", 7},
     {"rate_exponent", .75},
     {"remaining_exponent", .55},
     {"age_exponent", .55},  // The code has one exponent for both.
-    {"min_remaining", 5000},
+    {"min_remaining_chunks", 5000},
     {"min_connection_rate", 4},
     {"max_connection_rate", 160},
-    {"size_smoothing", 3},
-    {"resample_interval", 10},
+    {"size_smoothing_s", 3},
+    {"resample_interval_s", 10},
     {"resample_chunks", 1800},
     // Designs that need weights at relays. A download's weight is (age / size) to these powers.
     {"coupled", 0},  // 1: a download has one weight, most of which goes to its fastest circuits
@@ -284,8 +284,8 @@ void close_circuit(User& user, size_t index) {
 
 double wanted_size(User& user, double rate, double left) {
   double age = user.lies ? 1e5 : max(now - user.start, 20.);
-  double shortness = 20000 / max(SETTING(min_remaining), user.lies ? 0 : left);
-  double size = SETTING(typical_size) * pow(rate / 200, SETTING(rate_exponent)) *
+  double shortness = 20000 / max(SETTING(min_remaining_chunks), user.lies ? 0 : left);
+  double size = SETTING(reference_size) * pow(rate / 200, SETTING(rate_exponent)) *
                 pow(shortness, SETTING(remaining_exponent)) * pow(age / 60, SETTING(age_exponent));
   size = max(size, min(SETTING(min_size), 1 + rate / 20));
   size = min(max(size, rate / SETTING(max_connection_rate)), rate / SETTING(min_connection_rate));
@@ -322,9 +322,9 @@ void review(User& user) {
     double rate = user.typical_rate * user.size, wanted = wanted_size(user, rate, left);
     bool nearly_done = left < max(8 * sum / measured * active, 400. * (1 + active));
     if (nearly_done) wanted = min(wanted, double(user.size));
-    user.smoothed_size += (wanted - user.smoothed_size) * (1 - exp(-SETTING(step) / SETTING(size_smoothing)));
+    user.smoothed_size += (wanted - user.smoothed_size) * (1 - exp(-SETTING(step) / SETTING(size_smoothing_s)));
     if (abs(user.smoothed_size - user.size) > .75) user.size = round(user.smoothed_size);
-    double interval = clamp(SETTING(resample_chunks) / rate, SETTING(resample_interval), 120.);
+    double interval = clamp(SETTING(resample_chunks) / rate, SETTING(resample_interval_s), 120.);
     bool resample = !nearly_done && now >= user.resampled_at + interval;
     for (int retired = 0; active + resample > user.size && 2 * measured > active && retired < SETTING(step);
          retired++) {

@@ -19,11 +19,11 @@ def rank():
     return lambda multipath, peers, now: peer_ranking.rank_peers(peers, False, multipath, random, now)
 
 
-def steer(working, chunks_left=FAR, *, strained=False) -> Multipath:
+def steer(working, chunks_left=FAR, *, backing_off=False) -> Multipath:
     """The controller after it has watched these connections for ten seconds."""
     multipath = Multipath(DEFAULT_TUNING, 0)
     for step in range(1, 31):
-        multipath.update(working, chunks_left, strained, step / 3)
+        multipath.update(working, chunks_left, backing_off, step / 3)
     return multipath
 
 
@@ -46,7 +46,7 @@ def test_an_old_download_ranks_with_a_shorter_and_younger_one():
 
 
 def test_a_download_that_is_refused_from_the_start_expects_little_of_a_connection():
-    assert steer([], strained=True).typical_rate == DEFAULT_TUNING.min_connection_rate
+    assert steer([], backing_off=True).typical_rate == DEFAULT_TUNING.min_connection_rate
 
 
 def test_peers_that_had_nothing_make_other_unfinished_peers_less_promising(rank, connect, peer):
@@ -71,7 +71,7 @@ def test_no_connection_is_added_for_the_last_few_chunks(connect):
 
 
 def test_while_relays_refuse_circuits_lost_connections_are_not_replaced(connect):
-    assert steer([connect(100), connect(100)], strained=True).size == 2
+    assert steer([connect(100), connect(100)], backing_off=True).size == 2
 
 
 def test_the_slowest_connection_is_replaced_now_and_then(connect):

@@ -158,12 +158,12 @@ class ConnectionPool:
 
     def review(self, chunks_left: int, now: float) -> None:
         self._observe(now)
-        strained = self._circuits.budget.is_backing_off(now)
-        self.multipath.update(self._in_state(State.ACTIVE), chunks_left, strained, now)
-        self._trace.review(self.multipath, self.connections, chunks_left, strained, now)
+        backing_off = self._circuits.budget.is_backing_off(now)
+        self.multipath.update(self._in_state(State.ACTIVE), chunks_left, backing_off, now)
+        self._trace.review(self.multipath, self.connections, chunks_left, backing_off, now)
         for connection in self._surplus(now):
             self._signal(connection, Signal.SURPLUS, now)
-        if strained:
+        if backing_off:
             self._withdraw_surplus_invitations(now)
         late = self._late_invitations(now)
         for peer in self._peer_list.peers.values():
@@ -255,7 +255,7 @@ class ConnectionPool:
         return surplus + useless[: max(0, excess)]
 
     def _should_evict_idle(self, idle: DownloadConnection, now: float) -> bool:
-        if self.multipath.fixed or idle.asked or now <= idle.had_work_at + self._tuning.max_idle_time:
+        if self.multipath.fixed or idle.asked or now <= idle.had_work_at + self._tuning.max_idle_time_s:
             return False
         return any(not peer.connections for peer in self._peer_list.available(False, now))
 
@@ -290,7 +290,7 @@ class ConnectionPool:
 
     def _late_invitations(self, now: float) -> list[PeerState]:
         """Returns the peer of each overdue invitation. Such an invitation may still succeed."""
-        sent_before = now - self._tuning.invitation_late_after
+        sent_before = now - self._tuning.invitation_late_after_s
         return [peer for rendezvous, peer in self._invited.items() if rendezvous.invited_at < sent_before]
 
     def _penalise_path(self, bad: DownloadConnection, now: float) -> None:
@@ -371,7 +371,7 @@ class ConnectionPool:
         for_public = wanted * public if known else wanted // 2
         self._circuit_pool.replenish(for_public, wanted - for_public, now)
         self._finder.wants_more_seeders = self._all_idle()
-        self._finder.congested = self.multipath.crowded
+        self._finder.congested = self.multipath.is_congested
 
     def _send_invitation(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
         hello = Hello(

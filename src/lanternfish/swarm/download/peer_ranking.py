@@ -27,9 +27,10 @@ def rank_peers(
     # In a young swarm, most peers that are still downloading have no pieces that we need. Each peer that
     # recently had none lowers the score of the other incomplete peers, so that the download does not connect
     # to all of them in turn.
-    empty_handed = sum(now < peer.idle_at + tuning.idle_peer_memory for peer in known)
+    empty_handed = sum(now < peer.idle_at + tuning.idle_peer_memory_s for peer in known)
     hidden_tried_lately = any(
-        not peer.descriptor.public and now < peer.invited_at + tuning.hidden_trial_interval for peer in peers
+        not peer.descriptor.public and now < peer.invited_at + tuning.hidden_trial_interval_s
+        for peer in peers
     )
 
     def score(peer: PeerState) -> float:

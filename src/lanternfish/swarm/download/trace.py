@@ -41,7 +41,7 @@ class Trace:
         multipath: Multipath,
         connections: Sequence[DownloadConnection],
         chunks_left: int,
-        strained: bool,
+        backing_off: bool,
         now: float,
     ) -> None:
         if self._host.trace:
@@ -49,7 +49,7 @@ class Trace:
             fields = {
                 "size": multipath.size,
                 "chunks_left": chunks_left,
-                "strained": strained,
+                "backing_off": backing_off,
                 "rates": rates,
             }
             self._write("review", now, **fields)

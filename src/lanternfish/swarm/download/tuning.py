@@ -1,7 +1,7 @@
-"""The tunable values of a download's controller. None of them is part of the protocol.
+"""The tunable values of a download's multipath controller. None of them is part of the protocol.
 
-Rates are in chunks a second, and times in seconds. Experiments pass in other values; journal/ordering.md and
-journal/multipath.md have the measurements behind these.
+Rates are in chunks per second. Experiments pass in other values. journal/ordering.md and journal/multipath.md
+have the measurements behind the defaults.
 """
 
 from dataclasses import dataclass
@@ -9,57 +9,77 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True, slots=True)
 class Tuning:
-    # How many connections a download keeps: see `multipath.target_size`.
+    """The values that decide how many connections a download keeps, to which peers, and for how long."""
+
+    # These values set the number of connections that a download keeps. See `multipath.target_size`.
     initial_size: int = 6
     max_size: int = 24
-    typical_size: float = 7  # at the typical rate, remaining work and age that `multipath` defines
+    # The number of connections for a download with the reference rate, remaining work and age.
+    reference_size: float = 7
     rate_exponent: float = 0.75
     priority_exponent: float = 0.55
-    min_remaining: int = 5000  # chunks. Less remaining work than this raises the priority no further.
-    min_connection_rate: float = 4  # On thinner connections, acknowledgements and keepalives cost too much.
-    max_connection_rate: float = 160  # Thicker connections show that relays have room for more.
-    size_smoothing: float = 3
-    typical_rate_memory: float = 6  # A past rate fades by a factor of e in this time.
+    # A download's priority stops rising once fewer than this many chunks remain.
+    min_remaining_chunks: int = 5000
+    # A download opens no more connections if each would be slower than this, because acknowledgements and
+    # keepalives would then cost too much.
+    min_connection_rate: float = 4
+    # Connections that are faster than this show that relays have spare capacity, so the download opens more.
+    max_connection_rate: float = 160
+    size_smoothing_s: float = 3  # The time constant with which the number of connections follows its target.
+    # The time constant with which the estimate of a typical connection's rate decays when rates fall.
+    typical_rate_decay_s: float = 6
 
-    # Another connection does not repay its set-up with less time left, or fewer chunks for each connection.
-    min_time_left: float = 8
+    # A download opens no further connection when less than this time, or fewer than this many chunks per
+    # connection, remain. The new connection would not repay the cost of building its circuit.
+    min_time_left_s: float = 8
     min_chunks_per_connection: int = 400
 
-    # Resampling replaces the worst connection after this time, and after this many chunks. A new connection
-    # costs the relays as much as about 60 chunks.
-    resample_interval: float = 10
+    # The slowest connection is replaced once this many seconds have passed and this many chunks have arrived.
+    # Building a connection costs the relays as much as forwarding about 60 chunks.
+    resample_interval_s: float = 10
     resample_chunks: int = 1800
-    max_resample_interval: float = 120
-    trial_time: float = 2.5  # A connection is measured for this long before it is judged.
+    max_resample_interval_s: float = 120
+    trial_time_s: float = 2.5  # A new connection's rate is measured for this long before it may be replaced.
 
-    # A peer whose uplink is full gives no more for more connections. These are enough to outlive a relay.
+    # More connections bring no more data from a peer whose uplink is saturated. This many are enough to
+    # keep that uplink busy when one relay fails.
     connections_per_full_peer: int = 8
-    # Where a swarm waits for a first copy, more would ask too far ahead, for pieces that others ask for too.
+    # Fewer connections go to a saturated peer that holds the swarm's only copy of some pieces. More would
+    # request pieces so far ahead that other downloaders would be requesting the same ones.
     connections_per_full_origin: int = 2
-    # Well above one, because a peer on a thin line takes ten seconds or more to find that its uplink is full.
+    # A download keeps at least this many connections for each peer that reports a saturated uplink. The value
+    # is well above one because a peer on a slow line takes ten seconds or more to notice its saturation.
     size_per_full_peer: float = 2
 
-    # Relays send 6.4 bytes for each byte from a hidden seeder, and 3.8 for each from a public one. The
-    # preference is larger than that ratio, because hidden seeders crowd their own side of the network first.
+    # How strongly a download prefers public seeders. Relays send 6.4 bytes for each byte from a hidden
+    # seeder, and 3.8 for each byte from a public one. The preference exceeds that ratio because hidden
+    # seeders congest the seed-side relays first.
     public_preference: float = 2.5
-    # Anybody can claim to be public and never full, so a hidden seeder gets an even chance this often.
-    hidden_trial_interval: float = 60
-    complete_preference: float = 1.5  # for a peer that announces every piece
-    idle_peer_memory: float = 60  # For this long, a peer that had nothing for us counts against its like.
-    ranking_noise: float = 0.3  # so that downloaders who know the same peers do not all choose the same one
+    # Any peer can claim to be public and never saturated, so once in this interval the choice of a peer
+    # ignores the preference for public seeders.
+    hidden_trial_interval_s: float = 60
+    complete_preference: float = 1.5  # How strongly a download prefers a peer that announces every piece.
+    # A peer that had no piece that we need lowers the rank of other incomplete peers for this long.
+    idle_peer_memory_s: float = 60
+    # Peers' scores vary at random by this fraction, so that downloaders do not all choose the same peer.
+    ranking_noise: float = 0.3
 
-    # Relays have room when a typical connection is faster than this. They are crowded when a whole download
-    # is slower than the second figure.
-    roomy_connection_rate: float = 50
-    crowded_download_rate: float = 30
+    # Relays are assumed to have spare capacity when a typical connection is faster than this.
+    uncongested_connection_rate: float = 50
+    # Relays are assumed to be severely congested when a whole download is slower than this.
+    congested_download_rate: float = 30
 
-    # A connection is degraded below this fraction of the fastest connection's rate. A relay that has slowed
-    # to a crawl spoils several connections at once, which is too many for resampling.
+    # A connection is degraded if its rate is below this fraction of the fastest connection's rate. A relay
+    # that has become very slow affects several connections at once, which resampling replaces too slowly.
     degraded_rate_fraction: float = 0.08
-    invitation_late_after: float = 3.5  # 95% of invitations are answered in 2.1 s.
-    max_idle_time: float = 12  # Then an idle connection makes way for a peer that we are not connected to.
+    # An unanswered invitation to a seeder stops counting as a connection after this time. Of all
+    # invitations, 95% are answered within 2.1 s.
+    invitation_late_after_s: float = 3.5
+    # A connection that has had no work for this long is closed if there is another peer to try.
+    max_idle_time_s: float = 12
 
-    # Circuits to rendezvous points are built ahead: one for every few connections, so none on crowded relays.
+    # A download builds one spare circuit to a rendezvous point in advance for this many connections. It
+    # therefore builds none on congested relays, where it keeps few connections.
     connections_per_spare: int = 3
     max_spares: int = 2
 
