@@ -70,3 +70,21 @@ been tried on another reader.
 
 **Left as it is.** The three roles of `directory` are layered and not independent, because an authority is also
 a cache and a cache is also a client. Likewise `swarm/download` imports `swarm/upload`, because a download seeds.
+
+## The second pass: constants, classes and comments
+
+**The problem.** A review found that private words had grown back, and that comments could be understood only beside
+their code. `CHOOSINESS`, `FAR_FROM_RESTED` and `Witness` were typical names, and "by key" was a typical comment.
+
+**The choice.** A name must be clear without its module, and a constant's name gives its unit. Those three names are
+now `DELIVERY_WEIGHT_EXPONENT`, `ACTIVE_SOURCE_THRESHOLD_S` and `AvailabilityCheck`. A comment is a full sentence that
+names its subject. The protocol's message names, such as KNOCK and GAUGE, stay, because the specification and the
+counters of dropped messages use them. Their comments now say what each one asks for.
+
+**How we know that nothing else changed.** The three fingerprints above were the same at 283a40c, before the renaming,
+and at 4f12b3f, after it. For each commit that changed only comments, the syntax trees were compared without docstrings.
+
+**What went wrong.** A script again did the renaming. Running it twice renamed a variable twice and merged two of
+them, which broke the probing of outbound-only relays before the change was committed. The fingerprints have no such
+relay, so only the tests could have noticed. The script also could not see methods that tests replace by name, or the
+source text that `lab/experiments/switches.py` edits.
