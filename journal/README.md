@@ -117,6 +117,7 @@ If you read only a few entries, read these five:
 | [Performance history](performance-history.md) | How did each later commit perform, and how did Tor, I2P and Tribler? |
 | [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |
 | [The model-based test](model-based-test.md) | How do we search for a sequence of requests and faults that loses or leaks a file? |
+| [Mutations and reordering](mutations.md) | Which deliberate bugs do the tests miss, and what breaks when links reorder packets? |
 | [Attacking the application](attacking-the-store.md) | Which bugs did each round of attacks find in the application layer, and what caused them? |
 | [Many machines](many-machines.md) | What broke with 3,000 relays and 40,000 users as real processes? |
 | [Overload at scale](overload-at-scale.md) | With limited processors, do 3,000 relays survive a rush of newcomers, and the loss of half of the relays? |
