@@ -14,7 +14,7 @@ from lanternfish.archive import catalogue as documents
 from lanternfish.archive import publisher as signing
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import copy_folder
-from lanternfish.archive.pointer import LATEST_VERSION, TIME_BITS, CatalogueUri, Pointer
+from lanternfish.archive.pointer import MAX_EDITION_VERSION, VERSION_TIME_BITS, CatalogueUri, Pointer
 from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.events import to_json
 from lanternfish.client.tasks import subscriber as subscribers
@@ -166,7 +166,7 @@ def test_an_edition_signed_by_another_key_is_ignored(world):
 
 def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
     stolen, new = (CatalogueSigner.certify_working_key(SECRET, bytes([n]) * 32, 0, 6000 * n) for n in (1, 2))
-    latest = (1 << TIME_BITS) - 1
+    latest = (1 << VERSION_TIME_BITS) - 1
     forged, shared_path = issue(stolen, listing(TALK), new_subscriptions(), latest)
     Person(world).announce(forged, shared_path)
     usurping = Pointer.sign(stolen.secret, new.first_version + latest, forged.edition)
@@ -319,7 +319,7 @@ def test_every_byte_of_a_pointer_is_signed_and_its_fields_are_bounded():
     assert Pointer.decode(URI, record).edition == MAPS.uri
     flipped = [record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :] for at in range(108)]
     wild = (
-        Pointer.sign(SECRET, LATEST_VERSION + 1, MAPS.uri),
+        Pointer.sign(SECRET, MAX_EDITION_VERSION + 1, MAPS.uri),
         Pointer.sign(SECRET, 1, ShareUri(bytes(32), 0)),
     )
     for bad in *flipped, record[:107], *(pointer.encode() for pointer in wild):

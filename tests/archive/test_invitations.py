@@ -6,10 +6,10 @@ import pytest
 
 from lab.rigs.directory import NETWORK
 from lanternfish.archive.invitation import (
+    INVITATION_PREFIX,
     MAX_CATALOGUES,
     MAX_NAME_BYTES,
     MAX_TEXT_CHARACTERS,
-    PREFIX,
     Invitation,
 )
 from lanternfish.archive.pointer import CatalogueUri
@@ -22,7 +22,7 @@ INVITATION = Invitation.create("Driftwood Federation", NETWORK, {HARBOUR: "Harbo
 
 
 def forged(name=b"x", network=NETWORK, catalogues=b"\0"):
-    return write_uri(PREFIX, sized(sized(name) + sized(network.encode()) + catalogues))
+    return write_uri(INVITATION_PREFIX, sized(sized(name) + sized(network.encode()) + catalogues))
 
 
 def test_the_link_is_found_in_a_file_and_in_a_quoted_message():

@@ -10,7 +10,7 @@ import lanternfish
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import merkle
 from lanternfish.store import LOCAL, REPLACED_FOLDER, STAGING_FOLDER, StoreError
-from lanternfish.store.removal import Duplicate, ServedByAnotherSeeder, discard, displace
+from lanternfish.store.removal import DuplicateFile, ServedByAnotherSeeder, discard, displace
 from tests.store.rig import link, put
 
 PACKAGE = Path(lanternfish.__file__).parent
@@ -124,15 +124,15 @@ EDITED = TAPE[:-1] + b"c"
 @pytest.mark.parametrize(
     ("files", "proof", "kept"),
     [
-        ({"tape": TAPE, "copy": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "copy"), False),
+        ({"tape": TAPE, "copy": TAPE}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), False),
         ({"tape": TAPE}, ServedByAnotherSeeder(len(TAPE), ROOT), False),
         ({"tape": TAPE}, None, True),
-        ({"tape": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
-        ({"tape": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "tape"), True),
-        ({"tape": TAPE, "copy": EDITED}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
-        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
-        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, Duplicate(64, ROOT, OUT / "copy"), True),
-        ({"tape": EDITED, "copy": TAPE}, Duplicate(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": TAPE}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": TAPE}, DuplicateFile(len(TAPE), ROOT, OUT / "tape"), True),
+        ({"tape": TAPE, "copy": EDITED}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, DuplicateFile(64, ROOT, OUT / "copy"), True),
+        ({"tape": EDITED, "copy": TAPE}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), True),
         ({"tape": EDITED}, ServedByAnotherSeeder(len(TAPE), ROOT), True),
     ],
 )
@@ -147,7 +147,7 @@ def test_a_file_is_moved_aside_unless_the_proof_holds(files, proof, kept):
 def test_a_symbolic_link_does_not_make_a_file_its_own_duplicate(tmp_path):
     folder = put(tmp_path / "voices", {"tape": TAPE})
     link(tmp_path / "alias", folder)
-    displace(LOCAL, folder / "tape", proof=Duplicate(len(TAPE), ROOT, tmp_path / "alias/tape"))
+    displace(LOCAL, folder / "tape", proof=DuplicateFile(len(TAPE), ROOT, tmp_path / "alias/tape"))
     assert (folder / "tape").read_bytes() == TAPE
 
 

@@ -30,10 +30,10 @@ from lanternfish.store import (
 )
 from lanternfish.store.selection import Selection, join_truncated
 
-DECLARATION = "bagit.txt"
+BAGIT_DECLARATION_FILE = "bagit.txt"
 INFO = "bag-info.txt"
 MAX_BAG_INFO_BYTES = 1 << 20  # A `bag-info.txt` larger than this many bytes is ignored.
-CHECKSUMS = ["sha256", "sha512"]
+BAG_CHECKSUM_ALGORITHMS = ["sha256", "sha512"]
 
 # The `bagit` library would log the name of every file. Its errors are reported through exceptions instead.
 logging.getLogger("bagit").setLevel(logging.CRITICAL)
@@ -76,11 +76,11 @@ def require_complete_bag(path: Path, selection: Selection) -> None:
 
 
 def _is_of_the_bag(name: str) -> bool:
-    return name in ("data", DECLARATION, INFO) or name.startswith("manifest-")
+    return name in ("data", BAGIT_DECLARATION_FILE, INFO) or name.startswith("manifest-")
 
 
 def is_bag(path: Path) -> bool:
-    return (path / DECLARATION).is_file()
+    return (path / BAGIT_DECLARATION_FILE).is_file()
 
 
 def validate(path: Path) -> None:
@@ -109,7 +109,7 @@ def read_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
     """
     content = read(INFO, MAX_BAG_INFO_BYTES)
     try:
-        declared = re.search(rb"Encoding: *([\w-]+)", read(DECLARATION, MAX_BAG_INFO_BYTES))
+        declared = re.search(rb"Encoding: *([\w-]+)", read(BAGIT_DECLARATION_FILE, MAX_BAG_INFO_BYTES))
         text = content.decode(declared[1].decode() if declared else "utf-8", "replace")
     except (LookupError, ValueError, OSError):
         text = content.decode(errors="replace")
@@ -171,12 +171,12 @@ def _wrap(folder: Path, collection: LocalCollection) -> None:
         "Internal-Sender-Identifier": collection.manifest.name,
     }
     with _as_store_error(f"{shown(collection.path)} has a name that a bag cannot hold"):
-        bag = bagit.make_bag(str(folder), info, checksums=CHECKSUMS)
+        bag = bagit.make_bag(str(folder), info, checksums=BAG_CHECKSUM_ALGORITHMS)
         # The `bagit` library declares version 0.97, the last draft before the RFC. Its output also meets
         # version 1.0 unless a file name contains `%`. Escaping such a name as the RFC requires would make the
         # bag fail in every archive that validates with `bagit`, so those bags stay at 0.97.
         if not any("%" in name for name in bag.entries):
-            (folder / DECLARATION).write_text(
+            (folder / BAGIT_DECLARATION_FILE).write_text(
                 "BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n", newline=""
             )
         bag.save()

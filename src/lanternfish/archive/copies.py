@@ -37,7 +37,7 @@ from lanternfish.store.quota import DiskQuota
 from lanternfish.store.removal import ServedByAnotherSeeder, discard, displace, make_folders, remove_if_empty
 from lanternfish.store.saved import DownloadRecord, records_in
 
-WITHDRAWN = ".withdrawn"
+WITHDRAWN_SUFFIX = ".withdrawn"
 _MARKS = ".mirror"
 _KEEP = ".keep"
 _LEAVING = ".leaving"
@@ -133,7 +133,7 @@ class MirrorFolder:
         listed = {self.place(uri): uri for uri in offered}
         marks = self._marks_by_place()
         for name in disk.names(self._folder) if disk.stat(self._folder) else []:
-            place = self._folder / name.removesuffix(WITHDRAWN)
+            place = self._folder / name.removesuffix(WITHDRAWN_SUFFIX)
             marked = marks.get(place.name, [])
             if self._mark(place) in marked or self._mark(place, _LEAVING) in marked:
                 self._recover(place)
@@ -259,7 +259,7 @@ class MirrorFolder:
 
 
 def _withdrawn(place: Path) -> Path:
-    return place.with_suffix(WITHDRAWN)
+    return place.with_suffix(WITHDRAWN_SUFFIX)
 
 
 def _first_file(place: Path, manifest: Manifest) -> Path | None:

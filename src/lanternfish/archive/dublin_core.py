@@ -70,7 +70,9 @@ class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def bounded(self) -> "DublinCore":
         """Returns a copy without empty elements, and with each element truncated to its limit."""
-        found = {name: value[: _limit(name)] for name in ELEMENTS if (value := getattr(self, name))}
+        found = {
+            name: value[: _limit(name)] for name in DUBLIN_CORE_ELEMENTS if (value := getattr(self, name))
+        }
         if "subject" in found:
             found["subject"] = tuple(subject[:MAX_ELEMENT_CHARACTERS] for subject in found["subject"])
         return DublinCore(**found)
@@ -101,13 +103,13 @@ class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
             yield from ((name, value) for value in dict.fromkeys(map(str.strip, values)) if value)
 
 
-ELEMENTS = DublinCore.__struct_fields__
+DUBLIN_CORE_ELEMENTS = DublinCore.__struct_fields__
 
 
 def element_of(label: str) -> str | None:
     """Maps a CSV column or BagIt tag, such as `Title`, `dc.title` or `DC-Title`, to a Dublin Core element."""
     name = re.sub("^(dc|dcterms)[-.:_]", "", label.strip().lower())
-    return name if name in ELEMENTS else _ALIASES.get(name)
+    return name if name in DUBLIN_CORE_ELEMENTS else _ALIASES.get(name)
 
 
 def _limit(element: str) -> int:

@@ -19,7 +19,7 @@ from lanternfish.store import Destination, Disk
 from lanternfish.store.removal import discard
 from lanternfish.store.saved import records_in
 
-CACHE = ".catalogues"
+CATALOGUE_CACHE_FOLDER = ".catalogues"
 
 
 class EditionCache:
@@ -28,7 +28,7 @@ class EditionCache:
     def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri) -> None:
         self._disk = disk
         self._folder = folder
-        self._cache = folder / CACHE / hashlib.sha256(catalogue.key).hexdigest()[:12]
+        self._cache = folder / CATALOGUE_CACHE_FOLDER / hashlib.sha256(catalogue.key).hexdigest()[:12]
 
     def claim(self, edition: ShareUri) -> Destination:
         # Earlier releases stored catalogue editions among the collections. Use such a copy if it exists,
@@ -49,4 +49,4 @@ class EditionCache:
                 for record in records_in(self._cache / name, disk):
                     if disk.stat(record.path / "lock"):
                         locks.callback(disk.lock(record.path / "lock"))
-            discard(disk, self._cache / name, within=CACHE)
+            discard(disk, self._cache / name, within=CATALOGUE_CACHE_FOLDER)

@@ -17,7 +17,7 @@ from pathlib import Path
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.store import STAGING_FOLDER, Disk, LocalCollection, below, saved_at, staging_name
 from lanternfish.store.dates import ModificationTimes
-from lanternfish.store.removal import Duplicate, displace
+from lanternfish.store.removal import DuplicateFile, displace
 from lanternfish.store.source import read_or_nothing
 
 _MAX_NOTE = 64
@@ -66,7 +66,7 @@ class MirrorEditions:
             _, size, root = new.manifest.files[file]
             if size and (original := originals.get((size, root))):
                 entry = disk.stat(original)
-                displace(disk, new.path_of(file), proof=Duplicate(size, root, original), link_via=scratch)
+                displace(disk, new.path_of(file), proof=DuplicateFile(size, root, original), link_via=scratch)
                 if disk.stat(new.path_of(file)) == entry:
                     linked[file] = entry
         ModificationTimes(disk, scratch.with_name(staging_name(new.manifest.uri)), new.manifest).record(

@@ -18,7 +18,7 @@ from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.reader import sized
 
 # Invitations use the same URI scheme as collection links, so that one URI handler opens both.
-PREFIX = "lanternfish:invitation-"
+INVITATION_PREFIX = "lanternfish:invitation-"
 
 # An invitation that exceeds any of these limits is refused.
 MAX_TEXT_CHARACTERS = 16 << 10  # The most characters in a file or message that contains an invitation link.
@@ -63,16 +63,18 @@ class Invitation:
         """
         if len(text) > MAX_TEXT_CHARACTERS:
             raise ValueError("this is too long to be an invitation; give only the link, or its file")
-        _, found, letters = re.sub(r"[\s>]", "", text).lower().partition(PREFIX)
+        _, found, letters = re.sub(r"[\s>]", "", text).lower().partition(INVITATION_PREFIX)
         if not found:
             raise ValueError(
-                f"this is not an invitation; an invitation is a link that starts with '{PREFIX}'"
+                f"this is not an invitation; an invitation is a link that starts with '{INVITATION_PREFIX}'"
             )
         try:
             size = 2 + int.from_bytes(base64.b32decode(letters[:8], casefold=True)[:2])
         except ValueError:
             size = 0
-        encoded = read_uri(PREFIX + letters[: ((size + CHECKSUM) * 8 + 4) // 5], PREFIX, size)
+        encoded = read_uri(
+            INVITATION_PREFIX + letters[: ((size + CHECKSUM) * 8 + 4) // 5], INVITATION_PREFIX, size
+        )
         try:
             return cls.decode(encoded)
         except ValueError as error:
@@ -100,7 +102,7 @@ class Invitation:
         return fingerprint_of(_CONTEXT + self._encoded)
 
     def __str__(self) -> str:
-        return write_uri(PREFIX, self._encoded)
+        return write_uri(INVITATION_PREFIX, self._encoded)
 
     def to_file(self) -> str:
         """The text of an invitation file, which explains itself to somebody who opens it in an editor."""

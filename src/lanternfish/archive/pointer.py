@@ -15,8 +15,8 @@ SCHEME = "lanternfish-catalogue:"
 
 # An edition's version has the signing key's generation in its high bits, and the Unix time in seconds in its
 # low bits. Neither field overflows before the year 2500.
-TIME_BITS = 34
-LATEST_VERSION = 2**63 - 1
+VERSION_TIME_BITS = 34
+MAX_EDITION_VERSION = 2**63 - 1
 
 VERSION_SIZE = 8
 DEED_SIZE = KEY_SIZE + SIGNATURE_SIZE
@@ -25,7 +25,7 @@ _STATED = VERSION_SIZE + ShareUri.SIZE
 
 
 def generation_of(version: int) -> int:
-    return version >> TIME_BITS
+    return version >> VERSION_TIME_BITS
 
 
 def date_of(version: int) -> str:
@@ -33,7 +33,7 @@ def date_of(version: int) -> str:
 
 
 def time_of(version: int) -> int:
-    return version % (1 << TIME_BITS)
+    return version % (1 << VERSION_TIME_BITS)
 
 
 def fingerprint_of(content: bytes) -> str:
@@ -102,7 +102,7 @@ class Pointer:
                 raise Malformed("a deed is not signed by the catalogue's key")
         if not verify(signer, _CONTEXT + record[:_STATED], signature):
             raise Malformed("a pointer is not signed by the catalogue's key")
-        if version > LATEST_VERSION or not 0 < edition.manifest_size <= MAX_MANIFEST:
+        if version > MAX_EDITION_VERSION or not 0 < edition.manifest_size <= MAX_MANIFEST:
             raise Malformed("a pointer is out of range")
         return cls(uri.key, version, edition, record[: len(record) - reader.remaining])
 

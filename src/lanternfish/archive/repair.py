@@ -34,8 +34,8 @@ from lanternfish.store import (
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.hashes import load_cached_hashes, looks_untouched
 from lanternfish.store.removal import discard, displace, make_folders
-from lanternfish.store.source import has_root
-from lanternfish.store.update import SWAP_LOCK
+from lanternfish.store.source import matches_merkle_root
+from lanternfish.store.update import SWAP_LOCK_FILE
 
 # The most intact pieces that are held in memory at once while being copied out of damaged files.
 SALVAGE_BATCH_PIECES = 64
@@ -116,7 +116,7 @@ class Repair:
             # The download may have taken hours, so check again that the edition is unchanged. The lock stops
             # an update from running between that check and the renames.
             try:
-                stack.callback(LOCAL.lock(_record_of(self._collection) / SWAP_LOCK))
+                stack.callback(LOCAL.lock(_record_of(self._collection) / SWAP_LOCK_FILE))
             except BlockingIOError:
                 raise StoreError(
                     "another command is replacing this collection's files; verify again when it has finished"
@@ -173,7 +173,7 @@ class Repair:
         # A running download that finds the same damage removes the file, and later puts back an intact one.
         if LOCAL.stat(path) in (self._as_found[file], None):
             return True
-        if has_root(LOCAL, path, size, root):
+        if matches_merkle_root(LOCAL, path, size, root):
             return False
         raise StoreError(f"{shown(path)} was changed meanwhile, so nothing was repaired; verify again")
 

@@ -77,7 +77,7 @@ class SearchIndex:
         return [self.hits[row] for (row,) in rows]
 
 
-def filtered(hits: list[SearchHit], filters: Mapping[str, str]) -> list[SearchHit]:
+def apply_filters(hits: list[SearchHit], filters: Mapping[str, str]) -> list[SearchHit]:
     """Returns the search results that match every filter, ignoring case."""
     for name, value in filters.items():
         wanted = value.casefold()

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 
 from lanternfish.archive.pointer import (
     DEED_SIZE,
-    LATEST_VERSION,
-    TIME_BITS,
+    MAX_EDITION_VERSION,
+    VERSION_TIME_BITS,
     CatalogueUri,
     Pointer,
     deed_statement,
@@ -21,7 +21,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed, Reader
 
 GENERATION_SIZE = 4
-ENCODED_SIZE = 2 * KEY_SIZE + GENERATION_SIZE + DEED_SIZE
+ENCODED_SIGNER_BYTES = 2 * KEY_SIZE + GENERATION_SIZE + DEED_SIZE
 
 
 @dataclass(frozen=True, slots=True, repr=False)
@@ -57,7 +57,7 @@ class CatalogueSigner:
         reader = Reader(encoded)
         uri, secret = CatalogueUri(reader.take(KEY_SIZE)), reader.take(KEY_SIZE)
         signer = cls(uri, secret, reader.uint(GENERATION_SIZE), reader.take(DEED_SIZE))
-        if signer.first_version > LATEST_VERSION:
+        if signer.first_version > MAX_EDITION_VERSION:
             raise Malformed("no such generation")
         signer.sign(signer.first_version, ShareUri.of(b"any edition"))
         return signer
@@ -67,7 +67,7 @@ class CatalogueSigner:
 
     @property
     def first_version(self) -> int:
-        return self.generation << TIME_BITS
+        return self.generation << VERSION_TIME_BITS
 
     def sign(self, version: int, edition: ShareUri) -> Pointer:
         return Pointer.sign(self.secret, version, edition).with_deed(self.uri, self.deed)

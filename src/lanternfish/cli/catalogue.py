@@ -300,7 +300,7 @@ def browse(common: CommonOptions, which: str | None, news: bool) -> None:
 @common
 def search(common: CommonOptions, words: tuple[str, ...], **options: str | None) -> None:
     """Find collections by title, description and file name. The words never leave this machine."""
-    from lanternfish.archive.search import SearchIndex, filtered
+    from lanternfish.archive.search import SearchIndex, apply_filters
 
     filters = {name: value for name, value in options.items() if value}
     if not (words or filters):
@@ -308,7 +308,10 @@ def search(common: CommonOptions, words: tuple[str, ...], **options: str | None)
     found = [
         (
             known,
-            [hit.place for hit in filtered(SearchIndex([known.catalogue]).search(" ".join(words)), filters)],
+            [
+                hit.place
+                for hit in apply_filters(SearchIndex([known.catalogue]).search(" ".join(words)), filters)
+            ],
         )
         for known in _chosen(common, None)
         if known.catalogue

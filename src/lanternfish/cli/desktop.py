@@ -26,13 +26,13 @@ POLL_INTERVAL_S = 0.1
 
 def _parse_target(argument: str) -> object:
     """Parses the argument of `open`: a collection's link, an invitation link, or an invitation file."""
-    from lanternfish.archive.invitation import PREFIX
+    from lanternfish.archive.invitation import INVITATION_PREFIX
     from lanternfish.library.joining import open_invitation
     from lanternfish.manifest.share_uri import SCHEME
 
     text = link_text(argument)
     is_file = not text.lower().startswith(SCHEME) and os.path.isfile(text)
-    if not (is_file or text.lower().startswith(PREFIX)):
+    if not (is_file or text.lower().startswith(INVITATION_PREFIX)):
         return LINK.convert(text, None, None)
     try:
         return open_invitation(text)

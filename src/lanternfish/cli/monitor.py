@@ -39,7 +39,9 @@ def monitor(common: CommonOptions) -> None:
         while True:
             history.append(_sending(status) if status else 0)
             if live:
-                live.update(view(status, list(history)) if status else RELAY_STOPPED_MESSAGE, refresh=True)
+                live.update(
+                    status_table(status, list(history)) if status else RELAY_STOPPED_MESSAGE, refresh=True
+                )
             elif common.json:
                 print_json(status or {})
             else:
@@ -59,7 +61,7 @@ def _sending(status: dict[str, Any]) -> float:
     return float(status["links"]["uplink_rate"] * status["links"]["uplink_utilisation"])
 
 
-def view(status: dict[str, Any], history: list[float]) -> "Table":
+def status_table(status: dict[str, Any], history: list[float]) -> "Table":
     from rich.table import Table
 
     links, month, upload = status["links"], status["month"], status["upload"]

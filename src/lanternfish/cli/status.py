@@ -29,11 +29,11 @@ def status(common: CommonOptions) -> None:
         print_result(f"Nothing is running in {common.home.path}.")
     for one in running:
         print_result(one.pop("command"))
-        for line in outline(one, "  "):
+        for line in format_status_fields(one, "  "):
             print_result(line)
 
 
-def outline(fields: dict[str, Any], indent: str) -> Iterator[str]:
+def format_status_fields(fields: dict[str, Any], indent: str) -> Iterator[str]:
     for name, value in fields.items():
         label = f"{indent}{name.replace('_', ' ')}:"
         if isinstance(value, list) and value and isinstance(value[0], dict):
@@ -42,7 +42,7 @@ def outline(fields: dict[str, Any], indent: str) -> Iterator[str]:
             continue
         if isinstance(value, dict):
             yield label
-            yield from outline(value, indent + "  ")
+            yield from format_status_fields(value, indent + "  ")
         else:
             yield f"{label} {round(value, 3) if isinstance(value, float) else value}"
 

@@ -20,7 +20,13 @@ from lanternfish.cli.options import (
     rules,
 )
 from lanternfish.cli.output import EventPrinter, print_event_json, print_json, print_notice, print_result
-from lanternfish.cli.work import Show, perform_in_process, perform_one_shot, perform_transfers, running_daemon
+from lanternfish.cli.work import (
+    EventHandler,
+    perform_in_process,
+    perform_one_shot,
+    perform_transfers,
+    running_daemon,
+)
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
@@ -167,7 +173,7 @@ def _only_download_in(folder: Path) -> str | None:
 
 
 @contextlib.contextmanager
-def _progress(common: CommonOptions) -> Iterator[Show]:
+def _progress(common: CommonOptions) -> Iterator[EventHandler]:
     if common.json:
         yield print_event_json
         return

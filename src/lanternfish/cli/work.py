@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     from lanternfish.client.tasks.one_shots import Work
     from lanternfish.library.requests import OneShotRequest, TransferRequest
 
-Show = Callable[[Report, float], object]
+EventHandler = Callable[[Report, float], object]
 
 # These commands count their traffic only if there is a monthly limit, because counting costs a disk write at
 # start-up.
@@ -59,7 +59,11 @@ def agree_on_network(common: CommonOptions, daemon: DaemonClient, its_network: s
 
 
 def perform_transfers(
-    common: CommonOptions, command: str, requests: "Sequence[TransferRequest]", limits: "Limits", show: Show
+    common: CommonOptions,
+    command: str,
+    requests: "Sequence[TransferRequest]",
+    limits: "Limits",
+    show: EventHandler,
 ) -> None:
     """Runs transfers. Raises Refused at the first failure, or on a signal before all have succeeded.
 
@@ -81,7 +85,7 @@ def perform_transfers(
 
 
 def perform_one_shot(
-    common: CommonOptions, command: str, request: "OneShotRequest", limits: "Limits", show: Show
+    common: CommonOptions, command: str, request: "OneShotRequest", limits: "Limits", show: EventHandler
 ) -> bool:
     """Runs a request that is not stored for later. Returns False if a signal interrupted it."""
     from lanternfish.client.tasks.one_shots import work_for
@@ -95,7 +99,7 @@ def perform_in_process(
     common: CommonOptions,
     command: str,
     limits: "Limits",
-    show: Show,
+    show: EventHandler,
     *,
     requests: "Sequence[TransferRequest]" = (),
     one_shot: "Work | None" = None,
@@ -152,7 +156,7 @@ def perform_in_process(
     return done
 
 
-def _show_all(events: "Iterable[Event]", show: Show) -> bool:
+def _show_all(events: "Iterable[Event]", show: EventHandler) -> bool:
     from lanternfish.client.events import to_json
 
     before = signal.signal(signal.SIGTERM, signal.default_int_handler)

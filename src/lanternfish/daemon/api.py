@@ -184,7 +184,8 @@ class Api:
         self.register(catalogues.search, SearchCatalogues)
         self.register(lambda query: catalogues.count_seeders(_catalogue(query)), CountSeeders)
         self.register(
-            lambda query: host.job("browsing", partial(folders.complete, query.prefix)), CompleteFolderPath
+            lambda query: host.job("browsing", partial(folders.complete_folder_path, query.prefix)),
+            CompleteFolderPath,
         )
         self.register(
             lambda query: host.job("browsing", partial(folders.browse, Path(absolute_path(query.path)))),

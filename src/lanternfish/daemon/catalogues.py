@@ -13,7 +13,7 @@ from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.covers import is_safe_cover
 from lanternfish.archive.dublin_core import SEARCH_FILTERS
 from lanternfish.archive.pointer import CatalogueUri, time_of
-from lanternfish.archive.search import SearchIndex, count_facets, filtered, matching_names
+from lanternfish.archive.search import SearchIndex, apply_filters, count_facets, matching_names
 from lanternfish.client.client import Client
 from lanternfish.client.task import OneShotTask
 from lanternfish.client.tasks.one_shots import count_seeders
@@ -206,7 +206,7 @@ class CatalogueService:
         link = asked.link and share_link(asked.link)
         hits = [
             hit
-            for hit in filtered(self._index.search(asked.words), asked.filters)
+            for hit in apply_filters(self._index.search(asked.words), asked.filters)
             if (not within or headings[hit.catalogue]["link"] == within)
             and (not link or hit.item.link == link)
             and (not asked.only_news or hit.place in news[hit.catalogue])

@@ -20,7 +20,7 @@ from lanternfish.runtime import Refused
 from lanternfish.store import LOCAL, below
 
 # The preview lists collections in this order of status.
-STATUSES = ("new", "changed", "removed", "unchanged")
+COLLECTION_STATUSES = ("new", "changed", "removed", "unchanged")
 
 
 def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
@@ -47,8 +47,10 @@ def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
         "title": request.title or (last and last.title),
         "publisher": (last and last.publisher) if request.publisher is None else request.publisher,
         "question": review.question and dataclasses.asdict(review.question),
-        "counts": {status: counts[status] for status in STATUSES},
-        "collections": sorted(rows, key=lambda row: (STATUSES.index(row["status"]), row["name"].casefold())),
+        "counts": {status: counts[status] for status in COLLECTION_STATUSES},
+        "collections": sorted(
+            rows, key=lambda row: (COLLECTION_STATUSES.index(row["status"]), row["name"].casefold())
+        ),
     }
 
 

@@ -15,13 +15,13 @@ from lanternfish.runtime import Refused, describe_os_error
 from lanternfish.store import SelectionRules
 from lanternfish.store.selection import Parts, is_hidden
 
-MAX_SUGGESTIONS = 50
+MAX_FOLDER_SUGGESTIONS = 50
 MAX_NAMES_LISTED = (
     1000  # The most names returned in each list of files or folders. The rest are only counted.
 )
 
 
-def complete(prefix: str) -> list[str]:
+def complete_folder_path(prefix: str) -> list[str]:
     parent, start = os.path.split(os.path.expanduser(prefix or "~/"))
     try:
         with os.scandir(parent) as entries:
@@ -30,7 +30,7 @@ def complete(prefix: str) -> list[str]:
                 for entry in entries
                 if entry.name.startswith(start) and (start or not is_hidden((entry.name,))) and entry.is_dir()
             )
-            return heapq.nsmallest(MAX_SUGGESTIONS, folders)
+            return heapq.nsmallest(MAX_FOLDER_SUGGESTIONS, folders)
     except (OSError, ValueError):
         return []
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfish.archive.invitation import MAX_TEXT_CHARACTERS, PREFIX, Invitation
+from lanternfish.archive.invitation import INVITATION_PREFIX, MAX_TEXT_CHARACTERS, Invitation
 from lanternfish.directory import Network
 from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library, add_subscription
@@ -33,7 +33,7 @@ def parse_invitation(text: str) -> Invitation:
 
 
 def open_invitation(link_or_path: str | os.PathLike[str]) -> Invitation:
-    if isinstance(link_or_path, str) and PREFIX in link_or_path.lower():
+    if isinstance(link_or_path, str) and INVITATION_PREFIX in link_or_path.lower():
         return parse_invitation(link_or_path)
     with errors_as_refusals(), open(Path(link_or_path), encoding="utf-8", errors="replace") as file:
         return parse_invitation(file.read(MAX_TEXT_CHARACTERS + 1))

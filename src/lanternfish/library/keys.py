@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.archive.pointer import CatalogueUri, generation_of
-from lanternfish.archive.signer import ENCODED_SIZE, CatalogueSigner
+from lanternfish.archive.signer import ENCODED_SIGNER_BYTES, CatalogueSigner
 from lanternfish.library.choices import SINGLE_ROW_KEY, PublishedEdition
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
@@ -30,7 +30,7 @@ from lanternfish.wire.stamps import STAMP_FILE
 KEY_NAME = "catalogue"
 WORKING_KEY_FILE = "catalogue-working.key"
 # The possible sizes in bytes of a key file: a hexadecimal key, followed by a line ending of up to two bytes.
-_KEY_FILE_SIZES = {2 * size + ending for size in (SECRET_BYTES, ENCODED_SIZE) for ending in range(3)}
+_KEY_FILE_SIZES = {2 * size + ending for size in (SECRET_BYTES, ENCODED_SIGNER_BYTES) for ending in range(3)}
 
 
 _HOME_FILES = {(name,) for name in ("library.db", "user.db", "relay.key", "directory.key")}

@@ -69,7 +69,7 @@ OLD_FILES = {
 }
 # The number of bytes read from the start of an old file to recognise it.
 FILE_HEADER_BYTES = 8192
-OLD_RECORD = re.compile(r"([0-9a-f]{32})(\.rules|\.links)?")
+OLD_RECORD_NAME_PATTERN = re.compile(r"([0-9a-f]{32})(\.rules|\.links)?")
 
 
 class _OldTransfer(msgspec.Struct):
@@ -137,7 +137,9 @@ def delete_old_files(home: Home) -> None:
 
 def _old_records(home: Home) -> list[re.Match[str]]:
     cache = home.path / "hashes"
-    return list(filter(None, map(OLD_RECORD.fullmatch, LOCAL.names(cache) if cache.is_dir() else [])))
+    return list(
+        filter(None, map(OLD_RECORD_NAME_PATTERN.fullmatch, LOCAL.names(cache) if cache.is_dir() else []))
+    )
 
 
 class _Reader:

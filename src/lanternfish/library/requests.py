@@ -17,8 +17,8 @@ Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 Files = Annotated[list[Count], msgspec.Meta(min_length=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
 # A rate limit in bytes per second. A value below the minimum is probably a mistake in the unit.
-Rate = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_SIZE)]
-Traffic = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_SIZE)]
+BytesPerSecond = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_SIZE)]
+BytesPerMonth = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_SIZE)]
 Visibility = Literal["public", "hidden"]
 
 
@@ -211,9 +211,9 @@ class Configure(Request, tag="configure", frozen=True):
     """Changes the settings whose fields are set. A limit of None means unlimited."""
 
     folder: str | msgspec.UnsetType = msgspec.UNSET
-    download_limit: Rate | msgspec.UnsetType | None = msgspec.UNSET
-    upload_limit: Rate | msgspec.UnsetType | None = msgspec.UNSET
-    monthly_limit: Traffic | msgspec.UnsetType | None = msgspec.UNSET
+    download_limit: BytesPerSecond | msgspec.UnsetType | None = msgspec.UNSET
+    upload_limit: BytesPerSecond | msgspec.UnsetType | None = msgspec.UNSET
+    monthly_limit: BytesPerMonth | msgspec.UnsetType | None = msgspec.UNSET
     # Whether to seed downloads. Turning this off also stops the seeding of all existing downloads.
     seed: bool | msgspec.UnsetType = msgspec.UNSET
     at_login: bool | msgspec.UnsetType = msgspec.UNSET

@@ -9,7 +9,7 @@ from pathlib import PurePath
 
 from msgspec.structs import replace
 
-from lanternfish.archive.dublin_core import ELEMENTS, element_of
+from lanternfish.archive.dublin_core import DUBLIN_CORE_ELEMENTS, element_of
 from lanternfish.library.requests import Description
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
@@ -59,8 +59,8 @@ def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]
 
 def _columns(row: list[str]) -> list[str]:
     columns = [element_of(label) or label.strip().lower() for label in row]
-    if unknown := [column for column in columns if column not in (FOLDER, COVER, "", *ELEMENTS)]:
-        known = ", ".join((FOLDER, *ELEMENTS, COVER))
+    if unknown := [column for column in columns if column not in (FOLDER, COVER, "", *DUBLIN_CORE_ELEMENTS)]:
+        known = ", ".join((FOLDER, *DUBLIN_CORE_ELEMENTS, COVER))
         raise ValueError(f"'{shown(unknown[0][:40])}' is not a known column. The columns are {known}")
     if columns.count(FOLDER) != 1 or columns.count(COVER) > 1:
         raise ValueError(f"one column must be headed '{FOLDER}', and at most one '{COVER}'")

@@ -17,7 +17,7 @@ from lanternfish.store.source import read_or_nothing
 MAX_RUN_PIECES = 16  # The most pieces that one checksum covers. They are read into memory together.
 
 
-class Checksums:
+class WrittenPieceChecksums:
     """Remembers in memory a checksum for each run of adjacent pieces that was written to disk."""
 
     def __init__(self, disk: Disk, manifest: Manifest, path_of: Callable[[int], Path]) -> None:

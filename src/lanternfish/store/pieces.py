@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from lanternfish.manifest import PIECE, Manifest, Tree, merkle, shown
-from lanternfish.store.checksums import Checksums
+from lanternfish.store.checksums import WrittenPieceChecksums
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import Disk, Stat
 from lanternfish.store.ledger import PieceLedger
@@ -30,8 +30,8 @@ from lanternfish.store.saved import (
 from lanternfish.store.source import (
     DamagedPieces,
     StoreError,
-    has_root,
     hash_pieces,
+    matches_merkle_root,
     read_or_nothing,
     read_parcel,
     require_disk_present,
@@ -89,7 +89,7 @@ class PieceStore:
             ledger.remove(self._held)
             self._held = PieceSet()
         self._unaudited = self._held.copy()
-        self._checksums = Checksums(disk, manifest, locations.path_of)
+        self._checksums = WrittenPieceChecksums(disk, manifest, locations.path_of)
         # The size and modification time of each large file after our last write, to detect writes by other
         # programs.
         self._last_stat: dict[int, Stat | None] = {}
@@ -246,7 +246,7 @@ class PieceStore:
                 )
             if not (entry and file in self._locations.at_final_path and dates.looks_edited(file, entry)):
                 continue
-            if not (disk.has_other_names(path) or has_root(disk, path, size, root)):
+            if not (disk.has_other_names(path) or matches_merkle_root(disk, path, size, root)):
                 self._refuse_if_superseded()
                 raise self._edited_error(path)
 

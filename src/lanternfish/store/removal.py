@@ -14,11 +14,11 @@ from pathlib import Path
 
 from lanternfish.manifest import shown
 from lanternfish.store.disk import Disk, EntryKind, walk
-from lanternfish.store.source import REPLACED_FOLDER, STAGING_FOLDER, StoreError, has_root
+from lanternfish.store.source import REPLACED_FOLDER, STAGING_FOLDER, StoreError, matches_merkle_root
 
 
 @dataclass(frozen=True, slots=True)
-class Duplicate:
+class DuplicateFile:
     """Evidence for deleting a file: another local file has the same content. `displace` verifies both.
 
     A Merkle root identifies content only together with a size, because a 64-byte file that consists of the
@@ -42,7 +42,7 @@ def displace(
     disk: Disk,
     path: Path,
     *,
-    proof: Duplicate | ServedByAnotherSeeder | None = None,
+    proof: DuplicateFile | ServedByAnotherSeeder | None = None,
     aside: Path | None = None,
     link_via: Path | None = None,
 ) -> None:
@@ -56,7 +56,7 @@ def displace(
     folders.
     """
     if proof and _proof_is_valid(disk, path, proof):
-        if link_via and isinstance(proof, Duplicate):
+        if link_via and isinstance(proof, DuplicateFile):
             disk.link_over(proof.path, path, link_via)
         else:
             disk.remove(path)
@@ -68,15 +68,16 @@ def displace(
         disk.rename(path, aside)
 
 
-def _proof_is_valid(disk: Disk, path: Path, proof: Duplicate | ServedByAnotherSeeder) -> bool:
+def _proof_is_valid(disk: Disk, path: Path, proof: DuplicateFile | ServedByAnotherSeeder) -> bool:
     # On a case-insensitive file system, or through a symbolic link, the supposed duplicate may be the file
     # itself.
-    if isinstance(proof, Duplicate) and (
-        disk.is_same_file(path, proof.path) or not has_root(disk, proof.path, proof.size, proof.root)
+    if isinstance(proof, DuplicateFile) and (
+        disk.is_same_file(path, proof.path)
+        or not matches_merkle_root(disk, proof.path, proof.size, proof.root)
     ):
         return False
     # The file to be deleted is hashed last, which leaves the least time for an edit to go unnoticed.
-    return has_root(disk, path, proof.size, proof.root)
+    return matches_merkle_root(disk, path, proof.size, proof.root)
 
 
 def discard(disk: Disk, path: Path, *, within: str = STAGING_FOLDER) -> None:

@@ -76,7 +76,7 @@ def hash_pieces(disk: Disk, path: Path, size: int) -> bytes:
     return b"".join([merkle.piece_hash(row, size) for row in rows])
 
 
-def has_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
+def matches_merkle_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
     """Whether the path is a regular file with this size and Merkle root, and was unchanged while read."""
     if not (before := disk.stat(path)) or before[:2] != (EntryKind.FILE, size):
         return False

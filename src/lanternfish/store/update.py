@@ -18,7 +18,7 @@ from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store.disk import Disk, EntryKind, below, walk
-from lanternfish.store.removal import Duplicate, discard, displace, make_folders, remove_if_empty
+from lanternfish.store.removal import DuplicateFile, discard, displace, make_folders, remove_if_empty
 from lanternfish.store.saved import (
     LocalCollection,
     check_format,
@@ -33,7 +33,7 @@ _MARKER = "updating-"
 
 # The lock file, in a download's staging folder, that is held while a repair or an update exchanges files. The
 # download's main lock cannot be used for this, because a `get` may hold it for days.
-SWAP_LOCK = "swapping"
+SWAP_LOCK_FILE = "swapping"
 
 
 def only_download_in(folder: Path, disk: Disk) -> str | None:
@@ -128,7 +128,7 @@ class EditionUpdate:
             for record in records:
                 check_format(disk, record)
                 try:
-                    for name in "lock", SWAP_LOCK:
+                    for name in "lock", SWAP_LOCK_FILE:
                         locks.callback(disk.lock(record / name))
                 except BlockingIOError:
                     raise OSError(errno.EBUSY, "another command is using the earlier edition") from None
@@ -195,7 +195,7 @@ class EditionUpdate:
                     remove_if_empty(disk, path)
             elif file := listed.get(path):
                 if duplicate := duplicates.get((file.size, file.root)):
-                    displace(disk, path, proof=Duplicate(file.size, file.root, duplicate))
+                    displace(disk, path, proof=DuplicateFile(file.size, file.root, duplicate))
             elif new_path not in folders and files.isdisjoint([new_path, *new_path.parents]):
                 self._move_added_file_back(path, parts)
 
