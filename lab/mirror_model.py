@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from lab import MBIT
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
-from lanternfish.client.tasks.mirror import AT_ONCE
+from lanternfish.client.tasks.mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS
 from lanternfish.directory.periods import DAY, REAL
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.rendezvous.relay.demand import noisy_count
@@ -89,7 +89,7 @@ class _Mirror:
         self.waiting: list[int] = []
 
     def begin(self, sizes: dict[int, int], copies: list[int]) -> None:
-        while self.waiting and len(self.missing) < AT_ONCE:
+        while self.waiting and len(self.missing) < MAX_CONCURRENT_MIRROR_DOWNLOADS:
             key = self.waiting.pop(0)
             self.held[key] = self.missing[key] = sizes[key]
             # A mirror announces a collection, and so counts as a copy, as soon as it has the first piece.

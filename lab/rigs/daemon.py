@@ -24,7 +24,9 @@ class SimulatedDaemon:
     would.
     """
 
-    def __init__(self, world, folder: Path, *, stand_by: float = 60, joined: bool = True) -> None:
+    def __init__(
+        self, world, folder: Path, *, keep_circuits_ready_s: float = 60, joined: bool = True
+    ) -> None:
         """With `joined`, the daemon uses the world's network, and otherwise the one saved in its home."""
         self.sim = world.sim
         self.folder = folder
@@ -36,7 +38,7 @@ class SimulatedDaemon:
             f"{folder.name} {len(self.sim.machines)}", up=20 * MBIT, down=50 * MBIT
         )
         self._network = world.network if joined else None
-        self._stand_by = stand_by
+        self._stand_by = keep_circuits_ready_s
         self._closers = []
         system.lock = _tracked_lock
         system.open_database = _tracked_database
@@ -47,7 +49,7 @@ class SimulatedDaemon:
     def start(self) -> None:
         def make(host, now):
             network = self._network or known_network(library.home)
-            self.client = Client(host, network, library, Limits(), now, stand_by=self._stand_by)
+            self.client = Client(host, network, library, Limits(), now, keep_circuits_ready_s=self._stand_by)
             self.client.listeners.append(lambda event, tasks: self.events.append(to_json(event)))
             self.api = Api(self.client, self.folder, now)
             return self.client
@@ -108,7 +110,7 @@ class SimulatedDaemon:
 
     def _pass_on(self, machine, report) -> None:
         if machine is self.machine and machine.running:
-            self.client.hear(report, self.sim.now)
+            self.client.handle_report(report, self.sim.now)
             # An empty simulator event makes the machine process any output that handling the report produced.
             self.sim.after(0, lambda: None)
 

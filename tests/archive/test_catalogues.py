@@ -19,7 +19,7 @@ from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.client.events import to_json
 from lanternfish.client.tasks import subscriber as subscribers
 from lanternfish.client.tasks.announcing import PointerAnnouncer
-from lanternfish.client.tasks.mirror import AT_ONCE, CatalogueMirror
+from lanternfish.client.tasks.mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS, CatalogueMirror
 from lanternfish.client.tasks.subscriber import Subscriber
 from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import Subscriptions
@@ -35,7 +35,7 @@ URI = CatalogueUri.of(SECRET)
 HOME = Path("/")
 MAPS, REVISED_MAPS = Original.make("maps", [40_000, 5]), Original.make("maps", [40_000, 6])
 TALK = Original.make("talk", [30_000])
-LOST = [Original.make(f"lost {n}", [1]) for n in range(AT_ONCE)]
+LOST = [Original.make(f"lost {n}", [1]) for n in range(MAX_CONCURRENT_MIRROR_DOWNLOADS)]
 
 
 def listing(*originals: Original) -> Catalogue:
@@ -138,7 +138,7 @@ def test_a_reader_takes_the_newest_edition_and_never_goes_back(world):
     publisher.machine.kill()
     world.sim.run(120)
     assert reader.read().catalogue == listing(MAPS, TALK)
-    assert reader.role.heard.version == 100
+    assert reader.role.newest_on_ring.version == 100
 
 
 def test_a_pointer_alone_is_enough_to_rule_out_older_editions(world):
@@ -150,7 +150,7 @@ def test_a_pointer_alone_is_enough_to_rule_out_older_editions(world):
     world.sim.run(120)
     reader.subscribe()
     world.sim.run(30)
-    assert reader.role.heard.version == 100
+    assert reader.role.newest_on_ring.version == 100
     assert reader.subscriptions.get(URI).catalogue is None
     assert not reader.role.is_settled(world.sim.now)
 
@@ -267,8 +267,8 @@ def test_a_mirror_fetches_and_stores_only_what_a_new_edition_has_changed(world):
 @pytest.mark.parametrize("thin", ["line", "limit"])
 def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
     patience = 8
-    monkeypatch.setattr("lanternfish.client.tasks.mirror.STALL_TIMEOUT", patience)
-    boxes = [Original.make(f"box {n}", [1] * 3000) for n in range(AT_ONCE + 1)]
+    monkeypatch.setattr("lanternfish.client.tasks.mirror.MIRROR_STALL_TIMEOUT_S", patience)
+    boxes = [Original.make(f"box {n}", [1] * 3000) for n in range(MAX_CONCURRENT_MIRROR_DOWNLOADS + 1)]
     world.seeder(*boxes)
     Person(world).announce(*signed(100, listing(*boxes)))
     mirror = Person(world).mirror()

@@ -7,7 +7,7 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
 from lanternfish.archive import mirror_policy
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.client.tasks.mirror import AT_ONCE
+from lanternfish.client.tasks.mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS
 from lanternfish.store import SharedPath
 from tests.archive.test_catalogues import MAPS, Person, listing, signed
 
@@ -19,7 +19,7 @@ def world():
 
 def test_trickling_seeders_do_not_keep_every_slot(world, monkeypatch):
     monkeypatch.setattr(mirror_policy, "TIME_SLICE_S", 60)
-    trickled = [Original.make(f"slow {n}", [4_000_000]) for n in range(AT_ONCE)]
+    trickled = [Original.make(f"slow {n}", [4_000_000]) for n in range(MAX_CONCURRENT_MIRROR_DOWNLOADS)]
     for original in trickled:
         world.seeder(original, public=True).machine.node.limit(8000, None)
     world.seeder(MAPS)

@@ -7,8 +7,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lanternfish.client.download_queue import MAX_AT_ONCE
-from lanternfish.client.tasks.download import LOOK_AGAIN
+from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS
+from lanternfish.client.tasks.download import MISSING_DISK_RETRY_S
 from lanternfish.library.database import Database
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Refused, call_method
@@ -105,9 +105,9 @@ def test_the_monthly_limit_holds_across_a_restart_until_it_is_raised(reader, arc
     limits = "--download-limit", "4Mbit", "--monthly-limit", "1MB"
     daemon = reader.daemon(*limits)
     reader.ask("get", link, "--detach")
-    held_back = reader.transfer(state="waiting")
-    assert held_back["waiting"]["stage"] == "monthly limit"
-    assert held_back["verified_bytes"] < 4_000_000
+    wait_reason = reader.transfer(state="waiting")
+    assert wait_reason["waiting"]["stage"] == "monthly limit"
+    assert wait_reason["verified_bytes"] < 4_000_000
     assert daemon.terminate() == 0
     daemon = reader.daemon(*limits)
     assert reader.transfer()["state"] == "waiting"
@@ -178,7 +178,7 @@ def test_not_even_when_asked_does_it_begin_under_a_bare_mount_point(reader, link
     reader.daemon()
     reader.transfer(waiting=is_for_the_disk)
     reader.ask("resume", "talks")
-    time.sleep(2 * LOOK_AGAIN)
+    time.sleep(2 * MISSING_DISK_RETRY_S)
     assert reader.transfer(waiting=is_for_the_disk)["verified_bytes"] >= before
     assert not os.listdir(point)
     (reader.folder / "away").rename(point)
@@ -249,7 +249,7 @@ def test_getting_again_leaves_an_edited_file_and_a_repair_says_where_it_went(rea
 
 def test_many_downloads_take_turns(reader, link):
     reader.daemon()
-    lost = [str(ShareUri(os.urandom(32), 100)) for _ in range(MAX_AT_ONCE)]
+    lost = [str(ShareUri(os.urandom(32), 100)) for _ in range(MAX_ACTIVE_DOWNLOADS)]
     ids = [call(reader, "get", link=each, to=str(reader.folder))["id"] for each in lost]
     last = call(reader, "get", link=link, to=str(reader.folder))
     assert (last["state"], last["waiting"]["stage"]) == ("waiting", "queue")

@@ -22,7 +22,7 @@ STAND_BY = 60
 
 class Person(SimulatedDaemon):
     def __init__(self, world, folder):
-        super().__init__(world, folder, stand_by=STAND_BY)
+        super().__init__(world, folder, keep_circuits_ready_s=STAND_BY)
         self.heard = []
         self.client.listeners.append(lambda event, tasks: self.heard.append((event, tasks)))
 
@@ -69,7 +69,7 @@ def test_one_client_shares_and_another_lists_and_gets(owner, reader):
     assert reader.stream("list_files", link=share.link)[-1]["files"] == [("tape", 300_000)]
     get = reader.get(share.link)
     assert (reader.folder / "tape").read_bytes() == (owner.folder / "tape").read_bytes()
-    recap = reader.client.recap(get, reader.sim.now)
+    recap = reader.client.latest_events(get, reader.sim.now)
     assert recap[-2:] == [
         events.Progress(share.link, 300_000, 300_000),
         events.Saved(share.link, str(reader.folder / "tape")),
@@ -95,7 +95,7 @@ def test_an_update_outlasts_its_seeder_and_believes_no_false_head(world, owner, 
         lambda: reader.machine.host.drops["wrong block"] if lies else update.resume_data.verified_bytes, 60
     )
     owner.kill()
-    assert not update.settled and (reader.folder / "tape").read_bytes() != tape
+    assert not update.goal_reached and (reader.folder / "tape").read_bytes() != tape
     Person(world, tmp_path / "other").add("share", path=str(owner.folder / "tape"))
     reader.follow(id)
     assert hash((reader.folder / "tape").read_bytes()) == hash(bytes(tape))
@@ -173,7 +173,9 @@ def test_a_one_shot_task_fails_at_the_monthly_limit_and_a_transfer_waits(owner, 
         reader.stream("list_files", link=link)
     get = reader.client.transfers[reader.call("get", link=link, to=str(reader.folder))["id"]]
     reader.sim.run(30)
-    assert reader.client.recap(get, reader.sim.now) == [events.Waiting("monthly limit", "it is used up", 970)]
+    assert reader.client.latest_events(get, reader.sim.now) == [
+        events.Waiting("monthly limit", "it is used up", 970)
+    ]
     reader.client.suspend(None, reader.sim.now)
     reader.follow(get.id)
 
@@ -195,7 +197,7 @@ def test_an_error_that_nobody_foresaw_fails_only_its_transfer(owner, monkeypatch
     monkeypatch.setattr("lanternfish.library.links.scan_path", stumble)
     with pytest.raises(Refused, match="AttributeError: no such thing"):
         owner.share("map")
-    assert [task.running for task in owner.client.transfers.values()] == [True, False] and first.settled
+    assert [task.running for task in owner.client.transfers.values()] == [True, False] and first.goal_reached
 
 
 @pytest.mark.parametrize("public", [False, True])

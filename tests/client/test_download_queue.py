@@ -1,17 +1,17 @@
-from lanternfish.client.download_queue import MAX_AT_ONCE, STALL_TIMEOUT, DownloadQueue
+from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS, QUEUE_STALL_TIMEOUT_S, DownloadQueue
 
-MANY = list(range(MAX_AT_ONCE + 2))
+MANY = list(range(MAX_ACTIVE_DOWNLOADS + 2))
 
 
 def test_those_that_get_something_keep_their_turn_and_one_that_is_stuck_gives_way():
     turns = DownloadQueue(lambda download, now: download == 5)
-    assert turns.must_wait(MANY, 0) == turns.must_wait(MANY, STALL_TIMEOUT) == set(MANY[-2:])
-    assert turns.must_wait(MANY, STALL_TIMEOUT + 1) == {5, MANY[-1]}
-    assert turns.must_wait(MANY[1:], STALL_TIMEOUT + 2) == {5}
+    assert turns.must_wait(MANY, 0) == turns.must_wait(MANY, QUEUE_STALL_TIMEOUT_S) == set(MANY[-2:])
+    assert turns.must_wait(MANY, QUEUE_STALL_TIMEOUT_S + 1) == {5, MANY[-1]}
+    assert turns.must_wait(MANY[1:], QUEUE_STALL_TIMEOUT_S + 2) == {5}
 
 
 def test_nobody_gives_way_while_there_is_room():
     turns = DownloadQueue(lambda download, now: True)
     assert not turns.must_wait(MANY[:-2], 0)
-    assert not turns.must_wait(MANY[:-2], 10 * STALL_TIMEOUT)
-    assert turns.must_wait(MANY[:-1], 10 * STALL_TIMEOUT + 1) == {MANY[-2]}
+    assert not turns.must_wait(MANY[:-2], 10 * QUEUE_STALL_TIMEOUT_S)
+    assert turns.must_wait(MANY[:-1], 10 * QUEUE_STALL_TIMEOUT_S + 1) == {MANY[-2]}

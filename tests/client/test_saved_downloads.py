@@ -58,7 +58,7 @@ def test_discarding_the_rest_keeps_the_record_of_what_was_saved(owner, reader, g
     id = reader.do("get", only=["tape"], **get)["id"]
     reader.call("pause", id=id)
     reader.call("choose", id=id, files=None)
-    reader.client.transfers[id].note(saved=None)  # as its next round does
+    reader.client.transfers[id].update_resume_data(saved=None)  # as its next round does
     reader.call("remove", id=id, discard=True)
     rot(folder / "tape")
     entry = checked(reader, folder)

@@ -3,7 +3,7 @@
 import pytest
 
 from lanternfish.archive import bags
-from lanternfish.client.tasks.verify import Inspection
+from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library.library import Library
 from lanternfish.library.requests import VerifyOptions
 from lanternfish.runtime import Home, Refused
@@ -74,7 +74,7 @@ def test_a_restart_keeps_an_early_link_and_warns_of_its_hidden_files(folder, tmp
 def test_accepting_an_edit_records_the_link_that_sharing_gives(folder, tmp_path):
     offer(folder, exclude=("drafts",))
     (folder / "notes.txt").write_text("edited")
-    inspection = Inspection(Library(Home(tmp_path / "home")), folder, VerifyOptions(accept=True))
+    inspection = FixityCheck(Library(Home(tmp_path / "home")), folder, VerifyOptions(accept=True))
     inspection.check()
     assert inspection.holding.manifest.uri == offer(folder).shared_path.manifest.uri
 

@@ -153,13 +153,15 @@ class Lanternfish:
         def news() -> Event | None:
             if task.refusal:
                 raise Refused(task.refusal)
-            if not (task.settled or task.id in client.transfers):
+            if not (task.goal_reached or task.id in client.transfers):
                 raise Refused("Another thread requested the same transfer, and has cancelled it.")
-            latest = next((event for event in task.recap() if isinstance(event, Progress)), None)
+            latest = next((event for event in task.latest_events() if isinstance(event, Progress)), None)
             return latest if latest and latest != last_reported else task.outcome
 
         client = self._client
         if found := await client.news.until(news, self._timeout_s):
             return found
-        waits = (event.cause for event in client.recap(task, client.host.now) if isinstance(event, Waiting))
+        waits = (
+            event.cause for event in client.latest_events(task, client.host.now) if isinstance(event, Waiting)
+        )
         raise TimeoutError(next(waits, "nothing has arrived"))

@@ -4,7 +4,7 @@ import io
 from typing import TYPE_CHECKING
 
 from lanternfish.client.client import Client
-from lanternfish.client.tasks.one_shots import Viewer
+from lanternfish.client.tasks.one_shots import OnDemandViewer
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused
@@ -26,8 +26,8 @@ class RemoteFile(io.RawIOBase):
     def __init__(
         self, bridge: ThreadBridge, client: Client, link: str, path: str | None, timeout_s: float
     ) -> None:
-        async def begin() -> Viewer:
-            return Viewer(client, link)
+        async def begin() -> OnDemandViewer:
+            return OnDemandViewer(client, link)
 
         self._bridge = bridge
         self._timeout_s = timeout_s

@@ -24,7 +24,7 @@ class ClientRunner:
         limits: Limits,
         *,
         metered: bool,
-        stand_by: float = 0,
+        keep_circuits_ready_s: float = 0,
     ) -> None:
         """Creates the client. Traffic is counted if there is a monthly limit, or if `metered` is true."""
         # Load the database first, because the traffic limits saved in it apply to every command.
@@ -32,9 +32,11 @@ class ClientRunner:
             with contextlib.suppress(OSError):
                 library.database.read()
         now = driver.now()
-        self.client = Client(driver.host, network, library, limits, now, stand_by=stand_by)
+        self.client = Client(
+            driver.host, network, library, limits, now, keep_circuits_ready_s=keep_circuits_ready_s
+        )
         self.meter: TrafficMeter | None = None
-        driver.listeners.append(self.client.hear)
+        driver.listeners.append(self.client.handle_report)
         if metered or self.client.limits.monthly:
             self.meter = TrafficMeter(
                 driver, library.home, "user", self.client.limits.monthly, self._follow_meter

@@ -64,7 +64,9 @@ def daemon(
         process.enter_context(common.home.exclusive("daemon"))
         driver, network = process.driver, common.known_network
         library = Library(common.home, for_daemon=True)
-        runner = ClientRunner(driver, library, network, limits, metered=True, stand_by=KEEP_CIRCUITS_READY_S)
+        runner = ClientRunner(
+            driver, library, network, limits, metered=True, keep_circuits_ready_s=KEEP_CIRCUITS_READY_S
+        )
         process.callback(runner.close)
         client = runner.client
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()

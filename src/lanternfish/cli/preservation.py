@@ -146,10 +146,10 @@ class _Checker:
 
     def _inspect_here(self, path: Path) -> None:
         """Checks a path in this process. A node is started only for a repair, so checking works offline."""
-        from lanternfish.client.tasks.verify import FAULTS, Inspection, repair
+        from lanternfish.client.tasks.verify import CHECK_ERRORS, FixityCheck, repair
         from lanternfish.library.library import Library
 
-        inspection = Inspection(Library(self._common.home), path, self._options)
+        inspection = FixityCheck(Library(self._common.home), path, self._options)
         try:
             self._print_entry(inspection.check())
             one_shot = partial(repair, inspection)
@@ -158,7 +158,7 @@ class _Checker:
             ):
                 raise click.Abort
             entry = inspection.conclude()
-        except FAULTS as error:
+        except CHECK_ERRORS as error:
             entry = inspection.fail(error)
         if entry:
             self._print_entry(entry)

@@ -22,7 +22,7 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.client.events import Event
     from lanternfish.client.task import Task
-    from lanternfish.client.tasks.one_shots import Work
+    from lanternfish.client.tasks.one_shots import OneShotWork
     from lanternfish.library.requests import OneShotRequest, TransferRequest
 
 EventHandler = Callable[[Report, float], object]
@@ -102,7 +102,7 @@ def perform_in_process(
     show: EventHandler,
     *,
     requests: "Sequence[TransferRequest]" = (),
-    one_shot: "Work | None" = None,
+    one_shot: "OneShotWork | None" = None,
 ) -> bool:
     """Starts a node in this process and runs transfers or a one-shot task. Returns whether they finished."""
     from lanternfish.api.runner import ClientRunner
@@ -112,7 +112,7 @@ def perform_in_process(
     done = False
     errors: list[str] = []
     # Downloads that have reported being saved. That report comes one event-loop iteration before the task is
-    # marked as settled.
+    # marked as having reached its goal.
     saved: set[Task] = set()
 
     def on_event(event: "Event", concerned: "Iterable[Task]") -> None:
@@ -122,14 +122,14 @@ def perform_in_process(
 
     def stop(now: float) -> None:
         nonlocal done
-        done = done or all(task.settled or task in saved for task in tasks)
+        done = done or all(task.goal_reached or task in saved for task in tasks)
         errors.extend(filter(None, (task.refusal for task in tasks)))
         client.stop(now)
         process.finish(now)
 
     async def note_success() -> None:
         nonlocal done
-        done = bool(await client.news.until(lambda: all(task.settled for task in tasks)))
+        done = bool(await client.news.until(lambda: all(task.goal_reached for task in tasks)))
 
     async def stop_when_over() -> None:
         await client.news.until(
@@ -146,7 +146,9 @@ def perform_in_process(
             process.driver, library, network, limits, metered=command not in UNMETERED_COMMANDS
         )
         client = process.enter_context(contextlib.closing(runner)).client
-        tasks: list[Task] = [client.begin(one_shot)] if one_shot else [client.transfers[id] for id in ids]
+        tasks: list[Task] = (
+            [client.start_one_shot(one_shot)] if one_shot else [client.transfers[id] for id in ids]
+        )
         client.listeners.append(on_event)
         client.host.spawn(note_success())
         client.host.spawn(stop_when_over())

@@ -3,7 +3,7 @@
 No request starts or stops anything itself. It is committed by the library, and `reconcile` then compares the
 choices with the tasks and seeds. A restart takes the same path, so it cannot behave differently.
 
-Whoever drives the node passes its reports to `hear`, and gets typed events through `listeners`.
+Whoever drives the node passes its reports to `handle_report`, and gets typed events through `listeners`.
 """
 
 import contextlib
@@ -13,9 +13,9 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
-from lanternfish.client.download_queue import MAX_AT_ONCE, MAX_CHECKS_AT_ONCE, DownloadQueue
+from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS, MAX_CONCURRENT_RECHECKS, DownloadQueue
 from lanternfish.client.events import Event, Failed, Waiting, from_json
-from lanternfish.client.seeds import Seeds
+from lanternfish.client.seeds import SeedManager
 from lanternfish.client.task import OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.directory import Network, Side
@@ -35,16 +35,16 @@ from lanternfish.wire import Address
 T = TypeVar("T")
 
 # A disk may be plugged in again, or a folder cleared, with nobody there to say `resume`.
-RETRY_AFTER = 120
-REVIEW_INTERVAL = 10
-POLL_INTERVAL = 1  # for exclusions that another command in the home has committed
+FAILED_TRANSFER_RETRY_S = 120
+RECONCILE_INTERVAL_S = 10
+LIBRARY_POLL_INTERVAL_S = 1  # for exclusions that another command in the home has committed
 
 # `reconcile` looks at every transfer, so for each hundred of them, news is gathered for this long first.
-GATHERING_TIME = 0.005
+RECONCILE_DELAY_PER_100_TRANSFERS_S = 0.005
 
-NO_NETWORK = Waiting("network", "no invitation has been accepted yet", None)
+WAITING_FOR_NETWORK = Waiting("network", "no invitation has been accepted yet", None)
 
-Listener = Callable[[Event, Sequence[Task]], object]  # the tasks are those whose news it is, if any
+EventListener = Callable[[Event, Sequence[Task]], object]  # the tasks are those whose news it is, if any
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,40 +67,41 @@ class Client:
         limits: Limits,
         now: float,
         *,
-        stand_by: float = 0,
+        keep_circuits_ready_s: float = 0,
     ) -> None:
-        """For `stand_by` seconds after a download has been running, circuits are kept ready for the next.
+        """Creates a client, and starts the transfers that the library has stored.
 
-        Without a network, every transfer waits until `connect` is called. Each of `limits` that is not None
-        outranks the home's setting.
+        Spare circuits are kept open for `keep_circuits_ready_s` after a download, for use by the next one. If
+        `network` is None, every transfer waits until `connect` is called. Each field of `limits` that is not
+        None overrides the stored setting.
         """
         self.host = host
         self.library = library
-        self.given_limits = self.limits = limits
+        self.override_limits = self.limits = limits
         self.network: Network | None = None
         self._user: UserNode | None = None
         self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
         self.choices = Choices()  # those that the tasks and seeds were last made to match
         self.transfers: dict[str, TransferTask] = {}  # by id, oldest first
         self.one_shot_tasks: dict[str, OneShotTask] = {}
-        self.seeds = Seeds(self)
-        self.listeners: list[Listener] = []
+        self.seeds = SeedManager(self)
+        self.listeners: list[EventListener] = []
         self.news = Signal(host)  # notified of every event, and whenever any task may have changed
-        self.checking = Semaphore(host, 1)  # held for a fixity check, since a disk reads fastest in order
+        self.fixity_lock = Semaphore(host, 1)  # held for a fixity check, since a disk reads fastest in order
         self.repairing: str | None = None  # the link whose files a repair is exchanging
-        self._stand_by = stand_by
-        self._stand_by_until = -math.inf
+        self._keep_circuits_ready_s = keep_circuits_ready_s
+        self._circuits_ready_until = -math.inf
         self._downloading = False
         self._closed = False
         self._reason_to_suspend: Waiting | None = None
         self._suspended_at = now
-        self._holds: dict[Task, str] = {}  # those that are held back, each with the stage of its wait
+        self._wait_stages: dict[Task, str] = {}  # those that are held back, each with the stage of its wait
         self._queue = DownloadQueue(DownloadTask.is_stuck)
-        self._rechecks = DownloadQueue(DownloadTask.is_stuck, MAX_CHECKS_AT_ONCE)
-        self._timer = host.timer(self._review, now)
+        self._rechecks = DownloadQueue(DownloadTask.is_stuck, MAX_CONCURRENT_RECHECKS)
+        self._timer = host.timer(self._periodic_reconcile, now)
         if network:
             self.connect(network, now)
-        self._adopt(now)
+        self._sync_tasks_with_choices(now)
         host.spawn(self._watch_other_commands())
 
     def connect(self, network: Network, now: float) -> None:
@@ -114,7 +115,7 @@ class Client:
     @property
     def user(self) -> UserNode:
         if self._user is None:
-            raise Refused(f"That needs a network, and {NO_NETWORK.cause}.")
+            raise Refused(f"That needs a network, and {WAITING_FOR_NETWORK.cause}.")
         return self._user
 
     def _receive_once_connected(self, datagram: bytes, source: Address, now: float) -> None:
@@ -141,13 +142,13 @@ class Client:
                 queue = f"validating {request.path}"
             case _:
                 queue = f"validating {type(request).__name__}"
-        return self._try_again(*await self.host.job(queue, partial(self.library.add, request, *more)))
+        return self._retry_transfers(*await self.host.job(queue, partial(self.library.add, request, *more)))
 
     async def change(self, request: requests.TransferChange) -> TransferTask:
         if (task := self.transfers.get(request.id)) is None:
             raise Refused(NO_SUCH_TRANSFER_MESSAGE)
         discards = isinstance(request, requests.Remove) and request.discard
-        if discards and self.repairing and task.writes(self.repairing):
+        if discards and self.repairing and task.writes_to(self.repairing):
             raise Refused("It is being repaired. Discard it when that has ended.")
         if isinstance(request, requests.Choose):
             if not (isinstance(task, DownloadTask) and task.manifest):
@@ -155,31 +156,31 @@ class Client:
             if request.files and max(request.files) >= len(task.manifest.files):
                 raise Refused("There is no file with that index. Choose from what `files` lists.")
         resume_data = task.resume_data
-        places = set(task.places if isinstance(request, requests.Remove) else ())
+        places = set(task.collection_paths if isinstance(request, requests.Remove) else ())
         if places & self.choices.schedules.keys():  # a folder that another transfer has goes on being checked
             places.difference_update(
-                *(other.places for other in self.transfers.values() if other is not task)
+                *(other.collection_paths for other in self.transfers.values() if other is not task)
             )
         await self.host.job("library", partial(self.library.change, request, places))
         if not isinstance(request, requests.Remove):
-            return self._try_again(request.id)[0]
+            return self._retry_transfers(request.id)[0]
         self.reconcile(self.host.now)
         if discards and isinstance(task, DownloadTask) and not resume_data.saved:
             await task.discard()
         return task
 
-    def begin(
+    def start_one_shot(
         self, work: Callable[[OneShotTask], Awaitable[object]], side: Side | None = Side.DOWNLOAD
     ) -> OneShotTask:
-        """Starts a one-shot task, which is kept until `end` is called, even once it has finished."""
+        """Starts a one-shot task, which is kept until `release_one_shot` is called, even after it ends."""
         one_shot = OneShotTask(self, new_id(self.one_shot_tasks.keys() | self.transfers.keys()), work, side)
         self.one_shot_tasks[one_shot.id] = one_shot
         self._timer.set_by(0)
         return one_shot
 
-    def end(self, one_shot: OneShotTask, now: float) -> None:
+    def release_one_shot(self, one_shot: OneShotTask, now: float) -> None:
         one_shot.abandoned = True
-        if one_shot.running and one_shot.ends_by_itself:
+        if one_shot.running and one_shot.finishes_if_abandoned:
             if one_shot.side:
                 one_shot.interrupt("not repaired, since it was stopped")
         else:
@@ -187,7 +188,7 @@ class Client:
             one_shot.stop(now)
         self._timer.set_by(now)
 
-    def _try_again(self, *ids: str) -> list[TransferTask]:
+    def _retry_transfers(self, *ids: str) -> list[TransferTask]:
         for task in filter(None, map(self.transfers.get, ids)):
             task.failure = None
         self.reconcile(self.host.now)
@@ -221,12 +222,12 @@ class Client:
         return stack
 
     @contextlib.contextmanager
-    def keeping_away_from(self, link: str) -> Iterator[None]:
+    def paused_for_repair(self, link: str) -> Iterator[None]:
         """Stops whatever would write to that collection, for as long as a repair takes."""
         self.repairing = link
         try:
             for task in self.transfers.values():
-                if task.writes(link):
+                if task.writes_to(link):
                     task.stop(self.host.now)  # even one that is not running may be open to be played
             self.reconcile(self.host.now)
             yield
@@ -236,7 +237,7 @@ class Client:
 
     # Events.
 
-    def hear(self, report: Report, now: float) -> None:
+    def handle_report(self, report: Report, now: float) -> None:
         self.host.now = now
         event = from_json(report)
         if "task" in report:
@@ -246,23 +247,25 @@ class Client:
             elif task:
                 self.dispatch(event, [task])
         elif link := report.get("link"):
-            tasks = [task for task in self.transfers.values() if task.concerns(event, link)]
-            if not self.seeds.hear(link) or tasks:  # what a seed says is otherwise for its task to tell
+            tasks = [task for task in self.transfers.values() if task.owns_event(event, link)]
+            if (
+                not self.seeds.notify_link_watchers(link) or tasks
+            ):  # what a seed says is otherwise for its task to tell
                 self.dispatch(event, tasks)
         else:
             self.dispatch(event, [])
 
     def dispatch(self, event: Event, tasks: Sequence[Task]) -> None:
         for task in tasks:
-            task.hear(event)
+            task.handle_event(event)
         for listener in self.listeners:
             listener(event, tasks)
         self.news.notify()
 
-    def recap(self, task: Task, now: float) -> list[Event]:
+    def latest_events(self, task: Task, now: float) -> list[Event]:
         """What somebody who begins to listen now has missed, in short."""
-        wait = self.held_back(task, now)
-        return task.recap() + ([wait] if wait else [])
+        wait = self.wait_reason(task, now)
+        return task.latest_events() + ([wait] if wait else [])
 
     def status(self, now: float) -> dict[str, Any]:
         return self._user.status(now) if self._user else {"role": "user"}
@@ -279,32 +282,32 @@ class Client:
 
     @property
     def _suspension(self) -> Waiting | None:
-        return self._reason_to_suspend if self._user else NO_NETWORK
+        return self._reason_to_suspend if self._user else WAITING_FOR_NETWORK
 
     def changed(self) -> None:
         """Notes that a task has reached a new state, which may give another its turn."""
-        self._timer.set_by(self.host.now + len(self.transfers) // 100 * GATHERING_TIME)
+        self._timer.set_by(self.host.now + len(self.transfers) // 100 * RECONCILE_DELAY_PER_100_TRANSFERS_S)
         self.news.notify()
 
     def reconcile(self, now: float) -> None:
         """Starts the tasks and seeds that should be running, and stops the others."""
         self.host.now = now
-        self._adopt(now)
+        self._sync_tasks_with_choices(now)
         if self._closed:
             return
-        self.seeds.match({} if self._suspension else self.choices.offers, now)
+        self.seeds.reconcile({} if self._suspension else self.choices.offers, now)
         ready = [task for task in self.transfers.values() if not (task.failure or task.finished)]
-        ready = [task for task in ready if not self._hold_on(task, now)]
+        ready = [task for task in ready if not self._reason_not_to_run(task, now)]
         downloads = [task for task in ready if isinstance(task, DownloadTask)]
         # An edition that waits to be mended keeps its lock, and would hold up its own update for ever.
         updates = [task for task in downloads if task.request.replace]
-        unsaved = (task for task in downloads if not (task.settled or task.request.replace))
-        outgoing = {task for task in unsaved if any(update.replaces(task) for update in updates)}
-        downloads = [task for task in downloads if task not in outgoing]
-        fetching = [task for task in downloads if task.fetches]
+        unsaved = (task for task in downloads if not (task.goal_reached or task.request.replace))
+        being_replaced = {task for task in unsaved if any(update.replaces(task) for update in updates)}
+        downloads = [task for task in downloads if task not in being_replaced]
+        fetching = [task for task in downloads if task.uses_download_relays]
         queued = self._queue.must_wait(fetching, now)
         queued |= self._rechecks.must_wait([task for task in downloads if task.needs_checking], now)
-        wanted: set[Task] = {task for task in ready if task not in outgoing and task not in queued}
+        wanted: set[Task] = {task for task in ready if task not in being_replaced and task not in queued}
         self.one_shot_tasks = {
             id: one for id, one in self.one_shot_tasks.items() if one.running or not one.abandoned
         }
@@ -313,7 +316,10 @@ class Client:
             for one_shot in self.one_shot_tasks.values()
             if not (one_shot.failure or one_shot.finished)
         }
-        holds, self._holds = self._holds, dict.fromkeys(outgoing, "update") | dict.fromkeys(queued, "queue")
+        earlier_stages, self._wait_stages = (
+            self._wait_stages,
+            dict.fromkeys(being_replaced, "update") | dict.fromkeys(queued, "queue"),
+        )
         for task in *self.transfers.values(), *self.one_shot_tasks.values():
             if task in wanted and not task.running:
                 task.start()
@@ -321,40 +327,43 @@ class Client:
                 task.stop(now)
             if self._suspension and isinstance(task, OneShotTask) and task.side:
                 task.interrupt(f"Stopped, since {self._suspension.cause}")
-            if (wait := self.held_back(task, now)) and wait.link:
-                self._holds[task] = wait.stage
-                if holds.get(task) != wait.stage:
+            if (wait := self.wait_reason(task, now)) and wait.link:
+                self._wait_stages[task] = wait.stage
+                if earlier_stages.get(task) != wait.stage:
                     task.report(wait)
         if self._user:
             self._choose_sides(bool(fetching), now)
         self.news.notify()
 
-    def held_back(self, task: Task, now: float) -> Waiting | None:
+    def wait_reason(self, task: Task, now: float) -> Waiting | None:
         """Why a transfer that has neither failed nor finished is not running."""
         if task.running or task.failure or task.finished or not isinstance(task, TransferTask):
             return None
-        if wait := self._hold_on(task, now):
+        if wait := self._reason_not_to_run(task, now):
             return wait
-        if self._holds.get(task) == "update":
+        if self._wait_stages.get(task) == "update":
             return Waiting("update", "a new edition is about to replace it", None, task.link)
         checks = "other saved downloads are being checked first"
         return Waiting(
-            "queue", checks if task.settled else f"{MAX_AT_ONCE} downloads are running", None, task.link
+            "queue",
+            checks if task.goal_reached else f"{MAX_ACTIVE_DOWNLOADS} downloads are running",
+            None,
+            task.link,
         )
 
     def stop(self, now: float) -> None:
         self._closed = True
         if self._user:
             self._user.keep_circuits_ready(False, now)
-        self.seeds.match({}, now)
+        self.seeds.reconcile({}, now)
         for task in *self.transfers.values(), *self.one_shot_tasks.values():
             task.stop(now)
 
-    def _adopt(self, now: float) -> None:
+    def _sync_tasks_with_choices(self, now: float) -> None:
         """Makes one task for each transfer in the latest choices."""
         before, self.choices = self.choices, self.library.database.choices
         if before.settings != self.choices.settings:
-            self._adopt_limits()
+            self._apply_limits()
         if (
             before.paths != self.choices.paths
             and self.choices.excluded_file_in_edition
@@ -381,8 +390,8 @@ class Client:
                 task.transfer = transfer
                 task.news.notify()
 
-    def _adopt_limits(self) -> None:
-        given, stored = self.given_limits, self.choices.current_settings
+    def _apply_limits(self) -> None:
+        given, stored = self.override_limits, self.choices.current_settings
         before, self.limits = (
             self.limits,
             Limits(
@@ -409,10 +418,10 @@ class Client:
             self, id, transfer
         )
 
-    def _hold_on(self, task: TransferTask, now: float) -> Waiting | None:
+    def _reason_not_to_run(self, task: TransferTask, now: float) -> Waiting | None:
         if task.transfer.paused:
             return Waiting("paused", f"go on with `lanternfish resume {task.id}`", None, task.link)
-        if self.repairing and task.writes(self.repairing):
+        if self.repairing and task.writes_to(self.repairing):
             return Waiting("repair", "`verify` is repairing it", None, task.link)
         if isinstance(task, DownloadTask) and (name := task.excluded_file()):
             cause = f"it would seed {name}, which you excluded. Remove it, and get it without --seed"
@@ -428,20 +437,20 @@ class Client:
         A guard can time its users' links, so a user that only seeds must have none to a download-side guard.
         """
         if downloading or self._downloading:
-            self._stand_by_until = now + self._stand_by
+            self._circuits_ready_until = now + self._keep_circuits_ready_s
         self._downloading = downloading
-        standing_by = now < self._stand_by_until and not self._suspension
+        standing_by = now < self._circuits_ready_until and not self._suspension
         self.user.keep_circuits_ready(standing_by, now)
         seeds = any(requests.visibility_of(transfer.request) for transfer in self.choices.transfers.values())
         tasks = *self.transfers.values(), *self.one_shot_tasks.values()
-        fetches = standing_by or any(task.running and task.fetches for task in tasks)
+        fetches = standing_by or any(task.running and task.uses_download_relays for task in tasks)
         # An idle node still needs some guards, or it would fetch each consensus from an authority.
         self.user.use_sides([Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now)
 
-    def _review(self, now: float) -> None:
-        self._timer.set(now + REVIEW_INTERVAL)
+    def _periodic_reconcile(self, now: float) -> None:
+        self._timer.set(now + RECONCILE_INTERVAL_S)
         for task in self.transfers.values():
-            if task.failure and now >= task.failed_at + RETRY_AFTER and not task.transfer.paused:
+            if task.failure and now >= task.failed_at + FAILED_TRANSFER_RETRY_S and not task.transfer.paused:
                 task.failure = None
             if isinstance(task, DownloadTask):
                 task.check_saved_files(now)
@@ -451,7 +460,7 @@ class Client:
 
     async def _watch_other_commands(self) -> None:
         while not self._closed:
-            await self.host.sleep(POLL_INTERVAL)
+            await self.host.sleep(LIBRARY_POLL_INTERVAL_S)
             if any(requests.visibility_of(one.request) for one in self.choices.transfers.values()):
                 with contextlib.suppress(OSError, Refused):  # the choices that were read last still hold
                     await self.host.job("library", self.library.refresh)

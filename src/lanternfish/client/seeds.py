@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from functools import partial
 from typing import TYPE_CHECKING
 
-from lanternfish.client.task import closing, message_of
+from lanternfish.client.task import closing, error_message
 from lanternfish.host import Signal
 from lanternfish.library.choices import ServableLink
 from lanternfish.store import SharedPath
@@ -17,12 +17,12 @@ from lanternfish.swarm.upload import Seeding
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
-RETRY_AFTER = 30
+SEED_RETRY_INTERVAL_S = 30
 
 # A link's files are looked over this often, and less often the more files and links there are.
-SURVEY_INTERVAL = 5
-SURVEY_TIME_PER_FILE = 0.002
-SURVEY_TIME_PER_SEED = 0.01
+SHARED_FILE_CHECK_INTERVAL_S = 5
+CHECK_DELAY_PER_FILE_S = 0.002
+CHECK_DELAY_PER_SEED_S = 0.01
 
 
 class Seed:
@@ -33,8 +33,8 @@ class Seed:
         self.shared_path: SharedPath | None = None
         self.seeding: Seeding | None = None
         self.refusal: str | None = None  # why it is not served at all
-        self.sound_bytes: int | None = None
-        self.trouble: str | None = None  # which of its files cannot be served, and what to do
+        self.intact_bytes: int | None = None
+        self.file_warning: str | None = None  # which of its files cannot be served, and what to do
         self._client = client
         self._host = client.host
         self.coroutine = client.host.spawn(self._run())
@@ -50,9 +50,9 @@ class Seed:
                     await self._serve()
             except Exception as error:
                 self.shared_path = self.seeding = None
-                self.refusal = message_of(error)
+                self.refusal = error_message(error)
                 self._client.seeds.notify(self.offer.root)
-            await self._host.sleep(RETRY_AFTER)
+            await self._host.sleep(SEED_RETRY_INTERVAL_S)
 
     async def _serve(self) -> None:
         from lanternfish.library import links  # not above, where every download would wait for it
@@ -71,18 +71,20 @@ class Seed:
             self.refusal = None
             seeds.notify(self.offer.root)
             while True:
-                self.sound_bytes, trouble = await host.job("survey", check_files)
-                if trouble != self.trouble:
-                    self.trouble = trouble
+                self.intact_bytes, file_warning = await host.job("file checks", check_files)
+                if file_warning != self.file_warning:
+                    self.file_warning = file_warning
                     seeding.recheck(host.now)
                     seeds.notify(self.offer.root)
                 files = len(shared_path.manifest.files)
                 await host.sleep(
-                    SURVEY_INTERVAL + SURVEY_TIME_PER_FILE * files + SURVEY_TIME_PER_SEED * len(seeds)
+                    SHARED_FILE_CHECK_INTERVAL_S
+                    + CHECK_DELAY_PER_FILE_S * files
+                    + CHECK_DELAY_PER_SEED_S * len(seeds)
                 )
 
 
-class Seeds:
+class SeedManager:
     """All of a client's seeds, by root and link."""
 
     def __init__(self, client: "Client") -> None:
@@ -99,16 +101,16 @@ class Seeds:
     def get(self, root: str, link: str) -> Seed | None:
         return self._seeds.get((root, link))
 
-    def beside(self, root: str, link: str) -> list[Seed]:
+    def other_links_of_path(self, root: str, link: str) -> list[Seed]:
         """The seeds of a path's other links."""
         return [self._seeds[root, other] for other in self._links.get(root, ()) if other != link]
 
-    def serving(self, link: str) -> SharedPath | None:
+    def served_files(self, link: str) -> SharedPath | None:
         """The files that are being served under this link, if any."""
         seeds = (self._seeds[root, link] for root in self._roots.get(link, ()))
         return next((seed.shared_path for seed in seeds if seed.shared_path), None)
 
-    def match(self, offers: Mapping[tuple[str, str], ServableLink], now: float) -> None:
+    def reconcile(self, offers: Mapping[tuple[str, str], ServableLink], now: float) -> None:
         if offers is self._offers:
             return
         self._offers = offers
@@ -130,7 +132,7 @@ class Seeds:
             seed.coroutine.cancel(now)
             self._seeds[root, link] = Seed(self._client, seed.offer)
 
-    def hear(self, link: str) -> bool:
+    def notify_link_watchers(self, link: str) -> bool:
         """Is told that the node has reported on a link. Returns whether that is one of ours."""
         for root in self._roots.get(link, ()):
             self.notify(root)

@@ -30,7 +30,7 @@ def closing(node_host: host.Host, thing: C) -> Iterator[C]:
         thing.close(node_host.now)
 
 
-def message_of(error: Exception) -> str:
+def error_message(error: Exception) -> str:
     if isinstance(error, OSError):
         return describe_os_error(error)
     return str(error) if isinstance(error, StoreError | Refused) else describe_bug(error)
@@ -81,13 +81,13 @@ class Task(ABC):
         return False
 
     @property
-    def settled(self) -> bool:
+    def goal_reached(self) -> bool:
         """Whether it has done what was asked, though it may go on seeding."""
         return self.finished or self.outcome is not None
 
     @property
     @abstractmethod
-    def fetches(self) -> bool:
+    def uses_download_relays(self) -> bool:
         """Whether it needs download-side relays while it runs."""
 
     @property
@@ -116,14 +116,14 @@ class Task(ABC):
     def report(self, event: Event) -> None:
         self.client.dispatch(event, [self])
 
-    def hear(self, event: Event) -> None:
+    def handle_event(self, event: Event) -> None:
         """Is told each of its own events, before anybody else."""
         self._latest.pop(Waiting, None)  # any news ends a wait
         self._latest.pop(type(event), None)
         self._latest[type(event)] = event
         self.news.notify()
 
-    def recap(self) -> list[Event]:
+    def latest_events(self) -> list[Event]:
         """The last event of each kind since it started, for somebody who begins to listen late."""
         return [
             event
@@ -135,7 +135,7 @@ class Task(ABC):
     def _on_end(self, result: object, error: Exception | None) -> None:
         self.stop(self.host.now)
         if error:
-            self.fail(message_of(error))
+            self.fail(error_message(error))
         self.client.changed()
 
 
@@ -148,7 +148,9 @@ class OneShotTask(Task):
         super().__init__(client, id)
         self.side = side  # whose relays it is using, if any
         self.abandoned = False  # by whoever was waiting for it
-        self.ends_by_itself = False  # even then, since its result matters to others. It only stops fetching
+        self.finishes_if_abandoned = (
+            False  # even then, since its result matters to others. It only stops fetching
+        )
         self._work = work
         self._done = False
 
@@ -161,7 +163,7 @@ class OneShotTask(Task):
         return self._done
 
     @property
-    def fetches(self) -> bool:
+    def uses_download_relays(self) -> bool:
         return self.side is Side.DOWNLOAD
 
 
@@ -184,7 +186,7 @@ class TransferTask(Task):
     def resume_data(self) -> ResumeData:
         return self.client.library.resume_data.get(self.id) or ResumeData()
 
-    def note(self, **changes: Any) -> None:
+    def update_resume_data(self, **changes: Any) -> None:
         self.client.library.resume_data[self.id] = replace(self.resume_data, **changes)
 
     @property
@@ -194,28 +196,28 @@ class TransferTask(Task):
 
     @property
     @abstractmethod
-    def places(self) -> list[str]:
+    def collection_paths(self) -> list[str]:
         """Where its whole collections lie, to be checked."""
 
     @property
     @abstractmethod
-    def seeded(self) -> Collection[str]:
+    def seeded_links(self) -> Collection[str]:
         """The links of the collections that it is there to serve, once it does."""
 
     @abstractmethod
-    def concerns(self, event: Event, link: str) -> bool:
+    def owns_event(self, event: Event, link: str) -> bool:
         """Whether one of the node's events, which names a link and no task, is about this one."""
 
     @abstractmethod
     def activity(self, now: float) -> dict[str, Any]:
         """While running: the state, and whichever of rate, sent_bytes, waiting and circuits apply."""
 
-    def writes(self, link: str) -> bool:
+    def writes_to(self, link: str) -> bool:
         return False
 
     @property
     def manifest(self) -> Manifest | None:
         return None
 
-    def held(self) -> Collection[int]:
+    def held_pieces(self) -> Collection[int]:
         return ()

@@ -225,7 +225,7 @@ class Api:
             case requests.Inspect():
                 one_shot = self._checks.begin(absolute_path(request.path), with_absolute_log(request.options))
             case _:
-                one_shot = client.begin(work_for(request))
+                one_shot = client.start_one_shot(work_for(request))
         return EventStream(client, one_shot, self._host.now)
 
     def _find(self, which: str) -> TransferTask:
@@ -272,7 +272,7 @@ class Api:
         if request.accept and request.every is not None:
             raise Refused("Edits can be accepted only in a single check, and not on a schedule.")
         task = self._find(request.id) if request.id else None
-        paths = [*map(absolute_path, request.paths), *(task.places if task else ())]
+        paths = [*map(absolute_path, request.paths), *(task.collection_paths if task else ())]
         if not paths:
             raise Refused(
                 "There is nothing to check yet. Give paths, or a collection that is saved or shared."
@@ -360,7 +360,7 @@ class Api:
         A catalogue gets the worst values among its collections.
         """
         fixity, known = self._checks.describe(task), self._catalogues.seeders
-        seeders = min((known[link] for link in task.seeded if link in known), default=None)
+        seeders = min((known[link] for link in task.seeded_links if link in known), default=None)
         damaged = fixity is not None and fixity["state"] in ("damaged", "failed")
         scarce = seeders is not None and seeders < ENOUGH_SEEDERS
         return {"fixity": fixity, "seeders": seeders, "at_risk": damaged or scarce}

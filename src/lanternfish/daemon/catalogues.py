@@ -17,7 +17,7 @@ from lanternfish.archive.search import SearchIndex, apply_filters, count_facets,
 from lanternfish.client.client import Client
 from lanternfish.client.task import OneShotTask
 from lanternfish.client.tasks.one_shots import count_seeders
-from lanternfish.client.tasks.subscriber import QUEUE, update_catalogues
+from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_catalogues
 from lanternfish.daemon.views import media_kind
 from lanternfish.directory import Side
 from lanternfish.library.choices import SubscriptionRecord
@@ -112,7 +112,7 @@ class CatalogueService:
         try:
             # Commit on the job queue that catalogue updates use, so that a pending write by the cancelled
             # update cannot restore the subscription.
-            await self._client.commit(partial(self._client.library.follow, request), QUEUE)
+            await self._client.commit(partial(self._client.library.follow, request), CATALOGUE_JOB_QUEUE)
         except Refused:
             if was_updating:
                 self._begin_update(link)
@@ -142,13 +142,15 @@ class CatalogueService:
         else:
             side, links = (
                 Side.SEED,
-                [link for task in self._client.transfers.values() for link in task.seeded],
+                [link for task in self._client.transfers.values() for link in task.seeded_links],
             )
         if (links := list(filter(self._is_stale, links))) and not self._is_counting(side):
             if side in self._counts:
-                self._client.end(self._counts[side], self._host.now)
+                self._client.release_one_shot(self._counts[side], self._host.now)
             self._counted_at |= dict.fromkeys(links, self._host.now)
-            self._counts[side] = self._client.begin(partial(count_seeders, links, self.seeders), side)
+            self._counts[side] = self._client.start_one_shot(
+                partial(count_seeders, links, self.seeders), side
+            )
 
     def _is_counting(self, side: Side) -> bool:
         return side in self._counts and not (self._counts[side].finished or self._counts[side].error)
@@ -159,11 +161,13 @@ class CatalogueService:
 
     def _begin_update(self, link: str) -> None:
         self._end_update(link)
-        self._updates[link] = self._client.begin(partial(update_catalogues, [link], UPDATE_TIMEOUT_S))
+        self._updates[link] = self._client.start_one_shot(
+            partial(update_catalogues, [link], UPDATE_TIMEOUT_S)
+        )
 
     def _end_update(self, link: str) -> None:
         if one_shot := self._updates.pop(link, None):
-            self._client.end(one_shot, self._host.now)
+            self._client.release_one_shot(one_shot, self._host.now)
 
     def _unfinished_updates(self) -> dict[str, OneShotTask]:
         for link in [link for link, one_shot in self._updates.items() if one_shot.finished]:

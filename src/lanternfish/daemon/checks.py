@@ -17,7 +17,7 @@ from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Fixity
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.client.tasks.verify import LOG, QUEUE, Entry, due_at, inspect
+from lanternfish.client.tasks.verify import FIXITY_JOB_QUEUE, FIXITY_LOG_NAME, FixityLogEntry, due_at, inspect
 from lanternfish.library.choices import CheckSchedule
 from lanternfish.library.requests import Verify, VerifyOptions
 from lanternfish.runtime.errors import Refused
@@ -54,7 +54,9 @@ class FixityScheduler:
         """
         is_single, paths = request.every is None, {*request.paths}
         stored = replace(request, insist=False, accept=False, repair=request.repair and not request.accept)
-        holders = [id for id, task in self._client.transfers.items() if not paths.isdisjoint(task.places)]
+        holders = [
+            id for id, task in self._client.transfers.items() if not paths.isdisjoint(task.collection_paths)
+        ]
         commit = partial(self._client.library.schedule, stored if is_single else request, holders)
         await self._host.job("library", commit)
         for path in request.paths:
@@ -64,7 +66,7 @@ class FixityScheduler:
         self._client.reconcile(self._host.now)
 
     def begin(self, path: str, options: VerifyOptions) -> OneShotTask:
-        one_shot = self._client.begin(partial(inspect, Path(path), options), None)
+        one_shot = self._client.start_one_shot(partial(inspect, Path(path), options), None)
         self._paths = {
             one: path for one, path in self._paths.items() if one.id in self._client.one_shot_tasks
         }
@@ -76,7 +78,7 @@ class FixityScheduler:
 
         Ties go to the oldest result.
         """
-        if not (paths := task.places):
+        if not (paths := task.collection_paths):
             return None
         download = task.staging.name if isinstance(task, DownloadTask) else None
         results = []
@@ -105,7 +107,11 @@ class FixityScheduler:
             for path in self._client.choices.schedules
             if (result := self._results.get(path)) and result["state"] in ("damaged", "failed")
         ]
-        listed = {path for task in self._client.transfers.values() for path in task.places} if failed else ()
+        listed = (
+            {path for task in self._client.transfers.values() for path in task.collection_paths}
+            if failed
+            else ()
+        )
         return [
             f"{path} did not pass its check: {one['message']}" for path, one in failed if path not in listed
         ]
@@ -114,7 +120,7 @@ class FixityScheduler:
         """Returns the stored schedules, and one for each collection that a scheduled transfer has gained."""
         schedules = dict(self._client.choices.schedules)
         for id, model in {one.transfer: one for one in schedules.values() if one.transfer}.items():
-            for path in task.places if (task := self._client.transfers.get(id)) else ():
+            for path in task.collection_paths if (task := self._client.transfers.get(id)) else ():
                 if not (own := schedules.get(path, CheckSchedule())).every:
                     schedules[path] = replace(own, options=model.options, every=model.every)
         return schedules
@@ -122,8 +128,8 @@ class FixityScheduler:
     async def _run(self) -> None:
         client, host = self._client, self._host
         others = {one.options.log for one in client.choices.schedules.values() if one.options.log}
-        logs = [client.library.home.path / LOG, *map(Path, sorted(others))]
-        self._results = await host.job(QUEUE, partial(_read_logs, logs)) | self._results
+        logs = [client.library.home.path / FIXITY_LOG_NAME, *map(Path, sorted(others))]
+        self._results = await host.job(FIXITY_JOB_QUEUE, partial(_read_logs, logs)) | self._results
         while True:
             stored, schedules, unix_time = (
                 client.choices.schedules,
@@ -142,7 +148,7 @@ class FixityScheduler:
         options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
         client, one_shot = self._client, self.begin(path, options)
         await client.news.until(lambda: one_shot.finished or one_shot.error)
-        client.end(one_shot, self._host.now)
+        client.release_one_shot(one_shot, self._host.now)
         self._checked_at[path] = unix_time = self._host.unix_time(self._host.now)
         # Record an unexpected error, such as an unwritable log, as a failed check, so that other checks
         # continue.
@@ -173,7 +179,7 @@ class FixityScheduler:
 
 
 def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
-    def entries(path: Path) -> Iterator[Entry]:
+    def entries(path: Path) -> Iterator[FixityLogEntry]:
         with contextlib.suppress(OSError):
             yield from FixityLog(path).entries()
 
@@ -186,7 +192,7 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
     return results
 
 
-def _apply_log_entry(results: dict[str, dict[str, Any]], entry: Entry) -> None:
+def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) -> None:
     """Updates the latest result for a path from one entry of the fixity log."""
     path, state, message = entry["path"], entry["event"], entry.get("message")
     if state == "checked":

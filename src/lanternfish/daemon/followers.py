@@ -22,7 +22,7 @@ class EventStream:
     def __init__(self, client: Client, task: Task, now: float) -> None:
         self._client = client
         self._task = task
-        self._backlog = deque(client.recap(task, now), MAX_BUFFERED_EVENTS)
+        self._backlog = deque(client.latest_events(task, now), MAX_BUFFERED_EVENTS)
         self._asked = task.transfer if isinstance(task, PublishTask) else None
         self._is_superseded = False
         client.listeners.append(self._on_event)
@@ -30,7 +30,7 @@ class EventStream:
     def close(self, now: float) -> None:
         self._client.listeners.remove(self._on_event)
         if isinstance(self._task, OneShotTask):
-            self._client.end(self._task, now)
+            self._client.release_one_shot(self._task, now)
 
     async def next_lines(self) -> list[dict[str, Any]]:
         """Waits for events until the next heartbeat is due, and returns those that arrived.
@@ -60,7 +60,7 @@ class EventStream:
             return {"error": "A later `publish` has taken this one's place, so this list was not signed."}
         if task.refusal:
             return {"error": task.refusal}
-        return {"over": True} if task.settled else None
+        return {"over": True} if task.goal_reached else None
 
     def _on_event(self, event: Event, tasks: Sequence[Task]) -> None:
         if self._task in tasks or not (tasks or getattr(event, "link", None)):

@@ -1,7 +1,7 @@
 """Reads collections by link, so that the web page can preview files without starting a download.
 
 A piece is read from the local disk if it is there, or else from a running download of the collection.
-Otherwise a `Viewer` fetches it, and keeps it only in memory.
+Otherwise a `OnDemandViewer` fetches it, and keeps it only in memory.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ from typing import Any
 from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.client.tasks.one_shots import Viewer
+from lanternfish.client.tasks.one_shots import OnDemandViewer
 from lanternfish.host import ignore
 from lanternfish.manifest import Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
@@ -40,7 +40,7 @@ class PreviewReader:
         self._client = client
         self._host = client.host
         self._link_of = link_of
-        self._viewers: dict[str, Viewer] = {}  # The open viewers by link, least recently read first.
+        self._viewers: dict[str, OnDemandViewer] = {}  # The open viewers by link, least recently read first.
         self._read_at: dict[str, float] = {}  # When each viewer was last used, by link.
         self._manifests: dict[str, Manifest] = {}  # The manifests fetched for previews by link, oldest first.
         self._timer = client.host.timer(self._close_viewers)
@@ -80,7 +80,7 @@ class PreviewReader:
         raise Refused("The collection has changed while it was being read. Open the file again.")
 
     def known_manifest(self, link: str) -> Manifest | None:
-        if shared_path := self._client.seeds.serving(link):
+        if shared_path := self._client.seeds.served_files(link):
             return shared_path.manifest
         manifests = (task.manifest for task in self.transfers(link))
         return next(filter(None, manifests), self._manifests.get(link))
@@ -89,7 +89,7 @@ class PreviewReader:
         tasks = self.transfers(link)
         for task in tasks:
             if isinstance(task, DownloadTask) and not (task.manifest or task.running):
-                task.look_inside(self._host.now)
+                task.load_contents(self._host.now)
                 # Wait for the job that reads the stored manifest, by queueing an empty job behind it.
                 await self._host.job(store_queue(ShareUri.parse(link)), ignore)
         if self.known_manifest(link) or self._is_own(link) or any(task.running for task in tasks):
@@ -102,10 +102,10 @@ class PreviewReader:
 
     async def _read(self, manifest: Manifest, file: int, coming: list[int]) -> bytes | None:
         link = str(manifest.uri)
-        if shared_path := self._client.seeds.serving(link):
+        if shared_path := self._client.seeds.served_files(link):
             return await self._host.job("playback", partial(shared_path.read, coming[0]))
         for task in self.transfers(link):
-            if isinstance(task, DownloadTask) and task.supplies(file, coming[0]):
+            if isinstance(task, DownloadTask) and task.can_supply_piece(file, coming[0]):
                 return await task.parcel(coming)
         if not self._is_own(link):
             with contextlib.suppress(TimeoutError), self._viewing(link, manifest) as viewer:
@@ -125,9 +125,9 @@ class PreviewReader:
         )
 
     @contextlib.contextmanager
-    def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[Viewer]:
+    def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[OnDemandViewer]:
         """Yields the viewer for a link. A viewer that fails is closed, so the next request gets a new one."""
-        viewer = self._viewers.pop(link, None) or Viewer(self._client, link, manifest)
+        viewer = self._viewers.pop(link, None) or OnDemandViewer(self._client, link, manifest)
         self._viewers[link] = viewer
         self._read_at[link] = self._host.now
         self._close_viewers(self._host.now)

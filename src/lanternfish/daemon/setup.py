@@ -27,7 +27,7 @@ class SetupService:
         self._client = client
         self._catalogues = catalogues
         self._folder = str(folder)
-        given = client.given_limits
+        given = client.override_limits
         fixed = {
             "folder": folder_is_fixed,
             "download_limit": given.download,

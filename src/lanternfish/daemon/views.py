@@ -5,7 +5,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Any
 
-from lanternfish.client.client import RETRY_AFTER, Client
+from lanternfish.client.client import FAILED_TRANSFER_RETRY_S, Client
 from lanternfish.client.events import Event, Notice, to_json
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
@@ -134,10 +134,10 @@ class TransferViews:
         pace = rates.mean(ETA_WINDOW_S) if under_way and not activity.get("waiting") else 0
         if rates.mean(3) * ETA_MAX_SLOWDOWN_FACTOR < pace:
             pace = 0
-        is_away = isinstance(transfer, DownloadTask) and transfer.absence
-        saved = known.saved if transfer.settled and not is_away else None
+        is_away = isinstance(transfer, DownloadTask) and transfer.missing_files_wait
+        saved = known.saved if transfer.goal_reached and not is_away else None
         if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
-            transfer.look_inside(now)
+            transfer.load_contents(now)
         return {
             "id": transfer.id,
             "kind": request.__struct_config__.tag,
@@ -173,11 +173,15 @@ class TransferViews:
     def contents(self, transfer: TransferTask, now: float) -> TransferSnapshot | None:
         files = None
         if isinstance(transfer, DownloadTask):
-            transfer.look_inside(now)
+            transfer.load_contents(now)
             files = transfer.request.files
         if transfer.manifest is None:
             return None
-        held = () if isinstance(transfer, DownloadTask) and transfer.absence else transfer.held()
+        held = (
+            ()
+            if isinstance(transfer, DownloadTask) and transfer.missing_files_wait
+            else transfer.held_pieces()
+        )
         if transfer.running and transfer.resume_data.verified_bytes and not held:
             # The piece store is still being opened. Reporting now would make the stored pieces seem lost.
             return None
@@ -188,9 +192,13 @@ class TransferViews:
 
     def _activity(self, transfer: TransferTask, now: float) -> dict[str, Any]:
         if error := transfer.error:
-            retry_s = max(1, round(transfer.failed_at + RETRY_AFTER - now)) if transfer.failure else None
+            retry_s = (
+                max(1, round(transfer.failed_at + FAILED_TRANSFER_RETRY_S - now))
+                if transfer.failure
+                else None
+            )
             return {"state": "failed", "waiting": {"stage": "failed", "cause": error, "retry_s": retry_s}}
-        if isinstance(transfer, DownloadTask) and (absence := transfer.absence):
+        if isinstance(transfer, DownloadTask) and (absence := transfer.missing_files_wait):
             return {"state": "waiting", "waiting": absence.described()}
         if transfer.running:
             return transfer.activity(now)
@@ -198,7 +206,7 @@ class TransferViews:
             return {"state": "saved"}
         if transfer.transfer.paused:
             return {"state": "paused"}
-        wait = self._client.held_back(transfer, now)
+        wait = self._client.wait_reason(transfer, now)
         return {"state": "waiting", "waiting": wait and wait.described()}
 
     def _on_event(self, event: Event, _: object) -> None:

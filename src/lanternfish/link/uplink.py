@@ -309,7 +309,7 @@ class Uplink:
                 # size of the batches.
                 turn = self._host.turn if self._at_relay else 0
                 self._timer.set(max(self._free_at, now + (0 if turn else WAKE_INTERVAL_S)))
-                self.estimator.held_back(max(self._timer.due - now, turn) + self._host.lag, now)
+                self.estimator.wait_reason(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())

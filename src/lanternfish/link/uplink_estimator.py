@@ -159,7 +159,7 @@ class UplinkEstimator:
         self._stamp_at = now + 1 / SAMPLES_PER_S
         return True
 
-    def held_back(self, seconds: float, now: float) -> None:
+    def wait_reason(self, seconds: float, now: float) -> None:
         """Records that a cell must wait `seconds` for the shaper, which shows demand for a higher rate."""
         self._held_back_s += seconds
         self._step(now)

@@ -10,30 +10,33 @@ from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import Lookup
 from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
 
-SECRET = "herald secret"
+ANNOUNCER_SECRET_NAME = "herald secret"
 
 # The first ring relay to answer may be behind, or lying. The others get this long to speak.
-SETTLING = 4.0
+POINTER_LOOKUP_GRACE_S = 4.0
 
 
-def look_up(
-    user: UserNode, uri: CatalogueUri, side: Side, hear: Callable[[Pointer, float], None]
+def look_up_pointer(
+    user: UserNode, uri: CatalogueUri, side: Side, on_pointer: Callable[[Pointer, float], None]
 ) -> Lookup[Pointer]:
     host, decode = user.host, partial(Pointer.decode, uri)
-    return Lookup(host, user.circuits(side), user.directory_client, uri.topic, host.now, decode, hear)
+    return Lookup(host, user.circuits(side), user.directory_client, uri.topic, host.now, decode, on_pointer)
 
 
 class PointerAnnouncer:
     """Announces a pointer through the seeding side's relays, and bids whenever slots are scarce."""
 
     def __init__(
-        self, user: UserNode, pointer: Pointer, now: float, on_news: Callable[[float], object]
+        self, user: UserNode, pointer: Pointer, now: float, on_findable: Callable[[float], object]
     ) -> None:
         self.findable = False
         self._directory_client = user.directory_client
-        self._on_news = on_news
+        self._on_findable = on_findable
         announcer = Announcer(user.host, user.circuits(Side.SEED), user.directory_client, public=False)
-        secret, topic = derive(user.host.secret(SECRET), pointer.key), CatalogueUri(pointer.key).topic
+        secret, topic = (
+            derive(user.host.secret(ANNOUNCER_SECRET_NAME), pointer.key),
+            CatalogueUri(pointer.key).topic,
+        )
         self._published = PublishedDescriptor(
             announcer, topic, secret, True, self._on_stored, bids_without_alarm=True
         )
@@ -47,4 +50,4 @@ class PointerAnnouncer:
     def _on_stored(self, now: float) -> None:
         if self._published.is_stored and not self.findable:
             self.findable = True
-            self._on_news(now)
+            self._on_findable(now)

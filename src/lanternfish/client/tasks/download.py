@@ -41,14 +41,14 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
 # A stopped download is opened to be played, and let go of again so that other commands can have it.
-VISIT_TIME = 20
+PLAYBACK_STORE_IDLE_S = 20
 
 # A download whose disk is away looks for it this often.
-LOOK_AGAIN = 3.0
+MISSING_DISK_RETRY_S = 3.0
 
 # A finished download's folder is looked for this often, and less often the more transfers there are.
-SURVEY_INTERVAL = 5
-SURVEY_TIME_PER_TRANSFER = 0.02
+SAVED_FILE_CHECK_INTERVAL_S = 5
+CHECK_DELAY_PER_TRANSFER_S = 0.02
 
 
 class _Claim(NamedTuple):
@@ -66,16 +66,16 @@ class DownloadTask(TransferTask):
         self.staging = Path(self.path, STAGING_FOLDER, staging_name(self._uri))
         self._queue = store_queue(self._uri)  # the download's own, so that our jobs follow its last one
         self._download: Download | None = None
-        self._absence: events.Waiting | None = None  # the wait for a disk or a folder that has gone
+        self._missing_disk_wait: events.Waiting | None = None  # the wait for a disk or a folder that has gone
         self._manifest: Manifest | None = None
         self._held: Collection[int] = ()  # while there is no download to ask
-        self._looked = False
-        self._places: list[str] = []  # the collection's real path, and any to which it has moved since
+        self._contents_requested = False
+        self._real_paths: list[str] = []  # the collection's real path, and any to which it has moved since
         self._excluded: tuple[int, str | None] = 0, None  # a hash of the exclusions, and their verdict
-        self._is_away = False  # what it had saved, when that was last looked for
-        self._survey_at = 0.0
-        self._visit = _Visit(self._uri)
-        self._visit_timer = self.host.timer(self._end_visit)
+        self._saved_files_missing = False  # what it had saved, when that was last looked for
+        self._next_check_at = 0.0
+        self._playback_store = _PlaybackStore(self._uri)
+        self._playback_timer = self.host.timer(self._close_playback_store)
         self._look_for_replaced_editions()
 
     async def run(self) -> None:
@@ -96,9 +96,9 @@ class DownloadTask(TransferTask):
                 manifest = await self.news.until(lambda: download.manifest)
                 assert manifest
                 self._manifest = manifest
-                self._places = [str(below(destination.directory, manifest.name))]
+                self._real_paths = [str(below(destination.directory, manifest.name))]
                 self._excluded = 0, None
-                self.note(name=manifest.name)
+                self.update_resume_data(name=manifest.name)
                 if files == []:
                     download.choose(await self._chosen_files(manifest), host.now)
                 self.client.changed()
@@ -109,30 +109,32 @@ class DownloadTask(TransferTask):
 
     async def _claim_destination(self) -> Destination:
         """Waits for as long as the disk or the folder that it was being saved to is away."""
-        self._end_visit(self.host.now)
+        self._close_playback_store(self.host.now)
         while True:
             # An emptied folder cannot be told from another disk in the same place, so its owner decides.
             asked_again = self.resume_data.round != self.transfer.round
             attempt = partial(self._claim_or_explain, self.request, self.resume_data, asked_again)
-            found = await self.host.job(self._queue, attempt, undo=_give_up)
+            found = await self.host.job(self._queue, attempt, undo=_release_claim)
             if isinstance(found, _Claim):
                 break
-            if (absence := events.Waiting("disk", found, LOOK_AGAIN, self.link)) != self._absence:
-                self._absence = absence
+            if (
+                absence := events.Waiting("disk", found, MISSING_DISK_RETRY_S, self.link)
+            ) != self._missing_disk_wait:
+                self._missing_disk_wait = absence
                 self.report(absence)
                 self.client.changed()
-            await self.host.sleep(LOOK_AGAIN)
-            if self.settled and await self.host.job(self._queue, partial(is_staged, self.request)):
-                self._absence = None
+            await self.host.sleep(MISSING_DISK_RETRY_S)
+            if self.goal_reached and await self.host.job(self._queue, partial(is_staged, self.request)):
+                self._missing_disk_wait = None
                 self.client.reconcile(
                     self.host.now
                 )  # to wait its turn, as the disk may have brought back thousands
-        self._absence, self._is_away = None, False
+        self._missing_disk_wait, self._saved_files_missing = None, False
         if asked_again:
-            self.note(round=self.transfer.round, saved=None, notice=None)
+            self.update_resume_data(round=self.transfer.round, saved=None, notice=None)
         if not found.was_staged:
-            self.note(verified_bytes=0, saved=None)
-        self.note(mount=found.mount)
+            self.update_resume_data(verified_bytes=0, saved=None)
+        self.update_resume_data(mount=found.mount)
         return found.destination
 
     def _claim_or_explain(self, request: Get, known: ResumeData, asked_again: bool) -> _Claim | str:
@@ -174,7 +176,7 @@ class DownloadTask(TransferTask):
             matches = await self.host.job(self._queue, partial(_match, manifest, patterns))
             files, refusal = (
                 [file for files in matches.values() for file in files],
-                _unmatched(manifest, matches),
+                _unmatched_pattern_message(manifest, matches),
             )
             await self.client.commit(
                 partial(self.client.library.replace_patterns_with_files, self.id, patterns, files, refusal)
@@ -182,7 +184,7 @@ class DownloadTask(TransferTask):
             if refusal and self.request.files == []:
                 raise Refused(refusal)
         if self.request.files == []:
-            self.note(total_bytes=manifest.total_bytes)
+            self.update_resume_data(total_bytes=manifest.total_bytes)
             self.client.changed()
             await self.news.until(lambda: self.request.files != [])
         return self.request.files
@@ -194,7 +196,7 @@ class DownloadTask(TransferTask):
         library, request, chosen = self.client.library, self.request, download.store.chosen
         for other in self.client.transfers.values():  # its removal has yet to be committed
             if isinstance(other, DownloadTask) and other is not self and other.resume_data.saved == path:
-                other._is_away = True
+                other._saved_files_missing = True
         if request.files and not set(chosen) <= set(
             request.files
         ):  # an update keeps the files that were saved
@@ -204,11 +206,11 @@ class DownloadTask(TransferTask):
                 visibility_of(self.client.transfers[id].transfer.request) for id in superseded
             ):
                 notice = "The earlier edition is no longer seeded. To seed this one, get it with --seed."
-                self.note(notice=" ".join(filter(None, [self.resume_data.notice, notice])))
+                self.update_resume_data(notice=" ".join(filter(None, [self.resume_data.notice, notice])))
                 self.report(events.Changed(request.link, notice))
             await self.client.commit(partial(library.finish_update, self.id, self.transfer.round, superseded))
         if download.saved:
-            self.note(saved=path, part=download.store.part)
+            self.update_resume_data(saved=path, part=download.store.part)
         self.client.changed()
 
     def _superseded(self, path: str) -> list[str]:
@@ -221,8 +223,8 @@ class DownloadTask(TransferTask):
         if self._download and self._download.store:
             self._held = self._download.held
         super().stop(now)
-        self._download = self._absence = None
-        self._end_visit(now)
+        self._download = self._missing_disk_wait = None
+        self._close_playback_store(now)
         self._look_for_replaced_editions()
 
     def _look_for_replaced_editions(self) -> None:
@@ -234,7 +236,7 @@ class DownloadTask(TransferTask):
         def found(replaced: list[DownloadTask], now: float) -> None:
             for task in replaced:
                 if self.client.transfers.get(task.id) is task:
-                    task.note(saved=None)
+                    task.update_resume_data(saved=None)
                     self.client.reconcile(now)
 
         others = self.client.transfers.values() if self.request.replace else ()
@@ -246,27 +248,29 @@ class DownloadTask(TransferTask):
         """Looks whether a saved download is still in its place, and where a seeded one really lies now."""
 
         def look() -> tuple[bool, list[str]]:
-            is_away = bool(saved) and not (LOCAL.stat(self.staging / "saved") and LOCAL.stat(Path(saved)))
-            return is_away, list(dict.fromkeys([*first, *(str(LOCAL.resolve(Path(one))) for one in first)]))
+            missing = bool(saved) and not (LOCAL.stat(self.staging / "saved") and LOCAL.stat(Path(saved)))
+            return missing, list(dict.fromkeys([*first, *(str(LOCAL.resolve(Path(one))) for one in first)]))
 
         def found(result: tuple[bool, list[str]], now: float) -> None:
-            self._is_away = result[0] and self.settled
-            self._survey_at = now + SURVEY_INTERVAL + SURVEY_TIME_PER_TRANSFER * len(self.client.transfers)
-            if result[1][1:] and result[1] != self._places:
-                self._places, self._excluded = result[1], (0, None)
+            self._saved_files_missing = result[0] and self.goal_reached
+            self._next_check_at = (
+                now + SAVED_FILE_CHECK_INTERVAL_S + CHECK_DELAY_PER_TRANSFER_S * len(self.client.transfers)
+            )
+            if result[1][1:] and result[1] != self._real_paths:
+                self._real_paths, self._excluded = result[1], (0, None)
                 self.client.changed()
 
-        if (self.settled or (self.request.seed and self._places)) and now >= self._survey_at:
-            saved = (self.settled and self.resume_data.saved) or ""
-            first, self._survey_at = self._places[:1], math.inf
+        if (self.goal_reached or (self.request.seed and self._real_paths)) and now >= self._next_check_at:
+            saved = (self.goal_reached and self.resume_data.saved) or ""
+            first, self._next_check_at = self._real_paths[:1], math.inf
             self.host.run(
-                f"survey {self.resume_data.mount}", look, found, lambda _, now: found((True, []), now)
+                f"file checks {self.resume_data.mount}", look, found, lambda _, now: found((True, []), now)
             )
 
     @property
-    def absence(self) -> events.Waiting | None:
+    def missing_files_wait(self) -> events.Waiting | None:
         """Why a finished download must not be shown as saved."""
-        if not (self._is_away and self.settled):
+        if not (self._saved_files_missing and self.goal_reached):
             return None
         cause = (
             f"it is no longer at {self.resume_data.saved}, or another edition has taken its place."
@@ -279,7 +283,7 @@ class DownloadTask(TransferTask):
 
         def unmatched() -> str | None:
             manifest = self._manifest or DownloadRecord(LOCAL, self.staging, None).manifest()
-            return _unmatched(manifest, _match(manifest, patterns)) if manifest else None
+            return _unmatched_pattern_message(manifest, _match(manifest, patterns)) if manifest else None
 
         if refusal := await self.host.job(self._queue, unmatched):
             raise Refused(refusal)
@@ -291,14 +295,14 @@ class DownloadTask(TransferTask):
                 self._queue, lambda: Destination(self._uri, Path(self.path), begin=False).discard()
             )
 
-    def hear(self, event: Event) -> None:
-        super().hear(event)
+    def handle_event(self, event: Event) -> None:
+        super().handle_event(event)
         if isinstance(event, events.Progress):
-            self.note(verified_bytes=event.verified_bytes, total_bytes=event.total_bytes)
+            self.update_resume_data(verified_bytes=event.verified_bytes, total_bytes=event.total_bytes)
             if event.verified_bytes < event.total_bytes:
-                self.note(saved=None)
+                self.update_resume_data(saved=None)
         elif isinstance(event, events.SetAside):
-            self.note(notice=event.message)
+            self.update_resume_data(notice=event.message)
             self.client.changed()
 
     # What the client asks.
@@ -328,13 +332,15 @@ class DownloadTask(TransferTask):
         return not self.request.seed and self.outcome is not None
 
     @property
-    def fetches(self) -> bool:
+    def uses_download_relays(self) -> bool:
         return not (self.outcome or self._is_choosing)
 
     @property
     def needs_checking(self) -> bool:
         """Whether it is saved, and not read back since it started. An absent disk needs no turn."""
-        return bool(self.outcome and not self._absence and not (self._download and self._download.saved))
+        return bool(
+            self.outcome and not self._missing_disk_wait and not (self._download and self._download.saved)
+        )
 
     @property
     def _is_choosing(self) -> bool:
@@ -359,17 +365,17 @@ class DownloadTask(TransferTask):
         if not (self.request.seed and self._manifest and choices.exclusions):
             return None
         if self._excluded[0] != hash(choices.exclusions):
-            if self._survey_at < math.inf:  # it may have been moved a moment ago
-                self._survey_at = 0
+            if self._next_check_at < math.inf:  # it may have been moved a moment ago
+                self._next_check_at = 0
                 self.check_saved_files(self.host.now)
-            names = (choices.excluded_from_copy(place, self._manifest) for place in self._places)
+            names = (choices.excluded_from_copy(place, self._manifest) for place in self._real_paths)
             self._excluded = hash(choices.exclusions), next(filter(None, names), None)
         return self._excluded[1]
 
-    def writes(self, link: str) -> bool:
+    def writes_to(self, link: str) -> bool:
         return link == self.request.link
 
-    def concerns(self, event: Event, link: str) -> bool:
+    def owns_event(self, event: Event, link: str) -> bool:
         if link != self.request.link or not (self._download and self._download.seeding):
             return False
         announcing = isinstance(event, events.Waiting) and event.stage == "announcing"
@@ -382,17 +388,20 @@ class DownloadTask(TransferTask):
         return self.request.to
 
     @property
-    def places(self) -> list[str]:
+    def collection_paths(self) -> list[str]:
         return [saved] if (saved := self.resume_data.saved) else []
 
     @property
-    def seeded(self) -> Collection[str]:
-        return [self.request.link] if self.request.seed and self.settled else []
+    def seeded_links(self) -> Collection[str]:
+        return [self.request.link] if self.request.seed and self.goal_reached else []
 
     def activity(self, now: float) -> dict[str, Any]:
         if (download := self._download) is None:
-            return {"state": "looking", "waiting": self._absence and self._absence.described()}
-        if self.settled and download.seeding:
+            return {
+                "state": "looking",
+                "waiting": self._missing_disk_wait and self._missing_disk_wait.described(),
+            }
+        if self.goal_reached and download.seeding:
             return {"state": "seeding"} | download.seeding.status(now)
         state = "looking" if not download.manifest else "choosing" if self._is_choosing else "downloading"
         return {"state": state} | download.status(now)
@@ -401,52 +410,54 @@ class DownloadTask(TransferTask):
     def manifest(self) -> Manifest | None:
         return self._manifest
 
-    def held(self) -> Collection[int]:
+    def held_pieces(self) -> Collection[int]:
         return self._download.held if self._download and self._download.store else self._held
 
-    def look_inside(self, now: float) -> None:
+    def load_contents(self, now: float) -> None:
         """Finds the files and pieces of a download that has not run since the daemon started."""
 
         def found(contents: tuple[Manifest, PieceSet, PartialCopySize | None], now: float) -> None:
             self._manifest, self._held, part = contents
             known = self.resume_data
             if known.saved and part and not known.part:  # earlier releases did not record that
-                self.note(part=part)
+                self.update_resume_data(part=part)
 
-        if self._may_visit and not (self._looked or self._manifest):
-            self._looked = True
-            self.host.run(self._queue, partial(self._visit.contents, self.request), found, ignore)
-            self._end_visit(now)
+        if self._may_open_for_playback and not (self._contents_requested or self._manifest):
+            self._contents_requested = True
+            self.host.run(self._queue, partial(self._playback_store.contents, self.request), found, ignore)
+            self._close_playback_store(now)
 
-    def supplies(self, file: int, piece: int) -> bool:
+    def can_supply_piece(self, file: int, piece: int) -> bool:
         """Whether it holds this piece of a chosen file, or is at work on it."""
         chosen = self.request.files
-        is_held = piece in self.held() and not self.absence
+        is_held = piece in self.held_pieces() and not self.missing_files_wait
         return (chosen is None or file in chosen) and (self.running or is_held)
 
     async def parcel(self, coming: list[int]) -> bytes | None:
         """Reads the first of these pieces for a player, or returns None if it has not arrived yet."""
-        held, download = self.held(), self._download
+        held, download = self.held_pieces(), self._download
         if download and (missing := [piece for piece in coming if piece not in held]):
             download.prefer(missing, self.host.now)
         if coming[0] in held and download and download.store:
             return await self.host.job(self._queue, partial(download.store.read, coming[0]))
-        if coming[0] in held and self._may_visit:
-            self._visit_timer.set(self.host.now + VISIT_TIME)
-            return await self.host.job(self._queue, partial(self._visit.read, self.request, coming[0]))
+        if coming[0] in held and self._may_open_for_playback:
+            self._playback_timer.set(self.host.now + PLAYBACK_STORE_IDLE_S)
+            return await self.host.job(
+                self._queue, partial(self._playback_store.read, self.request, coming[0])
+            )
         return None
 
     @property
-    def _may_visit(self) -> bool:
+    def _may_open_for_playback(self) -> bool:
         return not self.running and self.client.repairing != self.request.link
 
-    def _end_visit(self, now: float) -> None:
-        if self._looked or self._visit_timer.armed or self._visit.is_open:
-            self._visit_timer.cancel()
-            self.host.run(self._queue, self._visit.close, ignore, ignore)
+    def _close_playback_store(self, now: float) -> None:
+        if self._contents_requested or self._playback_timer.armed or self._playback_store.is_open:
+            self._playback_timer.cancel()
+            self.host.run(self._queue, self._playback_store.close, ignore, ignore)
 
 
-class _Visit:
+class _PlaybackStore:
     """The store of a download that is not running, opened to be read. Its methods run as jobs."""
 
     def __init__(self, uri: ShareUri) -> None:
@@ -483,12 +494,12 @@ class _Visit:
         return self._store
 
 
-def _give_up(found: _Claim | str) -> None:
+def _release_claim(found: _Claim | str) -> None:
     if isinstance(found, _Claim):
         found.destination.close()
 
 
-def _unmatched(manifest: Manifest, matches: dict[str, list[int]]) -> str | None:
+def _unmatched_pattern_message(manifest: Manifest, matches: dict[str, list[int]]) -> str | None:
     for pattern in (pattern for pattern, files in matches.items() if not files):
         return f"no file of {manifest.name} matches {pattern!r}; list them with `files`"
     return None

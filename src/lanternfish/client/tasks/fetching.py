@@ -12,7 +12,7 @@ from lanternfish.store import Destination, StoreError
 from lanternfish.swarm.download import Download, store_queue
 
 
-class Fetching:
+class AwaitableDownload:
     """Holds a download for as long as a `with` block lasts."""
 
     def __init__(self, host: Host, download: Download) -> None:
@@ -35,20 +35,20 @@ class Fetching:
     def __exit__(self, *_: object) -> None:
         self.download.close(self._host.now)
 
-    def idle_time(self) -> float:
+    def idle_s(self) -> float:
         """How long it has had nothing from seeders. A wait for our own disk or limit does not count."""
         return self._host.now - self.download.active_at
 
     async def until_saved(
-        self, give_up: Callable[[], object] = bool, interval: float = 1.0, largest: float = math.inf
+        self, give_up: Callable[[], object] = bool, interval: float = 1.0, max_bytes: float = math.inf
     ) -> Path | None:
         """Returns None if the download has failed and reported why, or if `give_up` says so.
 
-        `give_up` is asked every `interval` seconds. A collection of more than `largest` bytes is refused.
+        `give_up` is asked every `interval` seconds. A collection of more than `max_bytes` bytes is refused.
         """
 
         def is_too_large() -> bool:
-            return download.manifest is not None and download.manifest.total_bytes > largest
+            return download.manifest is not None and download.manifest.total_bytes > max_bytes
 
         download = self.download
         while not await self.news.until(

@@ -17,9 +17,9 @@ from lanternfish.archive.editions import MirrorEditions
 from lanternfish.archive.mirror_policy import DownloadTimeSlice
 from lanternfish.archive.pointer import CatalogueUri, time_of
 from lanternfish.client.events import Event, Failed, Holdings, Mirrored, NewEdition, Waiting
-from lanternfish.client.task import TransferTask, message_of
-from lanternfish.client.tasks.curator import CLAIMS, Curator
-from lanternfish.client.tasks.fetching import Fetching
+from lanternfish.client.task import TransferTask, error_message
+from lanternfish.client.tasks.curator import MIRROR_JOB_QUEUE, MirrorCurator
+from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.client.tasks.subscriber import Subscriber
 from lanternfish.host import Semaphore, TaskGroup, ignore
 from lanternfish.library import requests
@@ -35,11 +35,11 @@ from lanternfish.store.selection import join_truncated
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
-AT_ONCE = 3
-STALL_TIMEOUT = 60.0  # a download that receives nothing for this long gives up its turn
-REVIEW_INTERVAL = 5.0
-PRESENCE_INTERVAL_S = 30.0  # How often the folder of each saved copy is looked for.
-MAX_TITLE = 200  # of a mirrored catalogue, which a stranger chose
+MAX_CONCURRENT_MIRROR_DOWNLOADS = 3
+MIRROR_STALL_TIMEOUT_S = 60.0  # a download that receives nothing for this long gives up its turn
+MIRROR_REVIEW_INTERVAL_S = 5.0
+COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # How often the folder of each saved copy is looked for.
+MAX_TITLE_CHARS = 200  # of a mirrored catalogue, which a stranger chose
 
 
 class CatalogueMirror:
@@ -73,13 +73,13 @@ class CatalogueMirror:
         self._copies = MirrorFolder(disk, folder, uri, limit=limit)
         self._editions = MirrorEditions(disk, folder, uri)
         self._curator = (
-            None if limit is None else Curator(user, self._link, self, self._copies, limit, report)
+            None if limit is None else MirrorCurator(user, self._link, self, self._copies, limit, report)
         )
         self._subscriber = Subscriber(
             user, uri, subscriptions, folder, report, disk=disk, seed=True, public=public
         )
         self._news = self._subscriber.news
-        self._slots = Semaphore(user.host, AT_ONCE)
+        self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
 
     @property
     def progress(self) -> tuple[int, int]:
@@ -93,8 +93,8 @@ class CatalogueMirror:
             parts.spawn(subscriber, subscriber.run())
             if self._curator:
                 parts.spawn("pruning", subscriber.prune_editions())
-            while not await self._news.until(self._edition, REVIEW_INTERVAL):
-                self._report(subscriber.explain(REVIEW_INTERVAL, self._link))
+            while not await self._news.until(self._edition, MIRROR_REVIEW_INTERVAL_S):
+                self._report(subscriber.waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
             while edition := self._edition():
@@ -131,7 +131,7 @@ class CatalogueMirror:
                 self._curator and not self._curator.has_chosen
             )
 
-        self.title = catalogue.title[:MAX_TITLE]
+        self.title = catalogue.title[:MAX_TITLE_CHARS]
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         self.links = frozenset(map(str, self._items))
         if self._curator:
@@ -151,19 +151,19 @@ class CatalogueMirror:
             try:
                 has_failed = await self._fetch_and_seed(uri)
             except (StoreError, OSError) as error:
-                self._report(Failed(str(uri), message_of(error)))
+                self._report(Failed(str(uri), error_message(error)))
                 has_failed = True
             finally:
                 self.started.discard(uri)
                 self.saved.pop(uri, None)
-            await self._host.sleep(STALL_TIMEOUT if has_failed else REVIEW_INTERVAL)
+            await self._host.sleep(MIRROR_STALL_TIMEOUT_S if has_failed else MIRROR_REVIEW_INTERVAL_S)
 
     async def _fetch_and_seed(self, uri: ShareUri) -> bool:
         """Returns True if the download has failed, and False if it has made way for another or has gone."""
 
-        def must_make_way() -> bool:
+        def must_yield_slot() -> bool:
             too_slow = turn.is_over(fetching.download.verified_bytes, host.now)
-            return self._slots.contended and (too_slow or fetching.idle_time() > STALL_TIMEOUT)
+            return self._slots.contended and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
 
         def claim() -> Destination:
             destination = self._copies.claim(uri, self._editions.latest, keep=not self._curator)
@@ -178,12 +178,14 @@ class CatalogueMirror:
                 self.started.add(uri)
                 # A curator has reserved only the room that the catalogue says is needed.
                 largest = self._items[uri].bytes if self._curator else math.inf
-                fetching = await Fetching.begin(self._user, uri, claim, CLAIMS, seed=True, public=self.public)
+                fetching = await AwaitableDownload.begin(
+                    self._user, uri, claim, MIRROR_JOB_QUEUE, seed=True, public=self.public
+                )
                 seeding.enter_context(fetching)
                 if held:
                     self.places[uri] = held[0]
                 turn = DownloadTimeSlice(uri.manifest_size, host.now)
-                path = await fetching.until_saved(must_make_way, REVIEW_INTERVAL, largest)
+                path = await fetching.until_saved(must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest)
             download = fetching.download
             while path and not download.closed:  # whenever seeding finds damage, the download mends it
                 self.saved[uri] = self.places[uri] = path
@@ -191,9 +193,9 @@ class CatalogueMirror:
                 # If this fails it costs only room, and the next start tries again.
                 host.run("editions", partial(self._editions.add, path), ignore, ignore)
                 while not await fetching.news.until(
-                    lambda: download.closed or not download.saved, PRESENCE_INTERVAL_S
+                    lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
                 ):
-                    if not await host.job(CLAIMS, partial(self._disk.stat, path)):
+                    if not await host.job(MIRROR_JOB_QUEUE, partial(self._disk.stat, path)):
                         return False  # The copy has been deleted, or its disk has gone.
                 del self.saved[uri]
                 await fetching.news.until(lambda: download.closed or download.saved)
@@ -221,7 +223,7 @@ class MirrorTask(TransferTask):
 
         folder, subscriptions = Path(request.to), Subscriptions(client.library.database)
         with await client.claim(*roles_of(request)):
-            await self.host.job(CLAIMS, make_folder)
+            await self.host.job(MIRROR_JOB_QUEUE, make_folder)
             self._mirror = CatalogueMirror(
                 client.user,
                 self._uri,
@@ -233,47 +235,47 @@ class MirrorTask(TransferTask):
                 limit=request.disk,
             )
             with TaskGroup(self.host) as group:
-                group.spawn("counting", self._keep_counting())
+                group.spawn("counting", self._refresh_summary_periodically())
                 await self._mirror.run()
 
-    async def _keep_counting(self) -> None:
+    async def _refresh_summary_periodically(self) -> None:
         """Counting looks at every collection, so while thousands are being saved it is not done for each."""
         while True:
-            await self.host.sleep(REVIEW_INTERVAL)
-            self._count()
+            await self.host.sleep(MIRROR_REVIEW_INTERVAL_S)
+            self._refresh_summary()
 
     def stop(self, now: float) -> None:
         super().stop(now)
         self._outcome = None
 
-    def hear(self, event: Event) -> None:
-        super().hear(event)
+    def handle_event(self, event: Event) -> None:
+        super().handle_event(event)
         if isinstance(event, NewEdition | Mirrored):
             self._outcome = event if isinstance(event, Mirrored) else None
             self.client.changed()
         elif isinstance(event, Holdings):
             self._holdings = event.message
         if isinstance(event, NewEdition | Mirrored | Holdings):
-            self._count()
+            self._refresh_summary()
 
-    def _count(self) -> None:
+    def _refresh_summary(self) -> None:
         if not (self.running and (mirror := self._mirror) and mirror.title is not None):
             return
         self._places = dict(mirror.places)
         names = [shown(path.name) for uri, path in mirror.places.items() if uri not in mirror.saved]
-        unsound = f"Being checked, or in need of repair: {join_truncated(names, 3)}." if names else None
+        repair_notice = f"Being checked, or in need of repair: {join_truncated(names, 3)}." if names else None
         verified, total = mirror.progress
-        self.note(
-            name=shown(mirror.title)[:MAX_TITLE] or None,
+        self.update_resume_data(
+            name=shown(mirror.title)[:MAX_TITLE_CHARS] or None,
             verified_bytes=verified,
             total_bytes=total,
-            notice=" ".join(filter(None, [unsound, self._holdings])) or None,
+            notice=" ".join(filter(None, [repair_notice, self._holdings])) or None,
         )
 
-    def recap(self) -> list[Event]:
+    def latest_events(self) -> list[Event]:
         """Only the catalogue's own events. The latest of another kind would be about a random collection."""
         kept = NewEdition | Holdings | (Mirrored if self._outcome else Waiting)
-        return [event for event in super().recap() if self.error or isinstance(event, kept)]
+        return [event for event in super().latest_events() if self.error or isinstance(event, kept)]
 
     @property
     def request(self) -> requests.Mirror:
@@ -289,7 +291,7 @@ class MirrorTask(TransferTask):
         return self._outcome
 
     @property
-    def fetches(self) -> bool:
+    def uses_download_relays(self) -> bool:
         return True
 
     @property
@@ -297,18 +299,18 @@ class MirrorTask(TransferTask):
         return self.request.to
 
     @property
-    def places(self) -> list[str]:
+    def collection_paths(self) -> list[str]:
         return [*map(str, self._places.values())]
 
     @property
-    def seeded(self) -> Collection[str]:
+    def seeded_links(self) -> Collection[str]:
         return [*map(str, self._places)] if self._outcome else []
 
-    def writes(self, link: str) -> bool:
+    def writes_to(self, link: str) -> bool:
         return bool(self._mirror and link in self._mirror.links)
 
-    def concerns(self, event: Event, link: str) -> bool:
-        return self.running and self.writes(link)
+    def owns_event(self, event: Event, link: str) -> bool:
+        return self.running and self.writes_to(link)
 
     def activity(self, now: float) -> dict[str, Any]:
         following = self._mirror and self._mirror.title is not None

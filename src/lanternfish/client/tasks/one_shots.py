@@ -8,7 +8,7 @@ from statistics import median_high
 from lanternfish.client.client import Client
 from lanternfish.client.events import Listed
 from lanternfish.client.task import OneShotTask, closing
-from lanternfish.client.tasks.fetching import Fetching
+from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.library import requests
@@ -22,10 +22,10 @@ from lanternfish.store import Destination
 from lanternfish.swarm.download import OnDemandFetcher, store_queue
 from lanternfish.swarm.wait import WaitReason
 
-Work = Callable[[OneShotTask], Awaitable[object]]
+OneShotWork = Callable[[OneShotTask], Awaitable[object]]
 
 
-def work_for(request: requests.OneShotRequest) -> Work:
+def work_for(request: requests.OneShotRequest) -> OneShotWork:
     """The work that a request asks for. Raises Refused if it is malformed."""
     match request:
         case requests.ListFiles():
@@ -44,7 +44,7 @@ def work_for(request: requests.OneShotRequest) -> Work:
 async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
     client = one_shot.client
     claim = partial(Destination, uri, client.library.home.path)
-    with await Fetching.begin(client.user, uri, claim, files=[], task=one_shot.id) as fetching:
+    with await AwaitableDownload.begin(client.user, uri, claim, files=[], task=one_shot.id) as fetching:
         manifest = await fetching.news.until(lambda: fetching.download.manifest)
     assert manifest
     await one_shot.host.job(store_queue(uri), ignore)  # until the download has cleared its empty folder away
@@ -55,8 +55,10 @@ async def fetch_copies(
     uri: ShareUri, folder: Path, files: Sequence[int], patience: float, one_shot: OneShotTask
 ) -> None:
     claim = partial(Destination, uri, folder)
-    with await Fetching.begin(one_shot.client.user, uri, claim, files=files, task=one_shot.id) as fetching:
-        if not await fetching.until_saved(lambda: fetching.idle_time() > patience):
+    with await AwaitableDownload.begin(
+        one_shot.client.user, uri, claim, files=files, task=one_shot.id
+    ) as fetching:
+        if not await fetching.until_saved(lambda: fetching.idle_s() > patience):
             raise Refused("not repaired, since no sound copy could be reached; try again later")
     await one_shot.host.job(store_queue(uri), ignore)  # the copies may be moved once the download has let go
 
@@ -87,7 +89,7 @@ async def count_seeders(links: Sequence[str], counts: dict[str, int], one_shot: 
             counts[str(uri)] = median_high(tally.seeders for tally in tallies)
 
 
-class Viewer:
+class OnDemandViewer:
     """Reads pieces on demand, and stores none. Viewing a file does not choose it for download."""
 
     def __init__(self, client: Client, link: str, manifest: Manifest | None = None) -> None:
@@ -95,10 +97,10 @@ class Viewer:
         self._uri = ShareUri.parse(link)
         self._known_manifest = manifest
         self._pieces: OnDemandFetcher | None = None
-        self._task = client.begin(self._run)
+        self._task = client.start_one_shot(self._run)
 
     def close(self, now: float) -> None:
-        self._client.end(self._task, now)
+        self._client.release_one_shot(self._task, now)
 
     @property
     def waiting(self) -> WaitReason | None:

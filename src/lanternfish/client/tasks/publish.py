@@ -8,8 +8,8 @@ from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of, time_of
 from lanternfish.client.events import Event, Published
 from lanternfish.client.task import closing
-from lanternfish.client.tasks.announcing import SETTLING, PointerAnnouncer, look_up
-from lanternfish.client.tasks.share import OfferingTask
+from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, PointerAnnouncer, look_up_pointer
+from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup
 from lanternfish.library import editions, links, requests
@@ -24,11 +24,11 @@ from lanternfish.swarm.upload import Seeding
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
-WATCH_INTERVAL = 0.25
-MAX_DROPPED_SHOWN = 20
+PUBLISH_POLL_INTERVAL_S = 0.25
+MAX_UNLISTED_NAMES_SHOWN = 20
 
 
-class PublishTask(OfferingTask):
+class PublishTask(SeedingTask):
     """Looks after the home's own catalogue."""
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
@@ -44,15 +44,15 @@ class PublishTask(OfferingTask):
             TaskGroup(self.host) as group,
         ):
             await client.commit(client.library.database.read)
-            while self.transfer.unanswered and self._is_overtaken:
-                await self._give_up_round("another edition was signed before it could be carried out")
+            while self.transfer.unanswered and self._is_superseded:
+                await self._record_refusal("another edition was signed before it could be carried out")
             if self.transfer.unanswered and self._edition:  # reading the next one may take hours
-                group.spawn("announcing", self._announce_meanwhile(self._edition))
+                group.spawn("announcing", self._announce_previous_edition(self._edition))
             await self._prepare()
             if not (edition := self._edition):
                 raise Refused("The home's record of its last edition has been lost. Publish it again.")
             group.cancel("announcing")
-            group.spawn("narrating", self._narrate())
+            group.spawn("narrating", self._report_seed_changes())
             newer = await self._announce(edition)
             # Once the newer pointer is remembered, a new edition would outrank it. The owner decides that.
             await self.host.job("catalogues", partial(Subscriptions(client.library.database).see, newer))
@@ -61,7 +61,7 @@ class PublishTask(OfferingTask):
                 " not know. If you made it, publish again. If not, first run `lanternfish catalogue rekey`."
             )
 
-    async def _announce_meanwhile(self, edition: PublishedEdition) -> None:
+    async def _announce_previous_edition(self, edition: PublishedEdition) -> None:
         with contextlib.suppress(Refused, OSError):  # the next edition may be the cure
             await self._announce(edition)
 
@@ -84,18 +84,18 @@ class PublishTask(OfferingTask):
         self.news.notify()
         with closing(host, user.share(document, host.now, public=self.request.public)) as seeding:
             with closing(
-                host, look_up(user, uri, Side.SEED, lambda pointer, _: heard.append(pointer))
+                host, look_up_pointer(user, uri, Side.SEED, lambda pointer, _: heard.append(pointer))
             ) as lookup:
                 while not lookup.answered:
-                    await host.sleep(WATCH_INTERVAL)
-                await host.sleep(SETTLING)
+                    await host.sleep(PUBLISH_POLL_INTERVAL_S)
+                await host.sleep(POINTER_LOOKUP_GRACE_S)
             if (newest := max(heard, key=lambda pointer: pointer.version)) is not own:
                 return newest
             try:
                 with closing(host, PointerAnnouncer(user, own, host.now, self.news.notify)) as announcer:
                     self._announced = own, announcer, seeding
                     while not seeding.findable:
-                        await host.sleep(WATCH_INTERVAL)
+                        await host.sleep(PUBLISH_POLL_INTERVAL_S)
                     self.news.notify()
                     await host.forever()
             finally:
@@ -112,7 +112,7 @@ class PublishTask(OfferingTask):
                 editions.commit_publish, library, self.id, transfer, readings, draft, host.unix_time(host.now)
             )
         )
-        return f"No longer listed: {join_truncated(dropped, MAX_DROPPED_SHOWN)}." if dropped else None
+        return f"No longer listed: {join_truncated(dropped, MAX_UNLISTED_NAMES_SHOWN)}." if dropped else None
 
     @property
     def error(self) -> str | None:
@@ -127,7 +127,7 @@ class PublishTask(OfferingTask):
             " Publish it again"
         )
 
-    def _reached(self) -> Event | None:
+    def _current_outcome(self) -> Event | None:
         if self._announced is None:
             return None
         pointer, announcer, seeding = self._announced
@@ -143,7 +143,7 @@ class PublishTask(OfferingTask):
     def is_outcome(self, event: Event) -> bool:
         return isinstance(event, Published)
 
-    def _unserved(self) -> str | None:
+    def _unserved_notice(self) -> str | None:
         if (
             not (self._opened and self._opened[0] == self._edition and self.running)
             or self.transfer.unanswered
@@ -169,7 +169,7 @@ class PublishTask(OfferingTask):
         return self.transfer.request
 
     @property
-    def _is_overtaken(self) -> bool:
+    def _is_superseded(self) -> bool:
         """Whether another command has published since the request was made."""
         edition = self.client.choices.edition
         return edition is not None and edition.number != self.transfer.follows
@@ -187,10 +187,10 @@ class PublishTask(OfferingTask):
 
     @property
     def path(self) -> str:
-        return self.places[0]
+        return self.collection_paths[0]
 
     @property
-    def places(self) -> list[str]:
+    def collection_paths(self) -> list[str]:
         return [path for path, _ in self.collections]
 
     @property
@@ -198,11 +198,11 @@ class PublishTask(OfferingTask):
         """A publication has none of its own. This is made up from its edition."""
         if (edition := self._edition) is None:
             return ResumeData(name=self.request.title)
-        sound = edition.size
-        if self.settled:
-            sound = sum({one.offer.link: one.sound_bytes or 0 for one in self._seeds()}.values())
+        intact = edition.size
+        if self.goal_reached:
+            intact = sum({one.offer.link: one.intact_bytes or 0 for one in self._seeds()}.values())
         return ResumeData(
-            name=edition.title, verified_bytes=sound, total_bytes=edition.size, notice=self._notice()
+            name=edition.title, verified_bytes=intact, total_bytes=edition.size, notice=self._notice()
         )
 
     def activity(self, now: float) -> dict[str, Any]:

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from lanternfish.client.events import Changed, Damaged, Event, Failed, Reading, Sharing, Waiting
 from lanternfish.client.seeds import Seed
-from lanternfish.client.task import TransferTask, message_of
+from lanternfish.client.task import TransferTask, error_message
 from lanternfish.library import links
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.roles import roles_of
@@ -22,15 +22,15 @@ from lanternfish.store.selection import join_truncated
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
-DISK_RETRY = 30
+DISK_RETRY_S = 30
 
 
-class OfferingTask(TransferTask):
+class SeedingTask(TransferTask):
     """What a share and a publication have in common."""
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
-        self._remarks: str | None = None  # on its paths, as they were when it began
+        self._warnings: str | None = None  # on its paths, as they were when it began
         self._outcome: Event | None = None
 
     @abstractmethod
@@ -38,10 +38,10 @@ class OfferingTask(TransferTask):
         """Commits the new links, and returns any remark on the request as a whole."""
 
     @abstractmethod
-    def _reached(self) -> Event | None:
+    def _current_outcome(self) -> Event | None:
         """The outcome, if others can now find what they should."""
 
-    def _unserved(self) -> str | None:
+    def _unserved_notice(self) -> str | None:
         """What to say of links that it has given out and does not serve, while others are served."""
         return None
 
@@ -56,14 +56,14 @@ class OfferingTask(TransferTask):
             except Exception as error:
                 if not self.transfer.answered:
                     raise
-                await self._give_up_round(message_of(error))
-        remarks = []
+                await self._record_refusal(error_message(error))
+        warnings = []
         for root, link in self._main_links():
             await self.news.until(partial(self._is_opened, root, link))
             if (seed := self.client.seeds.get(root, link)) and seed.shared_path:
                 work = partial(links.warnings_for, seed.shared_path, self.client.choices)
-                remarks.append(await self.host.job("survey", work))
-        self._remarks = _joined(remarks)
+                warnings.append(await self.host.job("file checks", work))
+        self._warnings = _joined(warnings)
 
     async def _read_and_issue(self) -> None:
         host, transfer, readings = self.host, self.transfer, {}
@@ -71,12 +71,12 @@ class OfferingTask(TransferTask):
             self.report(Reading(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
             readings[path] = await host.job("hashing", reading)  # one queue, as a disk reads fastest in order
-        remark = await self._issue(transfer, readings)
+        warning = await self._issue(transfer, readings)
         for root, link in self._main_links():  # issuing a link again mends its record
             self.client.seeds.retry(root, link, host.now)
-        self._remarks = _joined([remark, *(reading.notice for reading in readings.values())])
+        self._warnings = _joined([warning, *(reading.notice for reading in readings.values())])
 
-    async def _give_up_round(self, refusal: str) -> None:
+    async def _record_refusal(self, refusal: str) -> None:
         """Goes on with the links that it had. If even that cannot be recorded, the round is tried again."""
         library = self.client.library
         try:
@@ -84,24 +84,24 @@ class OfferingTask(TransferTask):
         except links.Superseded:
             await self.client.commit(library.database.read)
         except OSError as error:
-            self.report(Waiting("disk", message_of(error), DISK_RETRY, self.link))
-            await self.host.sleep(DISK_RETRY)
+            self.report(Waiting("disk", error_message(error), DISK_RETRY_S, self.link))
+            await self.host.sleep(DISK_RETRY_S)
 
-    async def _narrate(self) -> None:
+    async def _report_seed_changes(self) -> None:
         """Reports each change in what its seeds are doing, for as long as it runs."""
         findable: set[str] = set()
-        told_notice = told_error = None
+        reported_notice = reported_error = None
         while True:
-            if (notice := self._notice()) != told_notice and notice:
+            if (notice := self._notice()) != reported_notice and notice:
                 self.report(Changed(self.link or "", notice))
-            if (error := self.error) != told_error and error:
+            if (error := self.error) != reported_error and error:
                 self.report(Failed(self.link, error))
-            told_notice, told_error = notice, error
+            reported_notice, reported_error = notice, error
             for seed in self._seeds():
                 if seed.shared_path and seed.findable and seed.offer.link not in findable:
                     findable.add(seed.offer.link)
                     self.report(Sharing(seed.shared_path.manifest.name, seed.offer.link))
-            if (outcome := self._reached()) != self._outcome:
+            if (outcome := self._current_outcome()) != self._outcome:
                 self._outcome = outcome
                 if outcome and not isinstance(outcome, Sharing):
                     self.report(outcome)
@@ -117,7 +117,7 @@ class OfferingTask(TransferTask):
         try:
             yield
         finally:
-            self._outcome = self._remarks = None
+            self._outcome = self._warnings = None
             for root in roots:
                 watchers[root].remove(self.news)
                 if not watchers[root]:
@@ -138,10 +138,10 @@ class OfferingTask(TransferTask):
             return seed.refusal
         return self.client.choices.why_not_served(root, link) if self.running else None
 
-    def _earlier_links_lost(self) -> str | None:
+    def _earlier_links_notice(self) -> str | None:
         if self.transfer.unanswered:  # the reading will say what becomes of them
             return None
-        others = (seed for key in self._main_links() for seed in self.client.seeds.beside(*key))
+        others = (seed for key in self._main_links() for seed in self.client.seeds.other_links_of_path(*key))
         if not (refused := [seed for seed in others if seed.refusal]):
             return None
         names = join_truncated(
@@ -153,8 +153,10 @@ class OfferingTask(TransferTask):
         refused = (
             self.transfer.refusal and f"The last request failed, and issued no link: {self.transfer.refusal}."
         )
-        troubles = _joined([seed.trouble for seed in self._seeds()])
-        return _joined([refused, self._unserved(), self._earlier_links_lost(), troubles or self._remarks])
+        file_warnings = _joined([seed.file_warning for seed in self._seeds()])
+        return _joined(
+            [refused, self._unserved_notice(), self._earlier_links_notice(), file_warnings or self._warnings]
+        )
 
     @property
     def outcome(self) -> Event | None:
@@ -165,37 +167,37 @@ class OfferingTask(TransferTask):
         return self.error or self.transfer.refusal
 
     @property
-    def fetches(self) -> bool:
+    def uses_download_relays(self) -> bool:
         return False
 
     @property
-    def seeded(self) -> Collection[str]:
-        return [link for _, link in self._main_links()] if self.settled else []
+    def seeded_links(self) -> Collection[str]:
+        return [link for _, link in self._main_links()] if self.goal_reached else []
 
-    def concerns(self, event: Event, link: str) -> bool:
+    def owns_event(self, event: Event, link: str) -> bool:
         announcing = isinstance(event, Waiting) and event.stage == "announcing"
         return (announcing or isinstance(event, Damaged)) and any(
             link == own for _, own in self._main_links()
         )
 
     def _state(self) -> str:
-        return "reading" if self.transfer.unanswered else "seeding" if self.settled else "announcing"
+        return "reading" if self.transfer.unanswered else "seeding" if self.goal_reached else "announcing"
 
 
-class ShareTask(OfferingTask):
+class ShareTask(SeedingTask):
     """Looks after one path's link."""
 
     async def run(self) -> None:
         with await self.client.claim(*roles_of(self.transfer.request)), self._watching_seeds():
             await self._prepare()
-            await self._narrate()
+            await self._report_seed_changes()
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> None:
         await self.client.commit(
             partial(links.commit_share, self.client.library, self.id, transfer, *readings.values())
         )
 
-    def _reached(self) -> Event | None:
+    def _current_outcome(self) -> Event | None:
         seed = self._seed()
         if seed and seed.shared_path and seed.findable:
             return Sharing(seed.shared_path.manifest.name, seed.offer.link)
@@ -221,7 +223,7 @@ class ShareTask(OfferingTask):
         return next(iter(self.transfer.roots))
 
     @property
-    def places(self) -> list[str]:
+    def collection_paths(self) -> list[str]:
         return [self.path]
 
     @property
@@ -231,9 +233,9 @@ class ShareTask(OfferingTask):
         issued = next((one for one in self.client.choices.links_of(root) if one.link == link), None)
         if issued is None:
             return ResumeData(name=shown(PurePath(self.path).name))
-        sound = issued.size if seed is None or seed.sound_bytes is None else seed.sound_bytes
+        intact = issued.size if seed is None or seed.intact_bytes is None else seed.intact_bytes
         return ResumeData(
-            name=issued.name, verified_bytes=sound, total_bytes=issued.size, notice=self._notice()
+            name=issued.name, verified_bytes=intact, total_bytes=issued.size, notice=self._notice()
         )
 
     def activity(self, now: float) -> dict[str, Any]:
@@ -245,7 +247,7 @@ class ShareTask(OfferingTask):
         seed = self._seed()
         return seed.shared_path.manifest if seed and seed.shared_path else None
 
-    def held(self) -> Collection[int]:
+    def held_pieces(self) -> Collection[int]:
         return range(self.manifest.piece_count if self.manifest else 0)
 
 

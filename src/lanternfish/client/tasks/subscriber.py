@@ -12,9 +12,9 @@ from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE_BYTES, Catalo
 from lanternfish.archive.edition_cache import EditionCache
 from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of
 from lanternfish.client.events import Event, Failed, Outdated, Waiting
-from lanternfish.client.task import OneShotTask, closing, message_of
-from lanternfish.client.tasks.announcing import SETTLING, PointerAnnouncer, look_up
-from lanternfish.client.tasks.fetching import Fetching
+from lanternfish.client.task import OneShotTask, closing, error_message
+from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, PointerAnnouncer, look_up_pointer
+from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import Signal, TaskGroup, ignore
 from lanternfish.library.subscriptions import Subscription, Subscriptions
@@ -24,11 +24,11 @@ from lanternfish.store import LOCAL, Disk, EntryKind, StoreError
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S
 from lanternfish.wire import Malformed
 
-QUEUE = "catalogues"
-RETRY = 10.0
-PRUNE_INTERVAL = 5
-WATCH_INTERVAL = 0.25
-EXPLAIN_INTERVAL = 6
+CATALOGUE_JOB_QUEUE = "catalogues"
+EDITION_RETRY_S = 10.0
+PRUNE_INTERVAL_S = 5
+UPDATE_POLL_INTERVAL_S = 0.25
+WAIT_REPORT_INTERVAL_S = 6
 
 
 class Subscriber:
@@ -49,7 +49,9 @@ class Subscriber:
         """Editions are saved below `folder`. With `seed` they are passed on too, the one held included."""
         self.uri = uri
         self.subscription: Subscription | None = None
-        self.heard: Pointer | None = None  # the newest on the ring, which may be older than what we know
+        self.newest_on_ring: Pointer | None = (
+            None  # the newest on the ring, which may be older than what we know
+        )
         self.refusal: str | None = None  # why the newest edition is of no use
         self.news = Signal(user.host)
         self._user = user
@@ -60,27 +62,31 @@ class Subscriber:
         self._disk = disk
         self._seed = seed
         self._public = public
-        self._heard_at = math.inf
-        self._trouble: str | None = None
-        self._ordered: Pointer | None = None
+        self._first_pointer_at = math.inf
+        self._storage_error: str | None = None
+        self._requested: Pointer | None = None
         self._seeded: Pointer | None = None
 
     def is_settled(self, now: float) -> bool:
         """Whether the ring has answered, and nothing newer is on its way."""
-        if not self.heard or not self.subscription or now < self._heard_at + SETTLING:
+        if (
+            not self.newest_on_ring
+            or not self.subscription
+            or now < self._first_pointer_at + POINTER_LOOKUP_GRACE_S
+        ):
             return False
         done = self.subscription.up_to_date or self.refusal is not None
-        return done and self.subscription.newest.version >= self.heard.version
+        return done and self.subscription.newest.version >= self.newest_on_ring.version
 
     @property
     def waiting(self) -> str:
-        if self._trouble:
-            return self._trouble
-        if self.heard:
+        if self._storage_error:
+            return self._storage_error
+        if self.newest_on_ring:
             return "the newest edition has not arrived"
         return self._user.directory_client.waiting or "neither its publisher nor a mirror has been found"
 
-    def explain(self, retry_s: float, link: str | None = None) -> Waiting:
+    def waiting_event(self, retry_s: float, link: str | None = None) -> Waiting:
         """Why the newest edition is not here. While nobody at all answers, no retry is promised."""
         directory_client = self._user.directory_client
         if directory_client.cut_off and directory_client.waiting:
@@ -88,44 +94,46 @@ class Subscriber:
         return Waiting("catalogue", self.refusal or self.waiting, retry_s, link)
 
     async def run(self) -> None:
-        def hear(pointer: Pointer, now: float) -> None:
-            self.heard = pointer
-            unremembered.append(pointer)
-            self._heard_at = min(self._heard_at, now)
+        def on_pointer(pointer: Pointer, now: float) -> None:
+            self.newest_on_ring = pointer
+            unsaved_pointers.append(pointer)
+            self._first_pointer_at = min(self._first_pointer_at, now)
             lookup.wants_more_seeders = not self._seed
             self.news.notify()
 
-        unremembered: list[Pointer] = []
-        lookup = look_up(self._user, self.uri, Side.DOWNLOAD, hear)
+        unsaved_pointers: list[Pointer] = []
+        lookup = look_up_pointer(self._user, self.uri, Side.DOWNLOAD, on_pointer)
         with closing(self._host, lookup), TaskGroup(self._host) as editions:
             while True:
-                unremembered.clear()
-                known = await self._remember(self.heard)
-                if known and known.newest != self._ordered and (self._seed or not known.up_to_date):
-                    self._ordered, self.refusal = known.newest, None
+                unsaved_pointers.clear()
+                known = await self._remember(self.newest_on_ring)
+                if known and known.newest != self._requested and (self._seed or not known.up_to_date):
+                    self._requested, self.refusal = known.newest, None
                     # The edition that is held is seeded until the next has arrived.
                     editions.keep_only([self._seeded])
                     editions.spawn(known.newest, self._fetch(known.newest, editions))
-                await self.news.until(lambda: unremembered)
+                await self.news.until(lambda: unsaved_pointers)
 
     async def prune_editions(self) -> None:
         """Keeps removing every stored edition but the one that is seeded and the one being fetched."""
         while True:
-            await self._host.sleep(PRUNE_INTERVAL)
-            if in_use := [pointer.edition for pointer in (self._seeded, self._ordered) if pointer]:
+            await self._host.sleep(PRUNE_INTERVAL_S)
+            if in_use := [pointer.edition for pointer in (self._seeded, self._requested) if pointer]:
                 with contextlib.suppress(OSError, StoreError):  # the next round tries again
-                    await self._host.job(QUEUE, partial(self._cache.keep_only, in_use))
+                    await self._host.job(CATALOGUE_JOB_QUEUE, partial(self._cache.keep_only, in_use))
 
     async def _fetch(self, pointer: Pointer, editions: TaskGroup) -> None:
         host, uri = self._host, pointer.edition
         claim = partial(self._cache.claim, uri)
         while True:
             try:
-                with await Fetching.begin(
-                    self._user, uri, claim, QUEUE, seed=self._seed, public=self._public
+                with await AwaitableDownload.begin(
+                    self._user, uri, claim, CATALOGUE_JOB_QUEUE, seed=self._seed, public=self._public
                 ) as fetching:
-                    if path := await fetching.until_saved(largest=MAX_CATALOGUE_BYTES):
-                        await self._remember(pointer, await host.job(QUEUE, partial(self._decode, path)))
+                    if path := await fetching.until_saved(max_bytes=MAX_CATALOGUE_BYTES):
+                        await self._remember(
+                            pointer, await host.job(CATALOGUE_JOB_QUEUE, partial(self._decode, path))
+                        )
                         if not self._seed:
                             return
                         self._seeded = pointer
@@ -137,8 +145,8 @@ class Subscriber:
                 self._report(Failed(str(self.uri), self.refusal))
                 return
             except (StoreError, OSError) as error:
-                self._report(Failed(str(uri), message_of(error)))
-            await host.sleep(RETRY)
+                self._report(Failed(str(uri), error_message(error)))
+            await host.sleep(EDITION_RETRY_S)
 
     def _decode(self, path: Path) -> Catalogue:
         entry = self._disk.stat(path)
@@ -158,46 +166,58 @@ class Subscriber:
 
         while True:
             try:
-                self.subscription, self._trouble = await self._host.job(QUEUE, commit), None
+                self.subscription, self._storage_error = (
+                    await self._host.job(CATALOGUE_JOB_QUEUE, commit),
+                    None,
+                )
                 self.news.notify()
                 return self.subscription
             except (OSError, Refused) as error:
-                self._trouble = message_of(error)
+                self._storage_error = error_message(error)
             await self._host.sleep(DISK_RETRY_INTERVAL_S)
 
 
 async def update_catalogues(links: Sequence[str], patience: float | None, one_shot: OneShotTask) -> None:
     """Fetches the newest edition of each catalogue. The files pass through a folder in the home."""
     host, user, library = one_shot.host, one_shot.client.user, one_shot.client.library
-    scratch = await host.job(QUEUE, partial(library.home.folder, "edition")) / f"update-{one_shot.id}"
+    scratch = (
+        await host.job(CATALOGUE_JOB_QUEUE, partial(library.home.folder, "edition")) / f"update-{one_shot.id}"
+    )
     subscriptions = Subscriptions(library.database)
     subscribers = [Subscriber(user, CatalogueUri.parse(link), subscriptions, scratch) for link in links]
     deadline = host.now + (math.inf if patience is None else patience)
-    explain_at = host.now + EXPLAIN_INTERVAL
+    explain_at = host.now + WAIT_REPORT_INTERVAL_S
     try:
         with TaskGroup(host) as group:
             for subscriber in subscribers:
                 group.spawn(subscriber, subscriber.run())
             while host.now < deadline and not all(one.is_settled(host.now) for one in subscribers):
-                await host.sleep(WATCH_INTERVAL)
+                await host.sleep(UPDATE_POLL_INTERVAL_S)
                 if host.now >= explain_at:
-                    explain_at += EXPLAIN_INTERVAL
+                    explain_at += WAIT_REPORT_INTERVAL_S
                     for subscriber in filter(_is_behind, subscribers):
-                        one_shot.report(subscriber.explain(EXPLAIN_INTERVAL))
+                        one_shot.report(subscriber.waiting_event(WAIT_REPORT_INTERVAL_S))
     finally:
-        host.run(QUEUE, partial(shutil.rmtree, system.native(scratch), ignore_errors=True), ignore, ignore)
-    await host.job(QUEUE, ignore)  # until that has been done
-    troubles = []
+        host.run(
+            CATALOGUE_JOB_QUEUE,
+            partial(shutil.rmtree, system.native(scratch), ignore_errors=True),
+            ignore,
+            ignore,
+        )
+    await host.job(CATALOGUE_JOB_QUEUE, ignore)  # until that has been done
+    failures = []
     for subscriber in subscribers:
-        known, heard = subscriber.subscription, subscriber.heard
+        known, newest_on_ring = subscriber.subscription, subscriber.newest_on_ring
         if subscriber.refusal or _is_behind(subscriber):
-            troubles.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.waiting}")
-        elif known and heard and heard.version < known.newest.version:
-            message = f"Only an older edition, of {date_of(heard.version)}, was on offer. It was ignored."
+            failures.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.waiting}")
+        elif known and newest_on_ring and newest_on_ring.version < known.newest.version:
+            message = (
+                f"Only an older edition, of {date_of(newest_on_ring.version)}, was on offer. It was ignored."
+            )
             one_shot.report(Outdated(str(known.uri), message))
-    if troubles:
-        raise Refused(f"Not brought up to date. {'; '.join(troubles)}. Try again later.")
+    if failures:
+        raise Refused(f"Not brought up to date. {'; '.join(failures)}. Try again later.")
 
 
 def _is_behind(subscriber: Subscriber) -> bool:
-    return not (subscriber.heard and subscriber.subscription and subscriber.subscription.up_to_date)
+    return not (subscriber.newest_on_ring and subscriber.subscription and subscriber.subscription.up_to_date)

@@ -17,7 +17,7 @@ from lanternfish.archive.fixity import (
 )
 from lanternfish.archive.repair import Repair, deliberate_changes
 from lanternfish.client.events import Fixity, Waiting
-from lanternfish.client.task import OneShotTask, message_of
+from lanternfish.client.task import OneShotTask, error_message
 from lanternfish.client.tasks.one_shots import fetch_copies
 from lanternfish.directory import Side
 from lanternfish.host import ignore
@@ -42,55 +42,61 @@ from lanternfish.store.hashes import refresh_cached_dates
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import store_queue
 
-LOG = "fixity.log"
-QUEUE = "checking"
-FAULTS = StoreError, Refused, OSError  # that end one check, and are logged as its result
+FIXITY_LOG_NAME = "fixity.log"
+FIXITY_JOB_QUEUE = "checking"
+CHECK_ERRORS = StoreError, Refused, OSError  # that end one check, and are logged as its result
 
-Entry = dict[str, Any]  # a line of the log
+FixityLogEntry = dict[str, Any]  # a line of the log
 
 
 async def inspect(path: Path, options: VerifyOptions, one_shot: OneShotTask) -> None:
-    job = partial(one_shot.host.job, QUEUE)
-    if one_shot.client.checking.full:
+    job = partial(one_shot.host.job, FIXITY_JOB_QUEUE)
+    if one_shot.client.fixity_lock.full:
         one_shot.report(Waiting("queue", "another check is running", None))
-    with await one_shot.client.checking.acquire():
-        one_shot.ends_by_itself = True
-        inspection = await job(partial(Inspection, one_shot.client.library, path, with_absolute_log(options)))
+    with await one_shot.client.fixity_lock.acquire():
+        one_shot.finishes_if_abandoned = True
+        inspection = await job(
+            partial(FixityCheck, one_shot.client.library, path, with_absolute_log(options))
+        )
         try:
             one_shot.report(Fixity(await job(inspection.check)))
             if inspection.to_repair:
                 await repair(inspection, one_shot)
             entry = await job(inspection.conclude)
-        except FAULTS as error:
+        except CHECK_ERRORS as error:
             one_shot.side = None
             entry = await job(partial(inspection.fail, error))
         if entry:
             one_shot.report(Fixity(entry))
 
 
-async def repair(inspection: "Inspection", one_shot: OneShotTask) -> None:
+async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
     """Fetches sound copies on the side, and then exchanges the damaged files for them."""
     host, uri = one_shot.host, inspection.source.manifest.uri
-    with one_shot.client.keeping_away_from(str(uri)):
+    with one_shot.client.paused_for_repair(str(uri)):
         await host.job(store_queue(uri), ignore)  # a stopped download lets go of its files in its last job
-        if (mending := await host.job(QUEUE, inspection.prepare_repair)) is not None:
+        if (file_repair := await host.job(FIXITY_JOB_QUEUE, inspection.prepare_repair)) is not None:
             if one_shot.abandoned:
                 raise Refused("not repaired, since it was stopped")
             one_shot.side = Side.DOWNLOAD
             one_shot.client.reconcile(host.now)
-            await fetch_copies(uri, mending.scratch, mending.files, inspection.options.patience, one_shot)
+            await fetch_copies(
+                uri, file_repair.scratch, file_repair.files, inspection.options.patience, one_shot
+            )
             one_shot.side = None
-        one_shot.report(Fixity(await host.job(QUEUE, partial(inspection.finish_repair, mending))))
+        one_shot.report(
+            Fixity(await host.job(FIXITY_JOB_QUEUE, partial(inspection.finish_repair, file_repair)))
+        )
 
 
 def open_log(home: Home, options: VerifyOptions) -> FixityLog:
-    path = Path(options.log) if options.log else home.folder() / LOG
+    path = Path(options.log) if options.log else home.folder() / FIXITY_LOG_NAME
     system.touch_private(path)
     path.touch()  # so that a log that cannot be written is found before hours of reading
     return FixityLog(path)
 
 
-def has_passed(last: Entry) -> bool:
+def has_passed(last: FixityLogEntry) -> bool:
     return last["event"] != "failed" and last.get("intact") is not False
 
 
@@ -99,7 +105,7 @@ def due_at(last_check: str | None, every: float, unix_time: float) -> float:
     return min(datetime.fromisoformat(last_check).timestamp(), unix_time) + every if last_check else 0
 
 
-class Inspection:
+class FixityCheck:
     """The steps of one check that need no network. Each blocks, and returns the entry that it has logged."""
 
     holding: LocalCollection
@@ -118,7 +124,7 @@ class Inspection:
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
         self._subject = {} if (root := LOCAL.resolve(path)) == path else {"root": str(root)}
 
-    def check(self) -> Entry:
+    def check(self) -> FixityLogEntry:
         path, options, baselines = self._path, self.options, self._library.home.folder("fixity")
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared(self._library, as_spelled_on_disk(path))
@@ -158,17 +164,17 @@ class Inspection:
             part=self._part(),
         )
 
-    def _plan_repair(self, unsound: list[int], shared: Manifest | None) -> None:
+    def _plan_repair(self, damaged: list[int], shared: Manifest | None) -> None:
         """Decides which files are repaired, and by which link they are fetched."""
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
-        self._left_alone = deliberate_changes(holding, unsound, self._cache)
+        self._left_alone = deliberate_changes(holding, damaged, self._cache)
         if self.options.insist:  # a change that has been published is its owner's choice, even then
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
             self._left_alone = [
                 file for file in changed if not (rules and rules.leaves_out(files[file].path))
             ]
-        self.to_repair = sorted(set(unsound) - set(self._left_alone))
+        self.to_repair = sorted(set(damaged) - set(self._left_alone))
         self.source = replace(holding, files=self.to_repair)
         issued = self._library.database.choices.links_of(str(holding.path))
         linked = [file for file in self.to_repair if files[file] in latest]
@@ -185,12 +191,12 @@ class Inspection:
         """Returns None if the collection's own download has mended the files meanwhile."""
         if not (files := check(self.source).damaged_or_missing):
             return None
-        mending = Repair(self.source, files, self._cache, self._rules)
-        mending.prepare()
-        return mending
+        file_repair = Repair(self.source, files, self._cache, self._rules)
+        file_repair.prepare()
+        return file_repair
 
-    def finish_repair(self, mending: Repair | None) -> Entry:
-        kept = mending and mending.finish(datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ"))
+    def finish_repair(self, file_repair: Repair | None) -> FixityLogEntry:
+        kept = file_repair and file_repair.finish(datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ"))
         return self._record(
             "repaired",
             files=self._names(self.to_repair),
@@ -198,7 +204,7 @@ class Inspection:
             part=self._part(),
         )
 
-    def conclude(self) -> Entry | None:
+    def conclude(self) -> FixityLogEntry | None:
         """Says which unsound files were left as they are, if any."""
         refresh_cached_dates(LOCAL, self.holding.path, self._cache)
         if names := self._names(self._superseded):
@@ -230,8 +236,8 @@ class Inspection:
             )
         return self._record("failed", message=message, changed=names)
 
-    def fail(self, error: Exception) -> Entry:
-        return self._record("failed", message=message_of(error))
+    def fail(self, error: Exception) -> FixityLogEntry:
+        return self._record("failed", message=error_message(error))
 
     def _part(self) -> PartialCopySize | None:
         """A download whose edits have been accepted has a baseline, but is no more complete than it was."""
@@ -241,7 +247,7 @@ class Inspection:
     def _names(self, files: list[int]) -> list[str]:
         return ["/".join(self.holding.manifest.files[file].path) for file in files]
 
-    def _record(self, event: str, **fields: Any) -> Entry:
+    def _record(self, event: str, **fields: Any) -> FixityLogEntry:
         entry = {
             "event": event,
             "time": datetime.now(UTC).isoformat(timespec="seconds"),

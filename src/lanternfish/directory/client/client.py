@@ -282,12 +282,12 @@ class DirectoryClient:
         if not self._requests or now >= self._began + MAX_FETCH_ROUND_S:
             self._end_round(now)
             return
-        held_back = self._large_requests[1 + int((now - self._began) / NEXT_LARGE_REQUEST_AFTER_S) :]
+        wait_reason = self._large_requests[1 + int((now - self._began) / NEXT_LARGE_REQUEST_AFTER_S) :]
         self._timer.set(
             min(now + NEXT_SOURCE_AFTER_S, self._next_source_at if self._sources_to_try else math.inf)
         )
         for request in self._requests:
-            if request not in held_back:
+            if request not in wait_reason:
                 if request.due <= now:
                     # A user is waiting for the first consensus, so the request is sent twice in case one copy
                     # is lost.
