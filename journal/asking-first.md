@@ -17,7 +17,7 @@
 | Confirm every new file, once a home has any exclusion | The same | One more step for each added file, for ever. An owner who is asked every time stops reading the list, and scripts that exclude `*.tmp` and publish a new tape would fail. |
 | Track inodes | Renames within one disk | It misses moves between disks, and editors that save by replacing. Inode numbers are reused, and exFAT has none that last. |
 | More fingerprints | A few more cases | Each attack had found the next case within minutes. |
-| **Fix the list of files with the request, and ask when something excluded has left its place** | Any move or rename, however the file was changed, since the evidence is its absence | A question after an excluded file has merely been deleted. |
+| **Fix the list of files with the request, and ask when something excluded has left its place** | Any move or rename that leaves a gap, however the file was changed, since the evidence is its absence | A question after an excluded file has merely been deleted. |
 
 The last option was built, in `library/review.py`.
 
@@ -31,12 +31,14 @@ check has to be made twice.
 file is in doubt. The request is refused with the list of those files and a code, which is a hash of the list. Repeating the request with the code confirms it.
 A plain `--yes` was rejected, because it would be pasted into scripts and would then confirm lists that nobody had seen.
 
-The same question covers two weaker signs: a new file that looks like a copy of an excluded one, and a new file that matches a pattern of another collection in the edition.
+The same question covers three weaker signs. A new file may look like a copy of an excluded one. It may match a pattern of another collection in the
+edition. Or it may resemble the name of an excluded file that has changed: [the fourth attacker](attacking-the-store.md#round-4) renamed a visitors' list and
+began a new one, which leaves nothing missing. These three are guesses, but a wrong guess now costs one question, where it used to include or omit a file in silence.
 
 ## What it replaced
 
 - Stored samples of excluded files, with their limit of 1,000 and the taking of turns within it. The original is now read only when a lookalike appears.
-- Releasing fingerprints when an exclusion was lifted, and the special cases of that for twins and for waivers.
+- The search for twins of excluded files, and the second check of fingerprints after hashing.
 - The guess that a new subfolder inherits the patterns that at least two neighbours share.
 - A second implementation of the rules for previews. A preview is now the request's own review, made on a draft that is thrown away.
 

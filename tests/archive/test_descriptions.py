@@ -10,6 +10,7 @@ from pathlib import Path
 import bagit
 import msgspec
 import pytest
+from click.testing import CliRunner
 from PIL import Image
 
 from lab.rigs.daemon import SimulatedDaemon
@@ -17,6 +18,7 @@ from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.covers import MAX_COVER_BYTES, MAX_TOTAL_COVER_BYTES, is_safe_cover, make_cover
 from lanternfish.archive.dublin_core import MAX_ELEMENT_CHARACTERS, MAX_SUBJECTS, DublinCore
 from lanternfish.archive.search import MAX_FACET_VALUES, MAX_FACETS, SearchIndex, count_facets
+from lanternfish.cli.catalogue import catalogue
 from lanternfish.library.keys import replace_key
 from lanternfish.library.library import Library
 from lanternfish.library.requests import Publish
@@ -409,3 +411,12 @@ def test_a_bag_is_not_shared_without_a_file_that_its_tag_manifest_lists(owner):
     bag.save()
     with pytest.raises(Refused, match="not be valid without metadata"):
         owner.call("share", path=owner.voices, exclude=["metadata"])
+
+
+def test_a_command_does_not_undo_the_request_that_a_stopped_daemon_has_yet_to_sign(owner):
+    publish(owner, paths=[owner.voices, owner.maps])
+    owner.machine.job_seconds = 1
+    owner.call("publish", keep=True, without=[owner.voices])
+    owner.kill()
+    done = CliRunner().invoke(catalogue, ["publish", "--keep", "--preview", "--home", str(owner.home)])
+    assert "has not been signed yet" in str(done.exception)

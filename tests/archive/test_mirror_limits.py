@@ -51,3 +51,12 @@ def test_the_room_for_files_and_folders_is_taken_from_the_manifest(world, files,
     mirror.mirror(limit=600_000)
     world.sim.run_until(lambda: mirror.machine.reported("failed") or mirror.has(crumbs), 120)
     assert not mirror.has(crumbs)  # 300 blocks of 4 KiB would be twice the limit
+
+
+def test_progress_counts_a_saved_copy_at_its_real_size(world):
+    world.seeder(MAPS)
+    item = CatalogueEntry(MAPS.name, str(MAPS.uri), len(MAPS.files), 10**12)
+    Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", (item,))))
+    mirror = Person(world).mirror()
+    world.sim.run_until(lambda: mirror.machine.reported("mirrored"), 150)
+    assert mirror.role.progress == (sum(map(len, MAPS.files.values())),) * 2

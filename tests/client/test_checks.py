@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.runtime import Refused
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get  # noqa: F401
 from tests.store.rig import contents, edit, link, put, rot
@@ -214,3 +215,8 @@ def test_a_failed_check_of_a_path_that_is_not_shared_is_a_warning(world, owner):
     owner.call("verify", paths=[str(owner.folder / "typo")], every=100)
     world.sim.run(10)
     assert "typo did not pass" in owner.call("list")["warnings"][0]
+
+
+def test_a_log_is_never_appended_to_another_kind_of_file(owner, voices):
+    with pytest.raises(Refused, match="not a log"):
+        owner.call("verify", paths=[voices], log=f"{voices}/tape")

@@ -415,3 +415,47 @@ def test_a_stopped_daemons_hidden_links_cannot_be_shared_publicly(owner, voices)
     owner.kill()
     with pytest.raises(Refused, match="hidden shares"):
         offer(Path(voices), owner.home, public=True)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "new"),
+    [("{}/*/interviews", "strike/interviews/a"), ("interviews", "interviews/a"), ("*.csv", "donors.csv")],
+)
+def test_a_new_collection_is_asked_about_if_a_pattern_would_have_matched_it(owner, voices, pattern, new):
+    holdings = Path(voices).parent
+    owner.do("publish", paths=[voices], title="Harbour", exclude=[pattern.format(holdings)])
+    put(holdings, {new: b"new and private"})
+    assert new in question(owner, "publish", paths=[*map(str, holdings.iterdir())])[0]
+
+
+@pytest.mark.parametrize("name", ["2026.csv", "names-2026.zip"])
+def test_an_excluded_file_that_is_rotated_is_asked_about(owner, voices, name):
+    owner.do("share", path=voices, exclude=["names.csv"])
+    put(Path(voices), {name: b"private, with another row", "interviews/names.csv": b"", "more.wav": b"tape"})
+    text, _ = question(owner, "share", path=voices)
+    assert name in text and "more.wav" not in text
+
+
+@pytest.mark.parametrize(("copy", "private"), [("new disk/voices", "later.csv"), ("other", "names.csv")])
+def test_a_copy_of_a_collection_is_asked_about_although_the_original_has_changed(
+    owner, voices, copy, private
+):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    put(Path(voices), {f"interviews/{private}": b"written after the request"})
+    assert private in question(owner, "share", path=str(shutil.copytree(voices, owner.folder / copy)))[0]
+
+
+def test_an_exclusion_that_is_forgotten_after_damage_is_asked_about(owner, voices):
+    owner.do("share", path=voices, exclude=["*.csv", "notes"])
+    owner.kill()
+    with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
+        database.execute("DELETE FROM paths")
+    owner.start()
+    assert "names.csv" in question(owner, "share", path=voices, exclude=["notes"])[0]
+
+
+def test_a_file_whose_exclusion_was_lifted_is_not_asked_about_again(owner, voices):
+    for exclude in ["*.csv"], [""]:
+        owner.do("share", path=voices, exclude=exclude)
+    owner.call("remove", id="voices")
+    owner.do("share", path=str(owner.folder / "holdings"))

@@ -182,7 +182,7 @@ class Scene(RuleBasedStateMachine):
         self._is_asking = True
         try:
             with self.full_disk() if fault == FULL_BEFORE else contextlib.nullcontext():
-                self._call_and_confirm(method, params)
+                self.call_and_confirm(method, params)
         except Refused as refusal:
             tally["refused requests"] += 1
             require(may_refuse, f"a valid request was refused: {refusal}")
@@ -201,15 +201,15 @@ class Scene(RuleBasedStateMachine):
         self.last_news = self.steps
         return True
 
-    def _call_and_confirm(self, method: str, params: dict) -> None:
+    def call_and_confirm(self, method: str, params: dict):
         try:
-            self.owner.call(method, **params)
+            return self.owner.call(method, **params)
         except Refused as refusal:
             question, _, code = str(refusal).rpartition(" --confirm ")
             if not (question and self.would_confirm(question.partition("may be private:")[2])):
                 raise
             tally["questions confirmed"] += 1
-            self.owner.call(method, confirm=code, **params)
+            return self.owner.call(method, confirm=code, **params)
 
     def would_confirm(self, listed_files: str) -> bool:
         """Whether the owner agrees to give out the files that the daemon has asked about."""

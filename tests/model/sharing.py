@@ -311,7 +311,7 @@ class Sharing(Scene):
         except Refused as refusal:
             require(fault in (FULL_BEFORE, FULL_AFTER), f"a valid request failed: {refusal}")
             self.check_nothing_is_leaked()
-            self.owner.follow(self.owner.call(method, **params)["id"])
+            self.owner.follow(self.call_and_confirm(method, params)["id"])
         shown = self.owner.call("show", id=summary["id"])
         given = shown["collections"] if key == PUBLICATION else [shown]
         uris = {Path(collection["path"]).name: collection["link"] for collection in given}

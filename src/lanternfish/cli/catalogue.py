@@ -30,7 +30,6 @@ from lanternfish.cli.output import (
     printable,
 )
 from lanternfish.cli.work import perform_one_shot, perform_transfers, running_daemon
-from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 
@@ -114,7 +113,6 @@ def publish(
     """Share each PATH, and list them all in your catalogue. Run it again to publish a new edition."""
     from msgspec.structs import replace
 
-    from lanternfish.library.database import Database
     from lanternfish.library.descriptions import expand_publish_request
     from lanternfish.library.keys import describe_key
     from lanternfish.library.library import Library
@@ -155,9 +153,7 @@ def publish(
         without=[*map(os.path.abspath, without)],
         csv=csv.read().decode(errors="replace") if csv else None,
     )
-    # A running daemon's table of transfers says whether an earlier request is waiting or has failed.
-    has_daemon = DaemonClient(common.home).network() is not None
-    wanted = expand_publish_request(typed, Database(common.home, for_daemon=has_daemon).read())
+    wanted = expand_publish_request(typed, library.choices_with_daemons())
     each = library.resolve(wanted.paths, rules, Path.cwd())
     choices = {path: WithRules(**asdict(its_rules)) for path, its_rules in each.items()}
     wanted = replace(wanted, choices=choices, exclude_as_is=True)

@@ -104,12 +104,13 @@ def _unsigned_request(request: Publish, choices: Choices) -> Publish | None:
     """Returns the last publish request if it is pending or failed, so that its metadata can be kept."""
     number = choices.edition.number if choices.edition else 0
     for transfer in choices.transfers.values():
-        if isinstance(transfer.request, Publish):
+        if isinstance(transfer.request, Publish) and transfer.follows == number:
             if request.keep and transfer.unanswered:
                 raise Refused(
-                    "The edition that you asked for last has not been signed yet. Wait for it, or remove it."
+                    "The edition that you asked for last has not been signed yet. Let the daemon finish it,"
+                    " or remove it."
                 )
-            return transfer.request if transfer.follows == number else None
+            return transfer.request
     return None
 
 

@@ -170,6 +170,11 @@ class Library:
             ids |= dict.fromkeys(transfer.roots.values(), id)
         return review(self, before, draft, ids)
 
+    def choices_with_daemons(self) -> Choices:
+        """Returns the stored choices with the daemon's transfers, whether or not the daemon is running."""
+        choices = self.database.read()
+        return Database(self.home, for_daemon=True).read() if self.database.path.exists() else choices
+
     def hashes_in(self, document: str) -> HashesByPath:
         """Returns the hashes, size and date of each file of an issued link, unless they are damaged."""
         content = self.database.document(document)
@@ -435,7 +440,7 @@ class Library:
         A stopped daemon holds no role lock, but a public seeder here could still expose its anonymous links.
         """
         if not self.database.for_daemon and "public" in map(visibility_of, requests):
-            stored = Database(self.home, for_daemon=True).read() if self.database.path.exists() else Choices()
+            stored = self.choices_with_daemons()
             if any(visibility_of(transfer.request) == "hidden" for transfer in stored.transfers.values()):
                 raise Refused(MIXED_SHARES_MESSAGE.format("hidden"))
 

@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.bags import open_shared_path
+from lanternfish.library import withheld
 from lanternfish.library.choices import (
     Choices,
     EffectiveRules,
@@ -38,6 +39,7 @@ from lanternfish.store import (
     SelectionRules,
     SharedPath,
     StoreError,
+    below,
     manifest_names,
 )
 from lanternfish.store.hashes import HashesByPath, cache_file_for, load, load_cached_hashes, save
@@ -131,7 +133,13 @@ def issue(library: Library, draft: Choices, id: str, reading: ScannedPath) -> st
     path = replace(path, links=(replace(new, listed=was_listed or not isinstance(request, Share)), *kept))
     past = dict.fromkeys([*(hashed_key(one.link) for one in (new, *earlier)), *path.past_links])
     path = replace(path, past_links=tuple(past)[:MAX_PAST_LINKS])
-    draft.paths[hashed_key(reading.root)] = path.with_pending_rules_of(id)
+    draft.paths[hashed_key(reading.root)] = settled = path.with_pending_rules_of(id)
+    # An override does not make the files public, because the outer folder still excludes them.
+    if settled.rules != path.rules and not settled.waived:
+        names = reading.shared_path.hashes()
+        withheld.release(
+            library.database, draft, {below(Path(reading.root), *name.split("/")) for name in names}
+        )
     return new.link
 
 

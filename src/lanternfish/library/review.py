@@ -27,12 +27,20 @@ from lanternfish.library.choices import Choices, Transfer, hashed_key
 from lanternfish.library.database import Database
 from lanternfish.library.keys import refuse_to_share_secrets
 from lanternfish.library.library import Library, refuse_if_excluded_by_parent
+from lanternfish.library.requests import Publish, Share, rules_by_path
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.store import LOCAL, SelectionRules, StoreError, below
+from lanternfish.store import LOCAL, SelectionRules, StoreError, below, manifest_names
 from lanternfish.store.disk import Stat
 from lanternfish.store.hashes import HashesByPath
-from lanternfish.store.selection import ANCHORED_PREFIX, MAX_NAMES_IN_ERROR, Selection, join_truncated, select
+from lanternfish.store.selection import (
+    ANCHORED_PREFIX,
+    MAX_NAMES_IN_ERROR,
+    Parts,
+    Selection,
+    join_truncated,
+    select,
+)
 
 FILE_STAMP_BYTES = 8
 CONFIRMATION_CODE_CHARACTERS = 6
@@ -106,44 +114,27 @@ def review(library: Library, before: Choices, draft: Choices, transfers: Mapping
     `draft` has the rules that the request proposes. `transfers` maps each shared path to its transfer's id.
     """
     selections = {root: _select_files(library, draft, id, root) for root, id in transfers.items()}
-    stored = withheld.load(library.database, before)
-    if stored is None and not before.exclusions:
-        stored = {}
-    record = stored or {}
-    found = {
-        root: withheld.excluded_entries(Path(root), *selected[:2]) for root, selected in selections.items()
-    }
-    current = {entry: True for entries in found.values() for entry in entries}
-
-    # An excluded file that has disappeared needs no question if this request excludes it at its new location.
-    old_paths = {entry.encoded_path for entry, watched in record.items() if watched}
-    arrived = {entry[1:] for entry in current if entry.size and entry.encoded_path not in old_paths}
-    gone = withheld.missing_entries(record)
-    missing = [entry for entry in gone if entry[1:] not in arrived]
-
-    # Look for copies of newly excluded files only in paths that already had exclusions. A user who first
-    # excludes a folder of drafts does not mean to exclude the final copies.
-    originals = [*record, *(one for root in found if before.patterns_of(root) for one in found[root])]
-    alarm = _DAMAGED if stored is None else _describe_missing(missing)
-    auditor = _Auditor(originals, missing, _retained_patterns(before, selections))
+    record = withheld.load(library.database, before)
+    is_damaged = record is None and bool(before.exclusions)
+    auditor = _Auditor(before, record or {}, selections, is_damaged=is_damaged)
+    requests = (draft.transfers[id].request for id in {*transfers.values()})
+    stated = (rules_by_path(one) for one in requests if isinstance(one, Share | Publish))
+    is_lifting = any(rules.lifts_exclusions for by_path in stated for rules in by_path.values())
     suspects: dict[Path, _SuspectFile] = {}
-    for root, selected in selections.items() if originals or alarm else ():
+    for root, selected in selections.items() if record or before.exclusions else ():
         links = before.links_of(root)
-        given_out = library.hashes_in(links[0].document) if links else {}
-        suspects |= auditor.suspects(Path(root), selected.selection, given_out, suspect_all_new=bool(alarm))
-    question = _question(alarm, missing, suspects) if suspects else None
-
-    current_paths = {entry.encoded_path for entry in current}
-    # Stop watching the earlier versions of files that are still excluded.
-    unwatched = [entry for entry in record if entry.encoded_path in current_paths]
-    unwatched += gone if question else set(gone).difference(missing)
-    changes = dict.fromkeys(unwatched, False) | current
-    changes = {entry: watched for entry, watched in changes.items() if record.get(entry) != watched}
+        suspects |= auditor.suspects(
+            Path(root),
+            selected.selection,
+            library.hashes_in(links[0].document) if links else {},
+            is_lifting=is_lifting,
+        )
+    question = _question(auditor.alarm, auditor.missing, suspects) if suspects else None
+    changes = auditor.changes(is_confirmed=question is not None)
     exclusions = _exclusions_for_absent_folders(library, before, [one for one in changes if changes[one]])
     # A damaged record of excluded files is replaced only after the user has been warned about it.
-    if stored is None:
-        return SharingReview(selections, question, changes if question else None, exclusions)
-    return SharingReview(selections, question, changes or None, exclusions)
+    is_stored = question if is_damaged else changes
+    return SharingReview(selections, question, changes if is_stored else None, exclusions)
 
 
 def _exclusions_for_absent_folders(
@@ -202,14 +193,19 @@ def _select_files(library: Library, draft: Choices, id: str, root: str) -> PathS
     return PathSelection(rules, selection, None)
 
 
-def _retained_patterns(before: Choices, selections: Mapping[str, PathSelection]) -> list[str]:
-    """Returns the unanchored patterns that these paths already excluded, and that this request keeps."""
-    kept = (
+def _related_patterns(before: Choices, selections: Mapping[str, PathSelection]) -> tuple[str, ...]:
+    """Returns the patterns that an owner may expect to apply to any of a request's paths.
+
+    These are the earlier patterns that any of the paths keeps, and those of other folders with the same name
+    as a new path, which may be a copy of one.
+    """
+    patterns = [
         before.patterns_of(root).intersection(one.rules.exclude or ()) for root, one in selections.items()
-    )
-    return sorted(
-        {pattern for patterns in kept for pattern in patterns if not pattern.startswith(ANCHORED_PREFIX)}
-    )
+    ]
+    new_names = {Path(root).name for root in selections if not before.links_of(root)}
+    others = (path.root for path in before.paths.values() if path.root and path.root not in selections)
+    patterns += [before.patterns_of(root) for root in others if Path(root).name in new_names]
+    return tuple(sorted(set().union(*patterns)))
 
 
 class _SuspectFile(NamedTuple):
@@ -220,47 +216,93 @@ class _SuspectFile(NamedTuple):
 
 
 class _Auditor:
-    """Finds the files that an exclusion may have missed."""
+    """Compares the record of excluded files with the disk, to find what an exclusion may have missed."""
 
     def __init__(
         self,
-        originals: Sequence[withheld.ExcludedFile],
-        missing: Iterable[withheld.ExcludedFile],
-        patterns: Sequence[str],
+        before: Choices,
+        record: withheld.ExcludedFiles,
+        selections: Mapping[str, PathSelection],
+        *,
+        is_damaged: bool,
     ) -> None:
-        self._lookalikes = withheld.ExcludedCopyFinder(originals)
-        self._originals = set(originals)
-        self._missing = set(missing)
-        self._patterns = {pattern: SelectionRules(exclude=(pattern,)) for pattern in patterns}
+        found = {root: withheld.excluded_entries(Path(root), *one[:2]) for root, one in selections.items()}
+        self._record = record
+        self._excluded = [entry for entries in found.values() for entry in entries]
+        self._present = present = withheld.present_versions(record)
+        self._watched_paths = {entry.encoded_path for entry in present}
+        # A file that has disappeared needs no question if this request excludes it at its new location.
+        arrived = {
+            one[1:] for one in self._excluded if one.size and one.encoded_path not in self._watched_paths
+        }
+        self.missing = {entry for entry, now in present.items() if now is None and entry[1:] not in arrived}
+        self.alarm = _DAMAGED if is_damaged else _describe_missing(self.missing)
+        self._changed = [entry.path for entry, now in present.items() if now and now != entry]
+        # Look for copies of newly excluded files only in paths that already had exclusions. A user who first
+        # excludes a folder of drafts does not mean to exclude the final copies.
+        newly_excluded = (entry for root in found if before.patterns_of(root) for entry in found[root])
+        self._copies = withheld.ExcludedCopyFinder(
+            {*record, *filter(None, present.values()), *newly_excluded}
+        )
+        self._patterns = SelectionRules(exclude=_related_patterns(before, selections))
 
     def suspects(
-        self, root: Path, selection: Selection, given_out: HashesByPath, *, suspect_all_new: bool
+        self, root: Path, selection: Selection, given_out: HashesByPath, *, is_lifting: bool
     ) -> dict[Path, _SuspectFile]:
         """Returns the selected files that need confirmation. `given_out` has the latest link's files."""
 
         @cache
-        def is_given_out_already(pattern: str) -> bool:
-            return any(self._patterns[pattern].excludes(tuple(name.split("/"))) for name in given_out)
+        def is_given_out_already(rules: SelectionRules) -> bool:
+            return any(rules.excludes(tuple(name.split("/"))) for name in given_out)
 
+        def pattern_for(parts: Parts) -> str | None:
+            """A related pattern that matches a file, unless the collection has such files already."""
+            for pattern in self._patterns.exclude or () if self._patterns.excludes(parts) else ():
+                rules = SelectionRules(exclude=(pattern,))
+                if rules.excludes(parts) and not is_given_out_already(rules):
+                    return pattern
+            return None
+
+        # A log is rotated by renaming it and beginning a new one, which leaves nothing missing.
+        changed = [path for path in self._changed if path.is_relative_to(root)]
+        by_suffix, by_stem = (
+            {one.suffix: one for one in changed if one.suffix},
+            {one.stem: one for one in changed},
+        )
+        root_pattern = None if given_out else pattern_for(manifest_names([root.name]))
         suspects = {}
         for parts, stat in selection.files.items():
             path, old = below(root, *parts), given_out.get("/".join(parts))
-            if withheld.ExcludedFile(bytes(path), stat.size, stat.modified) in self._originals:
-                # The file is at the path where it was excluded, so the user must have removed that exclusion
-                # on purpose.
-                continue
             is_new = old is None or (old.size, old.modified) != (stat.size, stat.modified)
-            originals = self._lookalikes.originals_of(path, stat) if is_new or self._missing else []
-            matching = (one for one, rules in self._patterns.items() if not old and rules.excludes(parts))
-            if original := next((one for one in originals if is_new or one in self._missing), None):
-                suspects[path] = _SuspectFile(stat, f"like {shown(original.path)}, which you excluded")
-            elif pattern := next((one for one in matching if not is_given_out_already(one)), None):
+            if not (is_new or self.missing) or ((old or is_lifting) and bytes(path) in self._watched_paths):
+                continue  # The file has been shared as it is, or its exclusion has been lifted on purpose.
+            originals = [
+                one.path for one in self._copies.originals_of(path, stat) if is_new or one in self.missing
+            ]
+            stems = (by_stem.get(path.name[:length]) for length in range(len(path.name)) if changed)
+            if originals:
+                suspects[path] = _SuspectFile(stat, f"like {shown(min(originals))}, which you excluded")
+            elif not old and (pattern := root_pattern or pattern_for(parts)):
                 suspects[path] = _SuspectFile(
                     stat, f"you excluded '{shown(pattern)}' from another collection"
                 )
-            elif is_new and suspect_all_new:
+            elif not old and (source := by_suffix.get(path.suffix) or next(filter(None, stems), None)):
+                suspects[path] = _SuspectFile(stat, f"perhaps saved from {shown(source)}, which you excluded")
+            elif is_new and self.alarm:
                 suspects[path] = _SuspectFile(stat, None)
         return suspects
+
+    def changes(self, *, is_confirmed: bool) -> withheld.ExcludedFiles:
+        """Returns how the request changes the record. A missing file is watched until that is confirmed."""
+        excluded_paths = {entry.encoded_path for entry in self._excluded}
+        unwatched = [
+            entry
+            for entry, now in self._present.items()
+            if entry.encoded_path in excluded_paths
+            or (now is None and (is_confirmed or entry not in self.missing))
+        ]
+        changes = dict.fromkeys(unwatched, False) | dict.fromkeys(self._excluded, True)
+        return {entry: watched for entry, watched in changes.items() if self._record.get(entry) != watched}
 
 
 def _describe_missing(missing: Iterable[withheld.ExcludedFile]) -> str:

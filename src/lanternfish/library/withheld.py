@@ -6,7 +6,7 @@ to notice when that may have happened. Every function here blocks.
 
 import contextlib
 import os
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -51,24 +51,31 @@ def excluded_entries(root: Path, rules: SelectionRules, selection: Selection) ->
     for top in (below(root, *parts) for parts in selection.excluded):
         with contextlib.suppress(OSError):  # An excluded folder may be unreadable, which is not an error.
             for parts, stat in walk(LOCAL, top):
-                if stat.kind is EntryKind.FILE:
-                    entries.append(ExcludedFile(bytes(top.joinpath(*parts)), stat.size, stat.modified))
-                elif stat.kind is EntryKind.FOLDER:
-                    entries.append(ExcludedFile(bytes(top.joinpath(*parts))))
+                if entry := _entry_for(top.joinpath(*parts), stat):
+                    entries.append(entry)
     return entries
 
 
-def missing_entries(record: ExcludedFiles) -> list[ExcludedFile]:
-    """Returns the watched files that are gone from their paths, or reachable only via a symbolic link."""
+def present_versions(record: ExcludedFiles) -> dict[ExcludedFile, ExcludedFile | None]:
+    """Maps each watched entry to what is at its path now.
+
+    That is None if the entry has gone from its path, or is reachable only via a symbolic link.
+    """
     is_real = cache(lambda folder: LOCAL.resolve(folder) == folder)
 
-    def is_in_place(entry: ExcludedFile) -> bool:
+    def present(entry: ExcludedFile) -> ExcludedFile | None:
         with contextlib.suppress(OSError):
-            stat = LOCAL.stat(entry.path)
-            return is_real(entry.path.parent) and stat is not None and stat.kind is not EntryKind.OTHER
-        return False
+            if (stat := LOCAL.stat(entry.path)) and is_real(entry.path.parent):
+                return _entry_for(entry.path, stat)
+        return None
 
-    return [entry for entry, watched in record.items() if watched and not is_in_place(entry)]
+    return {entry: present(entry) for entry, watched in record.items() if watched}
+
+
+def _entry_for(path: Path, stat: Stat) -> ExcludedFile | None:
+    if stat.kind is EntryKind.FILE:
+        return ExcludedFile(bytes(path), stat.size, stat.modified)
+    return ExcludedFile(bytes(path)) if stat.kind is EntryKind.FOLDER else None
 
 
 class ExcludedCopyFinder:
@@ -128,3 +135,10 @@ def update(database: Database, draft: Choices, changes: ExcludedFiles) -> None:
     """
     record = (load(database, draft) or {}) | changes
     draft.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(database.add_document(encode(record)))
+
+
+def release(database: Database, draft: Choices, paths: Collection[Path]) -> None:
+    """Forgets the files at some paths, whose exclusions have been lifted. Call this inside a transaction."""
+    record = load(database, draft) or {}
+    if (kept := {entry: watched for entry, watched in record.items() if entry.path not in paths}) != record:
+        draft.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(database.add_document(encode(kept)))

@@ -1,8 +1,9 @@
 """Chooses which of a folder's files are included when it is shared. Every function here blocks."""
 
-from collections.abc import Sequence
+import re
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
-from fnmatch import fnmatchcase
+from fnmatch import translate
 from functools import lru_cache
 from itertools import product
 from pathlib import Path
@@ -71,13 +72,8 @@ class SelectionRules:
         if not self.exclude:
             return False
         paths = [collision_key("/".join(parts[: depth + 1])) for depth in range(len(parts))]
-        paths_and_names = [*paths, *map(collision_key, parts)]
-        for typed in filter(None, self.exclude):
-            pattern = collision_key(typed.removeprefix("./").strip("/"))
-            texts = paths if typed.startswith(ANCHORED_PREFIX) else paths_and_names
-            if any(fnmatchcase(text, one) or text == one for one in _variants(pattern) for text in texts):
-                return True
-        return False
+        for_paths, for_names = _compiled(self.exclude)
+        return any(map(for_paths.match, paths)) or any(map(for_names.match, map(collision_key, parts)))
 
     def leaves_out(self, parts: Parts) -> bool:
         bad = self.skip_bad_names and any(map(invalid_name_reason, parts))
@@ -88,7 +84,21 @@ UNCHANGED_RULES = SelectionRules()
 INCLUDE_EVERYTHING = SelectionRules(hidden=True)
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=4096)
+def _compiled(patterns: tuple[str, ...]) -> tuple[re.Pattern[str], re.Pattern[str]]:
+    """Returns one expression for the paths that any of the patterns matches, and one for the single names."""
+
+    def any_of(typed: Iterable[str]) -> re.Pattern[str]:
+        variants = (
+            one for text in typed for one in _variants(collision_key(text.removeprefix("./").strip("/")))
+        )
+        # A pattern also matches literally, since a file's own name may contain brackets.
+        return re.compile("|".join(rf"{translate(one)}|{re.escape(one)}\Z" for one in variants) or "(?!)")
+
+    unanchored = (one for one in patterns if one and not one.startswith(ANCHORED_PREFIX))
+    return any_of(filter(None, patterns)), any_of(unanchored)
+
+
 def _variants(pattern: str) -> tuple[str, ...]:
     """Expands a pattern into variants in which `**/` may also match zero folders, as in git and rsync."""
     first, *rest = pattern.split("**/", MAX_DOUBLE_STARS)

@@ -68,6 +68,7 @@ class CatalogueMirror:
         self._disk = disk
         self._link = str(uri)
         self._report = report
+        self._sizes: dict[ShareUri, int] = {}  # From the saved copies' manifests, since a catalogue may lie.
         self._items: dict[ShareUri, CatalogueEntry] = {}
         self._wanted: dict[ShareUri, None] = {}
         self._copies = MirrorFolder(disk, folder, uri, limit=limit)
@@ -84,7 +85,9 @@ class CatalogueMirror:
     @property
     def progress(self) -> tuple[int, int]:
         """The bytes of the collections that are whole, and of all that it means to hold."""
-        sizes = {uri: self._items[uri].bytes for uri in self._wanted if uri in self._items}
+        sizes = {
+            uri: self._sizes.get(uri, self._items[uri].bytes) for uri in self._wanted if uri in self._items
+        }
         return sum(size for uri, size in sizes.items() if uri in self.saved), sum(sizes.values())
 
     async def run(self) -> None:
@@ -105,6 +108,7 @@ class CatalogueMirror:
         """Fetches and seeds these, in order, and stops with any other."""
         self._wanted = dict.fromkeys(uris)
         self._keepers.keep_only(self._wanted)
+        self._sizes = {uri: size for uri, size in self._sizes.items() if uri in self._wanted}
         self.places = {uri: path for uri, path in self.places.items() if uri in self._wanted}
         for uri in self._wanted:
             if uri not in self._keepers:
@@ -188,6 +192,8 @@ class CatalogueMirror:
                 path = await fetching.until_saved(must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest)
             download = fetching.download
             while path and not download.closed:  # whenever seeding finds damage, the download mends it
+                assert download.manifest
+                self._sizes[uri] = download.manifest.total_bytes
                 self.saved[uri] = self.places[uri] = path
                 self._news.notify()
                 # If this fails it costs only room, and the next start tries again.

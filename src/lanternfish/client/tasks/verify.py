@@ -25,7 +25,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.links import earlier_manifests, last_shared
 from lanternfish.library.requests import VerifyOptions
 from lanternfish.library.validation import with_absolute_log
-from lanternfish.manifest import Manifest
+from lanternfish.manifest import Manifest, shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
@@ -45,6 +45,7 @@ from lanternfish.swarm.download import store_queue
 FIXITY_LOG_NAME = "fixity.log"
 FIXITY_JOB_QUEUE = "checking"
 CHECK_ERRORS = StoreError, Refused, OSError  # that end one check, and are logged as its result
+LOG_START = b'{"event": '  # Every entry begins with these bytes.
 
 FixityLogEntry = dict[str, Any]  # a line of the log
 
@@ -91,6 +92,12 @@ async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
 
 def open_log(home: Home, options: VerifyOptions) -> FixityLog:
     path = Path(options.log) if options.log else home.folder() / FIXITY_LOG_NAME
+    if (
+        options.log
+        and path.is_file()
+        and LOCAL.read(LOCAL.resolve(path), 0, len(LOG_START)) not in (b"", LOG_START)
+    ):
+        raise Refused(f"{shown(path)} exists and is not a log of checks. Name another file with --log.")
     system.touch_private(path)
     path.touch()  # so that a log that cannot be written is found before hours of reading
     return FixityLog(path)
