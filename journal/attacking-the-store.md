@@ -13,8 +13,11 @@ leaks or misreports data. After the fixes, a new attacker began again. This entr
 | 2, after the fixes | e6f62ca | 5 | 0 | 5 | 0 | 0 |
 | 3 | 2c8f69c | 29 | 0 | 13 | 13 | 3 |
 | 3, after the fixes | fedc5b2 | 5 | 0 | 3 | 2 | 0 |
+| 4 | 3f85e29 to 596f0c7 | 32 | 0 | 14 | 14 | 4 |
+| 4, during the fixes | 7607311 to e93ee24 | 16 | 0 | 10 | 6 | 0 |
 
-**No round has come back clean.** The third found no way to lose a file, but as many leaks as the second.
+**No round has come back clean.** Neither the third nor the fourth found a way to lose a file, but each found as many
+leaks as the second.
 
 No finding was a lost or torn write, a request that acted before its commit, or a late callback. Those were the causes
 that the rebuild addressed. What remains is of another kind: a rule that guesses what a person meant, or a fact that was
@@ -81,17 +84,41 @@ A third attacker had half an hour. Many of the findings were in what had just be
 | Something was forgotten | A waiver released excluded files for good, and so did damage to their record. An excluded file lost its hash, and a collection that missed an edition its description. A baseline missed files that came and went between checks. | Each is kept, and damage is reported. |
 | A guard knew one form only | The working key, and a backup on a new computer, could be shared. A folder left out went out inside another. A paused share's link was served by the catalogue. `--accept` took in a corrupt copy, dropped excluded files and hid that a copy was partial. | Each guard covers the other form. |
 
-These remain, and the guides state the first five:
+Seven faults remained. Five were closed afterwards, three of them by [asking first](asking-first.md):
 
-- The last edition goes on naming a file that is excluded later, until the next one is signed. The owner is told.
-- A file that was put into an excluded folder after the last request is not recognised after a rename.
-- A new subfolder takes on its neighbours' exclusions only if it has at least two, and they all share the pattern.
-- A first `publish` that has failed is tried again every two minutes, with the folder as it is by then.
-- An edited file with a second hard link is set aside and restored.
-- A file that is replaced by a corrupt copy of the same size and date, and is then shared, gets a new link as if it had
-  been edited.
-- On a new computer, what the last edition said is taken for typed, even if it came from a `bag-info.txt` that has been
-  redacted since.
+- A file that was put into an excluded folder after the last request was not recognised after a rename.
+- A new subfolder took on its neighbours' exclusions only if it had at least two, and they all shared the pattern.
+- A first `publish` that had failed was tried again with the folder as it was by then.
+- A corrupt copy with the same size and date got a new link. It now counts as corruption until it is touched.
+- A new computer took the last edition's fields for typed ones, even if they came from a `bag-info.txt` that had been
+  redacted since. It now asks for them again if the collection has changed.
+
+The other two are [kept on purpose](#what-is-kept-on-purpose).
+
+## Round 4
+
+A fourth attacker began on the code of round 3, and went on against each fix as it landed. The tests are in
+`tests/client/test_exclusions.py`, `test_checks.py` and `test_saved_downloads.py`, and in `tests/archive/test_descriptions.py`.
+
+| cause | what happened | the rule now |
+|---|---|---|
+| A guess acted in silence (5) | A new subfolder inherited an empty pattern from its neighbours, or inherited nothing. The fingerprints of early collections were crowded out, or lost to damage. | Inheritance and fingerprints are deleted. A doubt [becomes a question](asking-first.md). |
+| The new question missed a sign (8) | A wildcard in a path, a collection's own name, a rotated file, a copy of a file that had changed, a pattern forgotten after damage, an empty pattern meant for one of several paths, an earlier release's pattern, and a list too long to show the private file. | Each is asked about, and the likeliest files come first. |
+| One folder or link had two places (9) | Two spellings of a path overwrote each other's rules. A copy, a seeded download or a disk that came back served a link with an excluded file. A move behind a symbolic link ended earlier links and hid rot, or dropped the collection. | A request lists each real path once. Links follow a move. A new exclusion reaches every place that serves the same link. |
+| A download was also its owner's collection (7) | Checks ignored what had been published from it, and repairs undid a published redaction. Sharing it signed its rot. Downloading or updating it forgot added files. | Such a path has one baseline, which notes the download and the links that it covers. |
+| A check used an old fact (5) | A stale restore passed. A repaired file's new date made its next rot an edit. An acceptance was replayed after a restart. A schedule missed later collections, and failed checks of other paths were not shown. | A check also compares with the latest link, and refreshes dates. Schedules follow their catalogue. |
+| A state was not looked at again (3) | A deleted copy stayed saved in a mirror and in a seeding download. A mirror believed its catalogue's sizes. | Both look for their folders. |
+| A request was forgotten (3) | A failed publication lost its descriptions and its `--without`. A command ignored a stopped daemon's list, and its hidden links. | The next request builds on an unsigned one. Commands read the daemon's transfers. |
+| A guard knew one form only (8) | An empty `--subfolders`, a wildcard after `--csv`, a mistyped exclusion that another folder remembered, another home, a lost or rotten key, a bag's tag file, and a master named as the log. | Each is refused. |
+
+## What is kept on purpose
+
+- **The last edition goes on naming a file that is excluded later,** until the next one is signed. The file itself is no longer served, and its owner
+  is told. Withdrawing the edition would take the whole catalogue offline for one name that mirrors and readers already have.
+- **An edited file with a second hard link is set aside and restored** by a seeding download. The edit stays under its other name and in `replaced`.
+- **A changed byte with a new date is an edit,** which `verify` reports and does not undo unasked. One of the first attack's scripts makes its damage that
+  way in a download named `saved`, and expects a plain `verify` to repair it, so it still fails. With the date kept, it passes.
+  Treating a one-bit change as rot would satisfy it, but correcting a 2 to a 3 is a one-bit change too.
 
 ## What went wrong
 
@@ -99,8 +126,7 @@ These remain, and the guides state the first five:
   attacked before it is believed.
 - **Exclusions by path are the lasting weakness.** Most leaks in all three rounds came from a file that reached a
   request under a name which no pattern covered. Recognising files and following moves narrows that, and does not end
-  it. Confirming each new file before it first goes out would, at the price of a step in every publication. That has not
-  been tried.
+  it. Round 4 therefore [asks](asking-first.md) where it used to guess.
 - **A test's idea of rot had shaped the product.** Several tests made rot by writing to a file, which changes its date.
   To pass them, downloads compared only sizes, and so reverted a correction of one digit. Those tests now restore the
   date, as a failing disk would.

@@ -380,6 +380,8 @@ def test_a_lost_or_changed_key_does_not_begin_a_new_catalogue(owner, content):
     key.write_text(content) if content else key.unlink()
     with pytest.raises(Refused, match="lost its catalogue's key"):
         publish(owner)
+    with pytest.raises(Refused, match=r"lost its catalogue's key|no key to back up"):
+        owner.call("back_up_key", folder=str(owner.folder))
 
 
 def test_what_a_failed_request_typed_and_left_out_is_kept_for_the_next(owner):

@@ -1,5 +1,6 @@
 """What a check of one's own collection holds it to, and what it says."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -10,7 +11,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
-from tests.client.test_saved_downloads import checked, folder, get  # noqa: F401
+from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
 from tests.store.rig import contents, edit, link, put, rot
 
 # ruff: noqa: F811
@@ -220,3 +221,46 @@ def test_a_failed_check_of_a_path_that_is_not_shared_is_a_warning(world, owner):
 def test_a_log_is_never_appended_to_another_kind_of_file(owner, voices):
     with pytest.raises(Refused, match="not a log"):
         owner.call("verify", paths=[voices], log=f"{voices}/tape")
+
+
+def test_a_corrupted_download_is_not_given_a_link_and_is_repaired_from_its_own(reader, get, folder):
+    reader.do("get", **get)
+    put(folder, {"note": b"added"})
+    for _ in range(2):
+        rot(folder / "tape")
+        with (
+            contextlib.nullcontext()
+            if reader.client.choices.edition
+            else pytest.raises(Refused, match="tape")
+        ):
+            reader.do("publish", paths=[str(folder)], title="Harbour")
+        reader.stream("inspect", path=str(folder))
+        assert (folder / "tape").read_bytes() == VOICES["tape"]
+        reader.do("publish", paths=[str(folder)], title="Harbour")
+
+
+def test_an_update_keeps_the_owners_own_files_in_the_checks(owner, voices, reader, get, folder):
+    reader.do("get", **get)
+    put(folder, {"mine": b"added"})
+    reader.do("publish", paths=[str(folder)], title="Harbour")
+    checked(reader, folder)
+    reader.do("get", replace="voices", **later_edition(owner, voices, get))
+    rot(folder / "mine")
+    assert checked(reader, folder)["damaged"] == ["mine"]
+
+
+def test_a_stale_restore_of_a_published_download_is_not_called_intact(reader, get, folder):
+    reader.do("get", **get)
+    put(folder, {"tape": b"redacted"})
+    reader.do("publish", paths=[str(folder)], title="Harbour")
+    put(folder, VOICES)
+    assert checked(reader, folder)["changed"] == ["tape"]
+
+
+def test_a_link_from_before_an_update_does_not_prevent_a_repair(owner, voices, reader, get, folder):
+    reader.do("get", **get)
+    reader.do("publish", paths=[str(folder)], title="Harbour")
+    reader.do("get", replace="voices", **later_edition(owner, voices, get))
+    (folder / "more").unlink()
+    reader.stream("inspect", path=str(folder), insist=True)
+    assert (folder / "more").exists()

@@ -15,24 +15,13 @@ from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL, SelectionRules
 from lanternfish.store.hashes import cache_file_for, save
-from tests.client.test_reconciling import INVALID_BAG, served, settle, voices  # noqa: F401
+from tests.client.test_reconciling import INVALID_BAG, confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import offer
 from tests.store.rig import link, put, rot
 
 # ruff: noqa: F811
 
 PUBLIC = {"tape", "notes"}
-
-
-def question(owner, method, **params):
-    """The text and the code of the question with which a request is refused."""
-    with pytest.raises(Refused, match="may be private") as refusal:
-        owner.call(method, **params)
-    return str(refusal.value), str(refusal.value).split()[-1]
-
-
-def confirm(owner, method, **params):
-    return owner.do(method, confirm=question(owner, method, **params)[1], **params)
 
 
 def test_a_new_exclusion_is_added_to_the_others(owner, voices):
@@ -162,7 +151,7 @@ def test_a_folder_that_is_excluded_anew_is_no_longer_shared_by_itself(owner, voi
 def test_a_refused_request_lifts_nothing_for_the_next_one(owner, voices):
     owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     with pytest.raises(Refused, match="not a valid bag"):
-        owner.do("publish", paths=[voices, str(put(owner.folder / "bag", INVALID_BAG))], exclude=[""])
+        confirm(owner, "publish", paths=[voices, str(put(owner.folder / "bag", INVALID_BAG))], exclude=[""])
     owner.do("publish", paths=[str(owner.folder / "holdings")])
     assert served(owner) == PUBLIC and not owner.call("search", words="names")["matches"]
 
@@ -193,8 +182,11 @@ def test_a_large_excluded_folder_does_not_crowd_out_another_file(owner, voices):
 
 def test_two_folders_release_their_files_in_one_edition(owner, voices):
     paths = [voices, str(put(owner.folder / "maps", {"map": b"map", "survey.csv": b"survey"}))]
-    for exclude in ["*.csv"], [""], None:
-        owner.do("publish", paths=paths, title="Harbour", exclude=exclude)
+    owner.do("publish", paths=paths, title="Harbour", exclude=["*.csv"])
+    text, code = question(owner, "publish", paths=paths, exclude=[""])  # which may have been meant for one
+    assert "names.csv" in text and "survey.csv" in text
+    owner.do("publish", paths=paths, exclude=[""], confirm=code)
+    owner.do("publish", paths=paths)
 
 
 def test_consent_to_share_an_excluded_folder_does_not_cover_publishing_it(owner, voices):
@@ -459,3 +451,35 @@ def test_a_file_whose_exclusion_was_lifted_is_not_asked_about_again(owner, voice
         owner.do("share", path=voices, exclude=exclude)
     owner.call("remove", id="voices")
     owner.do("share", path=str(owner.folder / "holdings"))
+
+
+def test_an_exclusion_made_behind_a_symbolic_link_holds_when_the_folder_is_back(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    link(Path(voices), disk := Path(voices).rename(owner.folder / "larger disk"))
+    owner.do("share", path=voices, exclude=["*.csv"])
+    Path(voices).unlink()
+    disk.rename(voices)
+    owner.start()
+    assert "names.csv" not in settle(owner)
+
+
+def test_an_exclusion_reaches_a_copy_that_serves_the_same_link(owner, voices):
+    owner.do("share", path=str(shutil.copytree(voices, owner.folder / "second disk" / "voices")))
+    owner.do("publish", paths=[voices], title="Harbour")
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    assert settle(owner) == PUBLIC
+
+
+def test_a_long_question_names_the_likeliest_files_first(owner, voices):
+    put(Path(voices), {f"a/{number}": b"photograph" for number in range(1100)})
+    owner.do("share", path=voices, exclude=["*.csv"])
+    put(Path(voices), {"interviews/names.csv": b"edited since", "later.csv": b"added since"})
+    text, _ = question(owner, "share", path=str(Path(voices).rename(owner.folder / "renamed")))
+    assert "renamed/interviews/names.csv" in text and "later.csv" in text
+
+
+def test_an_earlier_releases_pattern_is_asked_about_after_its_folder_was_renamed(tmp_path):
+    rules_file = cache_file_for(tmp_path / "home" / "hashes", tmp_path / "voices", ".rules")
+    save(LOCAL, rules_file, SelectionRules(exclude=("private",)))
+    with pytest.raises(Refused, match=r"may be private: .*names"):
+        offer(put(tmp_path / "renamed", {"tape": b"1", "private/names": b"2"}), tmp_path / "home")

@@ -34,6 +34,17 @@ def served(daemon):
     return {file.path[-1] for manifest in manifests for file in manifest.files} - {"catalogue.json"}
 
 
+def question(owner, method, **params):
+    """The text and the code of the question with which a request is refused."""
+    with pytest.raises(Refused, match="may be private") as refusal:
+        owner.call(method, **params)
+    return str(refusal.value), str(refusal.value).split()[-1]
+
+
+def confirm(owner, method, **params):
+    return owner.do(method, confirm=question(owner, method, **params)[1], **params)
+
+
 def settle(daemon):
     daemon.sim.run(20)
     return served(daemon)
@@ -83,7 +94,7 @@ def test_a_publication_that_fails_lifts_no_exclusion_and_keeps_its_edition(owner
     before = owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     bag = str(put(owner.folder / "bag", INVALID_BAG))
     with pytest.raises(Refused, match="not a valid bag"):
-        owner.do("publish", paths=[voices, bag], title="Another", exclude=[""])
+        confirm(owner, "publish", paths=[voices, bag], title="Another", exclude=[""])
     assert settle(owner) == {"tape", "notes"}
     after = owner.call("summary", id=before["id"])
     assert (after["state"], after["name"]) == ("seeding", "Harbour") and "not a valid bag" in after["notice"]
@@ -169,7 +180,7 @@ def test_a_daemon_whose_library_is_deleted_keeps_its_transfers_and_serves_nothin
 def test_a_folder_and_one_inside_it_can_change_their_exclusions_together(owner, voices):
     paths = [voices, f"{voices}/interviews"]
     owner.do("publish", paths=paths, title="Harbour", exclude=["*.csv"])
-    owner.do("publish", paths=paths, exclude=[""])
+    confirm(owner, "publish", paths=paths, exclude=[""])
     assert "names.csv" in served(owner)
 
 

@@ -20,9 +20,12 @@ from lanternfish.store import (
     below,
     saved_at,
     saved_in,
+    staging_name,
     walk,
 )
+from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.saved import DownloadRecord, check_format, records_in
+from lanternfish.store.selection import join_truncated
 from lanternfish.store.source import read_or_nothing
 
 
@@ -153,3 +156,22 @@ def _looks_like(path: Path, manifest: Manifest) -> bool:
     entries = ((LOCAL.stat(renamed.path_of(index)), file) for index, file in enumerate(manifest.files))
     alike = sum(entry is not None and entry[:2] == (EntryKind.FILE, file.size) for entry, file in entries)
     return 2 * alike > len(manifest.files)
+
+
+def unedited_files(download: LocalCollection) -> list[int]:
+    """Returns a download's files that still have their saved sizes and dates, so any change is corruption."""
+    staging = download.path.parent / STAGING_FOLDER / staging_name(download.manifest.uri)
+    dates = ModificationTimes(LOCAL, staging, download.manifest)
+    entries = ((file, LOCAL.stat(download.path_of(file))) for file in download.files)
+    return [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
+
+
+def refuse_to_share_corruption(download: LocalCollection, shared: Manifest) -> None:
+    """Refuses a new link to a downloaded folder if it would record a corrupted file as valid."""
+    versions = {file.path: file for file in shared.files}
+    saved = (download.manifest.files[file] for file in unedited_files(download))
+    if corrupted := [shown("/".join(file.path)) for file in saved if versions.get(file.path, file) != file]:
+        raise StoreError(
+            f"{shown(download.path)} is a download, and {join_truncated(corrupted, 3)} changed while the size"
+            " and date did not; repair that with `lanternfish verify`, or `touch` the file if you edited it"
+        )

@@ -13,7 +13,12 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from lanternfish import system
-from lanternfish.archive.downloads import as_spelled_on_disk, download_at, refuse_near_downloads
+from lanternfish.archive.downloads import (
+    as_spelled_on_disk,
+    download_at,
+    refuse_near_downloads,
+    unedited_files,
+)
 from lanternfish.manifest import HASH, MAX_MANIFEST, BadManifest, File, Manifest, Tree, shown
 from lanternfish.manifest.names import collision_key
 from lanternfish.store import (
@@ -29,7 +34,6 @@ from lanternfish.store import (
     staging_name,
     walk,
 )
-from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.hashes import HashesByPath, load, load_cached_hashes, save
 from lanternfish.store.selection import join_truncated
 from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_nothing
@@ -79,6 +83,8 @@ def expected_collection(
     saved_files = [download.manifest.files[file] for file in download.files] if download else []
     if download and notes and notes.download == staging_name(download.manifest.uri):
         new_files, download = saved_files + new_files, None  # The same link was merely downloaded again.
+    elif download and notes:  # An update keeps the files that their owner had added.
+        new_files = [file for file in _load_baseline(record).files if file.path in notes.added] + new_files
     if not download:
         stored = _own_baseline(path, record, cache, accept=accept, shared=shared, rules=rules)
     elif download.manifest.is_folder and {file.path for file in new_files} - {
@@ -91,10 +97,13 @@ def expected_collection(
     if accept or not baseline or manifest is not stored:
         _save_baseline(record, manifest)
     saved = saved_at(path)
+    downloaded = {file.path for file in saved.manifest.files} if saved else set()
+    is_settled = accept or (baseline and not notes)
     new_notes = _Notes(
         tuple(links),
         staging_name(saved.manifest.uri) if saved else None,
-        notes.settled if notes and not accept else next(iter(links), None),
+        next(iter(links), None) if is_settled else notes.settled if notes else None,
+        frozenset(file.path for file in manifest.files if saved and file.path not in downloaded),
     )
     if new_notes != notes:
         save(LOCAL, record.with_suffix(".own"), new_notes)
@@ -143,11 +152,12 @@ def superseded_files(
     A file that matches such a baseline is not intact, since readers of the latest link cannot fetch it.
     """
     notes = _load_notes(_baseline(path, baselines))
-    if expected.downloaded or not (shared and notes) or notes.settled == staging_name(shared.uri):
+    if not shared or (notes and not expected.downloaded and notes.settled == staging_name(shared.uri)):
         return []
     versions = {file.path: file for file in shared.files}
+    files = expected.manifest.files
     return [
-        index for index, file in enumerate(expected.manifest.files) if versions.get(file.path, file) != file
+        index for index in expected.files if versions.get(files[index].path, files[index]) != files[index]
     ]
 
 
@@ -156,7 +166,8 @@ class _Notes(NamedTuple):
 
     links: tuple[str, ...]  # The owner's links whose files the baseline includes.
     download: str | None  # The download that the baseline takes the place of.
-    settled: str | None  # The link that was the latest when the baseline was made or accepted.
+    settled: str | None  # The link that was the latest when the baseline was accepted.
+    added: frozenset[tuple[str, ...]] = frozenset()  # The baseline's files that are not from that download.
 
 
 def _load_notes(record: Path) -> _Notes | None:
@@ -212,11 +223,7 @@ def _expected_before_accepting(
     with contextlib.suppress(StoreError):
         old = download_at(path, since=baseline.modified if baseline else 0)
         if old and not ((notes := _load_notes(record)) and notes.download == staging_name(old.manifest.uri)):
-            dates = ModificationTimes(
-                LOCAL, path.parent / STAGING_FOLDER / staging_name(old.manifest.uri), old.manifest
-            )
-            entries = ((file, LOCAL.stat(old.path_of(file))) for file in old.files)
-            suspects = [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
+            suspects = unedited_files(old)
         elif baseline:
             old = LocalCollection(LOCAL.resolve(path), _load_baseline(record), ())
             known = load_cached_hashes(LOCAL, cache, old.path)

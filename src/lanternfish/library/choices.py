@@ -84,6 +84,7 @@ class IssuedLink(StoredRecord, frozen=True):
     size: int
     document: str  # The digest of the stored document that has the hashes of the link's files.
     public: bool
+    download: str | None = None  # The link of the download that was saved at the path when this was issued.
     listed: bool = False  # Whether any edition of the user's catalogue has listed this link.
     whole: bool = True  # Whether all of the link's files were still present when the path was last scanned.
 

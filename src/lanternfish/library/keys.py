@@ -89,6 +89,7 @@ def describe_key(library: Library) -> dict[str, Any] | None:
     """Returns the catalogue key's link, fingerprint and backup status, or None if the home has no key."""
     if not has_key(home := library.home):
         return None
+    require_key_of_edition(home, library.database.read().edition)
     uri, backup = signer_of(home).uri, library.database.read().current_settings.key_backup
     backup = backup if backup and Path(backup).name == _backup_name(uri) else None
     needs_backup = not backup and (home.path / f"{KEY_NAME}.key").exists()
@@ -105,6 +106,7 @@ def back_up_key(library: Library, request: BackUpKey) -> dict[str, Any] | None:
         raise Refused(f"This home has no key to back up. The catalogue's key {why}.")
     if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
         raise Refused("Choose a folder outside Lanternfish's own, ideally on a disk that you can lock away.")
+    require_key_of_edition(home, library.database.read().edition)
     secret = home.secret(KEY_NAME)
     backup = folder / _backup_name(CatalogueUri.of(secret))
     with errors_as_refusals(), library.database.transaction() as draft:

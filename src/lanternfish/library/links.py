@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.bags import open_shared_path
+from lanternfish.archive.downloads import refuse_to_share_corruption
 from lanternfish.library import withheld
 from lanternfish.library.choices import (
     Choices,
@@ -41,6 +42,7 @@ from lanternfish.store import (
     StoreError,
     below,
     manifest_names,
+    saved_at,
 )
 from lanternfish.store.hashes import HashesByPath, cache_file_for, load, load_cached_hashes, save
 from lanternfish.store.selection import is_hidden, join_truncated, select
@@ -68,6 +70,7 @@ class ScannedPath:
     rules: EffectiveRules  # The exclusion rules with which the path was scanned.
     whole: dict[str, bool]  # For each earlier link, whether all of its files are still present.
     excluded: frozenset[str]  # The earlier links that contain a file which is now excluded.
+    download: str | None  # The link of the download that is saved at the path, if any.
     notice: str | None
 
 
@@ -88,6 +91,8 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     shared_path = open_shared_path(Path(path), library.home.folder("hashes"), rules)
     if root in transfer.approvals:  # Requests stored by earlier releases have no list of approved files.
         require_approved(Path(root), shared_path.hashes(), transfer.approvals[root])
+    if download := saved_at(Path(root)):
+        refuse_to_share_corruption(download, shared_path.manifest)
     remarks = _omissions(shared_path)
     if shared_path.corrupted:
         remarks.append(
@@ -111,7 +116,8 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         )
     if any(not set(earlier[link].manifest.files) <= set(manifest.files) for link in served):
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
-    return ScannedPath(root, shared_path, rules, whole, excluded, " ".join(remarks) or None)
+    saved = str(download.manifest.uri) if download else None
+    return ScannedPath(root, shared_path, rules, whole, excluded, saved, " ".join(remarks) or None)
 
 
 def issue(library: Library, draft: Choices, id: str, reading: ScannedPath) -> str:
@@ -120,7 +126,7 @@ def issue(library: Library, draft: Choices, id: str, reading: ScannedPath) -> st
     assert not isinstance(request, Get | Mirror)
     path = draft.paths.get(hashed_key(reading.root)) or SharedPathRecord(reading.root)
     new = record_of_link(reading.shared_path, request.public, library.database.add_document)
-    earlier = path.links
+    new, earlier = replace(new, download=reading.download), path.links
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
         replace(one, whole=reading.whole.get(one.link, one.whole))

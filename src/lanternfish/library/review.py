@@ -13,7 +13,7 @@ import glob
 import hashlib
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -84,7 +84,7 @@ class SharingReview(NamedTuple):
     question: ConfirmationRequest | None
     # The changes to make to the record of excluded files if the request is committed.
     changes: withheld.ExcludedFiles | None
-    # Exclusions to add to shared folders whose disks are disconnected, by real path.
+    # Exclusions to add to other shared folders that have the same files, by real path.
     exclusions: dict[str, SelectionRules]
 
     def commit(self, database: Database, draft: Choices, transfers: Sequence[Transfer]) -> list[Transfer]:
@@ -95,7 +95,7 @@ class SharingReview(NamedTuple):
         if self.changes is not None:
             withheld.update(database, draft, self.changes)
         for root, added in self.exclusions.items():
-            if (path := draft.paths.get(hashed_key(root))) and path.rules:
+            if root not in self.selections and (path := draft.paths.get(hashed_key(root))) and path.rules:
                 draft.paths[hashed_key(root)] = replace(path, rules=added.over(path.rules), proposal=None)
         # If a symbolic link was redirected since the review, its new target was not reviewed, so none of the
         # target's files is approved.
@@ -119,7 +119,8 @@ def review(library: Library, before: Choices, draft: Choices, transfers: Mapping
     auditor = _Auditor(before, record or {}, selections, is_damaged=is_damaged)
     requests = (draft.transfers[id].request for id in {*transfers.values()})
     stated = (rules_by_path(one) for one in requests if isinstance(one, Share | Publish))
-    is_lifting = any(rules.lifts_exclusions for by_path in stated for rules in by_path.values())
+    # One `--exclude ''` applies to all of a command's paths, although its author may have had one in mind.
+    is_lifting = sum(rules.lifts_exclusions for by_path in stated for rules in by_path.values()) == 1
     suspects: dict[Path, _SuspectFile] = {}
     for root, selected in selections.items() if record or before.exclusions else ():
         links = before.links_of(root)
@@ -131,28 +132,38 @@ def review(library: Library, before: Choices, draft: Choices, transfers: Mapping
         )
     question = _question(auditor.alarm, auditor.missing, suspects) if suspects else None
     changes = auditor.changes(is_confirmed=question is not None)
-    exclusions = _exclusions_for_absent_folders(library, before, [one for one in changes if changes[one]])
+    exclusions = _exclusions_for_other_places(library, before, [one for one in changes if changes[one]])
     # A damaged record of excluded files is replaced only after the user has been warned about it.
     is_stored = question if is_damaged else changes
     return SharingReview(selections, question, changes if is_stored else None, exclusions)
 
 
-def _exclusions_for_absent_folders(
+def _exclusions_for_other_places(
     library: Library, choices: Choices, excluded: Sequence[withheld.ExcludedFile]
 ) -> dict[str, SelectionRules]:
-    """Returns exclusions that apply newly excluded files to shared folders that are currently missing.
+    """Returns exclusions that apply newly excluded files to the other folders whose links have those files.
 
-    A disk may be mounted under another name for a while. When it returns to its old name, its old links are
-    served again, and must not include files that were excluded in the meantime.
+    Such a folder is either a copy that serves one of the same links, or is currently missing. A disk may be
+    mounted under another name for a while, and its old links are served again when it returns.
     """
+    paths = {entry.path for entry in excluded}
     files = {(entry.path.name, entry.size, entry.modified) for entry in excluded if entry.size}
+    known = {path.root: path for path in choices.paths.values() if path.root and paths}
+    roots_by_link = defaultdict(list)
+    for root, path in known.items():
+        for link in path.past_links:
+            roots_by_link[link].append(root)
     found = {}
-    for path in choices.paths.values() if files else ():
-        if path.root and not os.path.exists(path.root):
-            hashes = (item for link in path.links for item in library.hashes_in(link.document).items())
-            if names := {name for name, one in hashes if (name.rpartition("/")[2], *one[:2]) in files}:
-                patterns = (ANCHORED_PREFIX + glob.escape(name) for name in sorted(names))
-                found[path.root] = SelectionRules(exclude=tuple(patterns))
+    for root, path in known.items():
+        is_absent, names = not os.path.exists(root), set()
+        for issued in path.links:
+            twins = [other for other in roots_by_link[hashed_key(issued.link)] if other != root]
+            for name, one in library.hashes_in(issued.document).items() if twins or is_absent else ():
+                is_in_twin = any(below(Path(twin), *name.split("/")) in paths for twin in twins)
+                if name and (is_in_twin or (is_absent and (name.rpartition("/")[2], *one[:2]) in files)):
+                    names.add(ANCHORED_PREFIX + glob.escape(name))
+        if names:
+            found[root] = SelectionRules(exclude=tuple(sorted(names)))
     return found
 
 
@@ -193,18 +204,25 @@ def _select_files(library: Library, draft: Choices, id: str, root: str) -> PathS
     return PathSelection(rules, selection, None)
 
 
-def _related_patterns(before: Choices, selections: Mapping[str, PathSelection]) -> tuple[str, ...]:
+def _related_patterns(
+    before: Choices, selections: Mapping[str, PathSelection], moved: Collection[Path]
+) -> tuple[str, ...]:
     """Returns the patterns that an owner may expect to apply to any of a request's paths.
 
-    These are the earlier patterns that any of the paths keeps, and those of other folders with the same name
-    as a new path, which may be a copy of one.
+    These are the earlier patterns that any of the paths keeps, and those of other folders that have `moved`,
+    or that have the same name as a new path, which may be a copy of one.
     """
     patterns = [
         before.patterns_of(root).intersection(one.rules.exclude or ()) for root, one in selections.items()
     ]
     new_names = {Path(root).name for root in selections if not before.links_of(root)}
     others = (path.root for path in before.paths.values() if path.root and path.root not in selections)
-    patterns += [before.patterns_of(root) for root in others if Path(root).name in new_names]
+    patterns += [
+        before.patterns_of(root) for root in others if Path(root).name in new_names or Path(root) in moved
+    ]
+    # An earlier release did not record which folder had these rules, so any new path may be that folder.
+    unplaced = (path.rules for path in before.paths.values() if new_names and not path.root)
+    patterns += [{*filter(None, rules.exclude or ())} for rules in unplaced if rules]
     return tuple(sorted(set().union(*patterns)))
 
 
@@ -244,7 +262,9 @@ class _Auditor:
         self._copies = withheld.ExcludedCopyFinder(
             {*record, *filter(None, present.values()), *newly_excluded}
         )
-        self._patterns = SelectionRules(exclude=_related_patterns(before, selections))
+        moved = {entry.path for entry in self.missing}
+        self._patterns = SelectionRules(exclude=_related_patterns(before, selections, moved))
+        self._missing_by_name = {entry.path.name: entry.path for entry in sorted(self.missing) if entry.size}
 
     def suspects(
         self, root: Path, selection: Selection, given_out: HashesByPath, *, is_lifting: bool
@@ -280,7 +300,11 @@ class _Auditor:
                 one.path for one in self._copies.originals_of(path, stat) if is_new or one in self.missing
             ]
             stems = (by_stem.get(path.name[:length]) for length in range(len(path.name)) if changed)
-            if originals:
+            if is_new and path.name in self._missing_by_name:
+                originals.append(self._missing_by_name[path.name])
+            if bytes(path) in self._watched_paths:
+                suspects[path] = _SuspectFile(stat, "which you had excluded")
+            elif originals:
                 suspects[path] = _SuspectFile(stat, f"like {shown(min(originals))}, which you excluded")
             elif not old and (pattern := root_pattern or pattern_for(parts)):
                 suspects[path] = _SuspectFile(

@@ -147,13 +147,16 @@ class FixityCheck:
         )
         if self.holding.downloaded:  # the result must not be shown for another edition at the same path
             self._subject["download"] = staging_name(self.holding.manifest.uri)
-        findings = check(self.holding)
+        findings, saved = check(self.holding), saved_at(self.holding.path)
+        issued = self._library.database.choices.links_of(str(self.holding.path))
+        if saved and issued and issued[0].download not in (None, str(saved.manifest.uri)):
+            shared = None  # The link was issued before an update, so it says nothing about the present files.
         superseded = superseded_files(path, baselines, self.holding, shared)
         self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing))
         if options.accept:
             self._left_alone = findings.damaged_or_missing
         elif options.repair and findings.damaged_or_missing:
-            self._plan_repair(findings.damaged_or_missing, shared)
+            self._plan_repair(findings.damaged_or_missing, shared, saved)
         own = [name for name in findings.added if not (rules and rules.leaves_out(tuple(name.split("/"))))]
         # A first check of files that were never shared has compared them only with themselves.
         compared = not first or shared is not None
@@ -171,7 +174,9 @@ class FixityCheck:
             part=self._part(),
         )
 
-    def _plan_repair(self, damaged: list[int], shared: Manifest | None) -> None:
+    def _plan_repair(
+        self, damaged: list[int], shared: Manifest | None, saved: LocalCollection | None
+    ) -> None:
         """Decides which files are repaired, and by which link they are fetched."""
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
@@ -185,12 +190,12 @@ class FixityCheck:
         self.source = replace(holding, files=self.to_repair)
         issued = self._library.database.choices.links_of(str(holding.path))
         linked = [file for file in self.to_repair if files[file] in latest]
-        if (
-            shared
-            and linked
-            and not holding.downloaded
-            and all(one.link != str(holding.manifest.uri) for one in issued)
-        ):
+        downloaded = {saved.manifest.files[index]: index for index in saved.files} if saved else {}
+        if holding.downloaded:
+            return
+        if saved and all(files[file] in downloaded for file in self.to_repair):  # Its link has more seeders.
+            self.source = replace(saved, files=[downloaded[files[file]] for file in self.to_repair])
+        elif shared and linked and all(one.link != str(holding.manifest.uri) for one in issued):
             self._unlinked, self.to_repair = sorted(set(self.to_repair) - set(linked)), linked
             self.source = LocalCollection(holding.path, shared, [latest[files[file]] for file in linked])
 
