@@ -139,4 +139,4 @@ def signs_twice() -> Patch:
         if subject is SignatureSubject.LIST:
             real(voting, voting_round, subject, flipped(digest), body, now)
 
-    return around(Voting, "_testify", testify)
+    return around(Voting, "_sign_and_broadcast", testify)
