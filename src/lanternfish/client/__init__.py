@@ -1,5 +1,6 @@
-"""Everything that a user's node does, behind one `Client` that has no sockets, clocks or threads.
+"""The application core of a user's node, behind one `Client` that uses no sockets, clocks or threads.
 
-`client` compares what is running with the choices that `library` has committed, and starts and stops `tasks`
-and `seeds` until the two match. All that they say is in `events`.
+The `client` module compares what is running with the user's choices, which the `library` package stores. It
+starts and stops the coroutines in `tasks` and `seeds` until the two match. The `events` module defines
+everything that they report.
 """

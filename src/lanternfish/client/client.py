@@ -1,9 +1,11 @@
-"""Makes what is running match what has been committed, and passes on what it says.
+"""The reconciler, which starts and stops tasks until they match the user's stored choices.
 
-No request starts or stops anything itself. It is committed by the library, and `reconcile` then compares the
-choices with the tasks and seeds. A restart takes the same path, so it cannot behave differently.
+A request never starts or stops a task directly. The library first commits the request to its database, and
+`reconcile` then compares the stored choices with the running tasks and seeds. Startup uses the same code, so
+a restarted node behaves like one that kept running.
 
-Whoever drives the node passes its reports to `handle_report`, and gets typed events through `listeners`.
+The code that drives the node passes the node's reports to `handle_report`, and receives typed events through
+`listeners`.
 """
 
 import contextlib
@@ -34,30 +36,38 @@ from lanternfish.wire import Address
 
 T = TypeVar("T")
 
-# A disk may be plugged in again, or a folder cleared, with nobody there to say `resume`.
+# A failed transfer is retried after this long, because a disk may be reconnected or a folder cleared while
+# nobody is present to run `resume`.
 FAILED_TRANSFER_RETRY_S = 120
 RECONCILE_INTERVAL_S = 10
-LIBRARY_POLL_INTERVAL_S = 1  # for exclusions that another command in the home has committed
+# While anything is seeded, the library is re-read this often, to notice files that another process has
+# excluded from sharing.
+LIBRARY_POLL_INTERVAL_S = 1
 
-# `reconcile` looks at every transfer, so for each hundred of them, news is gathered for this long first.
+# `reconcile` examines every transfer, so changes are batched before it runs. The batching delay is this long
+# for each hundred transfers.
 RECONCILE_DELAY_PER_100_TRANSFERS_S = 0.005
 
 WAITING_FOR_NETWORK = Waiting("network", "no invitation has been accepted yet", None)
 
-EventListener = Callable[[Event, Sequence[Task]], object]  # the tasks are those whose news it is, if any
+# A listener receives each event, with the tasks that the event is about, if any.
+EventListener = Callable[[Event, Sequence[Task]], object]
 
 
 @dataclass(frozen=True, slots=True)
 class Limits:
-    """The most traffic that a node may cause. None is no limit."""
+    """Limits on a node's network traffic. A field that is None sets no limit."""
 
-    upload: float | None = None  # bytes a second
+    upload: float | None = None  # Bytes a second, as is `download`.
     download: float | None = None
-    monthly: int | None = None  # bytes, in both directions together
+    monthly: int | None = None  # Bytes a month, counting uploads and downloads together.
 
 
 class Client:
-    """A user's node, with its tasks. It belongs to the loop, and no other thread may call it."""
+    """Runs a user's downloads, shares and other tasks on one node.
+
+    A client is not thread-safe, and may be called only from its event loop's thread.
+    """
 
     def __init__(
         self,
@@ -81,21 +91,26 @@ class Client:
         self.network: Network | None = None
         self._user: UserNode | None = None
         self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
-        self.choices = Choices()  # those that the tasks and seeds were last made to match
-        self.transfers: dict[str, TransferTask] = {}  # by id, oldest first
+        # The stored choices as they were when the tasks and seeds were last reconciled.
+        self.choices = Choices()
+        self.transfers: dict[str, TransferTask] = {}  # Keyed by transfer id, with the oldest first.
         self.one_shot_tasks: dict[str, OneShotTask] = {}
         self.seeds = SeedManager(self)
         self.listeners: list[EventListener] = []
-        self.news = Signal(host)  # notified of every event, and whenever any task may have changed
-        self.fixity_lock = Semaphore(host, 1)  # held for a fixity check, since a disk reads fastest in order
-        self.repairing: str | None = None  # the link whose files a repair is exchanging
+        # Notified after every event, and whenever any task's state may have changed.
+        self.news = Signal(host)
+        # Allows only one fixity check at a time, because a disk is fastest when it is read sequentially.
+        self.fixity_lock = Semaphore(host, 1)
+        # The link of the collection whose files are being repaired, if any.
+        self.repairing: str | None = None
         self._keep_circuits_ready_s = keep_circuits_ready_s
         self._circuits_ready_until = -math.inf
         self._downloading = False
         self._closed = False
         self._reason_to_suspend: Waiting | None = None
         self._suspended_at = now
-        self._wait_stages: dict[Task, str] = {}  # those that are held back, each with the stage of its wait
+        # The tasks that are not allowed to run, each with the `stage` of its `Waiting` event.
+        self._wait_stages: dict[Task, str] = {}
         self._queue = DownloadQueue(DownloadTask.is_stuck)
         self._rechecks = DownloadQueue(DownloadTask.is_stuck, MAX_CONCURRENT_RECHECKS)
         self._timer = host.timer(self._periodic_reconcile, now)
@@ -105,7 +120,7 @@ class Client:
         host.spawn(self._watch_other_commands())
 
     def connect(self, network: Network, now: float) -> None:
-        """Gives the client its network. It is called once at most."""
+        """Connects the client to a network. This may be called only once."""
         assert self._user is None
         self.network, self._user = network, UserNode(self.host, network, now)
         self._user.limit(self.limits.upload, self.limits.download)
@@ -115,15 +130,18 @@ class Client:
     @property
     def user(self) -> UserNode:
         if self._user is None:
-            raise Refused(f"That needs a network, and {WAITING_FOR_NETWORK.cause}.")
+            raise Refused(f"This request needs a network, but {WAITING_FOR_NETWORK.cause}.")
         return self._user
 
     def _receive_once_connected(self, datagram: bytes, source: Address, now: float) -> None:
-        """A loop that began before there was a network goes on calling this."""
+        """Passes a datagram to the node, or discards it if there is no network yet.
+
+        An event loop that started before `connect` was called keeps using this method.
+        """
         if self._user:
             self._user.receive(datagram, source, now)
 
-    # Requests.
+    # Requests from the user.
 
     async def add(self, request: requests.TransferRequest) -> TransferTask:
         return (await self.add_all(request))[0]
@@ -131,9 +149,12 @@ class Client:
     async def add_all(
         self, request: requests.TransferRequest, *more: requests.TransferRequest
     ) -> list[TransferTask]:
-        # Validating reads the disk. The queues are apart, so that a hung disk holds up no other path.
+        # Validating a request reads the disk. Each path gets its own job queue, so that one hung disk does
+        # not block requests for other paths.
         match request:
-            case requests.Get():  # one that was just removed lets go of its folder on this queue
+            # Use the download's own queue, so that a download that was just removed has released its folder
+            # first.
+            case requests.Get():
                 queue = store_queue(ShareUri.parse(link := share_link(request.link)))
                 for task in list(self.transfers.values()) if request.only else ():
                     if isinstance(task, DownloadTask) and task.link == link:
@@ -149,7 +170,7 @@ class Client:
             raise Refused(NO_SUCH_TRANSFER_MESSAGE)
         discards = isinstance(request, requests.Remove) and request.discard
         if discards and self.repairing and task.writes_to(self.repairing):
-            raise Refused("It is being repaired. Discard it when that has ended.")
+            raise Refused("This download is being repaired. Discard it after the repair has finished.")
         if isinstance(request, requests.Choose):
             if not (isinstance(task, DownloadTask) and task.manifest):
                 raise Refused("Files can be chosen only in a download whose list of files has arrived.")
@@ -157,7 +178,8 @@ class Client:
                 raise Refused("There is no file with that index. Choose from what `files` lists.")
         resume_data = task.resume_data
         places = set(task.collection_paths if isinstance(request, requests.Remove) else ())
-        if places & self.choices.schedules.keys():  # a folder that another transfer has goes on being checked
+        # A folder keeps its scheduled fixity checks if another transfer still uses it.
+        if places & self.choices.schedules.keys():
             places.difference_update(
                 *(other.collection_paths for other in self.transfers.values() if other is not task)
             )
@@ -182,7 +204,7 @@ class Client:
         one_shot.abandoned = True
         if one_shot.running and one_shot.finishes_if_abandoned:
             if one_shot.side:
-                one_shot.interrupt("not repaired, since it was stopped")
+                one_shot.interrupt("the files were not repaired, because the repair was stopped")
         else:
             self.one_shot_tasks.pop(one_shot.id, None)
             one_shot.stop(now)
@@ -193,26 +215,34 @@ class Client:
             task.failure = None
         self.reconcile(self.host.now)
         if not all(id in self.transfers for id in ids):
-            raise Refused("Another request has removed it meanwhile.")
+            raise Refused("Another request removed this transfer while it was being changed.")
         return [self.transfers[id] for id in ids]
 
-    # What tasks need of the home.
+    # Access to the library and the home folder, for tasks.
 
     async def commit(self, change: Callable[[], T], queue: str = "library") -> T:
-        """Runs one of the library's transactions, and returns once the node matches its result."""
+        """Runs a library transaction as a background job, and reconciles the tasks with its result."""
         result = await self.host.job(queue, change)
         self.reconcile(self.host.now)
-        await self.host.checkpoint()  # that may have stopped the caller itself
+        await self.host.checkpoint()  # Reconciling may have cancelled the calling task.
         return result
 
     async def save_resume_data(self) -> None:
-        """Call this before a figure is shown, so that no crash takes it back."""
+        """Writes transfers' progress to disk.
+
+        Call this before showing progress to the user, so that a crash cannot make a displayed figure go
+        backwards.
+        """
         if self.library.has_unsaved_resume_data:
-            with contextlib.suppress(OSError, Refused):  # a full home must not hide the transfers as well
+            # The transfers must still be shown when the home folder's disk is full.
+            with contextlib.suppress(OSError, Refused):
                 await self.host.job("library", self.library.save_resume_data)
 
     async def claim(self, *roles: Role) -> contextlib.ExitStack:
-        """Claims roles in the home, until the result is closed. Use it as `with await client.claim(...):`."""
+        """Locks roles, such as hidden seeding, in the home folder until the returned context exits.
+
+        Use it as `with await client.claim(...):`.
+        """
         stack = contextlib.ExitStack()
         if roles:
             release = await self.host.job(
@@ -223,19 +253,20 @@ class Client:
 
     @contextlib.contextmanager
     def paused_for_repair(self, link: str) -> Iterator[None]:
-        """Stops whatever would write to that collection, for as long as a repair takes."""
+        """Stops every transfer that could write to this collection, until the context exits."""
         self.repairing = link
         try:
             for task in self.transfers.values():
                 if task.writes_to(link):
-                    task.stop(self.host.now)  # even one that is not running may be open to be played
+                    # A transfer that is not running may still have its files open for playback.
+                    task.stop(self.host.now)
             self.reconcile(self.host.now)
             yield
         finally:
             self.repairing = None
             self.changed()
 
-    # Events.
+    # Delivery of events.
 
     def handle_report(self, report: Report, now: float) -> None:
         self.host.now = now
@@ -248,9 +279,9 @@ class Client:
                 self.dispatch(event, [task])
         elif link := report.get("link"):
             tasks = [task for task in self.transfers.values() if task.owns_event(event, link)]
-            if (
-                not self.seeds.notify_link_watchers(link) or tasks
-            ):  # what a seed says is otherwise for its task to tell
+            # A report about a seeded link is not dispatched unless a task claims it. The task that owns the
+            # link has been woken, and reports the change itself.
+            if not self.seeds.notify_link_watchers(link) or tasks:
                 self.dispatch(event, tasks)
         else:
             self.dispatch(event, [])
@@ -263,17 +294,20 @@ class Client:
         self.news.notify()
 
     def latest_events(self, task: Task, now: float) -> list[Event]:
-        """What somebody who begins to listen now has missed, in short."""
+        """Returns the events that summarise a task's current state, for a newly connected listener."""
         wait = self.wait_reason(task, now)
         return task.latest_events() + ([wait] if wait else [])
 
     def status(self, now: float) -> dict[str, Any]:
         return self._user.status(now) if self._user else {"role": "user"}
 
-    # The reconciler.
+    # Reconciliation of the running tasks with the stored choices.
 
     def suspend(self, reason: Waiting | None, now: float) -> None:
-        """Nothing uses the network until this is called with None. One-shot tasks that need it fail."""
+        """Stops all use of the network for the given reason, or resumes it if `reason` is None.
+
+        One-shot tasks that need the network fail while the client is suspended.
+        """
         self._reason_to_suspend = reason
         self._suspended_at = now
         if reason:
@@ -285,7 +319,7 @@ class Client:
         return self._reason_to_suspend if self._user else WAITING_FOR_NETWORK
 
     def changed(self) -> None:
-        """Notes that a task has reached a new state, which may give another its turn."""
+        """Schedules a reconciliation, because a task's state has changed and a queued task may now run."""
         self._timer.set_by(self.host.now + len(self.transfers) // 100 * RECONCILE_DELAY_PER_100_TRANSFERS_S)
         self.news.notify()
 
@@ -299,7 +333,8 @@ class Client:
         ready = [task for task in self.transfers.values() if not (task.failure or task.finished)]
         ready = [task for task in ready if not self._reason_not_to_run(task, now)]
         downloads = [task for task in ready if isinstance(task, DownloadTask)]
-        # An edition that waits to be mended keeps its lock, and would hold up its own update for ever.
+        # An unfinished download is stopped when a newer edition is to replace it. Otherwise it would keep the
+        # lock on its folder, and could block the update indefinitely.
         updates = [task for task in downloads if task.request.replace]
         unsaved = (task for task in downloads if not (task.goal_reached or task.request.replace))
         being_replaced = {task for task in unsaved if any(update.replaces(task) for update in updates)}
@@ -336,7 +371,7 @@ class Client:
         self.news.notify()
 
     def wait_reason(self, task: Task, now: float) -> Waiting | None:
-        """Why a transfer that has neither failed nor finished is not running."""
+        """Returns why a transfer is not running, or None if it is running, has failed or has finished."""
         if task.running or task.failure or task.finished or not isinstance(task, TransferTask):
             return None
         if wait := self._reason_not_to_run(task, now):
@@ -360,7 +395,7 @@ class Client:
             task.stop(now)
 
     def _sync_tasks_with_choices(self, now: float) -> None:
-        """Makes one task for each transfer in the latest choices."""
+        """Loads the latest stored choices, and adds, updates or removes tasks to give each transfer one."""
         before, self.choices = self.choices, self.library.database.choices
         if before.settings != self.choices.settings:
             self._apply_limits()
@@ -371,7 +406,8 @@ class Client:
         ):
             for one in self.transfers.values():
                 if isinstance(one.transfer.request, requests.Publish):
-                    one.stop(now)  # it begins again, without serving that edition
+                    # The publication restarts, and no longer serves the edition that names an excluded file.
+                    one.stop(now)
         if before.transfers == self.choices.transfers:
             return
         for id in [id for id in self.transfers if id not in self.choices.transfers]:
@@ -406,7 +442,7 @@ class Client:
     def _new_task(self, id: str, transfer: Transfer) -> TransferTask:
         if isinstance(transfer.request, requests.Get):
             return DownloadTask(self, id, transfer)
-        # These are not imported above, where every download would wait for them.
+        # These modules are imported lazily, because loading them would slow the start of every download.
         if isinstance(transfer.request, requests.Share):
             from lanternfish.client.tasks.share import ShareTask
 
@@ -420,11 +456,13 @@ class Client:
 
     def _reason_not_to_run(self, task: TransferTask, now: float) -> Waiting | None:
         if task.transfer.paused:
-            return Waiting("paused", f"go on with `lanternfish resume {task.id}`", None, task.link)
+            return Waiting("paused", f"continue it with `lanternfish resume {task.id}`", None, task.link)
         if self.repairing and task.writes_to(self.repairing):
             return Waiting("repair", "`verify` is repairing it", None, task.link)
         if isinstance(task, DownloadTask) and (name := task.excluded_file()):
-            cause = f"it would seed {name}, which you excluded. Remove it, and get it without --seed"
+            cause = (
+                f"it would seed {name}, which you excluded. Remove this download, and get it without --seed"
+            )
             return Waiting("excluded", cause, None, task.link)
         if reason := self._suspension:
             retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
@@ -432,9 +470,10 @@ class Client:
         return None
 
     def _choose_sides(self, downloading: bool, now: float) -> None:
-        """Chooses the sides to keep links to.
+        """Chooses whether the node keeps links to guards for downloading, for seeding, or for both.
 
-        A guard can time its users' links, so a user that only seeds must have none to a download-side guard.
+        A guard can identify a seeder among its users by timing their links. A user that only seeds must
+        therefore have no link to a guard on the download side.
         """
         if downloading or self._downloading:
             self._circuits_ready_until = now + self._keep_circuits_ready_s
@@ -444,7 +483,8 @@ class Client:
         seeds = any(requests.visibility_of(transfer.request) for transfer in self.choices.transfers.values())
         tasks = *self.transfers.values(), *self.one_shot_tasks.values()
         fetches = standing_by or any(task.running and task.uses_download_relays for task in tasks)
-        # An idle node still needs some guards, or it would fetch each consensus from an authority.
+        # An idle node keeps links to some guards, because it would otherwise have to fetch each relay list
+        # from a directory authority.
         self.user.use_sides([Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now)
 
     def _periodic_reconcile(self, now: float) -> None:
@@ -462,7 +502,8 @@ class Client:
         while not self._closed:
             await self.host.sleep(LIBRARY_POLL_INTERVAL_S)
             if any(requests.visibility_of(one.request) for one in self.choices.transfers.values()):
-                with contextlib.suppress(OSError, Refused):  # the choices that were read last still hold
+                # If the library cannot be read, the choices that were last read stay in force.
+                with contextlib.suppress(OSError, Refused):
                     await self.host.job("library", self.library.refresh)
                 if self.library.database.choices is not self.choices:
                     self.reconcile(self.host.now)

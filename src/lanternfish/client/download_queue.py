@@ -1,31 +1,34 @@
-"""Which of many downloads run at once.
+"""Limits how many downloads are active at once, and queues the rest.
 
-Each keeps a dozen circuits alive before it has fetched a byte. Two hundred of them fill a thin uplink with
-that alone, and then none ever finishes (journal/checking-promises.md).
+Each active download keeps about a dozen circuits alive even before it has fetched anything. With two hundred
+downloads, that overhead alone fills a slow uplink, and none of them finishes (journal/checking-promises.md).
 """
 
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
 MAX_ACTIVE_DOWNLOADS = 32
-MAX_CONCURRENT_RECHECKS = (
-    16  # of saved downloads, after a restart; each holds three descriptors until it is done
-)
-QUEUE_STALL_TIMEOUT_S = 60  # one that gets nothing for this long goes to the back of the line
+# The number of saved downloads that may be re-verified at once after a restart. Each holds three file
+# descriptors until its check is done.
+MAX_CONCURRENT_RECHECKS = 16
+QUEUE_STALL_TIMEOUT_S = 60  # A download that has been stalled for this long moves to the back of the queue.
 
 T = TypeVar("T")
 
 
 class DownloadQueue(Generic[T]):
+    """A first-in, first-out queue of downloads, in which a stalled download gives up its place."""
+
     def __init__(self, is_stuck: Callable[[T, float], bool], max_active: int = MAX_ACTIVE_DOWNLOADS) -> None:
         self._max_active = max_active
         self._is_stuck = is_stuck
-        self._queue: dict[T, float] = {}  # each with when it was last seen not to be stuck
+        # The downloads in queue order, each with the last time at which it was not stalled.
+        self._queue: dict[T, float] = {}
 
     def must_wait(self, downloads: list[T], now: float) -> set[T]:
-        """Returns those that must wait.
+        """Updates the queue, and returns the downloads that may not run yet.
 
-        It is given all that would like to run, every few seconds at least.
+        Call this at least every few seconds, with all the downloads that are ready to run.
         """
         asking = dict.fromkeys(downloads, now)
         queue = {each: since for each, since in self._queue.items() if each in asking}

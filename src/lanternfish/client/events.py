@@ -1,4 +1,7 @@
-"""All that a client can say. In JSON, "event" names the class, and the other fields keep their names."""
+"""The events that a client reports.
+
+In JSON, the "event" field holds the class's tag, and the other fields keep their names.
+"""
 
 from typing import Any, get_args
 
@@ -9,28 +12,36 @@ from lanternfish.store import PartialCopySize
 
 
 class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True):
+    """The base class of all events."""
+
     def __repr__(self) -> str:
-        """Leaves out links and names, which must stay out of logs."""
+        """Shows only the class name, because links and file names must not appear in logs."""
         return f"<{type(self).__name__}>"
 
 
 class Waiting(_Event, tag="waiting", frozen=True):
+    """A task or the whole node cannot make progress at present, for the reason in `cause`."""
+
     stage: str
     cause: str
     retry_s: float | None
-    link: str | None = None  # None if it holds up the whole node
+    link: str | None = None  # None if the whole node is waiting, and not just one transfer.
 
     def described(self) -> dict[str, Any]:
-        """The wait as a summary shows it."""
+        """Returns the fields of this event that appear in a transfer's summary."""
         return {"stage": self.stage, "cause": self.cause, "retry_s": self.retry_s}
 
 
 class Failed(_Event, tag="failed", frozen=True):
+    """A task has failed, or has failed to fetch one collection."""
+
     link: str | None
     message: str
 
 
 class ManifestArrived(_Event, tag="manifest", frozen=True):
+    """A download has received and verified its collection's list of files."""
+
     link: str
     name: str
     files: int
@@ -38,44 +49,61 @@ class ManifestArrived(_Event, tag="manifest", frozen=True):
 
 
 class Progress(_Event, tag="progress", frozen=True):
+    """The number of a download's bytes that have been verified and stored has changed."""
+
     link: str
     verified_bytes: int
     total_bytes: int
 
 
 class Repairing(_Event, tag="repairing", frozen=True):
+    """A download has found damaged pieces on disk, and is fetching them again."""
+
     link: str
     pieces: int
     message: str
 
 
 class SetAside(_Event, tag="set_aside", frozen=True):
+    """A file was moved to `path` instead of being overwritten or deleted."""
+
     link: str
     path: str
     message: str
 
 
 class Saved(_Event, tag="saved", frozen=True):
+    """A download has verified all its chosen files, and saved them at `path`."""
+
     link: str
     path: str
-    part: PartialCopySize | None = None  # None if the whole collection is there
+    # The size of the saved subset, or None if the whole collection was saved.
+    part: PartialCopySize | None = None
 
 
 class Reading(_Event, tag="reading", frozen=True):
+    """A path is being read and hashed so that it can be shared."""
+
     message: str
 
 
 class Sharing(_Event, tag="sharing", frozen=True):
+    """A collection has been announced, and downloaders can now find it by its link."""
+
     name: str
     link: str
 
 
 class Changed(_Event, tag="changed", frozen=True):
+    """A notice to the user that a transfer's files or links have changed."""
+
     link: str
     message: str
 
 
 class Damaged(_Event, tag="damaged", frozen=True):
+    """Some pieces of a seeded collection no longer match their hashes, and are not being served."""
+
     name: str
     link: str
     pieces: int
@@ -83,39 +111,53 @@ class Damaged(_Event, tag="damaged", frozen=True):
 
 
 class Listed(_Event, tag="listed", frozen=True):
+    """The result of a request to list a collection's files."""
+
     name: str
-    files: list[tuple[str, int]]  # each one's path and size
+    files: list[tuple[str, int]]  # Each file's path and its size in bytes.
 
 
 class Pong(_Event, tag="pong", frozen=True):
+    """A seeder has answered one probe of the `ping` command."""
+
     seq: int
     rtt_ms: float
 
 
 class Published(_Event, tag="published", frozen=True):
+    """An edition of the user's catalogue has been announced, and readers can now find it."""
+
     link: str
     edition: int
     signer: str
 
 
 class Outdated(_Event, tag="outdated", frozen=True):
+    """The network offered only an older edition of a catalogue than the one already known."""
+
     link: str
     message: str
 
 
 class NewEdition(_Event, tag="edition", frozen=True):
+    """A mirror has started to follow an edition of its catalogue."""
+
     link: str
     edition: int
     message: str
 
 
 class Mirrored(_Event, tag="mirrored", frozen=True):
+    """A mirror has saved and is seeding everything that it chose from the current edition."""
+
     link: str
     edition: int
     message: str
 
 
 class Holdings(_Event, tag="holdings", frozen=True):
+    """A mirror with a disk limit reports how many collections it is keeping, and their total size."""
+
     link: str
     collections: int
     total_bytes: int
@@ -123,21 +165,27 @@ class Holdings(_Event, tag="holdings", frozen=True):
 
 
 class Released(_Event, tag="released", frozen=True):
+    """A mirror has deleted its copy of a collection to make room for others."""
+
     link: str
     message: str
 
 
 class Kept(_Event, tag="kept", frozen=True):
+    """A mirror wanted to delete its copy of a collection to make room, but could not safely do so."""
+
     link: str
     message: str
 
 
 class Fixity(_Event, tag="fixity", frozen=True):
-    entry: dict[str, Any]  # as it was added to the log
+    """A fixity check, which verifies stored files against their hashes, has logged a result."""
+
+    entry: dict[str, Any]  # The entry exactly as it was written to the fixity log.
 
 
 class Notice(_Event, frozen=True):
-    """News of the node or the network, such as a cheating authority, that a client merely passes on."""
+    """A report about the node or the network, such as a misbehaving authority, passed on unchanged."""
 
     report: Report
 
@@ -171,7 +219,10 @@ _CLASSES = {kind.__struct_config__.tag: kind for kind in get_args(Event) if kind
 
 
 def from_json(report: Report) -> Event:
-    """Fields that this version does not know are left out, since a daemon may be newer than a command."""
+    """Converts a JSON report to an event.
+
+    Unknown fields are ignored, because the daemon that sent the report may be newer than this program.
+    """
     if (kind := _CLASSES.get(report["event"])) is None:
         return Notice(report)
     event: Event = kind(**{name: report[name] for name in kind.__struct_fields__ if name in report})

@@ -1,7 +1,7 @@
-"""Serves exactly the links that the committed choices offer. Nothing else gives out its owner's files.
+"""Seeds exactly the links that the user's stored choices allow. No other code serves the user's shares.
 
-An offer includes the exclusions that are in force. So when those change, the link is closed at once, and it
-is served again only after its list of files has been checked against them.
+Each servable link includes the exclusion rules that currently apply. When those rules change, the link stops
+being served at once, and is served again only after its list of files has been checked against the new rules.
 """
 
 from collections.abc import Mapping
@@ -19,22 +19,24 @@ if TYPE_CHECKING:
 
 SEED_RETRY_INTERVAL_S = 30
 
-# A link's files are looked over this often, and less often the more files and links there are.
+# A shared link's files are checked for changes at this interval. The interval is lengthened for each file in
+# the link and for each seeded link, which bounds the load on the disk.
 SHARED_FILE_CHECK_INTERVAL_S = 5
 CHECK_DELAY_PER_FILE_S = 0.002
 CHECK_DELAY_PER_SEED_S = 0.01
 
 
 class Seed:
-    """One link that is being served from one path, or that should be."""
+    """Serves one link from one path, and retries periodically if the link cannot be served."""
 
     def __init__(self, client: "Client", offer: ServableLink) -> None:
         self.offer = offer
         self.shared_path: SharedPath | None = None
         self.seeding: Seeding | None = None
-        self.refusal: str | None = None  # why it is not served at all
+        self.refusal: str | None = None  # The reason that the link is not being served, if it is not.
         self.intact_bytes: int | None = None
-        self.file_warning: str | None = None  # which of its files cannot be served, and what to do
+        # A message saying which of the link's files cannot be served, and what the user should do.
+        self.file_warning: str | None = None
         self._client = client
         self._host = client.host
         self.coroutine = client.host.spawn(self._run())
@@ -55,7 +57,8 @@ class Seed:
             await self._host.sleep(SEED_RETRY_INTERVAL_S)
 
     async def _serve(self) -> None:
-        from lanternfish.library import links  # not above, where every download would wait for it
+        # Imported lazily, because loading this module would slow the start of every download.
+        from lanternfish.library import links
 
         def check_files() -> links.ShareHealth:
             links.require_in_place(self.offer.root)
@@ -85,15 +88,16 @@ class Seed:
 
 
 class SeedManager:
-    """All of a client's seeds, by root and link."""
+    """Starts and stops a client's seeds, each of which is identified by a shared path and a link."""
 
     def __init__(self, client: "Client") -> None:
         self._client = client
         self._seeds: dict[tuple[str, str], Seed] = {}
-        self._roots: dict[str, list[str]] = {}  # by link
-        self._links: dict[str, list[str]] = {}  # by root
+        self._roots: dict[str, list[str]] = {}  # The shared paths from which each link is served.
+        self._links: dict[str, list[str]] = {}  # The links that are served from each shared path.
         self._offers: Mapping[tuple[str, str], ServableLink] = {}
-        self.watchers: dict[str, list[Signal]] = {}  # by root
+        # For each shared path, the signals to notify when one of its seeds changes.
+        self.watchers: dict[str, list[Signal]] = {}
 
     def __len__(self) -> int:
         return len(self._seeds)
@@ -102,11 +106,11 @@ class SeedManager:
         return self._seeds.get((root, link))
 
     def other_links_of_path(self, root: str, link: str) -> list[Seed]:
-        """The seeds of a path's other links."""
+        """Returns the seeds that serve other links, such as earlier editions, from the same path."""
         return [self._seeds[root, other] for other in self._links.get(root, ()) if other != link]
 
     def served_files(self, link: str) -> SharedPath | None:
-        """The files that are being served under this link, if any."""
+        """Returns the files that are being served under this link, or None if it is not being served."""
         seeds = (self._seeds[root, link] for root in self._roots.get(link, ()))
         return next((seed.shared_path for seed in seeds if seed.shared_path), None)
 
@@ -127,13 +131,13 @@ class SeedManager:
                 self.notify(offer.root)
 
     def retry(self, root: str, link: str, now: float) -> None:
-        """Tries a refused link again at once."""
+        """Immediately retries a link that could not be served."""
         if (seed := self.get(root, link)) and seed.refusal:
             seed.coroutine.cancel(now)
             self._seeds[root, link] = Seed(self._client, seed.offer)
 
     def notify_link_watchers(self, link: str) -> bool:
-        """Is told that the node has reported on a link. Returns whether that is one of ours."""
+        """Wakes the tasks that watch a link, and returns whether the link is one of this client's seeds."""
         for root in self._roots.get(link, ()):
             self.notify(root)
         return link in self._roots

@@ -1,4 +1,4 @@
-"""One piece of a client's work: a coroutine that can be stopped at any moment, and that fails by itself."""
+"""The base classes for a client's work: coroutines that can be cancelled at any time, and fail separately."""
 
 import contextlib
 from abc import ABC, abstractmethod
@@ -24,6 +24,7 @@ C = TypeVar("C", bound=host.Closable)
 
 @contextlib.contextmanager
 def closing(node_host: host.Host, thing: C) -> Iterator[C]:
+    """Closes `thing` when the context exits, passing it the host's current time."""
     try:
         yield thing
     finally:
@@ -31,19 +32,24 @@ def closing(node_host: host.Host, thing: C) -> Iterator[C]:
 
 
 def error_message(error: Exception) -> str:
+    """Returns the message to show to the user for an exception."""
     if isinstance(error, OSError):
         return describe_os_error(error)
     return str(error) if isinstance(error, StoreError | Refused) else describe_bug(error)
 
 
 class Task(ABC):
-    """Whatever goes wrong in `run` fails this task, and no other. Only the client starts and stops it."""
+    """One unit of a client's work, which only the client starts and stops.
+
+    An exception in `run` fails this task without affecting any other.
+    """
 
     def __init__(self, client: "Client", id: str) -> None:
         self.id = id
         self.client = client
         self.host = client.host
-        self.news = host.Signal(client.host)  # notified of its own events, and of changes to its choices
+        # Notified after each of this task's events, and when the user changes the task's request.
+        self.news = host.Signal(client.host)
         self.failure: str | None = None
         self.failed_at = 0.0
         self._coroutine: host.Task | None = None
@@ -58,37 +64,40 @@ class Task(ABC):
 
     @property
     def error(self) -> str | None:
-        """Why it is not doing its work."""
+        """The reason that the task is not doing its work, or None if nothing is wrong."""
         return self.failure
 
     @property
     def refusal(self) -> str | None:
-        """What to tell somebody who waits for its latest request, if that will not be carried out."""
+        """The reason that the task's latest request will not be carried out, or None if it still may be."""
         return self.error
 
     @property
     @abstractmethod
     def finished(self) -> bool:
-        """Whether there is nothing left to run for."""
+        """Whether the task has no work left, and so no longer needs to run."""
 
     @property
     def outcome(self) -> Event | None:
-        """The event that says that a transfer has done what was asked, once it has."""
+        """The event that reports the task's success, or None if the task has not succeeded yet."""
         return None
 
     def is_outcome(self, event: Event) -> bool:
-        """Whether an event would pass for its outcome, and so may be streamed only once that is committed."""
+        """Returns whether an event reports this task's success.
+
+        Such an event may be sent to listeners only after the success has been recorded on disk.
+        """
         return False
 
     @property
     def goal_reached(self) -> bool:
-        """Whether it has done what was asked, though it may go on seeding."""
+        """Whether the task has done what was requested. It may still be running in order to seed."""
         return self.finished or self.outcome is not None
 
     @property
     @abstractmethod
     def uses_download_relays(self) -> bool:
-        """Whether it needs download-side relays while it runs."""
+        """Whether the task needs guards on the download side while it runs."""
 
     @property
     def link(self) -> str | None:
@@ -104,7 +113,7 @@ class Task(ABC):
             coroutine.cancel(now)
 
     def interrupt(self, message: str) -> None:
-        """Raises Refused in the coroutine, at the place where it is waiting."""
+        """Raises `Refused` inside the task's coroutine, at the point where the coroutine is waiting."""
         if self._coroutine:
             self._coroutine.interrupt(Refused(message))
 
@@ -117,14 +126,14 @@ class Task(ABC):
         self.client.dispatch(event, [self])
 
     def handle_event(self, event: Event) -> None:
-        """Is told each of its own events, before anybody else."""
-        self._latest.pop(Waiting, None)  # any news ends a wait
+        """Records one of this task's own events. It is called before any listener sees the event."""
+        self._latest.pop(Waiting, None)  # Any new event means that the previous wait has ended.
         self._latest.pop(type(event), None)
         self._latest[type(event)] = event
         self.news.notify()
 
     def latest_events(self) -> list[Event]:
-        """The last event of each kind since it started, for somebody who begins to listen late."""
+        """Returns the latest event of each type since the task started, for a listener that connects late."""
         return [
             event
             for event in self._latest.values()
@@ -140,17 +149,18 @@ class Task(ABC):
 
 
 class OneShotTask(Task):
-    """Work that lasts only as long as somebody waits for it, and so is never written down."""
+    """A task, such as listing files, that is not stored and lasts only while its requester waits for it."""
 
     def __init__(
         self, client: "Client", id: str, work: Callable[["OneShotTask"], Awaitable[object]], side: Side | None
     ) -> None:
         super().__init__(client, id)
-        self.side = side  # whose relays it is using, if any
-        self.abandoned = False  # by whoever was waiting for it
-        self.finishes_if_abandoned = (
-            False  # even then, since its result matters to others. It only stops fetching
-        )
+        # The side of the network whose guards the task is using, or None if it is not using the network.
+        self.side = side
+        self.abandoned = False  # Whether the requester has stopped waiting for the result.
+        # If True, an abandoned task stops downloading but otherwise runs to its end, because others need its
+        # result.
+        self.finishes_if_abandoned = False
         self._work = work
         self._done = False
 
@@ -168,11 +178,15 @@ class OneShotTask(Task):
 
 
 class TransferTask(Task):
-    """Carries out one committed transfer. It begins again whenever the transfer's round rises."""
+    """Carries out one stored transfer, such as a download or a share.
+
+    The task restarts whenever the transfer's `round` increases, which happens when the user repeats or
+    changes the request.
+    """
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id)
-        self.transfer = transfer  # the client keeps this up to date
+        self.transfer = transfer  # The client replaces this whenever the stored transfer changes.
 
     @property
     def link(self) -> str | None:
@@ -192,27 +206,28 @@ class TransferTask(Task):
     @property
     @abstractmethod
     def path(self) -> str:
-        """The folder that it saves in, or what it shares."""
+        """The folder in which the transfer saves its files, or the path that it shares."""
 
     @property
     @abstractmethod
     def collection_paths(self) -> list[str]:
-        """Where its whole collections lie, to be checked."""
+        """The paths of the transfer's complete collections, on which fixity checks can be run."""
 
     @property
     @abstractmethod
     def seeded_links(self) -> Collection[str]:
-        """The links of the collections that it is there to serve, once it does."""
+        """The links of the collections that the transfer is seeding, once it has reached its goal."""
 
     @abstractmethod
     def owns_event(self, event: Event, link: str) -> bool:
-        """Whether one of the node's events, which names a link and no task, is about this one."""
+        """Returns whether an event from the node, which names a link but no task, is about this transfer."""
 
     @abstractmethod
     def activity(self, now: float) -> dict[str, Any]:
-        """While running: the state, and whichever of rate, sent_bytes, waiting and circuits apply."""
+        """Returns the running transfer's state, with rate, sent_bytes, waiting and circuits if relevant."""
 
     def writes_to(self, link: str) -> bool:
+        """Returns whether the transfer may write to the files of the collection with this link."""
         return False
 
     @property
@@ -220,4 +235,5 @@ class TransferTask(Task):
         return None
 
     def held_pieces(self) -> Collection[int]:
+        """Returns the indexes of the verified pieces that the transfer has on disk."""
         return ()

@@ -1,5 +1,6 @@
 """The coroutines that do a client's work.
 
-`download`, `share`, `publish` and `mirror` each carry out one kind of transfer. `one_shots` and `verify` last
-only while somebody waits for them. `fetching`, `subscriber`, `curator` and `announcing` are their parts.
+The modules `download`, `share`, `publish` and `mirror` each carry out one kind of stored transfer. The tasks
+in `one_shots` and `verify` are not stored, and last only while their requester waits. The modules `fetching`,
+`subscriber`, `curator` and `announcing` are helpers for the others.
 """

@@ -1,4 +1,7 @@
-"""Keeps a catalogue's pointer on the ring, which its publisher and any mirror may do."""
+"""Looks up and announces a catalogue's pointer, the signed record that names its newest edition.
+
+The catalogue's publisher and any of its mirrors may announce the pointer on the ring.
+"""
 
 from collections.abc import Callable
 from functools import partial
@@ -10,9 +13,11 @@ from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import Lookup
 from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
 
+# The name under which the secret is stored. Existing homes depend on this exact string.
 ANNOUNCER_SECRET_NAME = "herald secret"
 
-# The first ring relay to answer may be behind, or lying. The others get this long to speak.
+# After the first ring relay has answered a lookup for a pointer, the other relays are given this long to
+# answer too, because the first may be out of date or dishonest.
 POINTER_LOOKUP_GRACE_S = 4.0
 
 
@@ -24,7 +29,10 @@ def look_up_pointer(
 
 
 class PointerAnnouncer:
-    """Announces a pointer through the seeding side's relays, and bids whenever slots are scarce."""
+    """Keeps a catalogue's pointer announced on the ring, bidding with proofs of work if slots are scarce.
+
+    The announcements go through guards on the seeding side.
+    """
 
     def __init__(
         self, user: UserNode, pointer: Pointer, now: float, on_findable: Callable[[float], object]

@@ -1,8 +1,11 @@
-"""Keeps a mirror within its disk: once a period it surveys the ring, asks the policy, and makes room.
+"""Chooses which collections a mirror keeps, so that the mirror stays within its disk limit.
 
-It acts by its own clock, and on the ring's old and blurred figures, so no fetch can be traced to one reader.
-A copy is withdrawn first, and deleted only when another seeder has then served every piece of it. So of two
-mirrors that give up one collection together, neither relies on the other's copy.
+Once in each period, the curator asks the ring for every collection's seeders and demand, consults the mirror
+policy, and deletes copies to make room. It runs on its own schedule and uses delayed, noisy counts, so a
+mirror's download cannot be traced to any one reader's request.
+
+Before a copy is deleted, it is withdrawn from seeding, and another seeder must then serve every piece of it.
+Two mirrors that drop the same collection at once therefore cannot each rely on the other's copy.
 """
 
 import math
@@ -25,19 +28,20 @@ from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.store import StoreError
 from lanternfish.swarm.download import store_queue
 
-MIRROR_JOB_QUEUE = (
-    "mirror claims"  # the job queue for claiming copies, and for scans, which must not overlap a claim
-)
-CURATOR_RETRY_S = 10.0  # after a survey that nobody answered, or a disk that could not be read
-EVICTION_RETRY_PERIODS = 6  # periods before we try again to give up a copy that we could not
+# The job queue for locking copies and for scanning the mirror's folder, which must not run at the same time.
+MIRROR_JOB_QUEUE = "mirror claims"
+# The delay before retrying, when no ring relay answered or the disk could not be read.
+CURATOR_RETRY_S = 10.0
+# After a copy could not be deleted, this many periods pass before the next attempt.
+EVICTION_RETRY_PERIODS = 6
 
-_SAVED_ESTIMATE_FORMAT = struct.Struct(
-    ">8sff"
-)  # the start of an info hash, its demand, and its usual seeders
+# One stored estimate: the first 8 bytes of the collection's info hash, its demand, and its usual number of
+# seeders.
+_SAVED_ESTIMATE_FORMAT = struct.Struct(">8sff")
 
 
 class CopyKeeper(Protocol):
-    """What fetches and seeds on a curator's behalf."""
+    """The interface through which a curator tells its mirror which collections to download and seed."""
 
     public: bool
 
@@ -45,11 +49,11 @@ class CopyKeeper(Protocol):
     def started(self) -> Collection[ShareUri]: ...
 
     def hold(self, uris: Iterable[ShareUri]) -> None:
-        """Fetches and seeds these, in order, and stops with any other."""
+        """Downloads and seeds these collections, in this order, and stops all others."""
 
 
 class MirrorCurator:
-    """Chooses a mirror's copies for as long as `run` lasts."""
+    """Periodically decides which collections a mirror should download and which it should delete."""
 
     def __init__(
         self,
@@ -60,7 +64,7 @@ class MirrorCurator:
         disk: int,
         report: Callable[[Event], object],
     ) -> None:
-        self.has_chosen = False  # at least once
+        self.has_chosen = False  # Whether the first period's choice has been made.
         self._link = link
         self._user = user
         self._host = user.host
@@ -79,9 +83,9 @@ class MirrorCurator:
         self._kept_until: dict[ShareUri, float] = {}
 
     def offer(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
-        """Takes what the newest edition lists. Nothing else is fetched or seeded.
+        """Sets the collections that may be mirrored to those that the catalogue's newest edition lists.
 
-        `reserved` is the size of the edition itself, which counts against the disk.
+        `reserved` is the size in bytes of the edition itself, which counts against the disk limit.
         """
         self._reserved = reserved
         self._policy.disk = max(0, self._disk - reserved)
@@ -97,13 +101,13 @@ class MirrorCurator:
                 await self._host.sleep(CURATOR_RETRY_S)
 
     async def _run_period(self) -> bool:
-        """Makes one period's choice. Returns False if the disk or the ring could not be read."""
+        """Makes one period's choice of copies. Returns False if the disk or the ring could not be read."""
         try:
             found = await self._host.job(MIRROR_JOB_QUEUE, partial(self._copies.scan, self._offered))
         except (OSError, StoreError) as error:
             self._report(Waiting("disk", error_message(error), CURATOR_RETRY_S, self._link))
             return False
-        # A download with nothing to show keeps its room for one more period.
+        # A download that has started but has stored nothing yet keeps its reserved space for one more period.
         begun = [uri for uri in self._to_fetch if uri in self._keeper.started and uri in self._offered]
         self._held = {uri: MirroredCopy(self._offered[uri], whole=False, ours=True) for uri in begun} | found
         self._to_fetch = []
@@ -128,27 +132,32 @@ class MirrorCurator:
         return True
 
     async def _evict(self, uri: ShareUri) -> None:
-        """Deletes a copy if another seeder proves to have all of it, and otherwise puts it back."""
+        """Deletes a copy if another seeder proves to have all of it, and otherwise resumes seeding it."""
         host, place = self._host, self._copies.place(uri)
-        queue = store_queue(uri)  # a copy may be moved only once its download has let go of it
+        # Use the download's own job queue, so that the copy is moved only after the download has closed its
+        # files.
+        queue = store_queue(uri)
         self._withdrawn = uri
         self._update_keeper()
         try:
             manifest = await host.job(queue, partial(self._copies.withdraw, uri))
             if not await host.called_back(partial(self._user.check_availability, manifest, host.now)):
-                raise StoreError("no other seeder proved to have it")
+                raise StoreError("no other seeder proved to have a complete copy")
             await host.job(queue, partial(self._copies.erase, uri))
             del self._held[uri]
-            event: Event = Released(str(uri), f"Deleted the copy in {place} to make room. Others seed it.")
+            event: Event = Released(
+                str(uri), f"Deleted the copy in {place} to make room. Other users seed it."
+            )
         except (OSError, StoreError) as error:
             self._kept_until[uri] = host.now + EVICTION_RETRY_PERIODS * self._period
             event = Kept(
-                str(uri), f"Kept the copy in {place}, though its room is wanted: {error_message(error)}."
+                str(uri), f"Kept the copy in {place}, although its space is needed: {error_message(error)}."
             )
         finally:
-            # If the copy cannot be put back now, the next claim or scan does it.
+            # If the copy cannot be restored now, it is restored when it is next locked or the folder is next
+            # scanned.
             host.run(queue, partial(self._copies.put_back, uri), ignore, ignore)
-        await host.job(queue, ignore)  # until that has been done
+        await host.job(queue, ignore)  # Wait for the job that restores the copy.
         self._withdrawn = None
         self._report(event)
 
@@ -175,16 +184,16 @@ class MirrorCurator:
         )
 
     def _update_keeper(self) -> None:
-        """Tells the holder what to hold.
+        """Tells the mirror which collections to download and seed.
 
-        Whole copies go first, so that they are soon served after a restart.
+        Complete copies come first, so that they are served again soon after a restart.
         """
         wanted = sorted(self._held, key=lambda uri: not self._held[uri].whole)
         wanted = [uri for uri in wanted if uri in self._offered and uri != self._withdrawn]
         self._keeper.hold([*wanted, *self._new_copies_that_fit()])
 
     def _new_copies_that_fit(self) -> dict[ShareUri, int]:
-        """As many of the new ones as there is room for already."""
+        """Returns the newly chosen collections that fit in the space already free, with their sizes."""
         fitting, free = {}, self._policy.disk - sum(copy.size for copy in self._held.values())
         for uri in filter(self._offered.__contains__, self._to_fetch):
             if (free := free - self._offered[uri]) >= 0:
@@ -199,5 +208,7 @@ class MirrorCurator:
             f" in {(used + self._reserved) / self._disk:.0%} of the disk allowed."
         )
         if unlisted:
-            message += f" That includes the room of {unlisted} more, which the catalogue no longer lists."
+            message += (
+                f" That includes the space used by {unlisted} more, which the catalogue no longer lists."
+            )
         self._report(Holdings(self._link, len(sizes), used, message))

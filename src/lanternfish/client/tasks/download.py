@@ -1,4 +1,4 @@
-"""A download that a person has asked for: claiming its folder, choosing its files, and saving them."""
+"""The task for a download that the user requested: it locks the folder, chooses the files and saves them."""
 
 import contextlib
 import math
@@ -40,39 +40,49 @@ from lanternfish.swarm.download import Download, store_queue
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
-# A stopped download is opened to be played, and let go of again so that other commands can have it.
+# A stopped download's files can be opened for playback. They are closed again after this long without a read,
+# so that other commands can lock them.
 PLAYBACK_STORE_IDLE_S = 20
 
-# A download whose disk is away looks for it this often.
+# A download whose disk or folder is missing checks for it at this interval.
 MISSING_DISK_RETRY_S = 3.0
 
-# A finished download's folder is looked for this often, and less often the more transfers there are.
+# The interval between checks that a finished download's files are still present. It is lengthened for each
+# transfer, which bounds the load on the disk.
 SAVED_FILE_CHECK_INTERVAL_S = 5
 CHECK_DELAY_PER_TRANSFER_S = 0.02
 
 
 class _Claim(NamedTuple):
+    """A locked download destination, with its disk's mount point and whether it already held data."""
+
     destination: Destination
     mount: str
     was_staged: bool
 
 
 class DownloadTask(TransferTask):
-    """Carries out a `Get`."""
+    """Downloads one collection, as requested by a `Get`, and then seeds it if that was requested too."""
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._uri = ShareUri.parse(self.request.link)
         self.staging = Path(self.path, STAGING_FOLDER, staging_name(self._uri))
-        self._queue = store_queue(self._uri)  # the download's own, so that our jobs follow its last one
+        # This is the same job queue that the download uses, so this task's disk jobs run after the
+        # download's.
+        self._queue = store_queue(self._uri)
         self._download: Download | None = None
-        self._missing_disk_wait: events.Waiting | None = None  # the wait for a disk or a folder that has gone
+        # The event that reports a missing disk or folder, while the task is waiting for it.
+        self._missing_disk_wait: events.Waiting | None = None
         self._manifest: Manifest | None = None
-        self._held: Collection[int] = ()  # while there is no download to ask
+        # The pieces on disk, as last known. This is used only while the download is not running.
+        self._held: Collection[int] = ()
         self._contents_requested = False
-        self._real_paths: list[str] = []  # the collection's real path, and any to which it has moved since
-        self._excluded: tuple[int, str | None] = 0, None  # a hash of the exclusions, and their verdict
-        self._saved_files_missing = False  # what it had saved, when that was last looked for
+        # The collection's resolved path, followed by its new path if it has moved since.
+        self._real_paths: list[str] = []
+        # A cache for `excluded_file`: the hash of the exclusion rules, and the result for those rules.
+        self._excluded: tuple[int, str | None] = 0, None
+        self._saved_files_missing = False  # Whether the saved files were missing when they were last checked.
         self._next_check_at = 0.0
         self._playback_store = _PlaybackStore(self._uri)
         self._playback_timer = self.host.timer(self._close_playback_store)
@@ -103,15 +113,17 @@ class DownloadTask(TransferTask):
                     download.choose(await self._chosen_files(manifest), host.now)
                 self.client.changed()
                 await self._until_saved(download)
-                while request.seed:  # and whenever seeding finds rot, the download mends it
+                # If seeding finds damaged pieces, the download fetches them again and is saved once more.
+                while request.seed:
                     await self.news.until(lambda: not download.saved)
                     await self._until_saved(download)
 
     async def _claim_destination(self) -> Destination:
-        """Waits for as long as the disk or the folder that it was being saved to is away."""
+        """Locks the download's destination, waiting for as long as its disk or folder is missing."""
         self._close_playback_store(self.host.now)
         while True:
-            # An emptied folder cannot be told from another disk in the same place, so its owner decides.
+            # An emptied folder looks the same as a different disk mounted in the same place. The download
+            # therefore starts again from nothing only if the user has repeated the request.
             asked_again = self.resume_data.round != self.transfer.round
             attempt = partial(self._claim_or_explain, self.request, self.resume_data, asked_again)
             found = await self.host.job(self._queue, attempt, undo=_release_claim)
@@ -126,9 +138,9 @@ class DownloadTask(TransferTask):
             await self.host.sleep(MISSING_DISK_RETRY_S)
             if self.goal_reached and await self.host.job(self._queue, partial(is_staged, self.request)):
                 self._missing_disk_wait = None
-                self.client.reconcile(
-                    self.host.now
-                )  # to wait its turn, as the disk may have brought back thousands
+                # Rejoin the queue for re-verification, because the reconnected disk may hold thousands of
+                # downloads.
+                self.client.reconcile(self.host.now)
         self._missing_disk_wait, self._saved_files_missing = None, False
         if asked_again:
             self.update_resume_data(round=self.transfer.round, saved=None, notice=None)
@@ -138,7 +150,7 @@ class DownloadTask(TransferTask):
         return found.destination
 
     def _claim_or_explain(self, request: Get, known: ResumeData, asked_again: bool) -> _Claim | str:
-        """The claim, or else what is being waited for. It runs as a job."""
+        """Locks the destination, or returns a message that says what is missing. It runs as a job."""
         folder, home = Path(request.to), self.client.library.home
         mount, staged = mount_point(folder), is_staged(request)
         if not staged:
@@ -153,7 +165,8 @@ class DownloadTask(TransferTask):
                 latest = saved_at(below(folder, known.name)) if known.name else None
                 if latest and latest.manifest.uri != self._uri:
                     return (
-                        f"another edition has taken its place. Forget this one: lanternfish remove {self.id}"
+                        "another edition has taken its place. "
+                        f"To remove this download from the list: lanternfish remove {self.id}"
                     )
                 if not (known.name and system.native(below(folder, known.name)).exists()):
                     return (
@@ -171,7 +184,10 @@ class DownloadTask(TransferTask):
         return _Claim(destination, mount, staged)
 
     async def _chosen_files(self, manifest: Manifest) -> list[int] | None:
-        """Turns the request's patterns into files, or waits for its owner to choose some."""
+        """Returns the indexes of the files to download, or None for all of them.
+
+        This resolves the request's patterns or, if no files are selected yet, waits for the user to choose.
+        """
         if patterns := self.request.only:
             matches = await self.host.job(self._queue, partial(_match, manifest, patterns))
             files, refusal = (
@@ -194,12 +210,14 @@ class DownloadTask(TransferTask):
         assert download.store
         download.store.fetch_missing = False
         library, request, chosen = self.client.library, self.request, download.store.chosen
-        for other in self.client.transfers.values():  # its removal has yet to be committed
+        # Mark any earlier download at this path as missing at once, because its removal is committed only
+        # later.
+        for other in self.client.transfers.values():
             if isinstance(other, DownloadTask) and other is not self and other.resume_data.saved == path:
                 other._saved_files_missing = True
-        if request.files and not set(chosen) <= set(
-            request.files
-        ):  # an update keeps the files that were saved
+        # An update also fetches the files that were saved from the earlier edition, so record those as
+        # chosen.
+        if request.files and not set(chosen) <= set(request.files):
             await self.client.commit(partial(library.replace_patterns_with_files, self.id, [], list(chosen)))
         if (superseded := self._superseded(path)) or request.replace:
             if not request.seed and any(
@@ -214,7 +232,10 @@ class DownloadTask(TransferTask):
         self.client.changed()
 
     def _superseded(self, path: str) -> list[str]:
-        """The edition that was there, and updates that were asked for earlier and would undo this one."""
+        """Returns the ids of the downloads that this one replaces.
+
+        Those are the edition that was saved at `path`, and any earlier updates that would overwrite this one.
+        """
         others = [task for task in self.client.transfers.values() if isinstance(task, DownloadTask)]
         overtaken = [task.id for task in others[: others.index(self)] if self.replaces(task)]
         return overtaken + [task.id for task in others if task is not self and task.resume_data.saved == path]
@@ -228,7 +249,10 @@ class DownloadTask(TransferTask):
         self._look_for_replaced_editions()
 
     def _look_for_replaced_editions(self) -> None:
-        """If an update is stopped just after its swap, the earlier edition must not be shown as saved."""
+        """Stops showing an earlier edition as saved, if this update has already replaced its files.
+
+        That can happen if the update is stopped just after it has swapped the folders.
+        """
 
         def find() -> list[DownloadTask]:
             return [task for task in earlier if is_staged(self.request) and not is_staged(task.request)]
@@ -245,7 +269,7 @@ class DownloadTask(TransferTask):
             self.host.run(self._queue, find, found, ignore)
 
     def check_saved_files(self, now: float) -> None:
-        """Looks whether a saved download is still in its place, and where a seeded one really lies now."""
+        """Checks in the background whether the saved files are still present, and whether they have moved."""
 
         def look() -> tuple[bool, list[str]]:
             missing = bool(saved) and not (LOCAL.stat(self.staging / "saved") and LOCAL.stat(Path(saved)))
@@ -269,7 +293,7 @@ class DownloadTask(TransferTask):
 
     @property
     def missing_files_wait(self) -> events.Waiting | None:
-        """Why a finished download must not be shown as saved."""
+        """An event saying that a finished download's files are missing, or None if they are present."""
         if not (self._saved_files_missing and self.goal_reached):
             return None
         cause = (
@@ -279,7 +303,7 @@ class DownloadTask(TransferTask):
         return events.Waiting("disk", cause, None, self.link)
 
     async def require_matches(self, patterns: list[str]) -> None:
-        """Refuses patterns before they are committed, if the list of files is known by then."""
+        """Raises `Refused` if a pattern matches no file, provided that the list of files is already known."""
 
         def unmatched() -> str | None:
             manifest = self._manifest or DownloadRecord(LOCAL, self.staging, None).manifest()
@@ -289,8 +313,8 @@ class DownloadTask(TransferTask):
             raise Refused(refusal)
 
     async def discard(self) -> None:
-        """Once it has been removed: deletes the unfinished data."""
-        with contextlib.suppress(StoreError, OSError):  # there may be none
+        """Deletes the download's unfinished data. Call this only after the transfer has been removed."""
+        with contextlib.suppress(StoreError, OSError):  # The download may have no data on disk.
             await self.host.job(
                 self._queue, lambda: Destination(self._uri, Path(self.path), begin=False).discard()
             )
@@ -305,7 +329,7 @@ class DownloadTask(TransferTask):
             self.update_resume_data(notice=event.message)
             self.client.changed()
 
-    # What the client asks.
+    # The state that the client's reconciler reads.
 
     @property
     def request(self) -> Get:
@@ -314,7 +338,7 @@ class DownloadTask(TransferTask):
 
     @property
     def outcome(self) -> events.Saved | None:
-        """What was saved before its owner last asked for more does not count."""
+        """The `Saved` event for the user's latest request. A save from before that request does not count."""
         known = self.resume_data
         if known.saved and known.round == self.transfer.round:
             return events.Saved(self.request.link, known.saved, known.part)
@@ -337,7 +361,10 @@ class DownloadTask(TransferTask):
 
     @property
     def needs_checking(self) -> bool:
-        """Whether it is saved, and not read back since it started. An absent disk needs no turn."""
+        """Whether the download is saved, but has not been re-verified since the task started.
+
+        This is False while its disk is missing, so that the download does not hold a place in the queue.
+        """
         return bool(
             self.outcome and not self._missing_disk_wait and not (self._download and self._download.saved)
         )
@@ -347,12 +374,12 @@ class DownloadTask(TransferTask):
         return bool(self._manifest and self.request.files == [] and not self.request.only)
 
     def is_stuck(self, now: float) -> bool:
-        """Whether it is stuck for want of a seeder, or of its disk."""
+        """Returns whether the download is stalled, waiting for a seeder or for its disk."""
         waiting = self.activity(now).get("waiting")
         return waiting is not None and waiting["stage"] != "checking"
 
     def replaces(self, other: "DownloadTask") -> bool:
-        """Whether this is an unfinished update of the folder that the other saves to."""
+        """Returns whether this download is an unfinished update of the folder in which `other` is saved."""
         ours, theirs = self.request, other.request
         return bool(ours.replace) and (theirs.to, theirs.replace or other.resume_data.name) == (
             ours.to,
@@ -360,12 +387,13 @@ class DownloadTask(TransferTask):
         )
 
     def excluded_file(self) -> str | None:
-        """A file that seeding would give out, although its owner has excluded it from a share."""
+        """Returns the name of a file that this download would seed although the user excluded it, or None."""
         choices = self.client.choices
         if not (self.request.seed and self._manifest and choices.exclusions):
             return None
         if self._excluded[0] != hash(choices.exclusions):
-            if self._next_check_at < math.inf:  # it may have been moved a moment ago
+            # Check the location again now, because the files may have just been moved.
+            if self._next_check_at < math.inf:
                 self._next_check_at = 0
                 self.check_saved_files(self.host.now)
             names = (choices.excluded_from_copy(place, self._manifest) for place in self._real_paths)
@@ -381,7 +409,7 @@ class DownloadTask(TransferTask):
         announcing = isinstance(event, events.Waiting) and event.stage == "announcing"
         return announcing or isinstance(event, events.Sharing | events.Damaged)
 
-    # What the daemon shows.
+    # The state that the daemon displays.
 
     @property
     def path(self) -> str:
@@ -414,12 +442,13 @@ class DownloadTask(TransferTask):
         return self._download.held if self._download and self._download.store else self._held
 
     def load_contents(self, now: float) -> None:
-        """Finds the files and pieces of a download that has not run since the daemon started."""
+        """Loads the list of files and pieces for a download that has not run since the daemon started."""
 
         def found(contents: tuple[Manifest, PieceSet, PartialCopySize | None], now: float) -> None:
             self._manifest, self._held, part = contents
             known = self.resume_data
-            if known.saved and part and not known.part:  # earlier releases did not record that
+            # Earlier releases did not record the size of a partial copy.
+            if known.saved and part and not known.part:
                 self.update_resume_data(part=part)
 
         if self._may_open_for_playback and not (self._contents_requested or self._manifest):
@@ -428,13 +457,16 @@ class DownloadTask(TransferTask):
             self._close_playback_store(now)
 
     def can_supply_piece(self, file: int, piece: int) -> bool:
-        """Whether it holds this piece of a chosen file, or is at work on it."""
+        """Returns whether the download has this piece of a chosen file, or is running and will fetch it."""
         chosen = self.request.files
         is_held = piece in self.held_pieces() and not self.missing_files_wait
         return (chosen is None or file in chosen) and (self.running or is_held)
 
     async def parcel(self, coming: list[int]) -> bytes | None:
-        """Reads the first of these pieces for a player, or returns None if it has not arrived yet."""
+        """Reads the first of the `coming` pieces for playback, or returns None if it has not arrived yet.
+
+        Any of the pieces that are missing are moved to the front of the download.
+        """
         held, download = self.held_pieces(), self._download
         if download and (missing := [piece for piece in coming if piece not in held]):
             download.prefer(missing, self.host.now)
@@ -458,7 +490,7 @@ class DownloadTask(TransferTask):
 
 
 class _PlaybackStore:
-    """The store of a download that is not running, opened to be read. Its methods run as jobs."""
+    """Opens a stopped download's stored pieces for reading. The methods block, so they run as jobs."""
 
     def __init__(self, uri: ShareUri) -> None:
         self._uri = uri
@@ -470,7 +502,11 @@ class _PlaybackStore:
         return self._destination is not None
 
     def contents(self, request: Get) -> tuple[Manifest, PieceSet, PartialCopySize | None]:
-        """An earlier request may have saved more files than this one chose, so the record is asked."""
+        """Returns the manifest, the stored pieces, and the size of the copy if it is partial.
+
+        The saved files are read from the record on disk, because an earlier request may have saved more files
+        than the current one chose.
+        """
         store = self._open(request)
         saved = saved_at(store.path)
         files = saved.files if saved and saved.manifest.uri == self._uri else store.chosen
@@ -489,7 +525,7 @@ class _PlaybackStore:
             self.close()
             self._destination = Destination(self._uri, Path(request.to), begin=False, replace=request.replace)
             if (manifest := self._destination.stored_manifest()) is None:
-                raise StoreError("nothing of this collection is stored")
+                raise StoreError("no part of this collection is stored on disk")
             self._store = self._destination.open(manifest, request.files)
         return self._store
 
@@ -506,7 +542,10 @@ def _unmatched_pattern_message(manifest: Manifest, matches: dict[str, list[int]]
 
 
 def _match(manifest: Manifest, patterns: list[str]) -> dict[str, list[int]]:
-    """A pattern names a file or a folder inside the collection, and may hold wildcards."""
+    """Returns the indexes of the files that each pattern matches.
+
+    A pattern names a file or a folder inside the collection, and may contain wildcards.
+    """
     paths = ["/".join(file.path) for file in manifest.files]
     return {
         pattern: [

@@ -1,4 +1,4 @@
-"""A download that a coroutine waits for."""
+"""Wraps a callback-driven download so that a coroutine can wait for it."""
 
 import math
 from collections.abc import Callable
@@ -13,7 +13,7 @@ from lanternfish.swarm.download import Download, store_queue
 
 
 class AwaitableDownload:
-    """Holds a download for as long as a `with` block lasts."""
+    """A context manager for a download, which closes the download when the `with` block exits."""
 
     def __init__(self, host: Host, download: Download) -> None:
         self.download = download
@@ -25,7 +25,10 @@ class AwaitableDownload:
     async def begin(
         cls, user: UserNode, uri: ShareUri, claim: Callable[[], Destination], queue: str = "", **options: Any
     ) -> Self:
-        """Runs `claim` as a job, and begins to download there. The options are those of `UserNode.get`."""
+        """Runs `claim` as a job to lock a destination, and starts downloading to it.
+
+        `options` are passed to `UserNode.get`.
+        """
         destination = await user.host.job(queue or store_queue(uri), claim, undo=Destination.close)
         return cls(user.host, user.get(uri, destination, user.host.now, **options))
 
@@ -36,15 +39,16 @@ class AwaitableDownload:
         self.download.close(self._host.now)
 
     def idle_s(self) -> float:
-        """How long it has had nothing from seeders. A wait for our own disk or limit does not count."""
+        """Returns the time since any seeder sent data, not counting waits for our own disk or rate limit."""
         return self._host.now - self.download.active_at
 
     async def until_saved(
         self, give_up: Callable[[], object] = bool, interval: float = 1.0, max_bytes: float = math.inf
     ) -> Path | None:
-        """Returns None if the download has failed and reported why, or if `give_up` says so.
+        """Waits for the download, and returns the saved path, or None if it failed or was given up.
 
-        `give_up` is asked every `interval` seconds. A collection of more than `max_bytes` bytes is refused.
+        A failed download reports its own error. `give_up` is called every `interval` seconds, and ends the
+        wait by returning a true value. Raises `StoreError` if the collection is larger than `max_bytes`.
         """
 
         def is_too_large() -> bool:
@@ -57,5 +61,5 @@ class AwaitableDownload:
             if give_up():
                 break
         if download.manifest and is_too_large():
-            raise StoreError(f"{download.manifest.name} is larger than it may be")
+            raise StoreError(f"{download.manifest.name} is larger than the size allowed for it")
         return download.saved

@@ -1,7 +1,8 @@
-"""Keeps copies of what a catalogue lists, and seeds them, the catalogue included.
+"""Downloads and seeds the collections that a catalogue lists, and seeds the catalogue itself.
 
-With no limit on its disk it takes everything and deletes nothing. With one, a `curator` chooses.
-Either way, a collection that leaves the catalogue is no longer seeded.
+A mirror without a disk limit downloads every collection and deletes nothing. With a limit, the `curator`
+module chooses the collections. In both cases, a collection that is removed from the catalogue is no longer
+seeded.
 """
 
 import contextlib
@@ -36,14 +37,16 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
 MAX_CONCURRENT_MIRROR_DOWNLOADS = 3
-MIRROR_STALL_TIMEOUT_S = 60.0  # a download that receives nothing for this long gives up its turn
+# A download that receives nothing for this long yields its slot to a waiting download.
+MIRROR_STALL_TIMEOUT_S = 60.0
 MIRROR_REVIEW_INTERVAL_S = 5.0
-COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # How often the folder of each saved copy is looked for.
-MAX_TITLE_CHARS = 200  # of a mirrored catalogue, which a stranger chose
+COPY_PRESENCE_CHECK_INTERVAL_S = 30.0  # The interval between checks that each saved copy is still on disk.
+# A mirrored catalogue's title is truncated to this length, because its publisher is not trusted.
+MAX_TITLE_CHARS = 200
 
 
 class CatalogueMirror:
-    """Mirrors one catalogue for as long as `run` lasts. Each copy has a coroutine of its own."""
+    """Mirrors one catalogue while `run` is running, with one coroutine for each collection."""
 
     def __init__(
         self,
@@ -57,18 +60,21 @@ class CatalogueMirror:
         public: bool = False,
         limit: int | None = None,
     ) -> None:
-        self.links: frozenset[str] = frozenset()  # all that the edition lists
+        self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
         self.title: str | None = None
         self.public = public
-        self.started: set[ShareUri] = set()  # those that are being fetched or seeded
-        self.saved: dict[ShareUri, Path] = {}  # where those are that are whole, and being seeded
-        self.places: dict[ShareUri, Path] = {}  # where those are that are wanted, and were ever whole
+        self.started: set[ShareUri] = set()  # The collections that are being downloaded or seeded.
+        self.saved: dict[ShareUri, Path] = {}  # The paths of the complete collections that are being seeded.
+        # The paths of the wanted collections that have been complete at some time, including any now under
+        # repair.
+        self.places: dict[ShareUri, Path] = {}
         self._user = user
         self._host = user.host
         self._disk = disk
         self._link = str(uri)
         self._report = report
-        self._sizes: dict[ShareUri, int] = {}  # From the saved copies' manifests, since a catalogue may lie.
+        # The collections' sizes according to their manifests, because a catalogue may state false sizes.
+        self._sizes: dict[ShareUri, int] = {}
         self._items: dict[ShareUri, CatalogueEntry] = {}
         self._wanted: dict[ShareUri, None] = {}
         self._copies = MirrorFolder(disk, folder, uri, limit=limit)
@@ -84,7 +90,7 @@ class CatalogueMirror:
 
     @property
     def progress(self) -> tuple[int, int]:
-        """The bytes of the collections that are whole, and of all that it means to hold."""
+        """The total bytes of the complete collections, and of all the collections that are wanted."""
         sizes = {
             uri: self._sizes.get(uri, self._items[uri].bytes) for uri in self._wanted if uri in self._items
         }
@@ -105,7 +111,7 @@ class CatalogueMirror:
             raise StoreError("the home's record of this catalogue has gone")
 
     def hold(self, uris: Iterable[ShareUri]) -> None:
-        """Fetches and seeds these, in order, and stops with any other."""
+        """Downloads and seeds these collections, in this order, and stops all others."""
         self._wanted = dict.fromkeys(uris)
         self._keepers.keep_only(self._wanted)
         self._sizes = {uri: size for uri, size in self._sizes.items() if uri in self._wanted}
@@ -116,7 +122,10 @@ class CatalogueMirror:
         self._news.notify()
 
     def _edition(self) -> tuple[int, Catalogue] | None:
-        """The edition that is held. A newer one that nobody seeds must not keep us from serving this."""
+        """Returns the version and contents of the latest edition that has been downloaded, or None.
+
+        This edition is mirrored even if a newer one is known, because the newer one may have no seeders.
+        """
         known = self._subscriber.subscription
         return (
             (known.version, known.catalogue)
@@ -125,7 +134,7 @@ class CatalogueMirror:
         )
 
     async def _follow(self, version: int, catalogue: Catalogue) -> None:
-        """Holds what an edition lists, until another has arrived."""
+        """Mirrors the collections in one edition, and returns when another edition has arrived."""
 
         def is_replaced() -> bool:
             return (self._edition() or [None])[0] != version
@@ -163,7 +172,11 @@ class CatalogueMirror:
             await self._host.sleep(MIRROR_STALL_TIMEOUT_S if has_failed else MIRROR_REVIEW_INTERVAL_S)
 
     async def _fetch_and_seed(self, uri: ShareUri) -> bool:
-        """Returns True if the download has failed, and False if it has made way for another or has gone."""
+        """Downloads and seeds one collection until that has to stop.
+
+        Returns True if the download failed, or False if it yielded its slot or its copy disappeared from
+        disk.
+        """
 
         def must_yield_slot() -> bool:
             too_slow = turn.is_over(fetching.download.verified_bytes, host.now)
@@ -180,7 +193,8 @@ class CatalogueMirror:
         with contextlib.ExitStack() as seeding:
             with await self._slots.acquire():
                 self.started.add(uri)
-                # A curator has reserved only the room that the catalogue says is needed.
+                # The curator has reserved only the size that the catalogue states, so a larger collection is
+                # refused.
                 largest = self._items[uri].bytes if self._curator else math.inf
                 fetching = await AwaitableDownload.begin(
                     self._user, uri, claim, MIRROR_JOB_QUEUE, seed=True, public=self.public
@@ -191,12 +205,14 @@ class CatalogueMirror:
                 turn = DownloadTimeSlice(uri.manifest_size, host.now)
                 path = await fetching.until_saved(must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest)
             download = fetching.download
-            while path and not download.closed:  # whenever seeding finds damage, the download mends it
+            # If seeding finds damaged pieces, the download fetches them again and the loop repeats.
+            while path and not download.closed:
                 assert download.manifest
                 self._sizes[uri] = download.manifest.total_bytes
                 self.saved[uri] = self.places[uri] = path
                 self._news.notify()
-                # If this fails it costs only room, and the next start tries again.
+                # Record the copy as the latest edition, and hard-link its unchanged files. A failure wastes
+                # only disk space, and the next start tries again.
                 host.run("editions", partial(self._editions.add, path), ignore, ignore)
                 while not await fetching.news.until(
                     lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
@@ -209,21 +225,23 @@ class CatalogueMirror:
 
 
 class MirrorTask(TransferTask):
-    """Carries out a `Mirror`."""
+    """Runs a `CatalogueMirror` for a stored `Mirror` request, and summarises its progress."""
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._uri = CatalogueUri.parse(self.request.link)
-        self._mirror: CatalogueMirror | None = None  # it stays after a stop, for what it knew
+        # Kept after the task stops, because it knows which collections the task writes to.
+        self._mirror: CatalogueMirror | None = None
         self._outcome: Mirrored | None = None
-        self._places: dict[ShareUri, Path] = {}  # as they were last counted
+        self._places: dict[ShareUri, Path] = {}  # The copies' paths when the summary was last refreshed.
         self._holdings: str | None = None
 
     async def run(self) -> None:
         client, request, home = self.client, self.request, self.client.library.home
 
         def make_folder() -> None:
-            if not missing_disk_message(home, folder):  # or else it is waited for
+            # If the folder's disk is missing, the mirror waits for the disk instead.
+            if not missing_disk_message(home, folder):
                 folder.mkdir(parents=True, exist_ok=True)
                 remember_disk(home, folder)
 
@@ -245,7 +263,11 @@ class MirrorTask(TransferTask):
                 await self._mirror.run()
 
     async def _refresh_summary_periodically(self) -> None:
-        """Counting looks at every collection, so while thousands are being saved it is not done for each."""
+        """Refreshes the progress summary on a timer.
+
+        A refresh examines every collection, so doing one after each save would be too slow for thousands of
+        collections.
+        """
         while True:
             await self.host.sleep(MIRROR_REVIEW_INTERVAL_S)
             self._refresh_summary()
@@ -279,7 +301,7 @@ class MirrorTask(TransferTask):
         )
 
     def latest_events(self) -> list[Event]:
-        """Only the catalogue's own events. The latest of another kind would be about a random collection."""
+        """Returns only the events about the catalogue as a whole, and none about individual collections."""
         kept = NewEdition | Holdings | (Mirrored if self._outcome else Waiting)
         return [event for event in super().latest_events() if self.error or isinstance(event, kept)]
 
@@ -323,6 +345,7 @@ class MirrorTask(TransferTask):
         wait = self._latest.get(Waiting)
         return {
             "state": "seeding" if self._outcome else "downloading" if following else "looking",
-            # Any other wait may be about just one collection, while the rest are arriving.
+            # Only a wait that blocks the whole node is shown. Any other may concern a single collection while
+            # the rest are downloading.
             "waiting": wait.described() if isinstance(wait, Waiting) and wait.stage == "blocked" else None,
         }

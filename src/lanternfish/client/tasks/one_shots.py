@@ -26,7 +26,7 @@ OneShotWork = Callable[[OneShotTask], Awaitable[object]]
 
 
 def work_for(request: requests.OneShotRequest) -> OneShotWork:
-    """The work that a request asks for. Raises Refused if it is malformed."""
+    """Returns the coroutine function that carries out a request. Raises `Refused` if it is malformed."""
     match request:
         case requests.ListFiles():
             return partial(list_files, _uri(request.link))
@@ -35,7 +35,7 @@ def work_for(request: requests.OneShotRequest) -> OneShotWork:
             return partial(fetch_copies, _uri(request.link), folder, request.files, request.patience)
         case requests.UpdateCatalogues():
             from lanternfish.client.tasks.subscriber import (
-                update_catalogues,  # not above, for a listing's sake
+                update_catalogues,  # Imported lazily, to keep listing files fast.
             )
 
             return partial(update_catalogues, [*map(catalogue_link, request.links)], request.patience)
@@ -47,7 +47,7 @@ async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
     with await AwaitableDownload.begin(client.user, uri, claim, files=[], task=one_shot.id) as fetching:
         manifest = await fetching.news.until(lambda: fetching.download.manifest)
     assert manifest
-    await one_shot.host.job(store_queue(uri), ignore)  # until the download has cleared its empty folder away
+    await one_shot.host.job(store_queue(uri), ignore)  # Wait until the download has removed its empty folder.
     one_shot.report(Listed(manifest.name, [("/".join(file.path), file.size) for file in manifest.files]))
 
 
@@ -59,12 +59,15 @@ async def fetch_copies(
         one_shot.client.user, uri, claim, files=files, task=one_shot.id
     ) as fetching:
         if not await fetching.until_saved(lambda: fetching.idle_s() > patience):
-            raise Refused("not repaired, since no sound copy could be reached; try again later")
-    await one_shot.host.job(store_queue(uri), ignore)  # the copies may be moved once the download has let go
+            raise Refused(
+                "the files were not repaired, because no intact copy could be reached; try again later"
+            )
+    # Wait until the download has closed its files, after which the caller may move the copies.
+    await one_shot.host.job(store_queue(uri), ignore)
 
 
 async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:
-    """It goes on until its process ends, so a daemon does not take it."""
+    """Pings a seeder until the process exits. Because it never ends, this task is not run in a daemon."""
     one_shot.client.user.ping(uri, interval, one_shot.host.now)
     await one_shot.host.forever()
 
@@ -72,7 +75,7 @@ async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:
 async def query_tallies(
     user: UserNode, side: Side, uris: Sequence[ShareUri]
 ) -> dict[ShareUri, list[TopicTally]]:
-    """What the ring says of each collection."""
+    """Returns the ring relays' counts of seeders and recent downloads for each collection."""
     host, circuits = user.host, user.circuits(side)
     return await host.called_back(
         lambda done: TallyQuery(host, circuits, user.directory_client, uris, host.now, done)
@@ -80,7 +83,7 @@ async def query_tallies(
 
 
 async def count_seeders(links: Sequence[str], counts: dict[str, int], one_shot: OneShotTask) -> None:
-    """Adds to `counts` those collections of which the ring says anything."""
+    """Stores each collection's number of seeders in `counts`, unless no ring relay answered for it."""
     assert one_shot.side
     for uri, tallies in (
         await query_tallies(one_shot.client.user, one_shot.side, [*map(ShareUri.parse, links)])
@@ -90,7 +93,7 @@ async def count_seeders(links: Sequence[str], counts: dict[str, int], one_shot: 
 
 
 class OnDemandViewer:
-    """Reads pieces on demand, and stores none. Viewing a file does not choose it for download."""
+    """Fetches pieces as they are needed for viewing or playback, without storing or downloading the file."""
 
     def __init__(self, client: Client, link: str, manifest: Manifest | None = None) -> None:
         self._client = client
@@ -104,11 +107,14 @@ class OnDemandViewer:
 
     @property
     def waiting(self) -> WaitReason | None:
-        """What it is waiting for, if nothing arrives."""
+        """The reason that no data is arriving, or None if nothing is known to be wrong."""
         return self._pieces.waiting(self._client.host.now) if self._pieces else None
 
     async def manifest(self, patience: float) -> Manifest:
-        """Like `parcel`, this raises TimeoutError after `patience` seconds, and Refused if it has stopped."""
+        """Waits for the collection's manifest.
+
+        Raises `TimeoutError` after `patience` seconds, or `Refused` if the viewer has stopped.
+        """
         if not await self._client.news.until(
             lambda: (pieces := self._source()) and pieces.manifest, patience
         ):
@@ -117,7 +123,10 @@ class OnDemandViewer:
         return self._pieces.manifest
 
     async def parcel(self, coming: Sequence[int], patience: float) -> bytes:
-        """The first of these pieces. The others are fetched after it."""
+        """Waits for the first of the `coming` pieces and returns it. The others are prefetched.
+
+        Raises the same exceptions as `manifest`.
+        """
 
         def arrived() -> bytes | None:
             pieces = self._source()
@@ -129,7 +138,8 @@ class OnDemandViewer:
         try:
             await self._client.news.until(lambda: arrived() is not None, patience)
         finally:
-            # A reader that has left needs nothing fetched ahead. Other readers are woken to ask again.
+            # If the caller timed out or was cancelled, cancel its prefetches. Other callers are woken, so
+            # that they request any of those pieces that they still need.
             if self._pieces and self._pieces.parcel(coming[0]) is None:
                 self._pieces.give_up(coming[1:])
                 self._client.news.notify()
@@ -148,7 +158,7 @@ class OnDemandViewer:
         if refusal := (self._pieces and self._pieces.refusal) or self._task.error:
             raise Refused(refusal)
         if self._task.id not in self._client.one_shot_tasks:
-            raise Refused("The reading has stopped.")
+            raise Refused("Viewing of this collection has been stopped.")
         return self._pieces
 
     def _timeout(self) -> TimeoutError:

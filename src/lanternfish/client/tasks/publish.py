@@ -1,4 +1,4 @@
-"""Signs an edition of the home's catalogue when that is asked for, and announces the last one signed."""
+"""Signs a new edition of the user's catalogue on request, and announces the most recently signed edition."""
 
 import contextlib
 from functools import partial
@@ -29,7 +29,7 @@ MAX_UNLISTED_NAMES_SHOWN = 20
 
 
 class PublishTask(SeedingTask):
-    """Looks after the home's own catalogue."""
+    """Publishes the user's own catalogue, and keeps its latest edition available."""
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
@@ -46,7 +46,8 @@ class PublishTask(SeedingTask):
             await client.commit(client.library.database.read)
             while self.transfer.unanswered and self._is_superseded:
                 await self._record_refusal("another edition was signed before it could be carried out")
-            if self.transfer.unanswered and self._edition:  # reading the next one may take hours
+            # Keep announcing the previous edition, because hashing the files for the next one may take hours.
+            if self.transfer.unanswered and self._edition:
                 group.spawn("announcing", self._announce_previous_edition(self._edition))
             await self._prepare()
             if not (edition := self._edition):
@@ -54,7 +55,8 @@ class PublishTask(SeedingTask):
             group.cancel("announcing")
             group.spawn("narrating", self._report_seed_changes())
             newer = await self._announce(edition)
-            # Once the newer pointer is remembered, a new edition would outrank it. The owner decides that.
+            # Record the newer pointer, so that the next edition published here will supersede it. Whether to
+            # publish one is left to the user.
             await self.host.job("catalogues", partial(Subscriptions(client.library.database).see, newer))
             raise Refused(
                 f"Readers are offered a newer edition, of {date_of(newer.version)}, that this home did"
@@ -62,18 +64,20 @@ class PublishTask(SeedingTask):
             )
 
     async def _announce_previous_edition(self, edition: PublishedEdition) -> None:
-        with contextlib.suppress(Refused, OSError):  # the next edition may be the cure
+        # Errors are ignored, because the edition that is being prepared may fix them.
+        with contextlib.suppress(Refused, OSError):
             await self._announce(edition)
 
     async def _announce(self, edition: PublishedEdition) -> Pointer:
-        """Serves an edition's file and announces its pointer for ever, unless the ring has a newer to return.
+        """Seeds an edition and announces its pointer indefinitely, or returns a newer pointer if one exists.
 
-        A home that was restored from a backup may hold a replaced key, or an edition that has a successor.
-        Readers would ignore what it announced, and it might take the newer pointer's place on the ring.
+        A home that was restored from a backup may hold a revoked key or an outdated edition. Readers would
+        ignore its pointer, and announcing that pointer could displace the newer one from the ring.
         """
         await self.client.news.until(lambda: not self.client.choices.excluded_file_in_edition)
-        if self.request.public and not edition.public:  # its readers must not learn this address
-            raise Refused("The last edition was given out as a hidden one. Publish it again.")
+        # The edition was published anonymously, so seeding it publicly would reveal the publisher's address.
+        if self.request.public and not edition.public:
+            raise Refused("The last edition was hidden, so it is not seeded publicly. Publish it again.")
         host, user, uri = self.host, self.client.user, CatalogueUri.parse(edition.link)
         own = Pointer.decode(uri, edition.pointer)
         followed = self.client.choices.catalogues.get(edition.link)
@@ -170,7 +174,7 @@ class PublishTask(SeedingTask):
 
     @property
     def _is_superseded(self) -> bool:
-        """Whether another command has published since the request was made."""
+        """Whether another command has published an edition since this request was made."""
         edition = self.client.choices.edition
         return edition is not None and edition.number != self.transfer.follows
 
@@ -180,7 +184,10 @@ class PublishTask(SeedingTask):
 
     @property
     def collections(self) -> list[tuple[str, str | None]]:
-        """The paths and links of the edition that is served, or the paths of the first one to come."""
+        """The path and link of each collection in the current edition.
+
+        Before the first edition has been signed, these are the requested paths, with no links.
+        """
         if self._edition:
             return [(listing.path, listing.link) for listing in self._edition.listings]
         return [(path, None) for path in self.request.paths]
@@ -195,7 +202,7 @@ class PublishTask(SeedingTask):
 
     @property
     def resume_data(self) -> ResumeData:
-        """A publication has none of its own. This is made up from its edition."""
+        """Progress figures derived from the current edition, because a publication stores no resume data."""
         if (edition := self._edition) is None:
             return ResumeData(name=self.request.title)
         intact = edition.size

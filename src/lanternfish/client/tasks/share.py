@@ -1,6 +1,6 @@
-"""Reads its owner's paths when that is asked for, and then tells how their links are doing.
+"""Hashes the user's files to issue links for them, and then reports on the state of those links.
 
-The links themselves are served by `seeds`, also while a path is being read again.
+The `seeds` module does the actual seeding, which continues while a path is being hashed again.
 """
 
 import contextlib
@@ -26,27 +26,31 @@ DISK_RETRY_S = 30
 
 
 class SeedingTask(TransferTask):
-    """What a share and a publication have in common."""
+    """The base class for tasks that issue links for the user's own files: shares and publications."""
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
-        self._warnings: str | None = None  # on its paths, as they were when it began
+        # Warnings about the shared paths, as they were when the task started.
+        self._warnings: str | None = None
         self._outcome: Event | None = None
 
     @abstractmethod
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
-        """Commits the new links, and returns any remark on the request as a whole."""
+        """Stores the new links, and returns any warning that applies to the request as a whole."""
 
     @abstractmethod
     def _current_outcome(self) -> Event | None:
-        """The outcome, if others can now find what they should."""
+        """Returns the event that reports success, or None if downloaders cannot find the links yet."""
 
     def _unserved_notice(self) -> str | None:
-        """What to say of links that it has given out and does not serve, while others are served."""
+        """Returns a notice about any issued links that are not being served while the task's others are."""
         return None
 
     async def _prepare(self) -> None:
-        """Only its owner's asking gives a path a new link. A restart keeps to the links that were issued."""
+        """Issues new links if the user's latest request is still pending, and collects warnings.
+
+        Only an explicit request gives a path a new link. After a restart, the links already issued are kept.
+        """
         while self.transfer.unanswered:
             try:
                 await self._read_and_issue()
@@ -70,14 +74,19 @@ class SeedingTask(TransferTask):
         for path in transfer.roots:
             self.report(Reading(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
-            readings[path] = await host.job("hashing", reading)  # one queue, as a disk reads fastest in order
+            # All hashing shares one job queue, because a disk is fastest when it is read sequentially.
+            readings[path] = await host.job("hashing", reading)
         warning = await self._issue(transfer, readings)
-        for root, link in self._main_links():  # issuing a link again mends its record
+        # Issuing a link again repairs its stored record, so retry any link that could not be served.
+        for root, link in self._main_links():
             self.client.seeds.retry(root, link, host.now)
         self._warnings = _joined([warning, *(reading.notice for reading in readings.values())])
 
     async def _record_refusal(self, refusal: str) -> None:
-        """Goes on with the links that it had. If even that cannot be recorded, the round is tried again."""
+        """Records that the latest request failed, so that the task continues with its existing links.
+
+        If the failure cannot be recorded, the request stays pending and is tried again.
+        """
         library = self.client.library
         try:
             await self.client.commit(partial(links.commit_refusal, library, self.id, self.transfer, refusal))
@@ -88,7 +97,7 @@ class SeedingTask(TransferTask):
             await self.host.sleep(DISK_RETRY_S)
 
     async def _report_seed_changes(self) -> None:
-        """Reports each change in what its seeds are doing, for as long as it runs."""
+        """Reports an event for each change in the state of the task's seeds, until the task is stopped."""
         findable: set[str] = set()
         reported_notice = reported_error = None
         while True:
@@ -139,7 +148,7 @@ class SeedingTask(TransferTask):
         return self.client.choices.why_not_served(root, link) if self.running else None
 
     def _earlier_links_notice(self) -> str | None:
-        if self.transfer.unanswered:  # the reading will say what becomes of them
+        if self.transfer.unanswered:  # The pending request will report what happens to the earlier links.
             return None
         others = (seed for key in self._main_links() for seed in self.client.seeds.other_links_of_path(*key))
         if not (refused := [seed for seed in others if seed.refusal]):
@@ -185,7 +194,7 @@ class SeedingTask(TransferTask):
 
 
 class ShareTask(SeedingTask):
-    """Looks after one path's link."""
+    """Shares one file or folder, and reports on the state of its link."""
 
     async def run(self) -> None:
         with await self.client.claim(*roles_of(self.transfer.request)), self._watching_seeds():
@@ -228,7 +237,7 @@ class ShareTask(SeedingTask):
 
     @property
     def resume_data(self) -> ResumeData:
-        """A share has none of its own. This is made up from its link."""
+        """Progress figures derived from the issued link, because a share stores no resume data."""
         [root], seed, link = self.transfer.roots.values(), self._seed(), self.link
         issued = next((one for one in self.client.choices.links_of(root) if one.link == link), None)
         if issued is None:

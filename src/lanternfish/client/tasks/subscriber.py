@@ -1,4 +1,7 @@
-"""Follows one catalogue: finds the newest pointer, remembers it, and only then fetches its edition."""
+"""Follows one catalogue: finds its newest pointer, stores that pointer, and then downloads the edition.
+
+Storing the pointer first means that an attacker cannot later roll the user back to an older edition.
+"""
 
 import contextlib
 import math
@@ -32,7 +35,7 @@ WAIT_REPORT_INTERVAL_S = 6
 
 
 class Subscriber:
-    """Keeps a subscription up to date for as long as `run` lasts."""
+    """Keeps the stored copy of one catalogue up to date, for as long as `run` is running."""
 
     def __init__(
         self,
@@ -46,13 +49,15 @@ class Subscriber:
         seed: bool = False,
         public: bool = False,
     ) -> None:
-        """Editions are saved below `folder`. With `seed` they are passed on too, the one held included."""
+        """Creates a subscriber that saves editions under `folder`.
+
+        If `seed` is True, the subscriber also seeds the editions, starting with the one that it already has.
+        """
         self.uri = uri
         self.subscription: Subscription | None = None
-        self.newest_on_ring: Pointer | None = (
-            None  # the newest on the ring, which may be older than what we know
-        )
-        self.refusal: str | None = None  # why the newest edition is of no use
+        # The newest pointer found on the ring, which may be older than the stored one.
+        self.newest_on_ring: Pointer | None = None
+        self.refusal: str | None = None  # The reason that the newest edition cannot be used, if there is one.
         self.news = Signal(user.host)
         self._user = user
         self._host = user.host
@@ -68,7 +73,7 @@ class Subscriber:
         self._seeded: Pointer | None = None
 
     def is_settled(self, now: float) -> bool:
-        """Whether the ring has answered, and nothing newer is on its way."""
+        """Returns whether the ring has had time to answer, and no newer edition remains to be downloaded."""
         if (
             not self.newest_on_ring
             or not self.subscription
@@ -87,7 +92,10 @@ class Subscriber:
         return self._user.directory_client.waiting or "neither its publisher nor a mirror has been found"
 
     def waiting_event(self, retry_s: float, link: str | None = None) -> Waiting:
-        """Why the newest edition is not here. While nobody at all answers, no retry is promised."""
+        """Returns an event that explains why the newest edition has not arrived.
+
+        The event gives no retry time if the node is cut off from the whole network.
+        """
         directory_client = self._user.directory_client
         if directory_client.cut_off and directory_client.waiting:
             return Waiting("blocked", directory_client.waiting, None, link)
@@ -109,17 +117,18 @@ class Subscriber:
                 known = await self._remember(self.newest_on_ring)
                 if known and known.newest != self._requested and (self._seed or not known.up_to_date):
                     self._requested, self.refusal = known.newest, None
-                    # The edition that is held is seeded until the next has arrived.
+                    # The current edition continues to be seeded until the next one has been downloaded.
                     editions.keep_only([self._seeded])
                     editions.spawn(known.newest, self._fetch(known.newest, editions))
                 await self.news.until(lambda: unsaved_pointers)
 
     async def prune_editions(self) -> None:
-        """Keeps removing every stored edition but the one that is seeded and the one being fetched."""
+        """Periodically deletes all stored editions except those being seeded or downloaded."""
         while True:
             await self._host.sleep(PRUNE_INTERVAL_S)
             if in_use := [pointer.edition for pointer in (self._seeded, self._requested) if pointer]:
-                with contextlib.suppress(OSError, StoreError):  # the next round tries again
+                # A failed deletion is retried at the next interval.
+                with contextlib.suppress(OSError, StoreError):
                     await self._host.job(CATALOGUE_JOB_QUEUE, partial(self._cache.keep_only, in_use))
 
     async def _fetch(self, pointer: Pointer, editions: TaskGroup) -> None:
@@ -151,13 +160,13 @@ class Subscriber:
     def _decode(self, path: Path) -> Catalogue:
         entry = self._disk.stat(path)
         if path.name != FILE_NAME or not entry or entry.kind is not EntryKind.FILE:
-            raise Malformed("it is not a catalogue")
+            raise Malformed("the downloaded edition is not a catalogue file")
         return Catalogue.decode(self._disk.read(path, 0, MAX_CATALOGUE_BYTES))
 
     async def _remember(
         self, pointer: Pointer | None, catalogue: Catalogue | None = None
     ) -> Subscription | None:
-        """Commits what has been heard or fetched, however long the home's disk takes to allow that."""
+        """Stores a pointer and optionally its catalogue, retrying until the write to disk succeeds."""
 
         def commit() -> Subscription | None:
             if pointer:
@@ -178,7 +187,7 @@ class Subscriber:
 
 
 async def update_catalogues(links: Sequence[str], patience: float | None, one_shot: OneShotTask) -> None:
-    """Fetches the newest edition of each catalogue. The files pass through a folder in the home."""
+    """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder."""
     host, user, library = one_shot.host, one_shot.client.user, one_shot.client.library
     scratch = (
         await host.job(CATALOGUE_JOB_QUEUE, partial(library.home.folder, "edition")) / f"update-{one_shot.id}"
@@ -204,7 +213,7 @@ async def update_catalogues(links: Sequence[str], patience: float | None, one_sh
             ignore,
             ignore,
         )
-    await host.job(CATALOGUE_JOB_QUEUE, ignore)  # until that has been done
+    await host.job(CATALOGUE_JOB_QUEUE, ignore)  # Wait until the temporary folder has been deleted.
     failures = []
     for subscriber in subscribers:
         known, newest_on_ring = subscriber.subscription, subscriber.newest_on_ring

@@ -1,4 +1,7 @@
-"""One fixity check, from reading to repair, as both `verify` and the daemon make it."""
+"""Runs one fixity check, which verifies stored files against their hashes and can repair them.
+
+The `verify` command and the daemon's scheduled checks both use this module.
+"""
 
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -44,10 +47,11 @@ from lanternfish.swarm.download import store_queue
 
 FIXITY_LOG_NAME = "fixity.log"
 FIXITY_JOB_QUEUE = "checking"
-CHECK_ERRORS = StoreError, Refused, OSError  # that end one check, and are logged as its result
+# These errors end a check, and are written to the log as its result.
+CHECK_ERRORS = StoreError, Refused, OSError
 LOG_START = b'{"event": '  # Every entry begins with these bytes.
 
-FixityLogEntry = dict[str, Any]  # a line of the log
+FixityLogEntry = dict[str, Any]  # One line of the fixity log, which is a JSON object.
 
 
 async def inspect(path: Path, options: VerifyOptions, one_shot: OneShotTask) -> None:
@@ -72,13 +76,14 @@ async def inspect(path: Path, options: VerifyOptions, one_shot: OneShotTask) -> 
 
 
 async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
-    """Fetches sound copies on the side, and then exchanges the damaged files for them."""
+    """Downloads intact copies of the damaged files to a scratch folder, and then swaps them into place."""
     host, uri = one_shot.host, inspection.source.manifest.uri
     with one_shot.client.paused_for_repair(str(uri)):
-        await host.job(store_queue(uri), ignore)  # a stopped download lets go of its files in its last job
+        # Wait until the stopped download has closed its files, which it does in its last job.
+        await host.job(store_queue(uri), ignore)
         if (file_repair := await host.job(FIXITY_JOB_QUEUE, inspection.prepare_repair)) is not None:
             if one_shot.abandoned:
-                raise Refused("not repaired, since it was stopped")
+                raise Refused("the files were not repaired, because the repair was stopped")
             one_shot.side = Side.DOWNLOAD
             one_shot.client.reconcile(host.now)
             await fetch_copies(
@@ -99,7 +104,7 @@ def open_log(home: Home, options: VerifyOptions) -> FixityLog:
     ):
         raise Refused(f"{shown(path)} exists and is not a log of checks. Name another file with --log.")
     system.touch_private(path)
-    path.touch()  # so that a log that cannot be written is found before hours of reading
+    path.touch()  # Fail now if the log cannot be written, and not after hours of reading.
     return FixityLog(path)
 
 
@@ -108,15 +113,22 @@ def has_passed(last: FixityLogEntry) -> bool:
 
 
 def due_at(last_check: str | None, every: float, unix_time: float) -> float:
-    """The log says when each is due, so a restart neither skips a check nor brings it forward."""
+    """Returns the Unix time at which the next scheduled check is due, or 0 if there has been no check.
+
+    The time is computed from the log, so a restart neither skips a check nor runs one early.
+    """
     return min(datetime.fromisoformat(last_check).timestamp(), unix_time) + every if last_check else 0
 
 
 class FixityCheck:
-    """The steps of one check that need no network. Each blocks, and returns the entry that it has logged."""
+    """The steps of a fixity check that need no network.
+
+    Each step blocks on the disk, so it must run as a job. Most steps return the entry that they have logged.
+    """
 
     holding: LocalCollection
-    source: LocalCollection  # the files to repair, in the link by which they are fetched
+    # The files to repair, described by the manifest of the link from which they will be downloaded.
+    source: LocalCollection
 
     def __init__(self, library: Library, path: Path, options: VerifyOptions) -> None:
         self.options = options
@@ -127,7 +139,8 @@ class FixityCheck:
         self._cache = library.home.folder("hashes")
         self._rules: SelectionRules | None = None
         self._left_alone: list[int] = []
-        self._unlinked: list[int] = []  # unsound, and not part of that link
+        # Damaged files that cannot be downloaded, because the latest link does not include them.
+        self._unlinked: list[int] = []
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
         self._subject = {} if (root := LOCAL.resolve(path)) == path else {"root": str(root)}
 
@@ -145,7 +158,9 @@ class FixityCheck:
             earlier=earlier_manifests(self._library, as_spelled_on_disk(path)),
             rules=rules,
         )
-        if self.holding.downloaded:  # the result must not be shown for another edition at the same path
+        # Record which download was checked, so that the result is not shown for another edition at the same
+        # path.
+        if self.holding.downloaded:
             self._subject["download"] = staging_name(self.holding.manifest.uri)
         findings, saved = check(self.holding), saved_at(self.holding.path)
         issued = self._library.database.choices.links_of(str(self.holding.path))
@@ -158,7 +173,8 @@ class FixityCheck:
         elif options.repair and findings.damaged_or_missing:
             self._plan_repair(findings.damaged_or_missing, shared, saved)
         own = [name for name in findings.added if not (rules and rules.leaves_out(tuple(name.split("/"))))]
-        # A first check of files that were never shared has compared them only with themselves.
+        # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
+        # call them intact.
         compared = not first or shared is not None
         manifest, files = self.holding.manifest, self.holding.files
         return self._record(
@@ -177,11 +193,12 @@ class FixityCheck:
     def _plan_repair(
         self, damaged: list[int], shared: Manifest | None, saved: LocalCollection | None
     ) -> None:
-        """Decides which files are repaired, and by which link they are fetched."""
+        """Decides which damaged files to repair, and from which link to download them."""
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
         self._left_alone = deliberate_changes(holding, damaged, self._cache)
-        if self.options.insist:  # a change that has been published is its owner's choice, even then
+        # Even when the user insists on a repair, a change that the user has since shared is not undone.
+        if self.options.insist:
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
             self._left_alone = [
                 file for file in changed if not (rules and rules.leaves_out(files[file].path))
@@ -193,14 +210,15 @@ class FixityCheck:
         downloaded = {saved.manifest.files[index]: index for index in saved.files} if saved else {}
         if holding.downloaded:
             return
-        if saved and all(files[file] in downloaded for file in self.to_repair):  # Its link has more seeders.
+        # Prefer the link from which the files were downloaded, because it has more seeders.
+        if saved and all(files[file] in downloaded for file in self.to_repair):
             self.source = replace(saved, files=[downloaded[files[file]] for file in self.to_repair])
         elif shared and linked and all(one.link != str(holding.manifest.uri) for one in issued):
             self._unlinked, self.to_repair = sorted(set(self.to_repair) - set(linked)), linked
             self.source = LocalCollection(holding.path, shared, [latest[files[file]] for file in linked])
 
     def prepare_repair(self) -> Repair | None:
-        """Returns None if the collection's own download has mended the files meanwhile."""
+        """Prepares the repair, or returns None if the collection's download has already fixed the files."""
         if not (files := check(self.source).damaged_or_missing):
             return None
         file_repair = Repair(self.source, files, self._cache, self._rules)
@@ -217,7 +235,7 @@ class FixityCheck:
         )
 
     def conclude(self) -> FixityLogEntry | None:
-        """Says which unsound files were left as they are, if any."""
+        """Logs a failure that names any changed or damaged files that were not repaired."""
         refresh_cached_dates(LOCAL, self.holding.path, self._cache)
         if names := self._names(self._superseded):
             message = (
@@ -239,7 +257,8 @@ class FixityCheck:
             return self._record("failed", message=message)
         if self.options.insist:
             message = (
-                f"you have shared it since {join_truncated(names, 3)} changed, so that stays; use --accept"
+                f"{join_truncated(names, 3)} changed and you have shared it since, so the change was not"
+                " undone; keep it with --accept"
             )
         else:
             message = (
@@ -252,7 +271,11 @@ class FixityCheck:
         return self._record("failed", message=error_message(error))
 
     def _part(self) -> PartialCopySize | None:
-        """A download whose edits have been accepted has a baseline, but is no more complete than it was."""
+        """Returns the size of the copy if it holds only some of the collection's files, or None.
+
+        A partial download is still partial after the user has accepted edits to it, although it is then
+        checked against its own recorded hashes.
+        """
         holding = self.holding if self.holding.downloaded else saved_at(self.holding.path) or self.holding
         return partial_copy_size(holding.manifest, holding.files)
 
