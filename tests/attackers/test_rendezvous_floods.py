@@ -19,7 +19,7 @@ from lanternfish.rendezvous.proof_of_work import BidQuote, Proof
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
 from lanternfish.wire.reader import sized
 from tests.attackers.flooded_relay import FLOODS, measure
-from tests.rendezvous.counter import Counter
+from tests.rendezvous.services_rig import ServicesRig
 
 QUICK = ("replica that names nobody", "replica that invents")
 
@@ -63,7 +63,7 @@ def test_a_flooded_relay_leaves_a_download_half_its_speed_and_lets_another_start
 @pytest.mark.slow
 def test_full_tables_weigh_little():
     """Three times what a relay will keep, with every introduction circuit that its circuits allow."""
-    random, relay = Random(1), Counter()
+    random, relay = Random(1), ServicesRig()
     tracemalloc.start()
     with modelled_work():
         for n in range(3 * descriptor_store.MAX_SLOTS):

@@ -1,4 +1,4 @@
-"""What a check of one's own collection holds it to, and what it says."""
+"""Fixity checks of a user's own collections: which hashes they compare against, and what they report."""
 
 import contextlib
 import json
@@ -17,7 +17,7 @@ from tests.store.rig import contents, edit, link, put, rot
 # ruff: noqa: F811
 
 
-def test_the_latest_result_is_shown_whichever_log_has_it(world, owner, voices):
+def test_the_latest_check_result_is_shown_whichever_log_file_holds_it(world, owner, voices):
     owner.do("share", path=voices)
     owner.call("verify", id="voices", every=30 * 86400, log=str(log := owner.folder / "own.log"))
     world.sim.run(5)
@@ -63,7 +63,7 @@ def test_a_repair_does_not_revert_a_change_that_has_been_published(world, owner,
     assert Path(voices, "interviews/names.csv").read_bytes() == b"redacted" and Path(voices, "tape").exists()
 
 
-def test_accepting_an_edit_does_not_accept_rot_beside_it(owner, reader, get, folder):
+def test_accepting_an_edit_does_not_accept_corruption_in_another_file(owner, reader, get, folder):
     reader.do("get", **get)
     checked(reader, own := put(reader.folder / "own", {"tape": b"tape", "interviews/notes": b"notes"}))
     shutil.rmtree(reader.home / "hashes")
@@ -76,7 +76,7 @@ def test_accepting_an_edit_does_not_accept_rot_beside_it(owner, reader, get, fol
         assert checked(reader, path, accept=True)["intact"]
 
 
-def test_a_file_that_was_published_and_lost_between_two_checks_is_missed(owner, voices):
+def test_a_file_published_and_lost_between_two_checks_is_reported_missing(owner, voices):
     owner.do("share", path=voices)
     checked(owner, voices)
     put(Path(voices), {"emptied": b"public", "deleted": b"public too"})
@@ -87,7 +87,7 @@ def test_a_file_that_was_published_and_lost_between_two_checks_is_missed(owner, 
     assert (entry["damaged"], entry["missing"]) == (["emptied"], ["deleted"])
 
 
-def test_accepting_does_not_take_a_corrupt_copy_for_an_edit(owner, voices):
+def test_accepting_changes_does_not_mistake_a_corrupt_copy_for_an_edit(owner, voices):
     checked(owner, voices)
     shutil.copytree(Path(voices).rename(owner.folder / "old disk"), voices)
     rot(Path(voices, "tape"))
@@ -105,7 +105,7 @@ def test_accepting_keeps_an_excluded_file_in_the_checks(owner, voices):
 
 
 @pytest.mark.parametrize("order", [1, -1])
-def test_a_folders_names_share_one_baseline_and_one_result(owner, voices, order):
+def test_two_paths_to_one_folder_share_one_baseline_and_one_check_result(owner, voices, order):
     link(owner.folder / "shortcut", owner.folder / "holdings")
     first, second = [voices, str(owner.folder / "shortcut" / "voices")][::order]
     owner.do("share", path=first)
@@ -124,7 +124,7 @@ def test_a_partial_copy_stays_partial_when_an_edit_is_accepted(reader, get, fold
     )
 
 
-def test_a_loss_that_returns_a_folder_to_its_first_link_is_missed_too(owner, voices):
+def test_a_lost_file_is_reported_even_if_the_folder_then_matches_its_first_link(owner, voices):
     owner.do("share", path=voices)
     checked(owner, voices)
     owner.do("share", path=str(put(Path(voices), {"more": b"public"})))
@@ -176,7 +176,7 @@ def test_a_stale_restore_is_not_called_intact_unless_it_is_accepted(owner, voice
     assert checked(owner, voices)["intact"]
 
 
-def test_a_file_that_rots_again_after_its_repair_is_repaired_again(world, owner, voices, tmp_path):
+def test_a_file_that_is_corrupted_again_after_its_repair_is_repaired_again(world, owner, voices, tmp_path):
     owner.do("share", path=voices)
     friend = SimulatedDaemon(world, tmp_path / "friend")
     friend.do("share", path=str(put(friend.folder / "voices", VOICES)))

@@ -21,6 +21,8 @@ STAND_BY = 60
 
 
 class Person(SimulatedDaemon):
+    """A simulated daemon that records the events that its client reports."""
+
     def __init__(self, world, folder):
         super().__init__(world, folder, keep_circuits_ready_s=STAND_BY)
         self.heard = []
@@ -78,7 +80,9 @@ def test_one_client_shares_and_another_lists_and_gets(owner, reader):
 
 
 @pytest.mark.parametrize("lies", [False, True])
-def test_an_update_outlasts_its_seeder_and_believes_no_false_head(world, owner, reader, tmp_path, lies):
+def test_an_update_survives_losing_its_seeder_and_rejects_false_piece_hashes(
+    world, owner, reader, tmp_path, lies
+):
     tape, received = bytearray(Random(0).randbytes(40 * PIECE)), []
     (owner.folder / "tape").write_bytes(tape)
     reader.get(owner.add("share", path=str(owner.folder / "tape")).link)
@@ -102,7 +106,7 @@ def test_an_update_outlasts_its_seeder_and_believes_no_false_head(world, owner, 
     assert sum(received) * CHUNK < 10 * PIECE and list(reader.client.transfers.values()) == [update]
 
 
-def test_a_repair_is_not_taken_for_the_download_that_it_repairs(owner, reader):
+def test_a_repairs_events_are_not_attributed_to_the_download_that_it_repairs(owner, reader):
     link = owner.share("tape").link
     get = reader.get(link, seed=True)
     reader.stream("fetch_copies", link=link, folder=str(reader.folder / "side"), files=[0], patience=60)
@@ -123,7 +127,7 @@ def test_a_catalogue_is_published_followed_and_mirrored_beside_shares_of_the_sam
     assert next(reader.folder.glob("mirror/*/tape")).read_bytes() == (owner.folder / "tape").read_bytes()
 
 
-def test_a_public_mirror_keeps_to_its_disk_until_it_is_given_more(owner, reader):
+def test_a_public_mirror_stays_within_its_disk_limit_until_the_limit_is_raised(owner, reader):
     path = owner.write("tape")
     link = owner.add("publish", paths=[path], title="Harbour").link
     mirror = reader.add("mirror", to=str(reader.folder / "mirror"), link=link, public=True, disk=200_000)
@@ -136,7 +140,7 @@ def test_a_public_mirror_keeps_to_its_disk_until_it_is_given_more(owner, reader)
         reader.share("diary")
 
 
-def test_a_seeder_speaks_to_download_side_relays_only_around_its_downloads(world, owner, reader):
+def test_a_seeder_contacts_download_side_relays_only_during_and_soon_after_downloads(world, owner, reader):
     def sides_spoken_to():
         sides = {relay.address: relay.side for relay in owner.client.user.directory_client.current.relays}
         seen = set()
@@ -154,7 +158,7 @@ def test_a_seeder_speaks_to_download_side_relays_only_around_its_downloads(world
 
 
 @pytest.mark.parametrize("kind", ["share", "get", "mirror"])
-def test_a_client_with_a_public_share_takes_on_nothing_hidden(owner, kind):
+def test_a_client_with_a_public_share_refuses_to_seed_anything_hidden(owner, kind):
     owner.share("tape", public=True)
     params = {
         "share": {"path": owner.write("diary")},
@@ -189,7 +193,7 @@ def test_a_transfer_whose_id_is_taken_gets_another(owner, monkeypatch):
     assert list(owner.client.transfers) == ids and ids[0] == "c0ffee" != ids[1]
 
 
-def test_an_error_that_nobody_foresaw_fails_only_its_transfer(owner, monkeypatch):
+def test_an_unexpected_exception_fails_only_its_own_transfer(owner, monkeypatch):
     def stumble(*_):
         raise AttributeError("no such thing")
 

@@ -3,14 +3,14 @@ from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS, QUEUE_STALL_
 MANY = list(range(MAX_ACTIVE_DOWNLOADS + 2))
 
 
-def test_those_that_get_something_keep_their_turn_and_one_that_is_stuck_gives_way():
+def test_progressing_downloads_keep_their_places_and_a_stalled_one_is_requeued():
     turns = DownloadQueue(lambda download, now: download == 5)
     assert turns.must_wait(MANY, 0) == turns.must_wait(MANY, QUEUE_STALL_TIMEOUT_S) == set(MANY[-2:])
     assert turns.must_wait(MANY, QUEUE_STALL_TIMEOUT_S + 1) == {5, MANY[-1]}
     assert turns.must_wait(MANY[1:], QUEUE_STALL_TIMEOUT_S + 2) == {5}
 
 
-def test_nobody_gives_way_while_there_is_room():
+def test_a_stalled_download_is_not_requeued_while_none_is_waiting():
     turns = DownloadQueue(lambda download, now: True)
     assert not turns.must_wait(MANY[:-2], 0)
     assert not turns.must_wait(MANY[:-2], 10 * QUEUE_STALL_TIMEOUT_S)

@@ -1,4 +1,4 @@
-"""An exclusion ends only when its owner says so in as many words, which is with an empty pattern."""
+"""A file that is excluded from sharing stays excluded until the user explicitly lifts the exclusion."""
 
 import contextlib
 import re
@@ -48,7 +48,7 @@ def test_what_an_outer_folder_excludes_is_shared_only_when_that_is_expressly_ask
     assert "names.csv" not in served(owner)
 
 
-def test_a_lost_row_stops_every_share_until_its_exclusions_are_stated(owner, voices):
+def test_a_lost_database_row_stops_every_share_until_its_exclusions_are_restated(owner, voices):
     outer = str(owner.folder / "holdings")
     owner.do("share", path=outer)
     owner.do("share", path=voices, exclude=["*.csv"])
@@ -66,7 +66,9 @@ def test_a_lost_row_stops_every_share_until_its_exclusions_are_stated(owner, voi
 
 @pytest.mark.parametrize("record", ["sound", "damaged"])
 @pytest.mark.parametrize("shared", ["holdings", "holdings/voices/interviews"])
-def test_an_earlier_releases_exclusion_holds_above_and_below(tmp_path, shared, record):
+def test_an_exclusion_stored_by_an_earlier_release_applies_to_parent_and_child_folders(
+    tmp_path, shared, record
+):
     files = {"map": b"1", "voices/interviews/notes": b"2", "voices/interviews/names.csv": b"3"}
     put(tmp_path / "holdings", files)
     rules_file = cache_file_for(tmp_path / "home" / "hashes", tmp_path / "holdings" / "voices", ".rules")
@@ -82,7 +84,7 @@ def test_an_earlier_releases_exclusion_holds_above_and_below(tmp_path, shared, r
 
 
 @pytest.mark.parametrize("change", ["collection renamed", "inner folder renamed"])
-def test_a_file_that_was_kept_out_is_recognised_in_its_new_place(owner, voices, change):
+def test_an_excluded_file_is_recognised_after_it_has_been_moved(owner, voices, change):
     owner.do("share", path=voices, exclude=[f"{voices}/interviews/names.csv"])
     path = old = owner.folder / "holdings" / "voices"
     if change == "collection renamed":
@@ -100,7 +102,7 @@ def test_a_file_that_was_kept_out_is_recognised_in_its_new_place(owner, voices, 
     assert "names.csv" in served(owner)
 
 
-def test_a_file_that_is_given_out_beside_its_excluded_twin_is_not_refused_later(owner, voices):
+def test_a_shared_file_identical_to_an_excluded_one_is_not_refused_later(owner, voices):
     put(owner.folder / "holdings" / "voices", {"drafts/tape": b"public"})
     for _ in range(2):
         owner.do("share", path=voices, exclude=["drafts"])
@@ -126,7 +128,7 @@ def test_a_wildcard_that_the_shell_has_expanded_is_refused(tmp_path, monkeypatch
         refuse_expanded_wildcards(command.split()[-1:])
 
 
-def test_an_inner_shares_exclusion_holds_above_although_a_folder_ends_in_a_dot(owner, voices):
+def test_a_subfolders_exclusion_applies_to_its_parent_when_a_name_ends_in_a_dot(owner, voices):
     put(owner.folder / "holdings" / "voices", {"Smith Jr./address": b"private"})
     owner.do("share", path=str(owner.folder / "holdings"))
     owner.do("share", path=voices, exclude=[f"{voices}/Smith Jr./address"])
@@ -134,7 +136,7 @@ def test_an_inner_shares_exclusion_holds_above_although_a_folder_ends_in_a_dot(o
 
 
 @pytest.mark.parametrize("pattern", ["**/*.csv", "**/a/**/b.csv"])
-def test_two_stars_may_stand_for_no_folder(pattern):
+def test_a_double_star_pattern_also_matches_zero_folders(pattern):
     rules = SelectionRules(exclude=(pattern,))
     assert rules.excludes(("a", "b.csv")) and rules.excludes(("x", "a", "y", "b.csv"))
     assert rules.excludes(("top.csv",)) == (pattern == "**/*.csv")
@@ -148,7 +150,7 @@ def test_a_folder_that_is_excluded_anew_is_no_longer_shared_by_itself(owner, voi
     assert settle(owner) == {"tape"}
 
 
-def test_a_refused_request_lifts_nothing_for_the_next_one(owner, voices):
+def test_a_refused_request_lifts_no_exclusion_for_the_next_request(owner, voices):
     owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     with pytest.raises(Refused, match="not a valid bag"):
         confirm(owner, "publish", paths=[voices, str(put(owner.folder / "bag", INVALID_BAG))], exclude=[""])
@@ -163,7 +165,7 @@ def test_an_empty_pattern_does_not_lift_an_exclusion_of_the_same_request(owner, 
     assert served(owner) == PUBLIC
 
 
-def test_a_rename_while_a_request_waits_gives_nothing_out(owner, voices):
+def test_renaming_while_a_request_is_pending_shares_no_excluded_file(owner, voices):
     bag = put(owner.folder / "bag", INVALID_BAG)
     with pytest.raises(Refused, match="not a valid bag"):
         owner.do("publish", paths=[voices, str(bag)], title="Harbour", exclude=["interviews"])
@@ -218,7 +220,7 @@ def test_a_request_may_list_a_folder_that_it_excludes_only_expressly(owner, voic
 
 
 @pytest.mark.parametrize("pattern", ["**/names.csv", "**/voices/interviews/*.csv"])
-def test_two_stars_in_a_whole_path_reach_every_depth(owner, voices, pattern):
+def test_a_double_star_in_a_full_path_matches_at_every_depth(owner, voices, pattern):
     put(Path(voices), {"names.csv": b"private"} if "voices" not in pattern else {})
     owner.do("share", path=voices, exclude=[f"{owner.folder}/holdings/{pattern}"])
     assert served(owner) == PUBLIC
@@ -232,7 +234,7 @@ def test_a_folder_that_has_moved_behind_a_symbolic_link_is_served_only_by_its_ne
     assert settle(owner) == PUBLIC
 
 
-def test_files_that_went_out_by_a_waiver_are_still_recognised_in_the_outer_folder(owner, voices):
+def test_files_shared_by_explicit_consent_are_still_recognised_in_the_parent_folder(owner, voices):
     owner.do("share", path=voices, exclude=["interviews"])
     owner.do("share", path=f"{voices}/interviews", exclude=[""])
     Path(voices, "interviews").rename(Path(voices, "1974"))
@@ -307,11 +309,12 @@ def test_a_file_that_was_moved_into_another_collection_is_asked_about(owner, voi
     owner.do("share", path=str(maps))
     owner.do("share", path=voices, exclude=["*.csv"])
     Path(voices, "interviews/names.csv").rename(maps / "sheet").write_bytes(b"private, and edited")
-    owner.do("share", path=voices)  # which has no new file, and so settles nothing
+    # This request adds no new file, so it does not answer the pending question.
+    owner.do("share", path=voices)
     assert "sheet" in question(owner, "share", path=str(maps))[0]
 
 
-def test_a_copy_of_an_excluded_file_is_asked_about_and_a_mere_namesake_is_not(owner, voices):
+def test_a_copy_of_an_excluded_file_needs_confirmation_but_a_same_named_file_does_not(owner, voices):
     owner.do("share", path=voices, exclude=[f"{voices}/interviews"])
     put(Path(voices), {"prices/names.csv": b"7 bytes", "interviews/added": b"added since"})
     owner.do("share", path=voices)
@@ -321,7 +324,7 @@ def test_a_copy_of_an_excluded_file_is_asked_about_and_a_mere_namesake_is_not(ow
     assert all(f"backup/{name}" in text for name in ("names.csv", "added", "later"))
 
 
-def test_a_code_confirms_only_the_files_that_were_listed_with_it(owner, voices):
+def test_a_confirmation_code_covers_only_the_files_that_were_listed_with_it(owner, voices):
     owner.do("share", path=voices, exclude=["*.csv"])
     Path(voices, "interviews/names.csv").unlink()
     put(Path(voices), {"first": b"first"})
@@ -334,7 +337,7 @@ def test_a_code_confirms_only_the_files_that_were_listed_with_it(owner, voices):
 
 
 @pytest.mark.parametrize("late", ["informants", "tape"])
-def test_a_request_that_is_tried_again_gives_out_nothing_that_came_after_it(owner, voices, late):
+def test_a_retried_request_shares_no_file_that_was_added_after_it_was_made(owner, voices, late):
     bag = put(owner.folder / "bag", INVALID_BAG)
     with pytest.raises(Refused, match="not a valid bag"):
         owner.do("publish", paths=[voices, str(bag)], title="Harbour")

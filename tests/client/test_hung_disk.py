@@ -1,4 +1,4 @@
-"""A request on a real loop, while another is stuck on a disk that does not answer."""
+"""Requests on a real event loop keep working while another request is blocked on an unresponsive disk."""
 
 import contextlib
 import threading
@@ -13,7 +13,7 @@ from tests.store.rig import put
 
 
 @pytest.mark.timeout(60)
-def test_a_share_whose_disk_hangs_holds_up_no_other(tmp_path, monkeypatch):
+def test_a_share_on_a_hung_disk_does_not_block_other_shares(tmp_path, monkeypatch):
     def select(disk, root, rules):
         if root.name == "hung":
             stuck.set()
@@ -29,5 +29,6 @@ def test_a_share_whose_disk_hangs_holds_up_no_other(tmp_path, monkeypatch):
         stack.callback(answering.set)
         pool.submit(node.share, put(tmp_path / "hung", {"tape": b"a"}))
         stuck.wait()
-        with pytest.raises(TimeoutError):  # it has got as far as waiting for the network
+        # The share timed out only while waiting for the network, so it got past the disk.
+        with pytest.raises(TimeoutError):
             node.share(put(tmp_path / "sound", {"tape": b"b"}))

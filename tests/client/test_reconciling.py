@@ -1,4 +1,4 @@
-"""What a daemon serves follows from what it has committed, whatever happens in between."""
+"""A daemon serves exactly what its stored choices allow, despite crashes, full disks and other commands."""
 
 import contextlib
 import shutil
@@ -73,7 +73,7 @@ def test_a_confirmed_exclusion_holds_after_a_kill_between_any_two_jobs(owner, vo
     assert settle(owner) == {"tape", "notes"}
 
 
-def test_an_exclusion_holds_in_the_folders_above_and_below(owner, voices):
+def test_an_exclusion_applies_to_parent_and_child_folders(owner, voices):
     owner.do("share", path=f"{voices}/interviews")
     owner.do("share", path=voices, exclude=["*.csv"])
     assert settle(owner) == {"tape", "notes"}
@@ -153,7 +153,7 @@ def test_a_disk_that_fills_while_an_edition_is_read_leaves_the_last_one_announce
     assert owner.call("summary", id=id)["name"] == "Another"
 
 
-def test_a_check_whose_command_has_gone_still_says_what_it_found(owner, voices):
+def test_a_check_still_reports_its_result_after_its_command_has_exited(owner, voices):
     owner.do("share", path=voices)
     put(owner.folder / "holdings" / "voices", {"tape": b"edited since"})
     owner.machine.job_seconds = 1
@@ -193,7 +193,7 @@ def test_a_catalogue_stays_online_when_the_folders_in_its_home_are_deleted(world
     reader.do("get", link=reader.call("search")["collections"][0]["link"], to=str(reader.folder))
 
 
-def test_a_home_that_is_away_for_a_while_is_not_begun_afresh(owner, voices):
+def test_a_home_folder_that_is_briefly_missing_is_not_recreated_empty(owner, voices):
     owner.do("share", path=voices, exclude=["*.csv"])
     owner.home.rename(owner.folder / "away")
     assert settle(owner) == {"tape", "notes"}
@@ -205,7 +205,7 @@ def test_a_home_that_is_away_for_a_while_is_not_begun_afresh(owner, voices):
     assert served(owner) == {"tape", "notes"}
 
 
-def test_a_link_whose_record_has_rotted_is_reported_and_sharing_again_mends_it(owner, voices):
+def test_a_link_with_a_corrupt_record_is_reported_and_sharing_again_repairs_it(owner, voices):
     link = owner.do("share", path=voices)["link"]
     with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
         database.execute("UPDATE documents SET content = x'00'")
@@ -251,7 +251,7 @@ def test_a_folder_is_checked_until_its_last_transfer_is_removed(owner, voices):
     assert not owner.client.choices.schedules
 
 
-def test_a_mistyped_pattern_costs_a_download_none_of_its_choices(world, owner, voices, tmp_path):
+def test_a_mistyped_pattern_leaves_a_downloads_file_selection_unchanged(world, owner, voices, tmp_path):
     link, reader = owner.do("share", path=voices)["link"], SimulatedDaemon(world, tmp_path / "reader")
     get = {"link": link, "to": str(reader.folder), "seed": True}
     reader.call("get", only=["tape"], **get)

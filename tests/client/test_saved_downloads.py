@@ -1,4 +1,4 @@
-"""What a daemon does and says once a download has been saved, and its folder or its request changes."""
+"""How a daemon behaves, and what it reports, when a saved download's folder or request changes."""
 
 import os
 import shutil
@@ -54,11 +54,12 @@ def test_seeding_undoes_neither_an_edit_nor_a_removal(world, owner, reader, get,
     assert contents(folder) == VOICES
 
 
-def test_discarding_the_rest_keeps_the_record_of_what_was_saved(owner, reader, get, folder):
+def test_discarding_unfinished_data_keeps_the_record_of_the_saved_files(owner, reader, get, folder):
     id = reader.do("get", only=["tape"], **get)["id"]
     reader.call("pause", id=id)
     reader.call("choose", id=id, files=None)
-    reader.client.transfers[id].update_resume_data(saved=None)  # as its next round does
+    # Repeating the request would clear this field in the same way.
+    reader.client.transfers[id].update_resume_data(saved=None)
     reader.call("remove", id=id, discard=True)
     rot(folder / "tape")
     entry = checked(reader, folder)
@@ -103,7 +104,7 @@ def test_a_later_edition_says_that_it_has_ended_the_seeding(owner, voices, reade
     assert "no longer seeded" in reader.do("get", **later_edition(owner, voices, get))["notice"]
 
 
-def test_a_mistaken_update_costs_the_download_nothing(reader, get):
+def test_a_mistaken_update_leaves_the_existing_download_intact(reader, get):
     for _ in range(2):
         with pytest.raises(Refused, match="not to an edition of maps"):
             reader.do("get", replace="maps", **get)
@@ -116,7 +117,7 @@ def test_an_update_of_one_file_keeps_the_others(owner, voices, reader, get, fold
     assert contents(folder) == VOICES | {"more": b"added later"}
 
 
-def test_a_mirrors_rotten_copy_stays_in_its_verdict(world, owner, voices, reader):
+def test_a_mirrors_corrupt_copy_is_still_included_in_its_check_result(world, owner, voices, reader):
     maps = str(put(owner.folder / "maps", {"map": b"map"}))
     link = owner.do("publish", paths=[voices, maps], title="Harbour")["link"]
     id = reader.do("mirror", link=link, to=str(reader.folder / "mirror"))["id"]

@@ -16,7 +16,7 @@ from lanternfish.wire import sizes
 
 
 @pytest.mark.parametrize("path", [(0, 1, 2), (2,), (0, 1, 1), (0, 1, 0)])
-def test_a_request_is_answered_once_and_cells_go_both_ways(path):
+def test_a_circuits_request_is_served_once_and_cells_flow_in_both_directions(path):
     bed = CircuitTestbed()
     request = bed.sim.random.randbytes(MAX_REQUEST_BYTES - 1)
     attempt = bed.build(ECHO + request, path)
@@ -27,7 +27,7 @@ def test_a_request_is_answered_once_and_cells_go_both_ways(path):
     assert attempt.cells == [full]
 
 
-def test_warm_links_build_in_one_round_trip():
+def test_a_circuit_over_already_open_links_builds_in_one_round_trip():
     bed = CircuitTestbed()
     cold, warm = bed.build(), bed.build()
     assert warm.took < 0.31
@@ -45,10 +45,11 @@ def test_relays_cannot_claim_a_longer_round_trip_than_the_build_took(monkeypatch
     assert attempt.circuit.rtt <= attempt.took
 
 
-def test_builds_are_sure_on_the_worst_links():
+def test_circuit_builds_succeed_on_the_lossiest_links():
     attempts = [CircuitTestbed(seed, WORST).build() for seed in range(60)]
     assert sum(attempt.reply is not None for attempt in attempts) >= 57
-    assert statistics.median(attempt.took for attempt in attempts) < 2.2  # 1.8 s without any loss
+    # A build takes 1.8 s when there is no loss.
+    assert statistics.median(attempt.took for attempt in attempts) < 2.2
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -76,7 +77,7 @@ def test_a_destroy_that_overtakes_its_create_leaves_nothing_behind(seed):
     assert len(bed.machines[2].node.requests) == bed.machines[2].node.ends_closed <= 40
 
 
-def test_a_source_is_pulled_until_it_is_dry():
+def test_a_circuits_source_is_polled_until_it_has_no_more_cells():
     bed = CircuitTestbed()
     attempt = bed.begin()
     waiting = [b"c", b"b", b"a"]
@@ -87,7 +88,7 @@ def test_a_source_is_pulled_until_it_is_dry():
 
 @pytest.mark.parametrize("warm", [False, True])
 @pytest.mark.parametrize("dead", [1, 2])
-def test_a_dead_hop_is_named_quickly(dead, warm):
+def test_a_failed_build_quickly_identifies_the_dead_hop(dead, warm):
     bed = CircuitTestbed()
     if warm:
         bed.build()
@@ -98,7 +99,7 @@ def test_a_dead_hop_is_named_quickly(dead, warm):
     assert (bed.user.paths.shunned, bed.user.paths.lost_guards) == ([bed.relays[dead]], [])
 
 
-def test_a_dead_guard_is_found_by_its_own_link():
+def test_a_dead_guard_is_detected_by_silence_on_the_link_to_it():
     bed = CircuitTestbed()
     bed.machines[0].kill()
     assert bed.build().why is CloseReason.GUARD_LOST
@@ -106,7 +107,7 @@ def test_a_dead_guard_is_found_by_its_own_link():
 
 
 @pytest.mark.parametrize("position", [0, 1, 2])
-def test_a_busy_hop_is_named_in_one_round_trip(position):
+def test_a_busy_hop_is_identified_in_one_round_trip(position):
     bed = CircuitTestbed()
     bed.build()
     bed.machines[position].host.load = 1
@@ -149,7 +150,7 @@ def _destroy(hop, *_):
 @pytest.mark.parametrize("misdeed", [_stay_silent, _keep_waiting, _garble, _destroy])
 @pytest.mark.parametrize("position", [1, 2])
 def test_a_hostile_hop_cannot_get_a_guard_blamed(monkeypatch, position, misdeed):
-    """Not the circuit's own guard, nor another of the user's guards that comes later in the path."""
+    """A hostile relay can get neither this circuit's guard blamed, nor another guard later in the path."""
     bed = CircuitTestbed()
     bed.user.paths.in_use = [bed.relays[0], bed.relays[2]]
     culprit = bed.machines[position].node.circuit_table
@@ -164,7 +165,7 @@ def test_a_hostile_hop_cannot_get_a_guard_blamed(monkeypatch, position, misdeed)
     assert bed.user.paths.shunned == ([bed.relays[1]] if position == 1 else [])
 
 
-def test_a_reply_outlives_a_service_that_hangs_up_at_once():
+def test_a_reply_is_delivered_even_if_the_service_closes_the_circuit_at_once():
     bed = CircuitTestbed()
     bed.build()
     last, until = bed.machines[2], bed.sim.now + 0.5
@@ -195,7 +196,7 @@ def test_a_quiet_circuit_stays_open_on_lossy_links():
     assert (bed.held, attempt.cells) == ([1, 1, 1], [])
 
 
-def test_a_watched_circuit_notices_a_dead_hop():
+def test_a_circuit_with_keepalive_pings_detects_a_dead_hop():
     bed = CircuitTestbed()
     attempt = bed.build()
     attempt.circuit.set_ping_interval(1, bed.sim.now)
@@ -204,7 +205,7 @@ def test_a_watched_circuit_notices_a_dead_hop():
     assert bed.user.paths.lost_guards == []
 
 
-def test_a_lost_destroy_is_made_up_for():
+def test_a_circuit_still_closes_when_a_destroy_cell_is_lost():
     bed = CircuitTestbed()
     attempt = bed.build()
     bed.sim.run(1)

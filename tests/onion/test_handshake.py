@@ -54,7 +54,7 @@ def test_the_vector_in_the_protocol_document():
 
 
 @pytest.mark.parametrize("size", [0, MAX_REQUEST_BYTES])
-def test_sizes_say_nothing_of_the_request_or_its_fate(size):
+def test_message_sizes_reveal_neither_the_request_nor_its_result(size):
     proposal, _, _, answer = walk(
         bytes(size), (HopVerdict.ACCEPTED, HopVerdict.NEXT_BUSY, HopVerdict.ACCEPTED)
     )
@@ -70,7 +70,7 @@ def test_a_hop_cannot_be_moved_to_another_depth():
 
 
 @pytest.mark.parametrize(("position", "verdict"), [(1, HopVerdict.REFUSED), (2, HopVerdict.NEXT_BUSY)])
-def test_a_verdict_that_is_not_the_hops_to_give_is_garbage(position, verdict):
+def test_a_verdict_that_is_invalid_at_a_hops_position_is_rejected(position, verdict):
     verdicts = [verdict if n == position else HopVerdict.ACCEPTED for n in range(3)]
     proposal, _, _, answer = walk(b"", verdicts)
     assert len(proposal.read(answer[1:])) == position

@@ -21,25 +21,25 @@ def refused_at(*guards: bytes, times: int) -> RetryBudget:
     return budget
 
 
-def test_each_refusal_makes_a_user_ask_less():
+def test_each_refusal_lowers_the_rate_of_new_circuits():
     counts = [begun(refused_at(*GUARDS, times=times), 0, 2) for times in range(5)]
     assert counts == sorted(set(counts), reverse=True)
     assert counts[0] > 2 * MAX_CIRCUITS_PER_S and counts[-1] <= 3
 
 
-def test_flooded_guards_do_not_slow_the_circuits_through_a_sound_one():
+def test_flooded_guards_do_not_slow_the_circuits_through_a_healthy_guard():
     budget = refused_at(*GUARDS[:2], times=100)
     assert not budget.is_backing_off(0)
     assert begun(budget, 0, 2) == begun(RetryBudget(), 0, 2)
 
 
-def test_the_budget_is_whole_again_within_a_minute_even_if_nothing_is_tried():
+def test_the_full_rate_returns_within_a_minute_even_if_no_circuit_is_tried():
     budget = refused_at(*GUARDS, times=100)
     assert budget.is_backing_off(0) and not budget.is_backing_off(55)
     assert begun(budget, 60, 1) > MAX_CIRCUITS_PER_S
 
 
-def test_silence_slows_a_user_until_the_first_answer():
+def test_timeouts_lower_the_rate_of_new_circuits_until_one_succeeds():
     budget = RetryBudget()
     for guard in GUARDS * 10:
         budget.first_hop_timed_out(guard)
@@ -49,7 +49,7 @@ def test_silence_slows_a_user_until_the_first_answer():
     assert begun(budget, 2, 2) > MAX_CIRCUITS_PER_S
 
 
-def test_what_finishes_something_may_run_into_debt_which_new_things_wait_out():
+def test_overdrawing_the_budget_makes_later_circuits_wait():
     budget = refused_at(*GUARDS, times=3)
     for _ in range(10):
         budget.spend(0)

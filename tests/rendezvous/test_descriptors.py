@@ -21,7 +21,7 @@ def test_the_vectors_of_the_protocol_document():
     assert proof_of_work.score(b"subject", b"saltsalt", (0x74).to_bytes(8)) == 1698
 
 
-def test_a_descriptor_survives_passing_on_but_no_change():
+def test_a_descriptor_verifies_when_forwarded_but_not_when_altered():
     descriptor = SeederKeys(SECRET, URI).sign(True, False, INTRO_CIRCUITS, 1000)
     assert SeederDescriptor.decode(descriptor.encode() + bytes(9)) == descriptor
     for at in range(DESCRIPTOR_SIZE):
@@ -44,7 +44,7 @@ def test_versions_rise_within_a_second_and_across_restarts_without_showing_the_c
     assert elsewhere.key != first.key and elsewhere.connection_key != first.connection_key
 
 
-def test_an_announcement_opens_only_for_its_link_and_day():
+def test_an_announcement_decrypts_only_with_its_own_link_and_day():
     sealed = Topic.of(URI, 5).seal(b"record", Random(1))
     assert Topic.of(URI, 5).open(sealed) == b"record"
     for topic in Topic.of(URI, 6), Topic.of(OTHER, 5):

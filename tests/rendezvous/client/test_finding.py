@@ -15,7 +15,7 @@ from lanternfish.rendezvous.messages import DescriptorPage, ServiceRequest
 from lanternfish.rendezvous.relay import descriptor_store
 from lanternfish.rendezvous.topic import DAY_S, day_of
 from lanternfish.wire import Malformed, Reader
-from tests.rendezvous.counter import End
+from tests.rendezvous.services_rig import FakeCircuitEnd
 
 
 def seeded(seed, relays=12, public=False):
@@ -108,26 +108,28 @@ def test_an_invitation_follows_a_seeder_to_its_new_intro_circuits():
     world.sim.run_until(lambda: downloader.connections, 5)
 
 
-def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
+def test_a_hot_topic_redirects_readers_and_its_original_seeder_to_further_relays(monkeypatch):
     monkeypatch.setattr(descriptor_store, "HOT_TOPIC_READERS", 1)
     world, _, offer = seeded(14, relays=16)
     readers = [Downloader(world).search() for _ in range(4)]
     world.sim.run_until(lambda: all(reader.peers for reader in readers), 10)
-    # Readers count only once they have confirmed their circuits, so a crowd is sent away a round trip later.
+    # A ring relay counts a downloader only after its circuit is confirmed, so a crowd is redirected one round
+    # trip after it arrives.
     world.sim.run_until(
         lambda: any(sum(reader.circuits.circuits_per_relay.values()) < 9 for reader in readers), 1
     )
     replicas = [machine.node.circuit_table._services[ServiceRequest.LOOK_UP] for machine in ring_of(world)]
     position = topic_of(world).position
     assert any(
-        DescriptorPage.read(Reader(look_up(End(), position, world.sim.now))).hot for look_up in replicas
+        DescriptorPage.read(Reader(look_up(FakeCircuitEnd(), position, world.sim.now))).hot
+        for look_up in replicas
     )
     monkeypatch.setattr(descriptor_store, "HOT_TOPIC_READERS", -1)
     world.sim.run(45)
     further = ring_of(world, 16)[4:]
     stores = [machine.node.circuit_table._services[ServiceRequest.LOOK_UP] for machine in further]
     pages = [
-        DescriptorPage.read(Reader(look_up(End(), topic_of(world).position, world.sim.now)))
+        DescriptorPage.read(Reader(look_up(FakeCircuitEnd(), topic_of(world).position, world.sim.now)))
         for look_up in stores
     ]
     assert all(
@@ -136,8 +138,9 @@ def test_a_hot_topic_sends_readers_on_and_its_origin_follows(monkeypatch):
     )
 
 
-def test_relays_that_answer_with_noise_harm_nobody(monkeypatch):
-    monkeypatch.setattr(introducer, "MAX_INTRODUCTION_BID", 16)  # noise quotes enormous prices
+def test_relays_that_reply_with_random_bytes_do_no_harm(monkeypatch):
+    # Random replies quote very high prices, so cap the bid.
+    monkeypatch.setattr(introducer, "MAX_INTRODUCTION_BID", 16)
     world = World(15, ROUGH_WITHOUT_JITTER, relays=8)
     random = world.sim.random
 

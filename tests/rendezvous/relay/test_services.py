@@ -5,13 +5,13 @@ from lanternfish.rendezvous.messages import DescriptorPage, IntroduceStatus, Ser
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
-from tests.rendezvous.counter import CLAIM, HERE, THERE, Counter, End
+from tests.rendezvous.services_rig import CLAIM, HERE, THERE, FakeCircuitEnd, ServicesRig
 
 
 @pytest.fixture
 def relay(monkeypatch):
     monkeypatch.setattr(proof_of_work, "score", lambda subject, salt, nonce: int.from_bytes(nonce))
-    return Counter()
+    return ServicesRig()
 
 
 def delivered(end):
@@ -23,12 +23,12 @@ def delivered(end):
     return numbers
 
 
-def test_an_announcement_needs_work(relay):
+def test_an_announcement_needs_a_proof_of_work(relay):
     assert relay.announce(1, score=15) is None
     assert relay.read_all() == []
 
 
-def test_a_slot_is_replaced_by_its_owner_and_lapses(relay):
+def test_a_slot_can_be_overwritten_by_its_owner_and_later_expires(relay):
     relay.announce(1, lifetime=30)
     relay.announce(2, lifetime=90)
     relay.announce(1, lifetime=30, text=3)
@@ -38,7 +38,7 @@ def test_a_slot_is_replaced_by_its_owner_and_lapses(relay):
 
 
 def test_a_large_store_is_swept_in_steps(relay, monkeypatch):
-    """Every circuit through the relay waits while a step lasts."""
+    """Each step must be short, because the relay forwards no cells while a step runs."""
     monkeypatch.setattr(descriptor_store, "TOPICS_PER_SWEEP_STEP", 20)
     for n in range(50):
         relay.announce(n, position=n.to_bytes(32), lifetime=5)
@@ -55,16 +55,17 @@ def test_a_large_store_is_swept_in_steps(relay, monkeypatch):
     assert count_stored() == 0
 
 
-def test_a_full_topic_keeps_its_seniors_and_bidders_and_the_rest_take_turns(relay):
+def test_a_full_topic_keeps_its_oldest_slots_and_bidders_and_rotates_the_rest(relay):
     limit, seniors = descriptor_store.MAX_SLOTS_PER_TOPIC, descriptor_store.PROTECTED_OLDEST_SLOTS
     salt = [relay.announce(n) for n in range(limit)][-1].price.salt
     relay.announce(20, salt=salt)
-    relay.announce(21, score=10**6)  # unsalted, so it could have been saved up
+    # A proof without a salt does not count as a bid, because it could have been computed in advance.
+    relay.announce(21, score=10**6)
     assert all(relay.announce(n).stored for n in range(1000, 1100))
     assert relay.read_all() == [*range(seniors), 20, *range(1100 - limit + seniors + 1, 1100)]
 
 
-def test_bids_lapse_with_their_salt(relay):
+def test_bids_expire_when_their_salt_expires(relay):
     salt = relay.announce(0).price.salt
     for n in range(descriptor_store.MAX_SLOTS_PER_TOPIC):
         relay.announce(n, 5000, salt)
@@ -83,7 +84,7 @@ def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
     assert sum(len(relay.read_all(n.to_bytes(32))) for n in range(200)) == 49
 
 
-def test_a_full_store_takes_a_small_topics_newcomer_when_it_is_that_topics_turn(relay, monkeypatch):
+def test_a_full_store_admits_a_bid_for_a_small_topic_that_is_next_in_line_for_eviction(relay, monkeypatch):
     monkeypatch.setattr(descriptor_store, "MAX_SLOTS", 2)
     relay.announce(1)
     salt = relay.announce(2, position=THERE).price.salt
@@ -94,7 +95,7 @@ def test_a_full_store_takes_a_small_topics_newcomer_when_it_is_that_topics_turn(
 def test_readers_share_a_bounded_stream_of_pages_evenly(relay):
     for n in range(60):
         relay.announce(n)
-    readers = [End() for _ in range(50)]
+    readers = [FakeCircuitEnd() for _ in range(50)]
     for end in readers:
         relay.ask(ServiceRequest.LOOK_UP, HERE, end)
     for _ in range(1000):
@@ -105,13 +106,13 @@ def test_readers_share_a_bounded_stream_of_pages_evenly(relay):
         sum(len(end.sent) for end in readers)
         <= 2 * descriptor_store.PAGES_PER_S + descriptor_store.PAGE_BURST + 1
     )
-    assert len(readers[0].sent) >= 3  # its even share
+    assert len(readers[0].sent) >= 3  # This is the reader's equal share of the pages.
 
 
 def test_many_lookups_make_a_topic_hot_for_a_while(relay):
     assert not relay.announce(1).hot
     for _ in range(150):
-        end = End()
+        end = FakeCircuitEnd()
         relay.ask(ServiceRequest.LOOK_UP, HERE, end)
         end.on_close(relay.now)
     assert relay.announce(1).hot
@@ -122,7 +123,7 @@ def test_many_lookups_make_a_topic_hot_for_a_while(relay):
 
 def test_introductions_share_cells_and_follow_the_newest_circuit(relay):
     assert relay.introduce(1) == bytes([IntroduceStatus.NO_INTRO_CIRCUIT])
-    old, new = End(), End()
+    old, new = FakeCircuitEnd(), FakeCircuitEnd()
     relay.ask(ServiceRequest.LISTEN, CLAIM, old)
     relay.ask(ServiceRequest.LISTEN, CLAIM, new)
     old.on_close(relay.now)
@@ -133,8 +134,8 @@ def test_introductions_share_cells_and_follow_the_newest_circuit(relay):
     assert relay.introduce(1) == bytes([IntroduceStatus.NO_INTRO_CIRCUIT])
 
 
-def test_a_bid_jumps_a_full_intro_circuit_once(relay):
-    end = End()
+def test_a_proof_of_work_gets_past_a_full_introduction_queue_only_once(relay):
+    end = FakeCircuitEnd()
     relay.ask(ServiceRequest.LISTEN, CLAIM, end)
     replies = [relay.introduce(n) for n in range(500)]
     assert [reply[0] for reply in replies].count(
@@ -147,7 +148,7 @@ def test_a_bid_jumps_a_full_intro_circuit_once(relay):
     assert delivered(end)[0] == 999
 
 
-def test_whoever_is_let_in_behind_bidders_is_told_their_price(relay):
+def test_an_introduction_queued_behind_bidders_is_told_their_price(relay):
     relay.ask(ServiceRequest.LISTEN, CLAIM)
     price = proof_of_work.BidQuote.read(Reader(relay.introduce(0)[1:]))
     for n in range(20):
@@ -162,7 +163,7 @@ def test_whoever_is_let_in_behind_bidders_is_told_their_price(relay):
 
 
 def test_a_cookie_joins_two_circuits_and_no_third(relay):
-    downloader, seeder = End(), End()
+    downloader, seeder = FakeCircuitEnd(), FakeCircuitEnd()
     assert relay.ask(ServiceRequest.JOIN, CLAIM + sized(b"hi")) is None
     assert relay.ask(ServiceRequest.WAIT, CLAIM, downloader) == b""
     assert relay.ask(ServiceRequest.WAIT, CLAIM) is None

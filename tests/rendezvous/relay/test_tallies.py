@@ -1,6 +1,6 @@
-"""What a ring relay tells of demand, and how it makes way for public seeders."""
+"""How a ring relay reports demand for a topic, and how it favours public seeders' descriptors."""
 
-from collections import Counter as Histogram
+from collections import Counter
 from statistics import fmean
 
 import pytest
@@ -17,7 +17,7 @@ from lanternfish.rendezvous.relay import demand
 from lanternfish.rendezvous.relay.descriptor_store import MAX_SLOTS_PER_TOPIC, PREFERRED_PUBLIC_SLOTS
 from lanternfish.wire import Reader
 from lanternfish.wire.reader import sized
-from tests.rendezvous.counter import HERE, THERE, Counter, End
+from tests.rendezvous.services_rig import HERE, THERE, FakeCircuitEnd, ServicesRig
 
 MIRROR, FAKES = 5000, range(10_000, 10_500)
 
@@ -25,7 +25,7 @@ MIRROR, FAKES = 5000, range(10_000, 10_500)
 @pytest.fixture
 def relay(monkeypatch):
     monkeypatch.setattr(proof_of_work, "score", lambda subject, salt, nonce: int.from_bytes(nonce))
-    return Counter()
+    return ServicesRig()
 
 
 def tally(relay, position=HERE):
@@ -33,7 +33,7 @@ def tally(relay, position=HERE):
 
 
 def look_up(relay, first=False):
-    end = End()
+    end = FakeCircuitEnd()
     page = DescriptorPage.read(Reader(relay.ask(ServiceRequest.LOOK_UP, HERE + bytes([False, first]), end)))
     end.on_close(relay.now)
     return [int.from_bytes(descriptor) for descriptor in page.descriptors]
@@ -54,20 +54,20 @@ def test_a_download_shows_only_in_the_next_period_and_asking_again_tells_nothing
     assert abs(tally(relay).downloads) <= 20
 
 
-def test_a_topic_that_nobody_wants_is_told_with_noise_too(relay):
+def test_the_count_for_a_topic_with_no_downloads_also_has_noise(relay):
     assert len({tally(relay, n.to_bytes(32)).downloads for n in range(100)}) >= 3
 
 
 @pytest.mark.parametrize("padding", range(demand.COUNT_ROUNDING_MULTIPLE + 1))
-def test_a_spy_who_pads_the_count_cannot_see_one_more_reader(padding):
+def test_an_attacker_who_inflates_the_count_cannot_detect_one_more_reader(padding):
     chances = [(n + 0.5) / 100_000 for n in range(100_000)]
     without, with_one = ([demand.noisy_count(padding + n, chance) for chance in chances] for n in (0, 1))
     assert fmean(with_one) == pytest.approx(padding + 1, abs=0.15)
-    a, b = Histogram(without), Histogram(with_one)
+    a, b = Counter(without), Counter(with_one)
     assert all(1 / 1.7 < a[figure] / b[figure] < 1.7 for figure in a | b if a[figure] + b[figure] > 200)
 
 
-def test_a_tally_counts_slots_and_a_request_has_only_so_many(relay):
+def test_a_tally_counts_slots_and_topics_per_request_are_limited(relay):
     for n in range(5):
         relay.announce(n, public=n < 2)
     assert (tally(relay).seeders, tally(relay).public) == (5, 2)
@@ -88,7 +88,7 @@ def test_a_new_public_seeder_is_named_to_every_reader_among_hundreds(relay, hot)
 
 
 @pytest.mark.parametrize("hot", [False, True])
-def test_a_claim_to_be_public_buries_nobody(relay, hot):
+def test_false_claims_to_be_public_do_not_hide_other_seeders(relay, hot):
     for n in [*range(100), *FAKES, *range(100, 200)]:
         relay.announce(n, public=n in FAKES)
     assert sum(n not in FAKES for n in set(relay.read_all())) == MAX_SLOTS_PER_TOPIC - PREFERRED_PUBLIC_SLOTS
@@ -96,7 +96,8 @@ def test_a_claim_to_be_public_buries_nobody(relay, hot):
     assert all(any(n not in FAKES for n in reply) for reply in replies[:20])
     assert fmean(n not in FAKES for reply in replies for n in reply) > 0.55
 
-    relay.announce(MIRROR, public=True)  # nor does it shut out a real one that comes later
+    # The false claims also do not exclude a real public seeder that announces later.
+    relay.announce(MIRROR, public=True)
     for n in range(100):
         relay.announce(n)
     assert any(MIRROR in look_up(relay) for _ in range(60))

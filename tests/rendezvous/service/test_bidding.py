@@ -1,4 +1,4 @@
-"""Origins work for their places when a reader needs them to, and not against each other."""
+"""Original seeders bid for slots when a downloader raises the alarm, and do not compete with each other."""
 
 import pytest
 
@@ -8,7 +8,7 @@ from lab.rigs.throng import SeederCrowd
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.relay import descriptor_store
 
-IDLE = TRIES_PER_SECOND / 500  # of one core
+IDLE = TRIES_PER_SECOND / 500  # A negligible hash rate: 0.2% of one core.
 
 
 @pytest.fixture(autouse=True)
@@ -17,7 +17,7 @@ def small_topics(monkeypatch):
     monkeypatch.setattr(rig, "INCOMPLETE_SEEDERS", 4)
 
 
-def test_more_origins_than_slots_do_next_to_no_work_and_all_become_known():
+def test_more_original_seeders_than_slots_compute_few_proofs_and_are_all_found():
     with SeederCrowd.of(16, relays=8) as throng:
         throng.tries_per_second(proof_of_work.SALT_PERIOD_S / 2)
         assert throng.tries_per_second(proof_of_work.SALT_PERIOD_S) < IDLE
@@ -25,7 +25,7 @@ def test_more_origins_than_slots_do_next_to_no_work_and_all_become_known():
 
 
 @pytest.mark.slow
-def test_an_alarm_sets_them_to_work_and_they_stop_when_it_does():
+def test_original_seeders_bid_during_an_alarm_and_stop_when_it_ends():
     with SeederCrowd.of(24, relays=8) as throng:
         throng.tries_per_second(30)
         throng.raise_alarm(60)

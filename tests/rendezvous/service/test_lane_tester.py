@@ -1,4 +1,4 @@
-"""Lanes on a running network: they stay warm, stand-ins take over, and a peer cannot break them."""
+"""Lanes on a running network: they stay ready, backup lanes take over, and a peer cannot break them."""
 
 import pytest
 
@@ -38,7 +38,7 @@ def test_an_idle_seeder_keeps_every_lane_warm(monkeypatch):
 
 @pytest.mark.parametrize("harm", ["dead", "flooded"])
 @pytest.mark.parametrize("seed", [1, 2])
-def test_stand_in_lanes_take_over_from_all_three_middles_without_a_new_draw(seed, harm):
+def test_backup_lanes_replace_all_three_failed_middles_without_choosing_new_relays(seed, harm):
     world, seeder, offer = seeded(seed)
     paths, sim = seeder.circuits.paths, world.sim
     guards, drawn = paths.guards(sim.now), dict(paths._lane_middles)
@@ -48,22 +48,21 @@ def test_stand_in_lanes_take_over_from_all_three_middles_without_a_new_draw(seed
             machine.cut()
         else:
             machine.node.circuit_table._admission.consider = lambda *_: CircuitRefusal.PROCESSOR
-    seeder.offer(uri_for("another"))  # so that it has circuits to build
+    seeder.offer(uri_for("another"))  # Gives the seeder circuits to build.
     sim.run_until(lambda: set(warm_guards(world, seeder)) - set(guards), 12)
     assert all(drawn[id].id == middle.id for id, middle in paths._lane_middles.items())
     Downloader(world).search().reach(offer.key, timeout=60)
 
 
-def test_circuits_that_a_peer_makes_fail_bring_in_no_stand_in():
+def test_failures_that_a_peer_causes_do_not_activate_a_backup_lane():
     world, seeder, _ = seeded(3)
     circuits, sim = seeder.circuits, world.sim
     guards = circuits.paths.guards(sim.now)
     for _ in range(40):
         path = circuits.paths.path_to_rendezvous(guards[0], sim.now, circuits.circuits_per_relay)
         circuit = circuits.build(path, b"", sim.now, on_open=ignore, on_cell=ignore, on_close=ignore)
-        circuit._fail(
-            CloseReason.UNREACHABLE, 1, sim.now
-        )  # as when a last hop's DESTROY overtakes its CREATED
+        # This happens when a last hop's DESTROY overtakes its CREATED.
+        circuit._fail(CloseReason.UNREACHABLE, 1, sim.now)
         sim.run(0.5)
         assert circuits.paths.guards(sim.now) == guards
 

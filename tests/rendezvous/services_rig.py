@@ -1,4 +1,4 @@
-"""A relay's services alone, with stand-ins for circuits."""
+"""Runs a relay's rendezvous services without a network, using fake circuits."""
 
 from random import Random
 
@@ -22,7 +22,9 @@ HERE, THERE = b"h" * 32, b"t" * 32
 CLAIM = b"c" * 16
 
 
-class End:
+class FakeCircuitEnd:
+    """A fake `CircuitEnd` that records the cells that a service sends."""
+
     def __init__(self):
         self.sent = []
         self.partner = None
@@ -35,8 +37,11 @@ class End:
         self.partner, other.partner = other, self
 
 
-class Counter:
-    """One relay's counter. Tests replace the hash, so that a proof's nonce says its score."""
+class ServicesRig:
+    """One relay's services, with methods that send each kind of request.
+
+    Tests replace the proof-of-work hash, so that a proof's nonce is its score.
+    """
 
     def __init__(self):
         self.host = Host(Random(1))
@@ -44,7 +49,7 @@ class Counter:
         self.now = 0.0
 
     def ask(self, request, body, end=None):
-        return self.services[request](end or End(), body, self.now)
+        return self.services[request](end or FakeCircuitEnd(), body, self.now)
 
     def wait(self, seconds):
         until = self.now + seconds
@@ -65,7 +70,7 @@ class Counter:
         return reply and AnnouncementReceipt.read(Reader(reply))
 
     def read_all(self, position=HERE):
-        end = End()
+        end = FakeCircuitEnd()
         page = DescriptorPage.read(Reader(self.ask(ServiceRequest.LOOK_UP, position, end)))
         found = list(page.descriptors)
         while page.through < page.latest:

@@ -1,4 +1,4 @@
-"""What a downloader leaves undone, or waits longer for, when relays are busy."""
+"""A downloader sends fewer requests, and waits longer for replies, when relays are congested."""
 
 import math
 from random import Random
@@ -32,7 +32,7 @@ def strain(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.mark.parametrize("why", ["slow connections", "refusals"])
-def test_lookups_leave_once_they_have_found_a_seeder(why, monkeypatch):
+def test_lookups_close_their_circuits_once_they_have_found_a_seeder(why, monkeypatch):
     world = seeded()
     if why == "refusals":
         strain(monkeypatch)
@@ -60,6 +60,8 @@ def test_while_relays_refuse_surplus_invitations_are_withdrawn_and_the_seeder_is
 
 
 def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
+    """Counts the CREATE cells sent in two seconds to a guard that is alive but never answers them."""
+
     def creates() -> int:
         """In two seconds, to a guard that is alive and says nothing of this circuit."""
         links = MagicMock()
