@@ -67,7 +67,7 @@ def test_verify_does_not_undo_an_edit_that_has_been_published(archivist):
     archivist.ask("verify", folder)
     archivist.offer("minutes", {"two": b"corrected"})
     assert "nothing was undone" in archivist.run("verify", folder, "--patience", "1s").stdout
-    assert "that stays" in archivist.run("verify", folder, "--patience", "1s", "--repair").stdout
+    assert "was not undone" in archivist.run("verify", folder, "--patience", "1s", "--repair").stdout
     assert archivist.ask("verify", folder, "--accept")["intact"]
 
 
