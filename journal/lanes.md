@@ -181,15 +181,17 @@ allowing for it, the attack won none, and the mean place was 0.48.
 
     python -m tests.attackers.side_channels anchor_round_trips --relays 3000 --outbound 900 --downloader --seeds 10 --seconds 600 [--without-fix]
 
-The delay applies only where relays behind NAT are in use. On `home-relays` its cost is within the variation between seeds. The median time rose by 0.3% on
-average, and the 95th percentile by 2%, with a standard error of 3 points. Five seeds of seven were slower there, so a small cost is likely.
+The delay applies only where relays behind NAT are in use. On `home-relays` its cost is too small to measure. Over eleven seeds the median time rose by
+0.4% on average and the 95th percentile by 0.8%, with standard errors of 1.2 and 2.2 points. The first four seeds that finished had suggested 6%.
 
-    python -m lab.benchmarks.defences yardstick/workloads/home-relays.json --scale 0.3 --seeds 1 2 3 5 6 7 9 --without nothing outbound-delay
+    python -m lab.benchmarks.defences yardstick/workloads/home-relays.json --scale 0.3 --seeds 1 2 3 4 5 6 7 8 9 10 11 --without nothing outbound-delay
 
-| time over ideal time | seed 1 | 2 | 3 | 5 | 6 | 7 | 9 |
-|---|---|---|---|---|---|---|---|
-| p50, with the delay and without | 1.92, 1.91 | 1.92, 1.77 | 2.09, 2.11 | 2.03, 2.02 | 2.09, 2.19 | 1.85, 1.82 | 1.74, 1.81 |
-| p95 | 2.93, 2.67 | 2.76, 2.54 | 3.99, 4.60 | 2.83, 2.79 | 3.36, 3.19 | 2.85, 2.97 | 2.59, 2.41 |
+| time over ideal time | seed 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| p50, with the delay | 1.92 | 1.92 | 2.09 | 2.09 | 2.03 | 2.09 | 1.85 | 1.79 | 1.74 | 2.07 | 1.91 |
+| p50, without | 1.91 | 1.77 | 2.11 | 1.96 | 2.02 | 2.19 | 1.82 | 1.87 | 1.80 | 2.05 | 1.94 |
+| p95, with the delay | 2.93 | 2.76 | 3.99 | 2.83 | 2.83 | 3.36 | 2.85 | 2.58 | 2.59 | 2.57 | 2.73 |
+| p95, without | 2.67 | 2.54 | 4.60 | 3.05 | 2.79 | 3.19 | 2.97 | 2.60 | 2.41 | 2.55 | 2.62 |
 
 The figures in these three sections were measured on 283a40c with these changes applied.
 
