@@ -5,6 +5,8 @@ from random import Random
 
 import pytest
 
+from lab import MBIT
+from lab.world import Original, World
 from lanternfish.swarm.download import peer_ranking
 from lanternfish.swarm.download.multipath import Multipath, target_size
 from lanternfish.swarm.download.tuning import DEFAULT_TUNING
@@ -43,6 +45,20 @@ def test_an_old_download_ranks_with_a_shorter_and_younger_one():
         for chunks_left, age in ((20_000, 60), (200_000, 60), (200_000, 600))
     )
     assert long < long_and_old == pytest.approx(short)
+
+
+def test_a_restart_does_not_cost_a_download_its_age():
+    world = World(1, relays=8)
+    original = Original.make("talk", [4_000_000])
+    world.seeder(original, up=MBIT)
+    reader = world.downloader(original)
+    started_at = world.sim.now
+    world.sim.run_until(lambda: reader.verified > 1_500_000)
+    age_s = world.sim.now - started_at
+    reader.machine.kill()
+    reader.machine.restart()
+    world.sim.run(1)
+    assert reader.download.fetch.pool.multipath.age_s(world.sim.now) > age_s
 
 
 def test_a_download_that_is_refused_from_the_start_expects_little_of_a_connection():

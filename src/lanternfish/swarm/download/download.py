@@ -176,6 +176,8 @@ class Download:
         self._progress(self._size(self.held))
         if not self._destination.reuse:
             self._want(self._wanted - self.held, now)
+        if self.fetch:
+            self.fetch.pool.multipath.resume(self.verified_bytes // CHUNK, now)
         self._piece_writer = PieceWriter(
             self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
         )

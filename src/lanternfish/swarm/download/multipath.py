@@ -29,6 +29,9 @@ REFERENCE_CHUNKS_PER_S = 200.0
 REFERENCE_REMAINING_CHUNKS = 20_000
 REFERENCE_AGE_S = 60.0
 MIN_AGE_S = 20.0  # A download that is younger than this gets the priority of a download of this age.
+# A resumed download is treated as if it had fetched its stored chunks at this rate. The rate is low, so that
+# a restart never sends a download to the back of the queue.
+RESUMED_CHUNKS_PER_S = 50.0
 
 # The number of connections changes only when its smoothed target differs from it by more than this.
 SIZE_HYSTERESIS_CONNECTIONS = 0.75
@@ -71,6 +74,13 @@ class Multipath:
     @property
     def relays_have_room(self) -> bool:
         return self.typical_rate > self.tuning.uncongested_connection_rate
+
+    def age_s(self, now: float) -> float:
+        return now - self._started_at
+
+    def resume(self, stored_chunks: int, now: float) -> None:
+        """Gives a resumed download the age, and therefore the priority, that its stored chunks imply."""
+        self._started_at = min(self._started_at, now - stored_chunks / RESUMED_CHUNKS_PER_S)
 
     def update(
         self, active: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
@@ -156,7 +166,7 @@ class Multipath:
         # connections to further peers.
         full_peers = sum(peer.is_full(now) for peer in peers)
         self.is_congested = rate < tuning.congested_download_rate and not full_peers
-        wanted = target_size(tuning, rate, chunks_left, now - self._started_at)
+        wanted = target_size(tuning, rate, chunks_left, self.age_s(now))
         wanted = max(wanted, 1 + tuning.size_per_full_peer * full_peers)
         return min(wanted, tuning.max_size, 1 + sum(self._useful_connections(peer, now) for peer in peers))
 
