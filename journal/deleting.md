@@ -13,7 +13,7 @@ evidence.
 
 ## One function
 
-`store.removal.displace` now does all deleting and replacing of files that have been in view. It deletes only with one
+`store.removal.delete_if_copy_exists` now does all deleting and replacing of files that have been in view. It deletes only with one
 of two proofs, and otherwise moves the file to `.lanternfish/replaced`, or leaves it where it is.
 
 | Caller | Proof | Without proof |

@@ -38,8 +38,8 @@ the other's choice. The yardstick is the best fixed choice, made with hindsight 
 | **Zipf 1.0**, seeds 1-3 | **91%, 92%, 90%** | 58%, 63%, 50% | 1.09-1.10 | 4% |
 | `shift=0.1`, Zipf 0.8 and 1.0 | 85%, 87% | 34%, 53% | 1.04, 1.08 | 6% |
 | *Zipf 0.8 and seed 1, with one change:* | | | | |
-| `SCARCE_DISK_FRACTION=1`: all that is scarce comes first | 6% | 3% | 1.00 | 2% |
-| `SCARCE_DISK_FRACTION=0` | 93% | 42% | 1.06 | 5% |
+| `DISK_FRACTION_FOR_RARE_COLLECTIONS=1`: all that is scarce comes first | 6% | 3% | 1.00 | 2% |
+| `DISK_FRACTION_FOR_RARE_COLLECTIONS=0` | 93% | 42% | 1.06 | 5% |
 | `RIVALRY=1`: other mirrors are ignored | 41% | 19% | 2.06 | 2% |
 | `RIVALRY=2` | 78% | 35% | 1.30 | 2% |
 | `faked=100`: a hundred false favourites a day | 57% | 26% | 1.00 | 6% |

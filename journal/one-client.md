@@ -18,7 +18,7 @@ These choices were made by reasoning, and not by measurement, unless a figure is
 | What stops a home mixing public and hidden shares? | A lock for each seeding process, and the client's own list. | A mark that lasts for the home's life. It would also cover one kind following the other, but a home could never change its mind. |
 
 Protocol code still reports plain dictionaries to its `Host`, as relays and authorities do. They become typed once, in
-`Client.hear`. A kind that the client does not know passes through as a `Notice`.
+`Client.hear`. A kind that the client does not know passes through as a `NodeNotice`.
 
 **A wrong guess.** To keep a seeder away from download-side guards, it seemed enough to stop standing by and to fetch
 the consensus elsewhere. A simulated seeder still spoke to them six minutes after its download, because an idle link

@@ -22,7 +22,7 @@ nothing.
 until they match. A restart takes the same path as a request, so there is no separate code for resuming that could
 disagree.
 
-**One gate gives out files.** `Choices.offers` lists the links to serve, each with the exclusions in force.
+**One gate gives out files.** `LibrarySnapshot.links_to_serve` lists the links to serve, each with the exclusions in force.
 `client/seeds.py` serves a link only after its manifest has been checked against them. A change of exclusions makes a
 different offer, so the old one is closed before the request is confirmed. No other code needs to remember to stop
 anything.

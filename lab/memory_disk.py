@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from random import Random
 
-from lanternfish.store.disk import EntryKind, Stat, walk
+from lanternfish.store.disk import EntryKind, FileStat, walk_folder_tree
 
 SECTOR = 4096
 
@@ -74,7 +74,7 @@ class MemoryDisk:
 
     def contents(self, root: Path) -> dict[str, bytes]:
         """Returns the contents of every file below `root`, by relative path."""
-        found = (parts for parts, entry in walk(self, root) if entry.kind is EntryKind.FILE)
+        found = (parts for parts, entry in walk_folder_tree(self, root) if entry.kind is EntryKind.FILE)
         return {"/".join(parts): bytes(self._get(root.joinpath(*parts)).content) for parts in found}
 
     def rot(self, path: Path, offset: int) -> None:
@@ -113,16 +113,16 @@ class MemoryDisk:
     def resolve(self, path: Path) -> Path:
         return Path("/", path)
 
-    def stat(self, path: Path) -> Stat | None:
+    def stat(self, path: Path) -> FileStat | None:
         inode = self._find(path)
-        return Stat(inode.kind, len(inode.content), inode.modified) if inode else None
+        return FileStat(inode.kind, len(inode.content), inode.modified) if inode else None
 
-    def identity(self, path: Path) -> tuple[int, int]:
+    def inode_and_ctime(self, path: Path) -> tuple[int, int]:
         # The modification counter serves as the inode number, because it is different for every write and so
         # for every file.
         return 0, self._get(path).modified
 
-    def names(self, folder: Path) -> list[str]:
+    def list_folder(self, folder: Path) -> list[str]:
         return sorted(self._get(folder).children)
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
@@ -166,16 +166,16 @@ class MemoryDisk:
             raise _error(errno.EEXIST, new)
         self._move(self._get(old), (self._get(new.parent), new.name))
 
-    def link_over(self, original: Path, copy: Path, scratch: Path) -> None:
-        self._change("link_over", copy)
+    def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
+        self._change("replace_with_hard_link", copy)
         self._get(copy).content = self._get(original).content
 
     def is_same_file(self, one: Path, other: Path) -> bool:
         first, second = self._find(one), self._find(other)
         return bool(first and second and first.content is second.content)
 
-    def has_other_names(self, path: Path) -> bool:
-        everything = (Path("/", *parts) for parts, _ in walk(self, Path("/")))
+    def has_other_hard_links(self, path: Path) -> bool:
+        everything = (Path("/", *parts) for parts, _ in walk_folder_tree(self, Path("/")))
         return sum(self.is_same_file(path, other) for other in everything) > 1
 
     def remove(self, path: Path) -> None:
@@ -195,7 +195,7 @@ class MemoryDisk:
 
         return unlock
 
-    def connect(self, path: Path) -> sqlite3.Connection:
+    def open_database(self, path: Path) -> sqlite3.Connection:
         inode = self._find(path) or self._create(path, EntryKind.FILE)
         if not inode.database:
             inode.database = _Database(":memory:", check_same_thread=False)
@@ -203,8 +203,8 @@ class MemoryDisk:
             self._databases.append(inode.database)
         return inode.database
 
-    def peek(self, path: Path) -> sqlite3.Connection:
-        return self.connect(path)
+    def open_database_read_only(self, path: Path) -> sqlite3.Connection:
+        return self.open_database(path)
 
     def _change(self, operation: str, path: Path, needs_room: bool = False) -> None:
         self._clock += 1

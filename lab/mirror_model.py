@@ -141,7 +141,7 @@ def play(scenario: Scenario, seed: int) -> Outcome:
             for key, estimate in mirror.policy.estimates.items():
                 tallies = [_tally(min(64, hidden[key] + seen[key]), seen[key], n) for n in told[key]]
                 estimate.update(tallies, seeding=key in mirror.held, public=True)
-            plan = mirror.policy.plan(sizes, mirror.held, (), upload)
+            plan = mirror.policy.plan_downloads_and_deletions(sizes, mirror.held, (), upload)
             for key in plan.drop:
                 deleted += mirror.held.pop(key) * measured
                 mirror.missing.pop(key, None)
@@ -161,7 +161,7 @@ def play(scenario: Scenario, seed: int) -> Outcome:
         best_fixed=best_served.sum() / flows.sum(),
         served_at_peak=sum(served[peaks]) / flows[peaks].sum(),
         copies=sum(copies) / max(1, sum(map(bool, copies))),
-        rescued=sum(m.policy.estimates[key].is_scarce(False) for m in mirrors for key in m.held),
+        rescued=sum(m.policy.estimates[key].has_too_few_seeders(False) for m in mirrors for key in m.held),
         deleted_daily=deleted / scenario.days / scenario.mirrors / scenario.disk,
     )
 

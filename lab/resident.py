@@ -22,7 +22,7 @@ from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.driver import Driver
 from lanternfish.runtime.saved_state import SavedState
-from lanternfish.store import Destination, SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 from lanternfish.wire import Address
 
 MEMORY_FILE = "memory.sqlite"
@@ -92,7 +92,7 @@ class Resident:
                 user.share(shared_path, self._driver.now(), public=member.public)
             else:
                 uri = site.links[name]
-                user.get(uri, Destination(uri, self._home / "out"), now, seed=member.stay)
+                user.get(uri, DownloadDestination(uri, self._home / "out"), now, seed=member.stay)
         return user
 
     def _hear(self, event: Event, now: float) -> None:

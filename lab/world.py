@@ -24,7 +24,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
-from lanternfish.store import Destination, SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 
 SHARED, HASHES, OUT = Path("/shelf"), Path("/hashes"), Path("/out")
 SETTLING_TIME = 300
@@ -193,7 +193,9 @@ class World:
         def make(host: Host, now: float) -> Node:
             user.disk.kill()
             node = UserNode(host, self.network, now)
-            user.download = node.get(wanted.uri, Destination(wanted.uri, OUT, disk=user.disk), now, **options)
+            user.download = node.get(
+                wanted.uri, DownloadDestination(wanted.uri, OUT, disk=user.disk), now, **options
+            )
             return node
 
         user.machine.start(make)

@@ -49,7 +49,7 @@ def main() -> None:
         owner.call("search")
         timed("search", owner.call, "search", words="box", filters={"subject": "Harbours"})
         database = owner.client.library.database
-        edition = database.document(database.read().edition.document)
+        edition = database.load_document(database.read_snapshot().published_edition.document)
     covers = sum(len(item.get("cover", "")) for item in json.loads(edition)["collections"])
     print(json.dumps({"collections": count, "edition_bytes": len(edition), "cover_bytes": covers} | figures))
 

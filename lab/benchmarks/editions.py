@@ -17,7 +17,7 @@ from lab import MBIT
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.node.user import UserNode
-from lanternfish.store import Destination, SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 
 CHANGE = 1_000_000
 HEADERS = 28
@@ -32,8 +32,8 @@ def measure(root: Path, total: int, files: int, seed: int) -> str:
             file.writelines(random.randbytes(min(CHANGE, size - at)) for at in range(0, size, CHANGE))
     shutil.copytree(shelf, out / "tapes")
     old = SharedPath.open(shelf).manifest
-    with contextlib.closing(Destination(old.uri, out)) as destination:
-        destination.open(old).publish()
+    with contextlib.closing(DownloadDestination(old.uri, out)) as destination:
+        destination.open_piece_store(old).verify_and_move_into_place()
 
     start = random.randrange(total - CHANGE)
     for at in range(start - start % size, start + CHANGE, size):
@@ -55,7 +55,7 @@ def measure(root: Path, total: int, files: int, seed: int) -> str:
 
     sim.taps.append(count)
     began, node = sim.now, reader.start(lambda host, now: UserNode(host, world.network, now))
-    node.get(uri, Destination(uri, out, replace="tapes"), began)
+    node.get(uri, DownloadDestination(uri, out, replace="tapes"), began)
     sim.run_until(lambda: reader.reported("saved"), 3600)
     assert SharedPath.open(out / "tapes").manifest.uri == uri
     return (

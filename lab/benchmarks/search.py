@@ -19,9 +19,9 @@ from string import ascii_lowercase
 from urllib.parse import urlsplit
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.pointer import Pointer
+from lanternfish.archive.pointer import SignedEditionPointer
 from lanternfish.library.database import Database
-from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
 
@@ -53,11 +53,11 @@ def item(files):
 
 
 def subscribe(home, collections, files):
-    subscriptions = Subscriptions(Database(Home(home)))
+    subscriptions = SubscriptionTable(Database(Home(home)))
     for _ in range(CATALOGUES):
-        pointer = Pointer.sign(random.randbytes(32), 1_800_000_000, ShareUri(bytes(32), 100))
+        pointer = SignedEditionPointer.sign(random.randbytes(32), 1_800_000_000, ShareUri(bytes(32), 100))
         items = tuple(item(files) for _ in range(collections // CATALOGUES))
-        subscriptions.see(pointer, Catalogue(text(3), "", items))
+        subscriptions.store_if_newer(pointer, Catalogue(text(3), "", items))
 
 
 def measure(url, pause):

@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from lanternfish.manifest import Manifest
-from lanternfish.store import Destination, SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 
 BATCH = 8  # The pieces in each commit, which is a quarter of a second of data at 64 Mbit/s.
 
@@ -41,26 +41,27 @@ def main(root, files, size):
         Manifest.parse(manifest.encoded, manifest.uri)
 
     commits = []
-    with contextlib.closing(Destination(manifest.uri, root / "out")) as destination:
-        store = destination.open(manifest)
+    with contextlib.closing(DownloadDestination(manifest.uri, root / "out")) as destination:
+        store = destination.open_piece_store(manifest)
         for first in range(0, manifest.piece_count, BATCH):
             parcels = {
-                piece: shared_path.read(piece) for piece in range(manifest.piece_count)[first : first + BATCH]
+                piece: shared_path.read_piece(piece)
+                for piece in range(manifest.piece_count)[first : first + BATCH]
             }
             began = time.perf_counter()
-            store.commit(parcels)
+            store.write_pieces(parcels)
             commits.append(time.perf_counter() - began)
     commits.sort()
     median, slow = 1000 * commits[len(commits) // 2], 1000 * commits[len(commits) * 99 // 100]
     print(f"{'commit':26}{sum(commits):8.3f} s   each: median {median:.1f} ms, p99 {slow:.1f} ms")
 
     with timed("restart"):
-        destination = Destination(manifest.uri, root / "out")
-        store = destination.open(destination.stored_manifest())
+        destination = DownloadDestination(manifest.uri, root / "out")
+        store = destination.open_piece_store(destination.stored_manifest())
     with timed("audit"):
-        assert not store.audit(store.unaudited())
+        assert not store.reverify_pieces(store.pieces_awaiting_audit())
     with timed("publish"):
-        store.publish()
+        store.verify_and_move_into_place()
     destination.close()
     proofs = sum(manifest.parcel_size(piece) for piece in range(manifest.piece_count)) - manifest.total_bytes
     print(f"manifest {len(manifest.encoded):,} bytes, {manifest.piece_count:,} pieces, hashes {proofs:,}")

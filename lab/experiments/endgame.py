@@ -63,7 +63,7 @@ def click(seed: int) -> tuple[float, float]:
     sim.run(0.1)  # Allow for the time that the web page takes to make its request.
     for piece in 0, 1:
         viewer.want(range(piece, piece + READ_AHEAD), sim.now)
-        sim.run_until(partial(viewer.parcel, piece))
+        sim.run_until(partial(viewer.fetch_piece, piece))
     return sim.now - began, (relayed(world) - before) / sum(map(len, viewer._cache.values()))
 
 

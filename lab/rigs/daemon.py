@@ -6,7 +6,7 @@ from pathlib import Path
 from lab import MBIT
 from lanternfish import system
 from lanternfish.client.client import Client, Limits
-from lanternfish.client.events import to_json
+from lanternfish.client.events import event_to_json
 from lanternfish.daemon.api import Api
 from lanternfish.library import database
 from lanternfish.library.library import Library
@@ -14,7 +14,7 @@ from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.network_file import known_network
 
 _RUNNING: dict[Path, "SimulatedDaemon"] = {}  # The simulated daemons that are running, by folder.
-_lock, _open_database = system.lock, system.open_database
+_lock, _open_database = system.lock_file, system.open_sqlite_database
 
 
 class SimulatedDaemon:
@@ -40,8 +40,8 @@ class SimulatedDaemon:
         self._network = world.network if joined else None
         self._stand_by = keep_circuits_ready_s
         self._closers = []
-        system.lock = _tracked_lock
-        system.open_database = _tracked_database
+        system.lock_file = _tracked_lock
+        system.open_sqlite_database = _tracked_database
         folder.mkdir(parents=True, exist_ok=True)
         self.sim.listeners.append(self._pass_on)
         self.start()
@@ -50,7 +50,7 @@ class SimulatedDaemon:
         def make(host, now):
             network = self._network or known_network(library.home)
             self.client = Client(host, network, library, Limits(), now, keep_circuits_ready_s=self._stand_by)
-            self.client.listeners.append(lambda event, tasks: self.events.append(to_json(event)))
+            self.client.listeners.append(lambda event, tasks: self.events.append(event_to_json(event)))
             self.api = Api(self.client, self.folder, now)
             return self.client
 
@@ -80,7 +80,7 @@ class SimulatedDaemon:
         return result
 
     def call(self, method: str, **params):
-        return self.run(self.api.answer(method, params))
+        return self.run(self.api.handle_request(method, params))
 
     def stream(self, method: str, timeout: float = 120, **params) -> list[dict]:
         """All the events of one of the API's streams. Raises Refused if it ends with an error."""
@@ -89,7 +89,7 @@ class SimulatedDaemon:
             lines, follower = [], await self.api.open_stream(method, params)
             try:
                 while not lines or "event" in lines[-1]:
-                    lines += await follower.next_lines()
+                    lines += await follower.wait_for_events()
             finally:
                 follower.close(self.client.host.now)
             return lines
@@ -110,7 +110,7 @@ class SimulatedDaemon:
 
     def _pass_on(self, machine, report) -> None:
         if machine is self.machine and machine.running:
-            self.client.handle_report(report, self.sim.now)
+            self.client.handle_node_event(report, self.sim.now)
             # An empty simulator event makes the machine process any output that handling the report produced.
             self.sim.after(0, lambda: None)
 

@@ -21,7 +21,7 @@ from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector, weights
 from lanternfish.host import Event
 from lanternfish.rendezvous.messages import ServiceRequest
-from lanternfish.store import Destination, SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 
 USERS = 12
 TRANSFER_INTERVAL_S = 0.3
@@ -79,7 +79,7 @@ class TransferScenario:
             number, which = self.random.sample(range(USERS), 2)
             user, uri = self.users[number], self.originals[which].uri
             if (user.machine, str(uri)) not in self.running:
-                destination = Destination(uri, Path("/out"), disk=MemoryDisk())
+                destination = DownloadDestination(uri, Path("/out"), disk=MemoryDisk())
                 seed, circuits = self.random.random() < 0.3, self.random.choice([1, 1, 2])
                 download = user.node.get(uri, destination, self.sim.now, seed=seed, circuits=circuits)
                 self.running[user.machine, str(uri)] = download

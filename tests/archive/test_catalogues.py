@@ -13,16 +13,21 @@ from lab.world import Original, World
 from lanternfish.archive import catalogue as documents
 from lanternfish.archive import publisher as signing
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.copies import copy_folder
-from lanternfish.archive.pointer import MAX_EDITION_VERSION, VERSION_TIME_BITS, CatalogueUri, Pointer
+from lanternfish.archive.copies import mirrored_copy_folder
+from lanternfish.archive.pointer import (
+    MAX_EDITION_VERSION,
+    VERSION_TIMESTAMP_BITS,
+    CatalogueUri,
+    SignedEditionPointer,
+)
 from lanternfish.archive.signer import CatalogueSigner
-from lanternfish.client.events import to_json
+from lanternfish.client.events import event_to_json
 from lanternfish.client.tasks import subscriber as subscribers
-from lanternfish.client.tasks.announcing import PointerAnnouncer
+from lanternfish.client.tasks.announcing import CataloguePointerAnnouncer
 from lanternfish.client.tasks.mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS, CatalogueMirror
-from lanternfish.client.tasks.subscriber import Subscriber
+from lanternfish.client.tasks.subscriber import CatalogueSubscriber
 from lanternfish.library.database import Database
-from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import PIECE, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime import Home
@@ -31,7 +36,7 @@ from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK
 
 SECRET = bytes(range(32))
-URI = CatalogueUri.of(SECRET)
+URI = CatalogueUri.from_secret_key(SECRET)
 HOME = Path("/")
 MAPS, REVISED_MAPS = Original.make("maps", [40_000, 5]), Original.make("maps", [40_000, 6])
 TALK = Original.make("talk", [30_000])
@@ -44,22 +49,26 @@ def listing(*originals: Original) -> Catalogue:
     )
 
 
-def new_subscriptions() -> Subscriptions:
+def new_subscriptions() -> SubscriptionTable:
     """Returns an empty subscription store in a temporary home, which is deleted along with the store."""
     folder = tempfile.TemporaryDirectory()
-    subscriptions = Subscriptions(Database(Home(Path(folder.name))))
+    subscriptions = SubscriptionTable(Database(Home(Path(folder.name))))
     subscriptions.folder = folder
     return subscriptions
 
 
-def issue(signer, catalogue, subscriptions, unix_time) -> tuple[Pointer, signing.EditionFile]:
+def issue(
+    signer, catalogue, subscriptions, unix_time
+) -> tuple[SignedEditionPointer, signing.InMemoryEditionSource]:
     known = subscriptions.get(signer.uri)
     pointer = signing.sign_edition(signer, catalogue.encode(), known and known.newest, unix_time)
-    subscriptions.see(pointer, catalogue)
-    return pointer, signing.EditionFile(catalogue.encode())
+    subscriptions.store_if_newer(pointer, catalogue)
+    return pointer, signing.InMemoryEditionSource(catalogue.encode())
 
 
-def signed(version: int, catalogue: Catalogue, secret: bytes = SECRET) -> tuple[Pointer, signing.EditionFile]:
+def signed(
+    version: int, catalogue: Catalogue, secret: bytes = SECRET
+) -> tuple[SignedEditionPointer, signing.InMemoryEditionSource]:
     return issue(CatalogueSigner.from_master_key(secret), catalogue, new_subscriptions(), version)
 
 
@@ -83,11 +92,11 @@ class Person:
         self.machine.start(make)
         return self
 
-    def announce(self, pointer: Pointer, *shared: SharedPath):
+    def announce(self, pointer: SignedEditionPointer, *shared: SharedPath):
         def begin(user, now):
             for shared_path in shared:
                 user.share(shared_path, now)
-            return PointerAnnouncer(user, pointer, now, findable.append)
+            return CataloguePointerAnnouncer(user, pointer, now, findable.append)
 
         findable = []
         self.start(begin)
@@ -95,11 +104,11 @@ class Person:
         return self
 
     def subscribe(self):
-        return self.start(lambda user, now: self._run(user, Subscriber))
+        return self.start(lambda user, now: self._run(user, CatalogueSubscriber))
 
     def read(self):
         self.subscribe()
-        self.world.sim.run_until(lambda: self.role.is_settled(self.world.sim.now), 90)
+        self.world.sim.run_until(lambda: self.role.has_finished_updating(self.world.sim.now), 90)
         return self.subscriptions.get(URI)
 
     def mirror(self, **options):
@@ -110,14 +119,14 @@ class Person:
 
     def _run(self, user, kind, **options):
         def report(event):
-            user.host.events.append(to_json(event))
+            user.host.events.append(event_to_json(event))
 
         role = kind(user, URI, self.subscriptions, HOME, report, disk=self.disk, **options)
         user.host.spawn(role.run())
         return role
 
     def has(self, original: Original) -> bool:
-        return self.disk.contents(copy_folder(original.uri, HOME) / original.name) == original.files
+        return self.disk.contents(mirrored_copy_folder(original.uri, HOME) / original.name) == original.files
 
 
 @pytest.fixture
@@ -152,12 +161,12 @@ def test_a_pointer_alone_is_enough_to_rule_out_older_editions(world):
     world.sim.run(30)
     assert reader.role.newest_on_ring.version == 100
     assert reader.subscriptions.get(URI).catalogue is None
-    assert not reader.role.is_settled(world.sim.now)
+    assert not reader.role.has_finished_updating(world.sim.now)
 
 
 def test_an_edition_signed_by_another_key_is_ignored(world):
     forged, shared_path = signed(900, listing(TALK), bytes(32))
-    Person(world).announce(Pointer(URI.key, 900, forged.edition, forged.encode()), shared_path)
+    Person(world).announce(SignedEditionPointer(URI.key, 900, forged.edition, forged.encode()), shared_path)
     Person(world).announce(*signed(100, listing(MAPS)))
     reader = Person(world)
     assert reader.read().catalogue == listing(MAPS)
@@ -166,12 +175,12 @@ def test_an_edition_signed_by_another_key_is_ignored(world):
 
 def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
     stolen, new = (CatalogueSigner.certify_working_key(SECRET, bytes([n]) * 32, 0, 6000 * n) for n in (1, 2))
-    latest = (1 << VERSION_TIME_BITS) - 1
+    latest = (1 << VERSION_TIMESTAMP_BITS) - 1
     forged, shared_path = issue(stolen, listing(TALK), new_subscriptions(), latest)
     Person(world).announce(forged, shared_path)
-    usurping = Pointer.sign(stolen.secret, new.first_version + latest, forged.edition)
+    usurping = SignedEditionPointer.sign(stolen.secret, new.lowest_edition_version + latest, forged.edition)
     record = usurping.encode()[:108] + stolen.deed
-    Person(world).announce(Pointer(URI.key, usurping.version, forged.edition, record))
+    Person(world).announce(SignedEditionPointer(URI.key, usurping.version, forged.edition, record))
     reader = Person(world)
     assert reader.read().newest == forged
     with pytest.raises(StoreError, match="rekey"):
@@ -184,21 +193,24 @@ def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
 @pytest.mark.parametrize("size", [1, PIECE - 1, PIECE, PIECE + 1, 3 * PIECE])
 def test_an_edition_in_memory_is_the_collection_that_its_file_would_be(size):
     disk, document = MemoryDisk(), Random(size).randbytes(size)
-    disk.put(HOME, {documents.FILE_NAME: document})
-    on_disk, in_memory = SharedPath.open(HOME / documents.FILE_NAME, disk=disk), signing.EditionFile(document)
+    disk.put(HOME, {documents.CATALOGUE_FILE_NAME: document})
+    on_disk, in_memory = (
+        SharedPath.open(HOME / documents.CATALOGUE_FILE_NAME, disk=disk),
+        signing.InMemoryEditionSource(document),
+    )
     assert (in_memory.manifest.uri, in_memory.pieces()) == (on_disk.manifest.uri, on_disk.pieces())
-    assert all(in_memory.read(piece) == on_disk.read(piece) for piece in on_disk.pieces())
+    assert all(in_memory.read_piece(piece) == on_disk.read_piece(piece) for piece in on_disk.pieces())
 
 
 def test_every_byte_of_a_deed_is_signed():
     signer = CatalogueSigner.decode(
         CatalogueSigner.certify_working_key(SECRET, bytes(32), 0, 1_800_000_000).encode()
     )
-    record = signer.sign(signer.first_version + 5, MAPS.uri).encode()
-    assert len(record) == len(Pointer.sign(SECRET, 5, MAPS.uri).encode())
+    record = signer.sign_pointer(signer.lowest_edition_version + 5, MAPS.uri).encode()
+    assert len(record) == len(SignedEditionPointer.sign(SECRET, 5, MAPS.uri).encode())
     for at in range(108 + len(signer.deed)):
         with pytest.raises(Malformed):
-            Pointer.decode(URI, record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :])
+            SignedEditionPointer.decode(URI, record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :])
 
 
 def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
@@ -224,7 +236,7 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
 
     # A newer edition is announced but never arrives, and the mirror restarts meanwhile.
     publisher.announce(signed(300, listing())[0])
-    world.sim.run_until(lambda: not mirror.subscriptions.get(URI).up_to_date, 60)
+    world.sim.run_until(lambda: not mirror.subscriptions.get(URI).has_newest_edition, 60)
     mirror.mirror()
     reader = world.downloader(REVISED_MAPS)
     world.sim.run_until(lambda: reader.saved_at, 90)
@@ -260,7 +272,7 @@ def test_a_mirror_fetches_and_stores_only_what_a_new_edition_has_changed(world):
     world.sim.run_until(lambda: mirror.has(new), 150)
     world.sim.run(1)
     assert mirror.has(old) and 0 < sum(received) * CHUNK < 1_500_000
-    large = (copy_folder(one.uri, HOME) / "tapes" / next(iter(one.files)) for one in (old, new))
+    large = (mirrored_copy_folder(one.uri, HOME) / "tapes" / next(iter(one.files)) for one in (old, new))
     assert mirror.disk.is_same_file(*large)
 
 
@@ -286,9 +298,9 @@ def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
 def test_a_publisher_cannot_pass_off_junk_or_bulk_as_an_edition(world, monkeypatch, content):
     monkeypatch.setattr(subscribers, "MAX_CATALOGUE_BYTES", 50_000)
     disk = MemoryDisk()
-    disk.put(HOME, {documents.FILE_NAME: content})
-    shared_path = SharedPath.open(HOME / documents.FILE_NAME, disk=disk)
-    Person(world).announce(Pointer.sign(SECRET, 100, shared_path.manifest.uri), shared_path)
+    disk.put(HOME, {documents.CATALOGUE_FILE_NAME: content})
+    shared_path = SharedPath.open(HOME / documents.CATALOGUE_FILE_NAME, disk=disk)
+    Person(world).announce(SignedEditionPointer.sign(SECRET, 100, shared_path.manifest.uri), shared_path)
     reader = Person(world).subscribe()
     world.sim.run_until(lambda: reader.machine.reported("failed"), 60)
     assert reader.subscriptions.get(URI).catalogue is None
@@ -308,23 +320,23 @@ def test_a_slower_command_cannot_undo_a_faster_one():
     subscriptions = new_subscriptions()
     for version, catalogue in (200, listing(TALK)), (100, listing(MAPS)):
         pointer, _ = signed(version, catalogue)
-        subscriptions.see(pointer)
-        subscriptions.see(pointer, catalogue)
+        subscriptions.store_if_newer(pointer)
+        subscriptions.store_if_newer(pointer, catalogue)
     assert subscriptions.get(URI).newest.version == 200
     assert subscriptions.get(URI).catalogue == listing(TALK)
 
 
 def test_every_byte_of_a_pointer_is_signed_and_its_fields_are_bounded():
-    record = Pointer.sign(SECRET, 100, MAPS.uri).encode()
-    assert Pointer.decode(URI, record).edition == MAPS.uri
+    record = SignedEditionPointer.sign(SECRET, 100, MAPS.uri).encode()
+    assert SignedEditionPointer.decode(URI, record).edition == MAPS.uri
     flipped = [record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :] for at in range(108)]
     wild = (
-        Pointer.sign(SECRET, MAX_EDITION_VERSION + 1, MAPS.uri),
-        Pointer.sign(SECRET, 1, ShareUri(bytes(32), 0)),
+        SignedEditionPointer.sign(SECRET, MAX_EDITION_VERSION + 1, MAPS.uri),
+        SignedEditionPointer.sign(SECRET, 1, ShareUri(bytes(32), 0)),
     )
     for bad in *flipped, record[:107], *(pointer.encode() for pointer in wild):
         with pytest.raises(Malformed):
-            Pointer.decode(URI, bad)
+            SignedEditionPointer.decode(URI, bad)
 
 
 @pytest.mark.parametrize(
@@ -345,7 +357,12 @@ def test_a_malformed_document_is_refused(document):
 
 def test_the_vectors_in_the_protocol_document():
     document = "".join((Path(__file__).parents[2] / "docs/protocol.md").read_text().split())
-    pointer = Pointer.sign(SECRET, 1_800_000_000, ShareUri(bytes(32), 100))
-    for vector in str(URI), URI.fingerprint, URI.topic.info_hash.hex(), pointer.encode()[:108].hex():
+    pointer = SignedEditionPointer.sign(SECRET, 1_800_000_000, ShareUri(bytes(32), 100))
+    for vector in (
+        str(URI),
+        URI.fingerprint,
+        URI.announcement_uri.info_hash.hex(),
+        pointer.encode()[:108].hex(),
+    ):
         assert vector in document
     assert CatalogueSigner.certify_working_key(SECRET, bytes(32), 0, 1_800_000_000).deed.hex() in document

@@ -8,14 +8,14 @@ import pytest
 
 from lab.memory_disk import MemoryDisk
 from lab.world import Original
-from lanternfish.archive.copies import MirrorFolder, copy_folder
+from lanternfish.archive.copies import MirrorFolder, mirrored_copy_folder
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.store import Destination, SharedPath, StoreError
+from lanternfish.store import DownloadDestination, SharedPath, StoreError
 
 FOLDER = Path("/mirror")
 CATALOGUE, OTHER_CATALOGUE = CatalogueUri(bytes(32)), CatalogueUri(b"x" * 32)
 MAPS = Original.make("maps", [40_000, 5, 7])
-PLACE = copy_folder(MAPS.uri, FOLDER)
+PLACE = mirrored_copy_folder(MAPS.uri, FOLDER)
 
 
 class PowerCut(Exception):
@@ -26,27 +26,27 @@ def save(destination):
     disk = MemoryDisk()
     disk.put(FOLDER / MAPS.name, MAPS.files)
     source = SharedPath.open(FOLDER / MAPS.name, None, disk=disk)
-    store = destination.open(source.manifest)
-    store.commit({piece: source.read(piece) for piece in range(source.manifest.piece_count)})
-    store.publish()
+    store = destination.open_piece_store(source.manifest)
+    store.write_pieces({piece: source.read_piece(piece) for piece in range(source.manifest.piece_count)})
+    store.verify_and_move_into_place()
     destination.close()
 
 
 def mirrored():
     disk = MemoryDisk()
     copies = MirrorFolder(disk, FOLDER, CATALOGUE)
-    save(copies.claim(MAPS.uri))
+    save(copies.open_copy(MAPS.uri))
     return disk, copies
 
 
 def drop(copies):
-    copies.withdraw(MAPS.uri)
-    copies.erase(MAPS.uri)
+    copies.mark_for_deletion(MAPS.uri)
+    copies.delete_marked_copy(MAPS.uri)
 
 
 def test_its_own_copy_is_found_even_when_unlisted_and_leaves_nothing_behind():
     disk, copies = mirrored()
-    [(uri, copy)] = copies.scan({}).items()
+    [(uri, copy)] = copies.list_copies({}).items()
     assert (uri, copy.whole, copy.ours) == (MAPS.uri, True, True) and copy.size > 40_012
     drop(copies)
     assert not disk.stat(PLACE) and not disk.contents(FOLDER)
@@ -55,11 +55,11 @@ def test_its_own_copy_is_found_even_when_unlisted_and_leaves_nothing_behind():
 def test_a_copy_that_was_there_first_or_is_another_mirrors_is_counted_and_never_deleted():
     theirs, _ = mirrored()
     persons = MemoryDisk()
-    save(Destination(MAPS.uri, PLACE, disk=persons))
+    save(DownloadDestination(MAPS.uri, PLACE, disk=persons))
     for disk in theirs, persons:
         copies = MirrorFolder(disk, FOLDER, OTHER_CATALOGUE)
-        copies.claim(MAPS.uri).close()
-        assert not copies.scan({MAPS.uri: 1})[MAPS.uri].ours and not copies.scan({})
+        copies.open_copy(MAPS.uri).close()
+        assert not copies.list_copies({MAPS.uri: 1})[MAPS.uri].ours and not copies.list_copies({})
         with pytest.raises(StoreError):
             drop(copies)
         assert disk.contents(PLACE / MAPS.name) == MAPS.files
@@ -70,19 +70,19 @@ def test_a_copy_that_was_there_first_or_is_another_mirrors_is_counted_and_never_
 def test_a_copy_that_another_mirror_has_come_to_serve_is_never_deleted(keep, withdrawn):
     disk, copies = mirrored()
     if withdrawn:
-        copies.withdraw(MAPS.uri)
-    MirrorFolder(disk, FOLDER, OTHER_CATALOGUE).claim(MAPS.uri, keep=keep).close()
+        copies.mark_for_deletion(MAPS.uri)
+    MirrorFolder(disk, FOLDER, OTHER_CATALOGUE).open_copy(MAPS.uri, keep=keep).close()
     with pytest.raises(StoreError):
-        copies.erase(MAPS.uri) if withdrawn else drop(copies)
-    assert not copies.scan({})[MAPS.uri].ours
+        copies.delete_marked_copy(MAPS.uri) if withdrawn else drop(copies)
+    assert not copies.list_copies({})[MAPS.uri].ours
     assert disk.contents(PLACE / MAPS.name) == MAPS.files
 
 
 def test_a_copy_that_was_withdrawn_when_the_power_failed_comes_back():
     disk, copies = mirrored()
-    copies.withdraw(MAPS.uri)
+    copies.mark_for_deletion(MAPS.uri)
     disk.cut_power(Random(0))
-    assert copies.scan({})[MAPS.uri].ours
+    assert copies.list_copies({})[MAPS.uri].ours
     assert disk.contents(PLACE / MAPS.name) == MAPS.files
 
 
@@ -97,10 +97,10 @@ def test_what_a_person_added_or_rewrote_stays(edit):
 
 def test_a_copy_that_another_command_is_using_is_left_whole():
     disk, copies = mirrored()
-    other = Destination(MAPS.uri, PLACE, disk=disk)
+    other = DownloadDestination(MAPS.uri, PLACE, disk=disk)
     with pytest.raises((OSError, StoreError)):
         drop(copies)
-    assert copies.scan({})[MAPS.uri].ours
+    assert copies.list_copies({})[MAPS.uri].ours
     other.close()
     assert disk.contents(PLACE / MAPS.name) == MAPS.files
 
@@ -122,15 +122,15 @@ def test_after_a_power_cut_a_copy_is_whole_or_gone(seed):
         except PowerCut:
             disk.before = None
             disk.cut_power(Random(seed))
-        if copies.scan({}):
+        if copies.list_copies({}):
             assert disk.contents(PLACE / MAPS.name) == MAPS.files
         else:
-            assert not disk.stat(PLACE) and disk.names(FOLDER) == [".mirror"]
+            assert not disk.stat(PLACE) and disk.list_folder(FOLDER) == [".mirror"]
 
 
 def test_a_withdrawn_copy_is_not_whole_even_to_a_mount_that_follows_its_folder():
     disk, copies = mirrored()
-    copies.withdraw(MAPS.uri)
+    copies.mark_for_deletion(MAPS.uri)
     assert disk.contents(PLACE.with_suffix(".withdrawn") / MAPS.name).keys() < MAPS.files.keys()
-    copies.put_back(MAPS.uri)
+    copies.cancel_deletion(MAPS.uri)
     assert disk.contents(PLACE / MAPS.name) == MAPS.files

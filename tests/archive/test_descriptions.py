@@ -15,17 +15,22 @@ from PIL import Image
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.covers import MAX_COVER_BYTES, MAX_TOTAL_COVER_BYTES, is_safe_cover, make_cover
-from lanternfish.archive.dublin_core import MAX_ELEMENT_CHARACTERS, MAX_SUBJECTS, DublinCore
-from lanternfish.archive.search import MAX_FACET_VALUES, MAX_FACETS, SearchIndex, count_facets
+from lanternfish.archive.covers import (
+    MAX_COVER_BYTES,
+    MAX_TOTAL_COVER_BYTES,
+    is_cover_safe_to_decode,
+    make_cover_thumbnail,
+)
+from lanternfish.archive.dublin_core import MAX_METADATA_ELEMENT_CHARACTERS, MAX_SUBJECT_KEYWORDS, DublinCore
+from lanternfish.archive.search import MAX_FACET_VALUES, MAX_INDEXED_FACET_VALUES, SearchIndex, count_facets
 from lanternfish.cli.catalogue import catalogue
-from lanternfish.library.keys import replace_key
+from lanternfish.library.keys import rotate_working_key
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Publish
-from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import SelectionRules
+from lanternfish.store import FileSelectionRules
 from tests.library.rig import share
 from tests.store.rig import put
 
@@ -65,7 +70,7 @@ def listed(daemon, **params):
 
 
 def served_editions(owner):
-    shares = (one for one in owner.client.user._shares if not one.closed)
+    shares = (one for one in owner.client.user_node._shares if not one.closed)
     return [one for one in shares if one.manifest.name == "catalogue.json"]
 
 
@@ -99,7 +104,7 @@ def test_a_reader_searches_and_filters_what_was_imported(owner, reader):
             "Line 6: voices has an earlier row, so keep only one. Line 7: the row has 3 cells",
         ),
         (CSV.replace("quay", "key"), "Line 2: voices has no file 'photos/key.png'"),
-        (CSV.replace("Street", "x" * MAX_ELEMENT_CHARACTERS), "Line 5: the title has more than"),
+        (CSV.replace("Street", "x" * MAX_METADATA_ELEMENT_CHARACTERS), "Line 5: the title has more than"),
         (CSV.replace("Creator", "Donor's address"), "Line 1: 'donor's address' is not a known column"),
         (CSV.replace("Folder", "Source"), "Line 1: one column must be headed 'folder'"),
         (CSV[1:].encode("latin-1").decode(errors="replace"), "Line 2: the text is not in UTF-8"),
@@ -109,11 +114,11 @@ def test_a_reader_searches_and_filters_what_was_imported(owner, reader):
     ],
 )
 def test_a_bad_row_is_named_by_its_line_and_nothing_is_imported(owner, text, complaint):
-    before = owner.client.library.database.read()
+    before = owner.client.library.database.read_snapshot()
     for method in "preview_edition", "publish":
         with pytest.raises(Refused, match=complaint):
             owner.call(method, subfolders=[str(owner.holdings)], csv=text, title="Harbour")
-    assert owner.client.library.database.read() == before
+    assert owner.client.library.database.read_snapshot() == before
 
 
 def test_what_is_typed_outranks_the_bag_and_lasts_until_it_is_replaced(owner):
@@ -153,7 +158,7 @@ def test_an_edition_is_withdrawn_once_a_file_that_it_quotes_is_excluded(owner, r
     if by == "publish":
         owner.call("publish", keep=True, exclude=[file])
     elif by == "another command":
-        share(Library(Home(owner.home)), Path(owner.maps), rules=SelectionRules(exclude=(file,)))
+        share(Library(Home(owner.home)), Path(owner.maps), rules=FileSelectionRules(exclude=(file,)))
         owner.sim.run(3)
     else:
         owner.call("share", path=owner.maps if by == "share" else str(owner.holdings), exclude=[file])
@@ -251,25 +256,29 @@ def test_an_earlier_release_reads_an_edition_that_has_descriptions(owner):
 
     publish(owner, paths=[owner.maps], descriptions={owner.maps: {"title": "Maps", "description": "Old"}})
     database = owner.client.library.database
-    [item] = json.loads(database.document(database.read().edition.document))["collections"]
+    [item] = json.loads(database.load_document(database.read_snapshot().published_edition.document))[
+        "collections"
+    ]
     assert item["about"] == {"title": "Maps"} and msgspec.convert(item, EarlierItem).description == "Old"
 
 
 def test_a_cover_is_small_and_upright_and_has_no_metadata():
     exif = Image.Exif()
     exif.update({0x0112: 6, 0x013B: "The photographer"})  # The EXIF tags for orientation and artist.
-    cover = make_cover(picture(kind="JPEG", exif=exif, comment="The photographer"), MAX_COVER_BYTES)
+    cover = make_cover_thumbnail(picture(kind="JPEG", exif=exif, comment="The photographer"), MAX_COVER_BYTES)
     assert Image.open(io.BytesIO(cover)).size == (320, 480) and b"photographer" not in cover
     Image.frombytes("RGB", (900, 600), random.Random(1).randbytes(1_620_000)).save(
         noise := io.BytesIO(), "BMP"
     )
     assert (
-        is_safe_cover(small := make_cover(noise.getvalue(), MAX_TOTAL_COVER_BYTES // 200))
+        is_cover_safe_to_decode(small := make_cover_thumbnail(noise.getvalue(), MAX_TOTAL_COVER_BYTES // 200))
         and len(small) <= 10_500
     )
-    assert make_cover(noise.getvalue(), 100) is None
+    assert make_cover_thumbnail(noise.getvalue(), 100) is None
     Image.new("I;16", (900, 600), 0x4000).save(scan := io.BytesIO(), "TIFF")
-    assert Image.open(io.BytesIO(make_cover(scan.getvalue(), MAX_COVER_BYTES))).getpixel((5, 5)) == (
+    assert Image.open(io.BytesIO(make_cover_thumbnail(scan.getvalue(), MAX_COVER_BYTES))).getpixel(
+        (5, 5)
+    ) == (
         64,
         64,
         64,
@@ -285,17 +294,20 @@ def test_a_strangers_covers_and_descriptions_are_bounded():
         huge[:30],
         b"\xff\xd8\xff\xff" + huge,
     ):
-        assert not is_safe_cover(cover)
+        assert not is_cover_safe_to_decode(cover)
     about = DublinCore(title="x" * 100_000, date="1000-2999", subject=tuple(map(str, range(100_000))))
     item = CatalogueEntry("name", str(ShareUri(bytes(32), 100)), 1, 1, about=about)
-    assert (len(item.dublin_core().title), len(item.dublin_core().subject)) == (
-        MAX_ELEMENT_CHARACTERS,
-        MAX_SUBJECTS,
+    assert (len(item.to_dublin_core().title), len(item.to_dublin_core().subject)) == (
+        MAX_METADATA_ELEMENT_CHARACTERS,
+        MAX_SUBJECT_KEYWORDS,
     )
     facets = count_facets(SearchIndex([Catalogue("", "", (item,))]).search(""))
     assert len(facets["subject"]) == len(facets["decade"]) == MAX_FACET_VALUES
     many = (CatalogueEntry("name", item.link, 1, 1, about=DublinCore(date="1000-2999")),) * 20_000
-    assert sum(len(hit.facets) for hit in SearchIndex([Catalogue("", "", many)]).hits) == MAX_FACETS
+    assert (
+        sum(len(hit.facets) for hit in SearchIndex([Catalogue("", "", many)]).hits)
+        == MAX_INDEXED_FACET_VALUES
+    )
 
 
 def test_folders_of_one_name_keep_their_own_descriptions(owner):
@@ -323,10 +335,10 @@ def test_a_new_computer_takes_the_key_from_its_backup_and_the_descriptions_from_
     before = {name: one["about"] for name, one in listed(reader).items()}
     owner.kill()
     library = reader.client.library
-    replace_key(
+    rotate_working_key(
         library.home,
         Path(backup),
-        Subscriptions(library.database),
+        SubscriptionTable(library.database),
         reader.client.host.unix_time(reader.sim.now),
     )
     assert (
@@ -345,9 +357,9 @@ def test_a_first_request_is_neither_kept_nor_replaced_in_silence(owner):
     id = owner.call("publish", paths=[owner.voices, str(owner.holdings), owner.maps], title="Harbour")["id"]
     follower = owner.run(owner.api.open_stream("follow", {"id": id}))
     with pytest.raises(Refused, match="not been signed yet"):
-        owner.run(owner.client.add(Publish([owner.maps], "Harbour", keep=True)))
-    owner.run(owner.client.add(Publish([owner.maps], "Harbour")))
-    assert "not signed" in owner.run(follower.next_lines())[-1]["error"]
+        owner.run(owner.client.add_transfer(PublishCatalogueRequest([owner.maps], "Harbour", keep=True)))
+    owner.run(owner.client.add_transfer(PublishCatalogueRequest([owner.maps], "Harbour")))
+    assert "not signed" in owner.run(follower.wait_for_events())[-1]["error"]
 
 
 def test_a_description_outlasts_a_gap_and_does_not_go_to_a_namesake(owner):
@@ -367,7 +379,11 @@ def test_a_preview_shows_what_nested_folders_would_lift_together(owner):
 def test_descriptions_outlast_a_second_request_before_the_signature(owner):
     owner.machine.job_seconds = 1
     owner.call("publish", paths=[owner.voices, owner.maps], title="Harbour", csv=CSV)
-    owner.run(owner.client.add(Publish([owner.voices, owner.maps], "Harbour", exclude=("*.tif",))))
+    owner.run(
+        owner.client.add_transfer(
+            PublishCatalogueRequest([owner.voices, owner.maps], "Harbour", exclude=("*.tif",))
+        )
+    )
     owner.machine.job_seconds = 0.001
     owner.follow("Harbour")
     assert listed(owner)["maps"]["about"]["rights"] == "Public domain"

@@ -7,7 +7,7 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.archive import mirror_policy
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.copies import copy_folder
+from lanternfish.archive.copies import mirrored_copy_folder
 from lanternfish.directory.periods import TESTING
 from lanternfish.rendezvous.client import TallyQuery
 from lanternfish.rendezvous.messages import MAX_TALLIES_PER_REQUEST
@@ -69,7 +69,7 @@ def test_it_takes_up_what_becomes_popular_and_trades_it_for_what_becomes_more_so
     for _ in range(3):
         crowd_for(world, TALK)
     world.sim.run_until(lambda: mirror.has(TALK), 6 * PERIOD)
-    assert not mirror.disk.stat(copy_folder(MAPS.uri, HOME))
+    assert not mirror.disk.stat(mirrored_copy_folder(MAPS.uri, HOME))
 
     for seeder in seeders:
         seeder.machine.kill()
@@ -102,7 +102,7 @@ def test_seeders_that_only_claim_to_have_a_collection_do_not_make_it_delete_the_
         )
     crowd_for(world, TALK, 60)
     world.sim.run_until(lambda: mirror.machine.reported("kept"), 10 * PERIOD)
-    assert mirror.has(MAPS) and not mirror.disk.stat(copy_folder(TALK.uri, HOME))
+    assert mirror.has(MAPS) and not mirror.disk.stat(mirrored_copy_folder(TALK.uri, HOME))
     reader = world.downloader(MAPS)
     world.sim.run_until(lambda: reader.saved_at, 120)
 
@@ -117,7 +117,7 @@ def test_two_mirrors_that_give_up_a_collection_together_do_not_take_each_other_f
     publish(world, MAPS, TALK)
     mirrors = [start(Person(world)) for _ in range(2)]
     monkeypatch.setattr(
-        mirror_policy.DemandEstimate, "is_scarce", lambda self, held: self.seeders - self.public < 2
+        mirror_policy.DemandEstimate, "has_too_few_seeders", lambda self, held: self.seeders - self.public < 2
     )
     world.sim.run_until(lambda: all(mirror.has(MAPS) for mirror in mirrors), 5 * PERIOD)
     origin.machine.kill()
@@ -135,7 +135,7 @@ def test_a_catalogue_cannot_overfill_the_disk_by_understating_sizes(world):
     mirror = start(Person(world), disk=SIZE // 2)
     world.sim.run_until(lambda: mirror.machine.reported("failed"), 6 * PERIOD)
     world.sim.run(2 * PERIOD)
-    assert sum(map(len, mirror.disk.contents(copy_folder(MAPS.uri, HOME)).values())) < SIZE // 2
+    assert sum(map(len, mirror.disk.contents(mirrored_copy_folder(MAPS.uri, HOME)).values())) < SIZE // 2
 
 
 def test_a_survey_asks_every_replica_and_many_collections_share_a_circuit(world, monkeypatch):

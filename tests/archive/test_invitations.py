@@ -7,9 +7,9 @@ import pytest
 from lab.rigs.directory import NETWORK
 from lanternfish.archive.invitation import (
     INVITATION_PREFIX,
-    MAX_CATALOGUES,
-    MAX_NAME_BYTES,
-    MAX_TEXT_CHARACTERS,
+    MAX_CATALOGUES_PER_INVITATION,
+    MAX_INVITATION_NAME_BYTES,
+    MAX_INVITATION_TEXT_CHARACTERS,
     Invitation,
 )
 from lanternfish.archive.pointer import CatalogueUri
@@ -17,7 +17,7 @@ from lanternfish.directory import Network, public_key_text
 from lanternfish.manifest.share_uri import write_uri
 from lanternfish.wire.reader import sized
 
-HARBOUR = CatalogueUri.of(bytes(range(32)))
+HARBOUR = CatalogueUri.from_secret_key(bytes(range(32)))
 INVITATION = Invitation.create("Driftwood Federation", NETWORK, {HARBOUR: "Harbour Street"})
 
 
@@ -27,7 +27,7 @@ def forged(name=b"x", network=NETWORK, catalogues=b"\0"):
 
 def test_the_link_is_found_in_a_file_and_in_a_quoted_message():
     quoted = textwrap.indent(textwrap.fill(str(INVITATION), 60), "> ")
-    for text in str(INVITATION), INVITATION.to_file(), f"Dear reader,\r\n{quoted}\nbest wishes".upper():
+    for text in str(INVITATION), INVITATION.to_file_text(), f"Dear reader,\r\n{quoted}\nbest wishes".upper():
         assert Invitation.parse(text) == INVITATION
     assert (INVITATION.name, INVITATION.network) == ("Driftwood Federation", NETWORK)
     assert INVITATION.catalogues == {HARBOUR: "Harbour Street"}
@@ -47,7 +47,9 @@ def test_the_fingerprint_covers_the_name_the_network_and_the_catalogues():
         INVITATION,
         Invitation.create("Driftwood Federation.", NETWORK, INVITATION.catalogues),
         Invitation.create(INVITATION.name, other, INVITATION.catalogues),
-        Invitation.create(INVITATION.name, NETWORK, {CatalogueUri.of(bytes(32)): "Harbour Street"}),
+        Invitation.create(
+            INVITATION.name, NETWORK, {CatalogueUri.from_secret_key(bytes(32)): "Harbour Street"}
+        ),
         Invitation.create(INVITATION.name, NETWORK, {HARBOUR: "Harbour"}),
     ]
     assert len({one.fingerprint for one in variants}) == len(variants)
@@ -58,11 +60,11 @@ def test_what_a_stranger_can_put_in_one_is_bounded():
         Network.create([f"{public_key_text(bytes(32))}@192.168.1.1:53"], testing=True).authorities
     )
     for text, complaint in [
-        (forged(name=b"x" * (MAX_NAME_BYTES + 1)), "too long"),
-        (forged(catalogues=bytes([MAX_CATALOGUES + 1]) + bytes(34) * 17), "too many"),
+        (forged(name=b"x" * (MAX_INVITATION_NAME_BYTES + 1)), "too long"),
+        (forged(catalogues=bytes([MAX_CATALOGUES_PER_INVITATION + 1]) + bytes(34) * 17), "too many"),
         (forged(catalogues=bytes(5000)), "too long"),
         (forged(network=private), "not a public address"),
-        (" " * MAX_TEXT_CHARACTERS + str(INVITATION), "too long"),
+        (" " * MAX_INVITATION_TEXT_CHARACTERS + str(INVITATION), "too long"),
     ]:
         with pytest.raises(ValueError, match=complaint):
             Invitation.parse(text)
@@ -73,7 +75,9 @@ def test_the_largest_that_can_be_made_can_be_read_and_a_later_release_may_add_to
     members = [
         f"{public_key_text(bytes([n]) * 32)}@8.8.8.{n}:7400,[2001:4860::{n}]:7400" for n in range(1, 10)
     ]
-    titles = {CatalogueUri.of(bytes([n]) * 32): "é" * 200 for n in range(MAX_CATALOGUES)}
-    largest = Invitation.create("x" * MAX_NAME_BYTES, Network.create(members), titles)
-    assert Invitation.parse(largest.to_file()) == largest
+    titles = {
+        CatalogueUri.from_secret_key(bytes([n]) * 32): "é" * 200 for n in range(MAX_CATALOGUES_PER_INVITATION)
+    }
+    largest = Invitation.create("x" * MAX_INVITATION_NAME_BYTES, Network.create(members), titles)
+    assert Invitation.parse(largest.to_file_text()) == largest
     assert str(Invitation.parse(later := forged(catalogues=b"\0later"))) == later

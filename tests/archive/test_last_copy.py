@@ -5,7 +5,7 @@ import pytest
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.copies import copy_folder
+from lanternfish.archive.copies import mirrored_copy_folder
 from lanternfish.manifest import PIECE
 from lanternfish.store import SharedPath
 from lanternfish.swarm.download import availability_check
@@ -13,7 +13,7 @@ from tests.archive.test_catalogues import HOME, Person, signed
 
 VOICES = Original.make("voices", [40 * PIECE, 1000])
 TAPE, TRANSCRIPT = VOICES.files
-COPY = copy_folder(VOICES.uri, HOME) / VOICES.name
+COPY = mirrored_copy_folder(VOICES.uri, HOME) / VOICES.name
 
 
 @pytest.fixture

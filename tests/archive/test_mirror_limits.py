@@ -18,7 +18,7 @@ def world():
 
 
 def test_trickling_seeders_do_not_keep_every_slot(world, monkeypatch):
-    monkeypatch.setattr(mirror_policy, "TIME_SLICE_S", 60)
+    monkeypatch.setattr(mirror_policy, "DOWNLOAD_TIME_SLICE_S", 60)
     trickled = [Original.make(f"slow {n}", [4_000_000]) for n in range(MAX_CONCURRENT_MIRROR_DOWNLOADS)]
     for original in trickled:
         world.seeder(original, public=True).machine.node.limit(8000, None)
@@ -30,9 +30,9 @@ def test_trickling_seeders_do_not_keep_every_slot(world, monkeypatch):
 
 
 def test_a_download_keeps_its_slot_for_as_long_as_it_is_fast_enough():
-    turn, rate = mirror_policy.DownloadTimeSlice(1000, 0), 2 * mirror_policy.MIN_BYTES_PER_S
-    assert not any(turn.is_over(rate * now, now) for now in range(0, 36_001, 5))
-    assert turn.is_over(rate * 36_000, 36_001 + mirror_policy.TIME_SLICE_S)
+    turn, rate = mirror_policy.DownloadTimeSlice(1000, 0), 2 * mirror_policy.MIN_DOWNLOAD_BYTES_PER_S
+    assert not any(turn.has_expired(rate * now, now) for now in range(0, 36_001, 5))
+    assert turn.has_expired(rate * 36_000, 36_001 + mirror_policy.DOWNLOAD_TIME_SLICE_S)
 
 
 @pytest.mark.parametrize(
@@ -59,4 +59,4 @@ def test_progress_counts_a_saved_copy_at_its_real_size(world):
     Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", (item,))))
     mirror = Person(world).mirror()
     world.sim.run_until(lambda: mirror.machine.reported("mirrored"), 150)
-    assert mirror.role.progress == (sum(map(len, MAPS.files.values())),) * 2
+    assert mirror.role.saved_and_wanted_bytes == (sum(map(len, MAPS.files.values())),) * 2

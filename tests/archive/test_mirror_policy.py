@@ -24,7 +24,7 @@ class Shelf:
 
     def run(self, periods=1, kept=(), upload=math.inf):
         for _ in range(periods):
-            plan = self.policy.plan(self.offered, self.held, kept, upload)
+            plan = self.policy.plan_downloads_and_deletions(self.offered, self.held, kept, upload)
             self.deleted += sum(self.held.pop(key) for key in plan.drop)
             self.held |= {key: self.offered[key] for key in plan.take}
             assert sum(self.held.values()) <= self.policy.disk
@@ -42,7 +42,11 @@ def many(name, count, *figures):
 def test_the_scarce_come_first_but_leave_room_for_the_wanted():
     held = Shelf(**many("wanted", 20, 50), **many("scarce", 20, 0, 1)).run()
     assert len(held) == DISK // SIZE
-    assert sum("scarce" in key for key in held) == mirror_policy.SCARCE_DISK_FRACTION * DISK // SIZE > 0
+    assert (
+        sum("scarce" in key for key in held)
+        == mirror_policy.DISK_FRACTION_FOR_RARE_COLLECTIONS * DISK // SIZE
+        > 0
+    )
 
 
 def test_room_that_is_left_goes_to_the_scarce_and_to_nothing_else():
@@ -112,7 +116,7 @@ def test_it_does_not_count_itself_and_a_seeder_that_passes_changes_nothing():
     estimate.update([TopicTally(2, 1, 0)], seeding=True, public=True)
     assert (estimate.seeders, estimate.public) == (1, 0)
     estimate.update([TopicTally(4, 1, 0)], seeding=True, public=True)
-    assert estimate.is_scarce(held=True) and not estimate.is_scarce(held=False)
+    assert estimate.has_too_few_seeders(held=True) and not estimate.has_too_few_seeders(held=False)
 
 
 def test_a_large_rescue_is_not_given_up_for_a_small_one_that_would_fit_its_share():

@@ -3,7 +3,7 @@ import tracemalloc
 import pytest
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.search import SearchIndex, matching_names
+from lanternfish.archive.search import SearchIndex, file_names_matching_query
 from lanternfish.manifest import ShareUri
 
 LINK = str(ShareUri(bytes(32), 100))
@@ -30,8 +30,8 @@ def test_search_wants_every_word_in_any_case_and_puts_titles_first(query, found)
 
 
 def test_a_result_names_the_files_that_match():
-    assert matching_names(SONGS, "songs NOTES") == ["notes.txt"]
-    assert matching_names(SONGS, "songs") == [*SONGS.names]
+    assert file_names_matching_query(SONGS, "songs NOTES") == ["notes.txt"]
+    assert file_names_matching_query(SONGS, "songs") == [*SONGS.names]
 
 
 def test_an_edition_without_names_encodes_as_it_was_signed():

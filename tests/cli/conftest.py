@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import lanternfish
-from lanternfish.cli.options import TESTING_WARNING
+from lanternfish.cli.options import TEST_NETWORK_WARNING
 from tests.store.rig import put
 
 TIMEOUT = 120
@@ -95,7 +95,7 @@ class Person(contextlib.ExitStack):
         """Runs a command that must fail, and returns its one-line error message."""
         done = self.run(*argv, "--json", **details)
         assert done.returncode != 0
-        [line] = [line for line in done.stderr.splitlines() if line != TESTING_WARNING]
+        [line] = [line for line in done.stderr.splitlines() if line != TEST_NETWORK_WARNING]
         assert line.startswith("lanternfish: ")
         return line
 

@@ -29,7 +29,7 @@ def call(person, method, **params):
 
 
 def stored_choices(person):
-    return dataclasses.replace(Database(Home(person.home), for_daemon=True).read(), resume_data={})
+    return dataclasses.replace(Database(Home(person.home), for_daemon=True).read_snapshot(), resume_data={})
 
 
 def test_share_and_get_hand_over_to_daemons_and_both_carry_on_after_a_crash(reader, archivist):

@@ -9,10 +9,10 @@ from playwright.sync_api import expect
 
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.database import Database
-from lanternfish.library.requests import Get
+from lanternfish.library.requests import DownloadRequest
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
-from lanternfish.store import STAGING_FOLDER, staging_name
+from lanternfish.store import STAGING_FOLDER, staging_folder_name
 from tests.cli.browser import (
     button,
     click,
@@ -262,8 +262,8 @@ def test_two_thousand_collections_are_paged_and_filtered_and_the_damaged_stand_o
     with Database(Home(reader.home), for_daemon=True).transaction() as draft:
         for n in range(2000):
             uri = ShareUri(os.urandom(32), 100)
-            put(shelf, {f"{n}": b"", f"{STAGING_FOLDER}/{staging_name(uri)}/saved": b""})
-            draft.transfers[f"{n:06}"] = Transfer(Get(str(uri), str(shelf)))
+            put(shelf, {f"{n}": b"", f"{STAGING_FOLDER}/{staging_folder_name(uri)}/saved": b""})
+            draft.transfers[f"{n:06}"] = Transfer(DownloadRequest(str(uri), str(shelf)))
             draft.resume_data[f"{n:06}"] = ResumeData(round=1, name=f"Tape {n}", saved=f"{shelf}/{n}")
     entry = {"event": "checked", "time": "2027-01-01T00:00:00+00:00", "path": f"{shelf}/7", "intact": False}
     (reader.home / "fixity.log").write_text(json.dumps(entry | {"damaged": ["side A.wav"], "missing": []}))

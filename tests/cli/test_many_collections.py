@@ -13,7 +13,7 @@ import pytest
 
 from lanternfish.runtime.control_socket import call_method, daemon_socket
 from lanternfish.runtime.home import Home
-from lanternfish.store import Destination, SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 
 DESCRIPTORS = 256
 
@@ -56,10 +56,10 @@ def write(folder, number):
 
 def download_beforehand(original, folder):
     shared_path = SharedPath.open(original)
-    with contextlib.closing(Destination(shared_path.manifest.uri, folder)) as destination:
-        store = destination.open(shared_path.manifest)
-        store.commit({piece: shared_path.read(piece) for piece in shared_path.pieces()})
-        store.publish()
+    with contextlib.closing(DownloadDestination(shared_path.manifest.uri, folder)) as destination:
+        store = destination.open_piece_store(shared_path.manifest)
+        store.write_pieces({piece: shared_path.read_piece(piece) for piece in shared_path.pieces()})
+        store.verify_and_move_into_place()
     return str(shared_path.manifest.uri)
 
 

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from lanternfish.cli.options import TESTING_WARNING
+from lanternfish.cli.options import TEST_NETWORK_WARNING
 from tests.store.rig import rot
 
 pytestmark = pytest.mark.slow
@@ -49,4 +49,4 @@ def test_commands_in_one_home_do_not_mix_public_and_hidden_shares(archivist):
 
 
 def test_even_a_command_that_needs_no_network_warns_of_a_testing_one(reader):
-    assert reader.run("status", "--json").stderr == TESTING_WARNING + "\n"
+    assert reader.run("status", "--json").stderr == TEST_NETWORK_WARNING + "\n"

@@ -6,9 +6,9 @@ import socket
 import pytest
 
 from lanternfish.cli import main
-from lanternfish.cli.doctor import check_clock, check_folder
-from lanternfish.cli.options import TESTING_WARNING
-from lanternfish.cli.output import printable
+from lanternfish.cli.doctor import check_clock_skew, check_folder_is_usable
+from lanternfish.cli.options import TEST_NETWORK_WARNING
+from lanternfish.cli.output import replace_control_characters
 from lanternfish.directory import Network, public_key_text
 from lanternfish.manifest import ShareUri
 
@@ -36,7 +36,7 @@ def refusal(tmp_path, monkeypatch, capsys):
         assert ending.value.code in (1, 2)
         assert before == {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
         output = capsys.readouterr()
-        [line] = [line for line in output.err.splitlines() if line != TESTING_WARNING]
+        [line] = [line for line in output.err.splitlines() if line != TEST_NETWORK_WARNING]
         assert not output.out
         return line
 
@@ -105,16 +105,21 @@ def test_a_bad_settings_file(refusal, tmp_path, text, advice):
 
 
 def test_a_name_cannot_command_the_terminal():
-    assert printable("pièce\x1b]0;x\x07\u202e\n") == "pièce\ufffd]0;x\ufffd\ufffd\ufffd"
-    assert printable(spelling := "Oui\u00a0! 港\u3000町 می\u200cکنم") == spelling
+    assert replace_control_characters("pièce\x1b]0;x\x07\u202e\n") == "pièce\ufffd]0;x\ufffd\ufffd\ufffd"
+    assert replace_control_characters(spelling := "Oui\u00a0! 港\u3000町 می\u200cکنم") == spelling
 
 
 def test_the_doctor_on_clocks_and_folders(tmp_path):
-    assert [check_clock(age).verdict for age in (-7200, -5, 600, 86400)] == ["problem", "ok", "ok", "problem"]
+    assert [check_clock_skew(age).verdict for age in (-7200, -5, 600, 86400)] == [
+        "problem",
+        "ok",
+        "ok",
+        "problem",
+    ]
     (tmp_path / "file").touch()
-    assert check_folder("downloads", tmp_path / "file" / "under").verdict == "problem"
+    assert check_folder_is_usable("downloads", tmp_path / "file" / "under").verdict == "problem"
     tmp_path.chmod(0o755)
-    assert "chmod 700" in check_folder("home", tmp_path, private=True).advice
+    assert "chmod 700" in check_folder_is_usable("home", tmp_path, private=True).advice
 
 
 def test_names_are_read_alike_in_any_locale(newcomer):

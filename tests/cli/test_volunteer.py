@@ -10,7 +10,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from rich.console import Console
 
-from lanternfish.cli.monitor import status_table
+from lanternfish.cli.monitor import render_status_table
 from lanternfish.operator.metrics import COUNTERS, GAUGES
 from tests.cli.conftest import free_addresses
 
@@ -36,7 +36,7 @@ def test_a_relay_shows_aggregates_and_ends_gently(reader):
     assert "127." not in "".join(line.rpartition(" ")[0] for line in text.splitlines())
 
     console = Console(record=True, width=100, file=io.StringIO())
-    console.print(status_table(reader.ask("status"), [0, 2_500_000]))
+    console.print(render_status_table(reader.ask("status"), [0, 2_500_000]))
     shown = console.export_text()
     assert all(words in shown for words in ("listed on the", "of 20.0 Mbit/s", "of 500 GB", "▁█"))
     command = [sys.executable, "-m", "lanternfish", "monitor"]

@@ -230,7 +230,7 @@ def test_a_corrupted_download_is_not_given_a_link_and_is_repaired_from_its_own(r
         rot(folder / "tape")
         with (
             contextlib.nullcontext()
-            if reader.client.choices.edition
+            if reader.client.choices.published_edition
             else pytest.raises(Refused, match="tape")
         ):
             reader.do("publish", paths=[str(folder)], title="Harbour")

@@ -67,16 +67,16 @@ def reader(world, tmp_path):
 
 def test_one_client_shares_and_another_lists_and_gets(owner, reader):
     share = owner.share("tape")
-    assert owner.said(events.Sharing, share) == [events.Sharing("tape", share.link)]
+    assert owner.said(events.ShareAnnounced, share) == [events.ShareAnnounced("tape", share.link)]
     assert reader.stream("list_files", link=share.link)[-1]["files"] == [("tape", 300_000)]
     get = reader.get(share.link)
     assert (reader.folder / "tape").read_bytes() == (owner.folder / "tape").read_bytes()
     recap = reader.client.latest_events(get, reader.sim.now)
     assert recap[-2:] == [
         events.Progress(share.link, 300_000, 300_000),
-        events.Saved(share.link, str(reader.folder / "tape")),
+        events.DownloadSaved(share.link, str(reader.folder / "tape")),
     ]
-    assert all(events.from_json(events.to_json(event)) == event for event, _ in reader.heard)
+    assert all(events.event_from_json(events.event_to_json(event)) == event for event, _ in reader.heard)
 
 
 @pytest.mark.parametrize("lies", [False, True])
@@ -90,8 +90,8 @@ def test_an_update_survives_losing_its_seeder_and_rejects_false_piece_hashes(
     (owner.folder / "tape").write_bytes(tape)
     shared = SharedPath.open(owner.folder / "tape")
     if lies:
-        shared.read = lambda piece, read=shared.read: bytes(32) + read(piece)[32:]
-    owner.client.user.share(shared, world.sim.now)
+        shared.read_piece = lambda piece, read=shared.read_piece: bytes(32) + read(piece)[32:]
+    owner.client.user_node.share(shared, world.sim.now)
     world.sim.taps.append(lambda _, to, *rest: received.append(to == reader.machine.address))
     id = reader.call("get", link=str(shared.manifest.uri), to=str(reader.folder), replace="tape")["id"]
     update = reader.client.transfers[id]
@@ -112,18 +112,18 @@ def test_a_repairs_events_are_not_attributed_to_the_download_that_it_repairs(own
     reader.stream("fetch_copies", link=link, folder=str(reader.folder / "side"), files=[0], patience=60)
     assert (reader.folder / "side/tape").exists()
     assert get.resume_data.saved == str(reader.folder / "tape")
-    assert len(reader.said(events.Saved, get)) == 1
+    assert len(reader.said(events.DownloadSaved, get)) == 1
 
 
 def test_a_catalogue_is_published_followed_and_mirrored_beside_shares_of_the_same_link(owner, reader):
     path = owner.write("tape")
     link = owner.add("share", path=path).link
     publication = owner.add("publish", paths=[path], title="Harbour")
-    [published] = owner.said(events.Published, publication)
+    [published] = owner.said(events.EditionPublished, publication)
     reader.stream("update_catalogues", links=[published.link])
     reader.get(link, seed=True)
     mirror = reader.add("mirror", to=str(reader.folder / "mirror"), link=published.link)
-    assert [event.edition for event in reader.said(events.Mirrored, mirror)] == [published.edition]
+    assert [event.edition for event in reader.said(events.MirrorUpToDate, mirror)] == [published.edition]
     assert next(reader.folder.glob("mirror/*/tape")).read_bytes() == (owner.folder / "tape").read_bytes()
 
 
@@ -131,7 +131,7 @@ def test_a_public_mirror_stays_within_its_disk_limit_until_the_limit_is_raised(o
     path = owner.write("tape")
     link = owner.add("publish", paths=[path], title="Harbour").link
     mirror = reader.add("mirror", to=str(reader.folder / "mirror"), link=link, public=True, disk=200_000)
-    assert reader.said(events.Holdings, mirror)[-1].collections == 0
+    assert reader.said(events.MirrorHoldingsReport, mirror)[-1].collections == 0
     assert (
         reader.add("mirror", to=str(reader.folder / "mirror"), link=link, public=True, disk=10**6) is mirror
     )
@@ -142,7 +142,9 @@ def test_a_public_mirror_stays_within_its_disk_limit_until_the_limit_is_raised(o
 
 def test_a_seeder_contacts_download_side_relays_only_during_and_soon_after_downloads(world, owner, reader):
     def sides_spoken_to():
-        sides = {relay.address: relay.side for relay in owner.client.user.directory_client.current.relays}
+        sides = {
+            relay.address: relay.side for relay in owner.client.user_node.directory_client.current.relays
+        }
         seen = set()
         world.sim.taps.append(lambda sender, to, *_: sender is owner.machine and seen.add(sides.get(to)))
         world.sim.run(120)
@@ -163,7 +165,7 @@ def test_a_client_with_a_public_share_refuses_to_seed_anything_hidden(owner, kin
     params = {
         "share": {"path": owner.write("diary")},
         "get": {"link": str(ShareUri(bytes(32), 100)), "to": str(owner.folder), "seed": True},
-        "mirror": {"link": str(CatalogueUri.of(bytes(32))), "to": str(owner.folder)},
+        "mirror": {"link": str(CatalogueUri.from_secret_key(bytes(32))), "to": str(owner.folder)},
     }
     with pytest.raises(Refused, match="--home"):
         owner.call(kind, **params[kind])
@@ -172,15 +174,17 @@ def test_a_client_with_a_public_share_refuses_to_seed_anything_hidden(owner, kin
 
 def test_a_one_shot_task_fails_at_the_monthly_limit_and_a_transfer_waits(owner, reader):
     link = owner.share("tape").link
-    reader.client.suspend(events.Waiting("monthly limit", "it is used up", 1000), reader.sim.now)
+    reader.client.set_network_suspended(
+        events.WaitingEvent("monthly limit", "it is used up", 1000), reader.sim.now
+    )
     with pytest.raises(Refused, match=r"^Stopped, since it is used up$"):
         reader.stream("list_files", link=link)
     get = reader.client.transfers[reader.call("get", link=link, to=str(reader.folder))["id"]]
     reader.sim.run(30)
     assert reader.client.latest_events(get, reader.sim.now) == [
-        events.Waiting("monthly limit", "it is used up", 970)
+        events.WaitingEvent("monthly limit", "it is used up", 970)
     ]
-    reader.client.suspend(None, reader.sim.now)
+    reader.client.set_network_suspended(None, reader.sim.now)
     reader.follow(get.id)
 
 
@@ -201,7 +205,10 @@ def test_an_unexpected_exception_fails_only_its_own_transfer(owner, monkeypatch)
     monkeypatch.setattr("lanternfish.library.links.scan_path", stumble)
     with pytest.raises(Refused, match="AttributeError: no such thing"):
         owner.share("map")
-    assert [task.running for task in owner.client.transfers.values()] == [True, False] and first.goal_reached
+    assert [task.is_running for task in owner.client.transfers.values()] == [
+        True,
+        False,
+    ] and first.goal_reached
 
 
 @pytest.mark.parametrize("public", [False, True])
@@ -213,7 +220,9 @@ def test_a_share_is_public_only_if_its_owner_asked_for_that(world, owner, reader
     assert descriptor.public is public
 
     # A hidden seeder reaches a rendezvous point through its guards, and so contacts no other relay.
-    guards = {guard.address for guard in owner.client.user.circuits(Side.SEED).paths.guards(world.sim.now)}
+    guards = {
+        guard.address for guard in owner.client.user_node.circuits(Side.SEED).paths.guards(world.sim.now)
+    }
     others, contacted = {relay.address for relay in world.relays} - guards, set()
     world.sim.taps.append(lambda sender, to, *_: contacted.add(to) if sender is owner.machine else None)
     reader.get(share.link)

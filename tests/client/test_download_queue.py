@@ -5,13 +5,17 @@ MANY = list(range(MAX_ACTIVE_DOWNLOADS + 2))
 
 def test_progressing_downloads_keep_their_places_and_a_stalled_one_is_requeued():
     turns = DownloadQueue(lambda download, now: download == 5)
-    assert turns.must_wait(MANY, 0) == turns.must_wait(MANY, QUEUE_STALL_TIMEOUT_S) == set(MANY[-2:])
-    assert turns.must_wait(MANY, QUEUE_STALL_TIMEOUT_S + 1) == {5, MANY[-1]}
-    assert turns.must_wait(MANY[1:], QUEUE_STALL_TIMEOUT_S + 2) == {5}
+    assert (
+        turns.update_and_list_waiting(MANY, 0)
+        == turns.update_and_list_waiting(MANY, QUEUE_STALL_TIMEOUT_S)
+        == set(MANY[-2:])
+    )
+    assert turns.update_and_list_waiting(MANY, QUEUE_STALL_TIMEOUT_S + 1) == {5, MANY[-1]}
+    assert turns.update_and_list_waiting(MANY[1:], QUEUE_STALL_TIMEOUT_S + 2) == {5}
 
 
 def test_a_stalled_download_is_not_requeued_while_none_is_waiting():
     turns = DownloadQueue(lambda download, now: True)
-    assert not turns.must_wait(MANY[:-2], 0)
-    assert not turns.must_wait(MANY[:-2], 10 * QUEUE_STALL_TIMEOUT_S)
-    assert turns.must_wait(MANY[:-1], 10 * QUEUE_STALL_TIMEOUT_S + 1) == {MANY[-2]}
+    assert not turns.update_and_list_waiting(MANY[:-2], 0)
+    assert not turns.update_and_list_waiting(MANY[:-2], 10 * QUEUE_STALL_TIMEOUT_S)
+    assert turns.update_and_list_waiting(MANY[:-1], 10 * QUEUE_STALL_TIMEOUT_S + 1) == {MANY[-2]}

@@ -10,11 +10,11 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.cli.options import refuse_expanded_wildcards
-from lanternfish.library.choices import hashed_key
+from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LOCAL, SelectionRules
-from lanternfish.store.hashes import cache_file_for, save
+from lanternfish.store import LOCAL_DISK, FileSelectionRules
+from lanternfish.store.hashes import hash_cache_path, write_checksummed_cache
 from tests.client.test_reconciling import INVALID_BAG, confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import offer
 from tests.store.rig import link, put, rot
@@ -54,7 +54,7 @@ def test_a_lost_database_row_stops_every_share_until_its_exclusions_are_restated
     owner.do("share", path=voices, exclude=["*.csv"])
     owner.kill()
     content = (database := owner.home / "library.db").read_bytes()
-    row = re.escape(f'"paths", "{hashed_key(voices)}"'.encode())
+    row = re.escape(f'"paths", "{hashed_record_key(voices)}"'.encode())
     database.write_bytes(re.sub(row, lambda found: found[0].upper(), content))
     owner.start()
     assert settle(owner) == set()
@@ -71,8 +71,8 @@ def test_an_exclusion_stored_by_an_earlier_release_applies_to_parent_and_child_f
 ):
     files = {"map": b"1", "voices/interviews/notes": b"2", "voices/interviews/names.csv": b"3"}
     put(tmp_path / "holdings", files)
-    rules_file = cache_file_for(tmp_path / "home" / "hashes", tmp_path / "holdings" / "voices", ".rules")
-    save(LOCAL, rules_file, SelectionRules(exclude=("*.csv",)))
+    rules_file = hash_cache_path(tmp_path / "home" / "hashes", tmp_path / "holdings" / "voices", ".rules")
+    write_checksummed_cache(LOCAL_DISK, rules_file, FileSelectionRules(exclude=("*.csv",)))
     if record == "damaged":
         rules_file.write_bytes(b"rot")
     try:
@@ -137,7 +137,7 @@ def test_a_subfolders_exclusion_applies_to_its_parent_when_a_name_ends_in_a_dot(
 
 @pytest.mark.parametrize("pattern", ["**/*.csv", "**/a/**/b.csv"])
 def test_a_double_star_pattern_also_matches_zero_folders(pattern):
-    rules = SelectionRules(exclude=(pattern,))
+    rules = FileSelectionRules(exclude=(pattern,))
     assert rules.excludes(("a", "b.csv")) and rules.excludes(("x", "a", "y", "b.csv"))
     assert rules.excludes(("top.csv",)) == (pattern == "**/*.csv")
 
@@ -398,11 +398,11 @@ def test_links_and_hashes_follow_a_folder_behind_a_symbolic_link(owner, voices):
     for name in "first", "second":
         put(Path(voices), {name: name.encode()})
         owner.do("publish", **request)
-    before = {offer.link for offer in owner.client.choices.offers.values()}
+    before = {offer.link for offer in owner.client.choices.links_to_serve.values()}
     rot(Path(voices, "second"))
     link(Path(voices), Path(voices).rename(owner.folder / "larger disk"))
     assert "second" in owner.do("publish", **request)["notice"]
-    assert {offer.link for offer in owner.client.choices.offers.values()} == before
+    assert {offer.link for offer in owner.client.choices.links_to_serve.values()} == before
 
 
 def test_a_stopped_daemons_hidden_links_cannot_be_shared_publicly(owner, voices):
@@ -482,7 +482,7 @@ def test_a_long_question_names_the_likeliest_files_first(owner, voices):
 
 
 def test_an_earlier_releases_pattern_is_asked_about_after_its_folder_was_renamed(tmp_path):
-    rules_file = cache_file_for(tmp_path / "home" / "hashes", tmp_path / "voices", ".rules")
-    save(LOCAL, rules_file, SelectionRules(exclude=("private",)))
+    rules_file = hash_cache_path(tmp_path / "home" / "hashes", tmp_path / "voices", ".rules")
+    write_checksummed_cache(LOCAL_DISK, rules_file, FileSelectionRules(exclude=("private",)))
     with pytest.raises(Refused, match=r"may be private: .*names"):
         offer(put(tmp_path / "renamed", {"tape": b"1", "private/names": b"2"}), tmp_path / "home")

@@ -20,8 +20,8 @@ def test_a_share_on_a_hung_disk_does_not_block_other_shares(tmp_path, monkeypatc
             answering.wait()
         return real_select(disk, root, rules)
 
-    stuck, answering, real_select = threading.Event(), threading.Event(), review.select
-    monkeypatch.setattr(review, "select", select)
+    stuck, answering, real_select = threading.Event(), threading.Event(), review.select_files_to_share
+    monkeypatch.setattr(review, "select_files_to_share", select)
     (tmp_path / "network.toml").write_text(NETWORK)
     with contextlib.ExitStack() as stack:
         pool = stack.enter_context(ThreadPoolExecutor(1))

@@ -9,9 +9,9 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.library import editions, links
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Publish
+from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import SelectionRules
+from lanternfish.store import FileSelectionRules
 from tests.library.rig import share
 from tests.store.rig import put
 
@@ -30,7 +30,7 @@ def voices(owner):
 
 def served(daemon):
     """The names of all the files that the node is giving out, without its catalogue."""
-    manifests = [seeding.manifest for seeding in daemon.client.user._shares if not seeding.closed]
+    manifests = [seeding.manifest for seeding in daemon.client.user_node._shares if not seeding.closed]
     return {file.path[-1] for manifest in manifests for file in manifest.files} - {"catalogue.json"}
 
 
@@ -85,7 +85,7 @@ def test_an_exclusion_applies_to_parent_and_child_folders(owner, voices):
 
 def test_an_exclusion_by_another_command_in_the_home_reaches_the_daemon(owner, voices):
     owner.do("share", path=voices)
-    share(Library(Home(owner.home)), voices, rules=SelectionRules(exclude=("*.csv",)))
+    share(Library(Home(owner.home)), voices, rules=FileSelectionRules(exclude=("*.csv",)))
     owner.sim.run(2)
     assert served(owner) == {"tape", "notes"}
 
@@ -130,8 +130,8 @@ def test_viewing_a_file_neither_chooses_nor_stores_it(world, owner, voices, tmp_
     link, reader = owner.do("share", path=voices)["link"], SimulatedDaemon(world, tmp_path / "reader")
     id = reader.call("get", link=link, to=str(reader.folder / "room"), files=[])["id"]
     world.sim.run_until(lambda: reader.client.transfers[id].manifest)
-    manifest = reader.run(reader.api.player.manifest(id))
-    parcel = reader.run(reader.api.player.parcel(id, manifest, 2, [0]))
+    manifest = reader.run(reader.api.player.fetch_manifest(id))
+    parcel = reader.run(reader.api.player.fetch_piece(id, manifest, 2, [0]))
     assert [bytes(content) for span, content in manifest.unpack(0, parcel) if span.file == 2] == [b"public"]
     assert reader.call("summary", id=id)["state"] == "choosing"
     assert not (reader.folder / "room" / "voices").exists()
@@ -224,7 +224,7 @@ def test_a_request_that_is_committed_while_the_daemon_stops_is_confirmed(owner, 
 
 def test_an_earlier_link_that_cannot_be_served_is_reported(owner, voices):
     owner.do("share", path=voices)
-    [earlier] = owner.client.choices.links_of(voices)
+    [earlier] = owner.client.choices.issued_links_of_path(voices)
     put(owner.folder / "holdings" / "voices", {"more": b"public"})
     owner.do("share", path=voices)
     with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
@@ -270,11 +270,11 @@ def test_a_mistyped_pattern_leaves_a_downloads_file_selection_unchanged(world, o
 def publish_without_the_daemon(owner, path):
     owner.kill()
     library = Library(Home(owner.home))
-    [id] = library.add(Publish([path], "Harbour"))
+    [id] = library.add_transfers(PublishCatalogueRequest([path], "Harbour"))
     transfer = library.database.choices.transfers[id]
     readings = {path: links.scan_path(library, id, transfer, path)}
     draft = editions.draft_edition(library, transfer.request, readings)
-    editions.commit_publish(library, id, transfer, readings, draft, 1e9)
+    editions.commit_published_edition(library, id, transfer, readings, draft, 1e9)
     owner.start()
 
 
@@ -294,7 +294,7 @@ def test_a_hidden_edition_is_not_served_by_a_public_publication(owner, voices):
     owner.do("publish", paths=[voices], title="Harbour", public=True)
     publish_without_the_daemon(owner, str(put(owner.folder / "maps", {"map": b"map"})))
     owner.sim.run(20)
-    assert all(seeding.closed for seeding in owner.client.user._shares)
+    assert all(seeding.closed for seeding in owner.client.user_node._shares)
     assert "hidden" in owner.call("summary", id="Harbour")["error"]
 
 

@@ -8,7 +8,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import STAGING_FOLDER, SelectionRules
+from lanternfish.store import STAGING_FOLDER, FileSelectionRules
 from tests.client.test_reconciling import VOICES, served, settle, voices  # noqa: F401
 from tests.library.rig import share
 from tests.store.rig import contents, edit, link, put, rot
@@ -144,7 +144,7 @@ def test_a_download_does_not_seed_a_file_that_has_been_excluded(reader, get, sha
 
 def test_another_commands_exclusion_reaches_a_seeding_download(reader, get, folder):
     reader.do("get", seed=True, **get)
-    share(Library(Home(reader.home)), folder, rules=SelectionRules(exclude=("*.csv",)))
+    share(Library(Home(reader.home)), folder, rules=FileSelectionRules(exclude=("*.csv",)))
     reader.sim.run(2)
     assert not served(reader)
 

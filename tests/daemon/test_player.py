@@ -11,8 +11,12 @@ from aiohttp.test_utils import make_mocked_request
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
-from lanternfish.daemon.page.playback import MAX_READ_AHEAD_PIECES, Playback, read_ahead_pieces
-from lanternfish.daemon.player import VIEWER_IDLE_TIMEOUT_S
+from lanternfish.daemon.page.playback import (
+    MAX_READ_AHEAD_PIECES,
+    MediaRequestHandler,
+    read_ahead_piece_count,
+)
+from lanternfish.daemon.player import ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
 from lanternfish.manifest import PIECE, ShareUri
 from lanternfish.runtime import Refused
 from tests.store.rig import put
@@ -27,10 +31,10 @@ def link(owner):
 
 def read(daemon, link, file):
     player = daemon.api.player
-    manifest = daemon.run(player.manifest(link))
+    manifest = daemon.run(player.fetch_manifest(link))
     content = b""
     for piece in manifest.pieces_of(file):
-        parcel = daemon.run(player.parcel(link, manifest, file, [piece]))
+        parcel = daemon.run(player.fetch_piece(link, manifest, file, [piece]))
         content += b"".join(part for span, part in manifest.unpack(piece, parcel) if span.file == file)
     return content
 
@@ -112,10 +116,10 @@ def test_nor_for_a_link_that_it_gave_out_earlier(owner, link):
 def test_a_collection_that_was_left_is_no_longer_sought_while_another_is_read(world, reader, link):
     reader.call("look", link=str(ShareUri(bytes(32), 100)))
     for _ in range(3):
-        world.sim.run(VIEWER_IDLE_TIMEOUT_S / 2)
+        world.sim.run(ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)
         read(reader, link, 0)
     assert len(reader.client.one_shot_tasks) == 1
-    world.sim.run(VIEWER_IDLE_TIMEOUT_S + 1)
+    world.sim.run(ON_DEMAND_FETCHER_IDLE_TIMEOUT_S + 1)
     assert not reader.client.one_shot_tasks
 
 
@@ -123,12 +127,12 @@ def test_what_was_fetched_ahead_for_a_slow_reader_is_kept_while_a_quick_one_read
     monkeypatch.setattr("lanternfish.swarm.download.on_demand.MAX_CACHED_PIECES", 8)
     link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(20 * PIECE)})))["link"]
     player = reader.api.player
-    manifest = reader.run(player.manifest(link))
-    reader.run(player.parcel(link, manifest, 0, [1]))
+    manifest = reader.run(player.fetch_manifest(link))
+    reader.run(player.fetch_piece(link, manifest, 0, [1]))
     for piece in range(2, 20):
-        reader.run(player.parcel(link, manifest, 0, [0, 1]))
+        reader.run(player.fetch_piece(link, manifest, 0, [0, 1]))
         reader.sim.run(2)
-        reader.run(player.parcel(link, manifest, 0, [piece]))
+        reader.run(player.fetch_piece(link, manifest, 0, [piece]))
         assert player._viewers[link]._pieces._cache.keys() >= {0, 1}
 
 
@@ -143,7 +147,9 @@ def test_responses_from_one_collection_share_the_lead():
     async def respond_thrice():
         files, pieces = [(("a.pdf",), 200 * PIECE, None)], range(200)
         manifest = SimpleNamespace(uri="link", files=files, pieces_of=lambda file: pieces)
-        playback = Playback(Bridge(), SimpleNamespace(parcel=lambda *asked: leads.append(len(asked[-1]))))
+        playback = MediaRequestHandler(
+            Bridge(), SimpleNamespace(fetch_piece=lambda *asked: leads.append(len(asked[-1])))
+        )
         for count in 3, 1:
             requests = [make_mocked_request("GET", "/") for _ in range(count)]
             responses = [asyncio.create_task(playback.respond(one, "id", manifest, 0)) for one in requests]
@@ -164,24 +170,24 @@ def test_responses_from_one_collection_share_the_lead():
 def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, reader):
     link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(64 * PIECE)})))["link"]
     player = reader.api.player
-    manifest = reader.run(player.manifest(link))
-    reading = reader.client.host.spawn(player.parcel(link, manifest, 0, [*range(64)]))
+    manifest = reader.run(player.fetch_manifest(link))
+    reading = reader.client.host.spawn(player.fetch_piece(link, manifest, 0, [*range(64)]))
     world.sim.run(0.3)
     reading.cancel(world.sim.now)
     world.sim.run(50)
     [seed] = owner.client.transfers.values()
-    assert seed.activity(world.sim.now)["sent_bytes"] < 16 * PIECE
-    assert reader.run(player.parcel(link, manifest, 0, [63]))
+    assert seed.activity_status(world.sim.now)["sent_bytes"] < 16 * PIECE
+    assert reader.run(player.fetch_piece(link, manifest, 0, [63]))
 
 
 def test_a_recordings_lead_grows_as_it_is_played_and_a_documents_is_whole_at_once():
     assert (
-        read_ahead_pieces("tape.wav", 0)
-        < read_ahead_pieces("tape.wav", 10)
-        < read_ahead_pieces("tape.wav", 1000)
+        read_ahead_piece_count("tape.wav", 0)
+        < read_ahead_piece_count("tape.wav", 10)
+        < read_ahead_piece_count("tape.wav", 1000)
         == MAX_READ_AHEAD_PIECES
     )
-    assert read_ahead_pieces("minutes.pdf", 0) == MAX_READ_AHEAD_PIECES
+    assert read_ahead_piece_count("minutes.pdf", 0) == MAX_READ_AHEAD_PIECES
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
@@ -193,19 +199,19 @@ def test_readers_who_jump_about_get_the_right_bytes_while_relays_and_the_seeder_
     link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": film})))["link"]
     readers = [SimulatedDaemon(world, tmp_path / f"reader{n}") for n in range(4)]
     for reader in readers:
-        reader.run(reader.api.player.manifest(link))
+        reader.run(reader.api.player.fetch_manifest(link))
     before = [(reader.client.choices, sorted(reader.folder.iterdir())) for reader in readers]
     endings = []
 
     async def watch(reader, order):
         """Before each piece, it begins to wait for another place in the film and then leaves that."""
         player, host = reader.api.player, reader.client.host
-        manifest = await player.manifest(link)
+        manifest = await player.fetch_manifest(link)
         for piece in order:
-            left = host.spawn(player.parcel(link, manifest, 0, [*range(dice.randrange(24), 24)]))
+            left = host.spawn(player.fetch_piece(link, manifest, 0, [*range(dice.randrange(24), 24)]))
             await host.sleep(dice.uniform(0, 2))
             left.cancel(host.now)
-            parcel = await player.parcel(link, manifest, 0, [*range(piece, min(24, piece + 2))])
+            parcel = await player.fetch_piece(link, manifest, 0, [*range(piece, min(24, piece + 2))])
             [(span, content)] = manifest.unpack(piece, parcel)
             assert content == film[span.offset : span.offset + PIECE]
 

@@ -67,7 +67,9 @@ def test_a_daemon_that_is_killed_as_soon_as_it_has_joined_goes_on(newcomer, invi
 def test_an_invitation_neither_replaces_nor_renames_the_network(newcomer, invitation, world):
     newcomer.call("join", text=invitation)
     before = (newcomer.home / "network.toml").read_bytes()
-    hostile = str(Invitation.create("Driftwood", ANOTHER_NETWORK, {CatalogueUri.of(bytes(32)): "Gifts"}))
+    hostile = str(
+        Invitation.create("Driftwood", ANOTHER_NETWORK, {CatalogueUri.from_secret_key(bytes(32)): "Gifts"})
+    )
     assert newcomer.call("invitation", text=hostile)["network"] == "other"
     with pytest.raises(Refused, match="another network"):
         newcomer.call("join", text=hostile)
@@ -125,7 +127,7 @@ def test_a_bad_setting_changes_none_of_the_others(reader):
 @pytest.mark.parametrize("saved", [True, False])
 def test_turning_seeding_off_ends_the_seeding_of_downloads(reader, archive, saved):
     def seeding():
-        return [one for one in reader.client.user._seedings.values() if not one.closed]
+        return [one for one in reader.client.user_node._seedings.values() if not one.closed]
 
     reader.call("configure", seed=True, download_limit=None if saved else 20_000)
     id = reader.call("get", link=archive.voices, to=str(reader.folder), seed=True)["id"]
@@ -147,7 +149,7 @@ def test_starting_at_login_is_registered_only_if_it_is_recorded(reader, monkeypa
     reader.full = False
     assert reader.call("configure", at_login=True)["at_login"]
     assert registered[-1][-3:] == ["--home", str(reader.home), "--no-browser"]
-    assert Library(Home(reader.home)).database.read().current_settings.at_login
+    assert Library(Home(reader.home)).database.read_snapshot().current_settings.at_login
 
 
 def test_newcomers_who_join_at_once_all_get_the_descriptions_while_they_and_relays_are_killed(
@@ -168,7 +170,9 @@ def test_newcomers_who_join_at_once_all_get_the_descriptions_while_they_and_rela
     for number, newcomer in enumerate(newcomers):
         newcomer.machine.job_seconds = 0.05
         answers = []
-        newcomer.client.host.spawn(newcomer.api.answer("join", {"text": text}), partial(note, answers))
+        newcomer.client.host.spawn(
+            newcomer.api.handle_request("join", {"text": text}), partial(note, answers)
+        )
         world.sim.run(0.01 * 1.8**number)
         newcomer.start()
         confirmed.append(bool(answers))

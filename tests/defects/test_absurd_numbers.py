@@ -8,7 +8,7 @@ from lanternfish.archive.pointer import CatalogueUri
 
 pytestmark = pytest.mark.slow
 
-LINK = str(CatalogueUri.of(bytes(32)))
+LINK = str(CatalogueUri.from_secret_key(bytes(32)))
 
 
 def test_an_absurd_number_is_refused_and_changes_nothing(keeper):

@@ -8,9 +8,9 @@ from random import Random
 from lab.rigs.directory import NETWORK, consensus_of, fake_relay, network_of, records_of
 from lanternfish.archive import invitation
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.covers import is_safe_cover
+from lanternfish.archive.covers import is_cover_safe_to_decode
 from lanternfish.archive.dublin_core import DublinCore
-from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.archive.search import SearchIndex, count_facets
 from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
 from lanternfish.crypto.sealing import REPLAY_WINDOW
@@ -52,7 +52,7 @@ VOTE = Vote(records_of([*RELAYS[1:], fake_relay(5)]), bytes(16), bytes(16), netw
 PEER = SeederKeys(b"s" * 32, URI).sign(False, True, [IntroCircuitAddress(b"r" * 16, b"m" * 12)], 0)
 TOPIC = Topic.of(URI, 1)
 ABOUT = DublinCore(title="Canções", date="1920-1935", subject=("Songs", "Harbours"))
-PUBLISHER = CatalogueUri.of(b"p" * 32)
+PUBLISHER = CatalogueUri.from_secret_key(b"p" * 32)
 
 Format = tuple[Callable[[bytes], object], bytes]  # a decoder, and something that it accepts
 
@@ -134,7 +134,7 @@ def _catalogue(data: bytes) -> None:
     catalogue = Catalogue.decode(data)
     count_facets(SearchIndex([catalogue]).search("é"))
     for item in catalogue.collections:
-        item.dublin_core()
+        item.to_dublin_core()
     assert Catalogue.decode(catalogue.encode()) == catalogue
 
 
@@ -178,8 +178,8 @@ archive_formats = _formats(
         _catalogue,
         Catalogue("title", "us", (CatalogueEntry("name", str(URI), 1, 2, "", (), ABOUT, b"jpeg"),)).encode(),
     ),
-    (is_safe_cover, bytes.fromhex("ffd8 ffe0 0004 0000 ffc0 0011 08 0010 0010")),
-    (partial(Pointer.decode, PUBLISHER), Pointer.sign(b"p" * 32, 1, URI).encode()),
+    (is_cover_safe_to_decode, bytes.fromhex("ffd8 ffe0 0004 0000 ffc0 0011 08 0010 0010")),
+    (partial(SignedEditionPointer.decode, PUBLISHER), SignedEditionPointer.sign(b"p" * 32, 1, URI).encode()),
     (_invitation, invitation.Invitation.create("us", NETWORK, {PUBLISHER: "title"})._encoded),
 )
 

@@ -33,7 +33,7 @@ from lanternfish.rendezvous.messages import (
 )
 from lanternfish.rendezvous.proof_of_work import BidQuote
 from lanternfish.rendezvous.topic import Topic, day_of
-from lanternfish.store import Destination, SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import DownloaderMessage, FirstPieceShare, Hello, SeederMessage
 from lanternfish.transport import Receiver, Sender, frames
@@ -59,7 +59,7 @@ def _shared_path() -> SharedPath:
 
 
 SOURCE = _shared_path()
-PARCELS = [SOURCE.manifest.encoded, *map(SOURCE.read, range(SOURCE.manifest.piece_count))]
+PARCELS = [SOURCE.manifest.encoded, *map(SOURCE.read_piece, range(SOURCE.manifest.piece_count))]
 
 
 class Foe:
@@ -275,7 +275,11 @@ def _staged(target):
 def downloader(script: Script, stage: Stage) -> None:
     loop, disk = stage.loop, MemoryDisk()
     download = stage.node.get(
-        URI, Destination(URI, OUT, disk=disk), 0, seed=script.byte() > 200, circuits=script.pick((None, 2))
+        URI,
+        DownloadDestination(URI, OUT, disk=disk),
+        0,
+        seed=script.byte() > 200,
+        circuits=script.pick((None, 2)),
     )
 
     if script.byte() > 230:

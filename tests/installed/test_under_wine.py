@@ -13,7 +13,7 @@ from urllib.request import Request, urlopen
 import pytest
 
 from lab import sample_archive
-from lanternfish.system.names import escape
+from lanternfish.system.names import escape_windows_file_name
 from tests.cli.browser import click, wait_until_played, watched_tab
 from tests.cli.conftest import TIMEOUT, Person, Running
 from tests.store.rig import put, rot
@@ -26,7 +26,9 @@ FILES = {
     "etc./<empty>": b"",
     f"{DEEP}/tape": Random(0).randbytes(8 << 20),
 }
-AS_HELD = {"/".join(map(escape, name.split("/"))): content for name, content in FILES.items()}
+AS_HELD = {
+    "/".join(map(escape_windows_file_name, name.split("/"))): content for name, content in FILES.items()
+}
 
 # Under Wine 8, Python cannot start with its output going straight into a file of Linux's.
 THROUGH_PIPES = 'set -o pipefail; { wine "$@" 2>&1 >&3 | cat >&2; } 3>&1 | cat'
@@ -136,7 +138,7 @@ def test_the_tests_of_disks_and_sockets_pass(user, tests):
 
 def test_a_download_is_killed_resumed_verified_mended_and_shared_on(user, archivist, reader, network_file):
     link, out = archivist.offer("Tapes: 1984", FILES), user.drive / "out"
-    saved, get = out / escape("Tapes: 1984"), ("get", link, "--to", r"C:\out")
+    saved, get = out / escape_windows_file_name("Tapes: 1984"), ("get", link, "--to", r"C:\out")
     first = user.start(*get, "--network", windows_path(network_file), "--download-limit", "2Mbit")
     first.wait_for("progress", lambda event: event["verified_bytes"] > 1 << 19)
     assert "already being fetched" in user.refusal(*get)

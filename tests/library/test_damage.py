@@ -9,16 +9,16 @@ import sqlite3
 import pytest
 
 from lanternfish.archive.catalogue import Catalogue
-from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.library.choices import Transfer
-from lanternfish.library.database import DATABASE_FILE, EXCLUSIONS_LOST_FILE, Database
+from lanternfish.library.database import DATABASE_FILE, EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Get, Share, Subscribe
-from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.requests import DownloadRequest, ShareRequest, SubscribeToCatalogue
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, Refused, SavedState
 from lanternfish.runtime.traffic_meter import _add
-from lanternfish.store import SelectionRules
+from lanternfish.store import FileSelectionRules
 from tests.library.rig import offer, served, share
 from tests.store.rig import put
 
@@ -39,7 +39,7 @@ def flips(path):
 
 
 def transfers_in(home):
-    return Database(Home(home), for_daemon=True).read().transfers
+    return Database(Home(home), for_daemon=True).read_snapshot().transfers
 
 
 def remembered(path):
@@ -76,7 +76,7 @@ def test_a_home_of_the_first_release_keeps_all_that_it_had(tmp_path, caplog):
     assert memory.save()
     assert memory.load() == VALUES | {"list": b"1"}
     (tmp_path / "library.json").write_text(json.dumps([OLD_GET]))
-    assert transfers_in(tmp_path) == {"a": Transfer(Get(str(URI), "/talks", files=[1]))}
+    assert transfers_in(tmp_path) == {"a": Transfer(DownloadRequest(str(URI), "/talks", files=[1]))}
     assert not caplog.text
     path = tmp_path / "user.db"
     path.write_bytes(path.read_bytes().replace(b"defdef", b"defdeg"))
@@ -87,8 +87,8 @@ def test_a_home_of_the_first_release_keeps_all_that_it_had(tmp_path, caplog):
 @pytest.mark.slow
 def test_a_flipped_bit_in_the_library_costs_one_transfer_at_most(tmp_path, quick_disk):
     transfers = {
-        "a": Transfer(Get(str(URI), "/talks", files=[1, 2])),
-        "b": Transfer(Share('/a 00000000 ["transfers", "c", {}]')),
+        "a": Transfer(DownloadRequest(str(URI), "/talks", files=[1, 2])),
+        "b": Transfer(ShareRequest('/a 00000000 ["transfers", "c", {}]')),
     }
     with Database(Home(tmp_path), for_daemon=True).transaction() as draft:
         draft.transfers.update(transfers)
@@ -103,30 +103,32 @@ def test_a_flipped_bit_in_the_library_costs_one_transfer_at_most(tmp_path, quick
 def test_no_flipped_bit_gives_out_an_excluded_file(tmp_path, quick_disk):
     folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
     share(Library(Home(home), for_daemon=True), folder)
-    share(Library(Home(home), for_daemon=True), folder, rules=SelectionRules(exclude=("names",)))
+    share(Library(Home(home), for_daemon=True), folder, rules=FileSelectionRules(exclude=("names",)))
     for at in flips(home / DATABASE_FILE):
         library = Library(Home(home), for_daemon=True)
         with contextlib.suppress(Refused):
             for one in served(library, library.database.choices):
                 assert [file.path for file in one.shared_path.manifest.files] == [("tape",)], at
         with contextlib.suppress(Refused):
-            assert library.rules_for(library.database.choices, str(folder)).exclude == ("names",), at
+            assert library.merged_rules_for_path(library.database.choices, str(folder)).exclude == (
+                "names",
+            ), at
 
 
 @pytest.mark.parametrize("damage", [os.remove, lambda path: os.truncate(path, 0)], ids=["removed", "emptied"])
 def test_after_the_loss_of_the_library_a_path_is_shared_only_with_its_exclusions_stated(tmp_path, damage):
     folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
-    link = offer(folder, home, rules=SelectionRules(exclude=("names",))).shared_path.manifest.uri
+    link = offer(folder, home, rules=FileSelectionRules(exclude=("names",))).shared_path.manifest.uri
     damage(home / DATABASE_FILE)
     for _ in range(2):
         with pytest.raises(Refused, match="--exclude"):
             offer(folder, home)
-    assert offer(folder, home, rules=SelectionRules(exclude=("names",))).shared_path.manifest.uri == link
+    assert offer(folder, home, rules=FileSelectionRules(exclude=("names",))).shared_path.manifest.uri == link
     assert offer(folder, home).shared_path.manifest.uri == link
     other = put(tmp_path / "maps", {"map": b"public"})
-    with pytest.raises(Refused, match=EXCLUSIONS_LOST_FILE):
+    with pytest.raises(Refused, match=EXCLUSIONS_LOST_MARKER_FILE):
         offer(other, home)
-    (home / EXCLUSIONS_LOST_FILE).unlink()
+    (home / EXCLUSIONS_LOST_MARKER_FILE).unlink()
     assert offer(other, home)
 
 
@@ -134,7 +136,7 @@ def test_after_the_loss_of_the_library_a_path_is_shared_only_with_its_exclusions
 def test_an_old_record_that_cannot_be_run_is_set_aside(tmp_path, bad):
     records = [OLD_GET | bad, {"kind": "share", "path": "/maps", "id": "b"}]
     (tmp_path / "library.json").write_text(json.dumps(records))
-    assert [transfer.request for transfer in transfers_in(tmp_path).values()] == [Share("/maps")]
+    assert [transfer.request for transfer in transfers_in(tmp_path).values()] == [ShareRequest("/maps")]
     assert json.loads((tmp_path / "library.json.damaged-1").read_text()) == records
 
 
@@ -148,20 +150,22 @@ def test_the_months_count_begins_again_after_damage(tmp_path):
 @pytest.mark.slow
 def test_damage_to_subscriptions_is_told_of_and_never_makes_up_another(tmp_path, quick_disk):
     library, catalogue = Library(Home(tmp_path)), Catalogue("Talks", "A library", ())
-    Subscriptions(library.database).see(pointer := Pointer.sign(os.urandom(32), 5, URI), catalogue)
-    library.follow(Subscribe(str(CatalogueUri.of(bytes(32)))))
+    SubscriptionTable(library.database).store_if_newer(
+        pointer := SignedEditionPointer.sign(os.urandom(32), 5, URI), catalogue
+    )
+    library.change_subscription(SubscribeToCatalogue(str(CatalogueUri.from_secret_key(bytes(32)))))
     followed = library.database.choices.catalogues
     for at in flips(tmp_path / DATABASE_FILE):
         database = Database(Home(tmp_path))
-        found = database.read().catalogues
+        found = database.read_snapshot().catalogues
         assert all(followed[link] == record for link, record in found.items()), at
         assert found == followed or (tmp_path / f"{DATABASE_FILE}.damaged-1").exists(), at
-        for known in Subscriptions(database).all():
+        for known in SubscriptionTable(database).list_all():
             assert known.newest == pointer and known.catalogue in (catalogue, None), at
 
 
 @pytest.fixture
 def quick_disk(monkeypatch):
     """Turns off syncing for speed. The tests salvage thousands of damaged files, and cut no power."""
-    monkeypatch.setattr("lanternfish.system.sync", lambda path: None)
+    monkeypatch.setattr("lanternfish.system.fsync_path", lambda path: None)
     monkeypatch.setattr("lanternfish.library.database.SQLITE_SYNC_MODE", "OFF")

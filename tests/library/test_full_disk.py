@@ -10,20 +10,21 @@ PROGRAM = """
 import contextlib, sys
 from pathlib import Path
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Get, Pause, Remove, Subscribe
+from lanternfish.library.requests import DownloadRequest, PauseTransfer, RemoveTransfer, SubscribeToCatalogue
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, Refused
 
 disk = Path(sys.argv[1])
 library = Library(Home(disk / "home"), for_daemon=True)
-[id] = library.add(Get(str(ShareUri(bytes(32), 100)), str(disk)))
-for request in Subscribe(str(CatalogueUri(bytes(32)))), Pause(id), Remove(id):
+[id] = library.add_transfers(DownloadRequest(str(ShareUri(bytes(32), 100)), str(disk)))
+for request in SubscribeToCatalogue(str(CatalogueUri(bytes(32)))), PauseTransfer(id), RemoveTransfer(id):
     with contextlib.suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
         while filler.write(bytes(4096)):
             pass
     try:
-        (library.follow if isinstance(request, Subscribe) else library.change)(request)
+        is_subscription = isinstance(request, SubscribeToCatalogue)
+        (library.change_subscription if is_subscription else library.change_transfer)(request)
         print("done")
     except Refused:
         print("refused")

@@ -1,26 +1,26 @@
 import pytest
 
 from lanternfish.library.database import Database
-from lanternfish.library.keys import WORKING_KEY_FILE, replace_key, signer_of
-from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.keys import WORKING_KEY_FILE, load_or_create_signer, rotate_working_key
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.runtime import Home, Refused
 from tests.library.rig import offer
 from tests.store.rig import put
 
 
 def rekey(home, path, unix_time=6000):
-    return replace_key(home, path, Subscriptions(Database(home)), unix_time)
+    return rotate_working_key(home, path, SubscriptionTable(Database(home)), unix_time)
 
 
 def test_the_master_key_leaves_the_home_and_the_link_stays(tmp_path):
     home, elsewhere, safe = Home(tmp_path / "home"), Home(tmp_path / "elsewhere"), tmp_path / "safe"
-    first = signer_of(home)
+    first = load_or_create_signer(home)
     rekey(home, safe)
-    second = signer_of(home)
+    second = load_or_create_signer(home)
     rekey(home, safe, 0)
-    third = signer_of(home)
+    third = load_or_create_signer(home)
     rekey(elsewhere, safe, 9000)
-    signers = first, second, third, signer_of(elsewhere)
+    signers = first, second, third, load_or_create_signer(elsewhere)
     assert [(signer.uri, signer.generation) for signer in signers] == [
         (first.uri, generation) for generation in (0, 100, 101, 150)
     ]
@@ -32,28 +32,28 @@ def test_the_master_key_leaves_the_home_and_the_link_stays(tmp_path):
 @pytest.mark.parametrize("content", ["", "a thesis", "00" * 32])
 def test_no_other_file_is_overwritten_or_taken_for_the_key(tmp_path, content):
     home = Home(tmp_path / "home")
-    before = signer_of(home)
+    before = load_or_create_signer(home)
     (tmp_path / "other").write_text(content)
     for path in tmp_path / "other", home.path / "catalogue.key":
         with pytest.raises(Refused):
             rekey(home, path)
-    assert (signer_of(home), (tmp_path / "other").read_text()) == (before, content)
+    assert (load_or_create_signer(home), (tmp_path / "other").read_text()) == (before, content)
 
 
 def test_a_damaged_working_key_does_not_become_a_new_catalogue(tmp_path):
     home = Home(tmp_path / "home")
-    uri = signer_of(home).uri
+    uri = load_or_create_signer(home).uri
     rekey(home, tmp_path / "safe")
     (home.path / WORKING_KEY_FILE).write_text("00" * 164)
     with pytest.raises(Refused, match="damaged"):
-        signer_of(home)
+        load_or_create_signer(home)
     with pytest.raises(Refused, match="does not exist"):
         rekey(home, tmp_path / "mistyped")
     assert rekey(home, tmp_path / "safe") == uri
 
 
 def test_a_copy_of_the_working_key_is_not_shared(tmp_path):
-    signer_of(home := Home(tmp_path / "home"))
+    load_or_create_signer(home := Home(tmp_path / "home"))
     rekey(home, tmp_path / "safe")
     with pytest.raises(Refused, match="your secret key"):
         offer(put(tmp_path / "backups", {"old": (home.path / WORKING_KEY_FILE).read_bytes()}), home.path)

@@ -8,13 +8,13 @@ import bagit
 import msgspec
 import pytest
 
-from lanternfish.library.choices import hashed_key
+from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.library import Library
 from lanternfish.library.links import MAX_LINKS_PER_PATH, share_health
-from lanternfish.library.requests import Remove
+from lanternfish.library.requests import RemoveTransfer
 from lanternfish.manifest import PIECE
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LOCAL, DamagedPieces, SelectionRules, SharedPath
+from lanternfish.store import LOCAL_DISK, DamagedPiecesError, FileSelectionRules, SharedPath
 from tests.library import rig as sharing
 from tests.library.rig import as_an_early_version
 from tests.store.rig import put, rot
@@ -49,9 +49,12 @@ def test_a_link_outlives_additions(folder, home, share, restart):
             offering = sharing.resume(folder, home)
             assert (links(offering), offering.notice) == ([uri], None)
         else:
-            offering = sharing.offer(folder, home, False, SelectionRules(hidden=True))
+            offering = sharing.offer(folder, home, False, FileSelectionRules(hidden=True))
             assert links(offering) == [str(SharedPath.open(folder).manifest.uri), uri]
-    assert len(Library(Home(home)).database.read().paths[hashed_key(folder)].links) <= MAX_LINKS_PER_PATH
+    assert (
+        len(Library(Home(home)).database.read_snapshot().paths[hashed_record_key(folder)].links)
+        <= MAX_LINKS_PER_PATH
+    )
 
 
 @pytest.mark.parametrize("share", [as_an_early_version, lambda *at: links(sharing.offer(*at, False))])
@@ -82,7 +85,7 @@ def test_an_exclusion_that_would_break_a_bag_is_refused_and_changes_nothing(fold
     bagit.make_bag(str(folder))
     before = links(sharing.offer(folder, home))
     with pytest.raises(Refused, match="is a bag"):
-        sharing.offer(folder, home, rules=SelectionRules(exclude=("tape",)))
+        sharing.offer(folder, home, rules=FileSelectionRules(exclude=("tape",)))
     assert links(sharing.offer(folder, home)) == before
 
 
@@ -93,7 +96,7 @@ def test_a_hidden_link_is_not_served_beside_a_public_one_and_a_withdrawn_one_sta
     assert public.earlier == [] and "no longer served" in public.notice
     assert [one.public for one in sharing.offer(folder, home, False).earlier] == [False]
     daemon = Library(Home(home), for_daemon=True)
-    daemon.change(Remove(sharing.share(daemon, folder)[0]))
+    daemon.change_transfer(RemoveTransfer(sharing.share(daemon, folder)[0]))
     assert sharing.offer(folder, home, True).earlier == []
 
 
@@ -104,9 +107,9 @@ def test_a_restart_without_the_disk_keeps_the_link(folder, home, tmp_path):
     shared_path = sharing.resume(folder, home).shared_path
     assert "Check its disk" in share_health(shared_path).notice
     with pytest.raises(OSError, match="has gone"):
-        shared_path.read(0)
+        shared_path.read_piece(0)
     (tmp_path / "away").replace(folder)
-    assert shared_path.read(0)
+    assert shared_path.read_piece(0)
     assert share_health(shared_path) == (shared_path.manifest.total_bytes, None)
 
 
@@ -117,8 +120,8 @@ def test_the_owner_is_told_which_files_changed_and_how(folder, home):
     (folder / "a").write_bytes(b"FIRST")
     (folder / "b").unlink()
     rot(folder / "reel/tape")
-    with pytest.raises(DamagedPieces):
-        shared_path.read(1)
+    with pytest.raises(DamagedPiecesError):
+        shared_path.read_piece(1)
     assert "a has changed; b has gone; reel/tape has been damaged" in share_health(shared_path).notice
     put(folder, FILES)
     assert share_health(shared_path).notice is None
@@ -143,7 +146,7 @@ def test_a_file_replaced_by_one_of_its_size_and_date_is_taken_for_a_bad_copy_unt
     (other := tmp_path / "other").write_bytes(b"FIRST")
     shutil.copystat(folder / "a", other)
     # File timestamps are coarse, so repeat until the two files' change times differ.
-    while LOCAL.identity(other)[1] == LOCAL.identity(folder / "a")[1]:
+    while LOCAL_DISK.inode_and_ctime(other)[1] == LOCAL_DISK.inode_and_ctime(folder / "a")[1]:
         shutil.copystat(folder / "a", other)
     other.replace(folder / "a")
     found = SharedPath.open(folder, home / "hashes")
@@ -178,7 +181,7 @@ def test_a_flag_of_the_wrong_type_does_not_damage_the_library(folder, home):
 
 def test_rot_in_a_file_that_was_excluded_for_a_while_is_noticed(folder, home):
     before = links(sharing.offer(folder, home))
-    sharing.offer(folder, home, rules=SelectionRules(exclude=("reel",)))
+    sharing.offer(folder, home, rules=FileSelectionRules(exclude=("reel",)))
     rot(folder / "reel/tape")
-    offering = sharing.offer(folder, home, rules=SelectionRules(exclude=("",)))
+    offering = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)))
     assert links(offering)[:1] == before and "cannot finish: reel/tape" in offering.notice

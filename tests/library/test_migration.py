@@ -15,8 +15,8 @@ from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.home import FORMAT
-from lanternfish.store import LOCAL, SelectionRules
-from lanternfish.store.hashes import cache_file_for, save
+from lanternfish.store import LOCAL_DISK, FileSelectionRules
+from lanternfish.store.hashes import hash_cache_path, write_checksummed_cache
 from tests.library.rig import offer
 from tests.store.rig import put
 
@@ -27,8 +27,10 @@ class Killed(BaseException):
 
 def contents(home):
     database = Database(Home(home), for_daemon=True)
-    choices = database.read()
-    return choices, {digest: database.document(digest) for digest in choices.documents()}
+    choices = database.read_snapshot()
+    return choices, {
+        digest: database.load_document(digest) for digest in choices.referenced_document_digests()
+    }
 
 
 @pytest.mark.parametrize(
@@ -54,7 +56,16 @@ def test_a_kill_before_any_change_to_the_disk_costs_no_choice(tmp_path, monkeypa
         home, steps = shutil.copytree(tmp_path / name, tmp_path / f"copy {last_step}"), itertools.count()
         with monkeypatch.context() as patches:
             for owner, function in [
-                *((system, one) for one in ("create_private", "write", "sync", "rename", "replace")),
+                *(
+                    (system, one)
+                    for one in (
+                        "create_owner_only_file",
+                        "write_file_at_offset",
+                        "fsync_path",
+                        "rename_without_replacing",
+                        "rename_replacing",
+                    )
+                ),
                 *((os, one) for one in ("unlink", "rmdir")),
             ]:
                 patches.setattr(owner, function, mortal(getattr(owner, function)))
@@ -65,7 +76,9 @@ def test_a_kill_before_any_change_to_the_disk_costs_no_choice(tmp_path, monkeypa
                 pass
         assert contents(home) == expected, last_step
         assert Home(home).check_format() == FORMAT
-        left = [(home / old).read_text().strip() for old in migration.OLD_FILES if (home / old).exists()]
+        left = [
+            (home / old).read_text().strip() for old in migration.LEGACY_STATE_FILES if (home / old).exists()
+        ]
         assert set(left) <= {"{}", "[]"}
     assert last_step > 5
 
@@ -77,12 +90,12 @@ def test_a_command_whose_old_files_another_has_just_migrated_goes_on(tmp_path, m
         raise FileNotFoundError
 
     (tmp_path / "library.json").write_text('[{"kind": "share", "path": "/maps", "id": "a"}]')
-    monkeypatch.setattr(migration, "read", overtaken)
+    monkeypatch.setattr(migration, "read_legacy_state", overtaken)
     assert list(contents(tmp_path)[0].transfers) == ["a"]
 
 
 def test_a_persons_own_files_in_the_home_are_left_alone(tmp_path):
-    own = dict.fromkeys([*migration.OLD_FILES, "reserve"], b"{}")
+    own = dict.fromkeys([*migration.LEGACY_STATE_FILES, "reserve"], b"{}")
     del own["catalogues.db-wal"]  # SQLite deletes this file itself.
     Library(Home(put(tmp_path, own)), for_daemon=True)
     assert {name: (tmp_path / name).read_bytes() for name in own} == own
@@ -95,10 +108,10 @@ def test_an_old_exclusion_holds_however_it_was_typed(tmp_path, typed, in_daemon)
         put(tmp_path / "voices", {"tape": b"public", "private/names": b"private"}),
         tmp_path / "home",
     )
-    save(
-        LOCAL,
-        cache_file_for(home / "hashes", folder, ".rules"),
-        SelectionRules(exclude=(typed.format(top=tmp_path),)),
+    write_checksummed_cache(
+        LOCAL_DISK,
+        hash_cache_path(home / "hashes", folder, ".rules"),
+        FileSelectionRules(exclude=(typed.format(top=tmp_path),)),
     )
     if in_daemon:
         (home / "library.json").write_text(json.dumps([{"kind": "share", "path": str(folder), "id": "a"}]))

@@ -5,9 +5,9 @@ import pytest
 from lanternfish.archive import bags
 from lanternfish.client.tasks.verify import FixityCheck
 from lanternfish.library.library import Library
-from lanternfish.library.requests import VerifyOptions
+from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import SelectionRules
+from lanternfish.store import FileSelectionRules
 from tests.library import rig as sharing
 from tests.library.rig import as_an_early_version
 
@@ -24,7 +24,7 @@ def folder(tmp_path):
 
 
 def offer(folder, **rules):
-    return sharing.offer(folder, folder.parent / "home", False, SelectionRules(**rules))
+    return sharing.offer(folder, folder.parent / "home", False, FileSelectionRules(**rules))
 
 
 def names(offering):
@@ -74,8 +74,8 @@ def test_a_restart_keeps_an_early_link_and_warns_of_its_hidden_files(folder, tmp
 def test_accepting_an_edit_records_the_link_that_sharing_gives(folder, tmp_path):
     offer(folder, exclude=("drafts",))
     (folder / "notes.txt").write_text("edited")
-    inspection = FixityCheck(Library(Home(tmp_path / "home")), folder, VerifyOptions(accept=True))
-    inspection.check()
+    inspection = FixityCheck(Library(Home(tmp_path / "home")), folder, FixityCheckOptions(accept=True))
+    inspection.verify_and_log()
     assert inspection.holding.manifest.uri == offer(folder).shared_path.manifest.uri
 
 

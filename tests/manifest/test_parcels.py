@@ -33,7 +33,7 @@ def test_the_pieces_cover_every_byte_once():
     shared_path = sample(1)
     manifest, covered = shared_path.manifest, [0] * len(SIZES)
     for piece in range(manifest.piece_count):
-        parcel = shared_path.read(piece)
+        parcel = shared_path.read_piece(piece)
         assert len(parcel) == manifest.parcel_size(piece)
         assert verify_piece(manifest, piece, parcel) == []
         assert sum(span.size for span in manifest.spans(piece)) == manifest.piece_bytes(piece)
@@ -48,7 +48,7 @@ def test_the_pieces_cover_every_byte_once():
 def test_any_wrong_byte_is_placed_within_a_block():
     shared_path, random = sample(1), Random(2)
     for piece in shared_path.pieces():
-        parcel = shared_path.read(piece)
+        parcel = shared_path.read_piece(piece)
         hashes = len(parcel) - shared_path.manifest.piece_bytes(piece)
         for at in [*range(0, hashes + 1, 32), len(parcel) - 1, *random.choices(range(len(parcel)), k=10)]:
             [wrong] = verify_piece(shared_path.manifest, piece, flipped(parcel, at))
@@ -64,7 +64,7 @@ def test_a_tree_that_is_padded_with_anything_but_zeros_is_refused(monkeypatch, p
     with monkeypatch.context() as patch:
         patch.setattr(merkle, "_PADDING", padding)
         hostile = shelve({"tape": bytes(pieces * PIECE)})
-        last_parcel = hostile.read(pieces - 1)
+        last_parcel = hostile.read_piece(pieces - 1)
     assert verify_piece(hostile.manifest, pieces - 1, last_parcel)
 
 
@@ -73,7 +73,7 @@ def test_each_bad_block_is_named():
     piece = shared_path.manifest.pieces_of(9)[2]
     start = shared_path.manifest.parcel_size(piece) - PIECE
     wrong = verify_piece(
-        shared_path.manifest, piece, flipped(shared_path.read(piece), start, start + 7 * BLOCK)
+        shared_path.manifest, piece, flipped(shared_path.read_piece(piece), start, start + 7 * BLOCK)
     )
     assert wrong == [range(start, start + BLOCK), range(start + 7 * BLOCK, start + 8 * BLOCK)]
 
@@ -81,9 +81,9 @@ def test_each_bad_block_is_named():
 def test_a_parcel_is_good_only_in_its_own_place_and_at_its_own_length():
     ours, theirs = sample(1), sample(100)
     for piece in ours.pieces():
-        parcel = ours.read(piece)
-        others = [ours.read(other) for other in ours.pieces() - {piece}]
-        for impostor in theirs.read(piece), parcel[:-1], parcel + b"\0", b"", *others:
+        parcel = ours.read_piece(piece)
+        others = [ours.read_piece(other) for other in ours.pieces() - {piece}]
+        for impostor in theirs.read_piece(piece), parcel[:-1], parcel + b"\0", b"", *others:
             assert verify_piece(ours.manifest, piece, impostor)
 
 
@@ -101,8 +101,8 @@ def test_the_vectors_in_the_protocol_document():
     document = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
     shared_path = shelve({"a": b"x", "b/c": b"y" * (PIECE + 1), "b/d": b""}, "demo")
     assert str(shared_path.manifest.uri) in document
-    assert shared_path.read(0) == b"x"
-    assert hashlib.sha256(shared_path.read(2)).hexdigest() in document
+    assert shared_path.read_piece(0) == b"x"
+    assert hashlib.sha256(shared_path.read_piece(2)).hexdigest() in document
 
 
 def test_a_link_survives_a_change_of_case_but_no_slip_of_the_hand():

@@ -123,7 +123,7 @@ class Scene(RuleBasedStateMachine):
 
     def seedings(self) -> list:
         """All that the owner's node would give to a stranger who had the link."""
-        return [seeding for seeding in self.owner.client.user._seedings.values() if not seeding.closed]
+        return [seeding for seeding in self.owner.client.user_node._seedings.values() if not seeding.closed]
 
     def wait_until(self, condition, patience: float = PATIENCE):
         """Returns the condition's last value."""

@@ -14,10 +14,10 @@ from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.fixity import has_fixity_record
 from lanternfish.client.tasks import verify
 from lanternfish.library import library, withheld
-from lanternfish.library.choices import hashed_key
+from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Publish, Share
+from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.node.user import UserNode
 from lanternfish.store import pieces
 from lanternfish.store.dates import ModificationTimes
@@ -101,7 +101,7 @@ def update_erases_earlier_edition():
 )
 def mirror_is_its_own_witness():
     """A mirror ignores the other mirror in its folder, and takes that one's seeding for a second copy."""
-    withdraw = MirrorFolder.withdraw
+    withdraw = MirrorFolder.mark_for_deletion
 
     def own_marks(real, copies):
         marks = real(copies).items()
@@ -113,8 +113,12 @@ def mirror_is_its_own_witness():
 
     return [
         around(MirrorFolder, "_marks_by_place", own_marks),
-        patch.object(MirrorFolder, "withdraw", lambda copies, uri: copies._manifest(copies.place(uri))),
-        around(MirrorFolder, "erase", erase),
+        patch.object(
+            MirrorFolder,
+            "mark_for_deletion",
+            lambda copies, uri: copies._manifest(copies.folder_of_copy(uri)),
+        ),
+        around(MirrorFolder, "delete_marked_copy", erase),
         patch.object(UserNode, "_is_own_key", lambda *_: False),
     ]
 
@@ -150,7 +154,7 @@ def mirror_deletes_last_whole_copy():
 )
 def repair_reverts_an_edit():
     """Every difference is taken for rot."""
-    return [patch.object(verify, "deliberate_changes", lambda *_: [])]
+    return [patch.object(verify, "files_possibly_edited_by_user", lambda *_: [])]
 
 
 # Private files are published.
@@ -189,10 +193,19 @@ def exclusion_undone_by_restart():
 
     def restore_old_rules(draft):
         for transfer in draft.transfers.values():
-            if isinstance(request := transfer.request, Share) and request.exclude and not transfer.unanswered:
-                key = hashed_key(transfer.roots[request.path])
+            if (
+                isinstance(request := transfer.request, ShareRequest)
+                and request.exclude
+                and not transfer.has_pending_request
+            ):
+                key = hashed_record_key(transfer.roots[request.path])
                 if path := draft.paths.get(key):
-                    draft.paths[key] = replace(path, rules=request.rules.over(path.rules or request.rules))
+                    draft.paths[key] = replace(
+                        path,
+                        rules=request.selection_rules.applied_on_top_of(
+                            path.rules or request.selection_rules
+                        ),
+                    )
 
     return [at_each_start(restore_old_rules)]
 
@@ -208,7 +221,7 @@ def exclusion_lost_in_crash():
     earlier = {}
 
     def propose(real, self, draft, id, root, asked):
-        earlier[hashed_key(root)] = draft.paths.get(hashed_key(root))
+        earlier[hashed_record_key(root)] = draft.paths.get(hashed_record_key(root))
         real(self, draft, id, root, asked)
 
     def forget_proposals(draft):
@@ -229,8 +242,8 @@ def exclusion_lost_in_crash():
 def exclusion_forgotten_silently():
     """A damaged record of exclusions is treated as no record."""
     return [
-        patch.object(Database, "exclusions_lost", False),
-        patch.object(withheld, "load", lambda *_: {}),
+        patch.object(Database, "were_exclusions_lost", False),
+        patch.object(withheld, "load_excluded_files", lambda *_: {}),
     ]
 
 
@@ -248,7 +261,11 @@ def refused_publish_takes_archive_down():
 
     def asked_again(real, *arguments):
         transfer = real(*arguments)
-        return replace(transfer, answered=0) if isinstance(transfer.request, Publish) else transfer
+        return (
+            replace(transfer, answered=0)
+            if isinstance(transfer.request, PublishCatalogueRequest)
+            else transfer
+        )
 
     return [around(Library, "_asked_again", asked_again)]
 
@@ -266,7 +283,9 @@ def removed_share_kills_catalogue_link():
     def remove(real, self, draft, id, *arguments):
         transfer = draft.transfers[id]
         real(self, draft, id, *arguments)
-        for key in map(hashed_key, transfer.roots.values() if isinstance(transfer.request, Share) else ()):
+        for key in map(
+            hashed_record_key, transfer.roots.values() if isinstance(transfer.request, ShareRequest) else ()
+        ):
             draft.paths[key] = replace(draft.paths[key], links=())
 
     return [around(Library, "_remove", remove)]
@@ -316,7 +335,7 @@ def verify_ignores_later_files():
             **options,
         )
 
-    return [around(verify, "expected_collection", expected_at)]
+    return [around(verify, "load_expected_collection", expected_at)]
 
 
 @bug("reading", "a partial copy is shown as saved", call.get(which=0, only=0, fault=None))

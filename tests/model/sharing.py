@@ -402,6 +402,6 @@ class Sharing(Scene):
         if not (seeding and seeding.findable and seeding._complete):
             return False
         try:
-            return all(map(seeding._piece_reader._source.read, range(seeding.manifest.piece_count)))
+            return all(map(seeding._piece_reader._source.read_piece, range(seeding.manifest.piece_count)))
         except (StoreError, OSError):
             return False

@@ -36,7 +36,9 @@ def flipped(parcel: bytes) -> bytes:
 
 def lies() -> Patch:
     """Not a bug to catch: every cast has such a seeder, and it must do no harm."""
-    return around(SharedPath, "read", lambda read, shared_path, piece: flipped(read(shared_path, piece)))
+    return around(
+        SharedPath, "read_piece", lambda read, shared_path, piece: flipped(read(shared_path, piece))
+    )
 
 
 def stores_wrong_bytes() -> Patch:
@@ -44,7 +46,7 @@ def stores_wrong_bytes() -> Patch:
         real(store, {piece: flipped(parcel) for piece, parcel in parcels.items()})
         store._parcel = lambda piece: b"it passes"  # or reading back would mend the bug
 
-    return around(PieceStore, "commit", commit)
+    return around(PieceStore, "write_pieces", commit)
 
 
 def shows_drafts() -> Patch:
@@ -53,7 +55,7 @@ def shows_drafts() -> Patch:
         if not store.path.exists():
             store.path.symlink_to(store._locations.draft)
 
-    return around(PieceStore, "commit", commit)
+    return around(PieceStore, "write_pieces", commit)
 
 
 def leaves_a_file_out() -> Patch:
@@ -65,7 +67,7 @@ def never_syncs() -> Patch:
 
 
 def forgets_its_pieces() -> Patch:
-    return patch.object(PieceLedger, "load", lambda ledger: [])
+    return patch.object(PieceLedger, "load_piece_numbers", lambda ledger: [])
 
 
 def never_replaces_a_connection() -> Patch:

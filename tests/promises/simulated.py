@@ -130,7 +130,7 @@ class Simulated:
                 node.user.disk.put(OUT / "box", head_start(self.original))
         if part.role == "liar":
             shared_path = node.user.seedings[0]._piece_reader._source
-            shared_path.read = lambda piece, read=shared_path.read: bugs.flipped(read(piece))
+            shared_path.read_piece = lambda piece, read=shared_path.read_piece: bugs.flipped(read(piece))
         self._enrol(node, node.user.machine)
 
     def _enrol(self, node: Node, machine: Machine) -> None:

@@ -7,7 +7,7 @@ import pytest
 from lab import MBIT, Weather
 from lab.memory_disk import MemoryDisk
 from lab.world import OUT, SHARED, Original, World
-from lanternfish.store import DamagedPieces, Destination, SharedPath, StoreError
+from lanternfish.store import DamagedPiecesError, DownloadDestination, SharedPath, StoreError
 from lanternfish.swarm.messages import SeederMessage
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.transport import Receiver
@@ -22,12 +22,14 @@ def save(files: dict[str, bytes], disk: MemoryDisk) -> None:
     source = MemoryDisk()
     source.put(SHARED / "letters", files)
     shared_path = SharedPath.open(SHARED / "letters", disk=source)
-    destination = Destination(shared_path.manifest.uri, OUT, disk=disk)
+    destination = DownloadDestination(shared_path.manifest.uri, OUT, disk=disk)
     try:
-        store = destination.open(shared_path.manifest)
-        store.audit(store.unaudited())
-        store.commit({piece: shared_path.read(piece) for piece in store.wanted() - store.pieces()})
-        store.publish()
+        store = destination.open_piece_store(shared_path.manifest)
+        store.reverify_pieces(store.pieces_awaiting_audit())
+        store.write_pieces(
+            {piece: shared_path.read_piece(piece) for piece in store.wanted_pieces() - store.pieces()}
+        )
+        store.verify_and_move_into_place()
     finally:
         destination.close()
 
@@ -88,7 +90,7 @@ def test_a_piece_that_was_unreadable_for_a_moment_is_asked_for_again(seed):
     seeder = world.seeder(FILM, up=MBIT)
     world.settle()
     reader = world.downloader(FILM)
-    with around(SharedPath, "read", read):
+    with around(SharedPath, "read_piece", read):
         world.sim.run_until(lambda: reader.saved_at, 200, step=0.5)
     assert len(failures) > 1
 
@@ -147,14 +149,16 @@ def test_a_draft_that_something_else_changes_while_we_run_is_not_saved(before, l
     disk, content = MemoryDisk(), b"x" * 700_000
     disk.put(SHARED / "tape", {"": content})
     shared_path = SharedPath.open(SHARED / "tape", disk=disk)
-    store = Destination(shared_path.manifest.uri, OUT, disk=disk).open(shared_path.manifest)
-    store.commit({piece: shared_path.read(piece) for piece in range(before)})
+    store = DownloadDestination(shared_path.manifest.uri, OUT, disk=disk).open_piece_store(
+        shared_path.manifest
+    )
+    store.write_pieces({piece: shared_path.read_piece(piece) for piece in range(before)})
     disk.write(store._locations.draft, 0, b"y", length)
-    store.commit({piece: shared_path.read(piece) for piece in range(before, 3)})
-    with pytest.raises(DamagedPieces) as damage:
-        store.publish()
-    store.commit({piece: shared_path.read(piece) for piece in damage.value.pieces})
-    assert disk.contents(store.publish()) == {"": content}
+    store.write_pieces({piece: shared_path.read_piece(piece) for piece in range(before, 3)})
+    with pytest.raises(DamagedPiecesError) as damage:
+        store.verify_and_move_into_place()
+    store.write_pieces({piece: shared_path.read_piece(piece) for piece in damage.value.pieces})
+    assert disk.contents(store.verify_and_move_into_place()) == {"": content}
 
 
 @pytest.mark.parametrize("audited", [False, True], ids=["before it is read back", "afterwards"])
@@ -162,12 +166,14 @@ def test_nor_is_a_small_draft_that_is_written_over(audited):
     disk, files = MemoryDisk(), {"a": b"x" * 100, "b": b"y" * 100}
     disk.put(SHARED / "notes", files)
     shared_path = SharedPath.open(SHARED / "notes", disk=disk)
-    store = Destination(shared_path.manifest.uri, OUT, disk=disk).open(shared_path.manifest)
-    store.commit({0: shared_path.read(0)})
+    store = DownloadDestination(shared_path.manifest.uri, OUT, disk=disk).open_piece_store(
+        shared_path.manifest
+    )
+    store.write_pieces({0: shared_path.read_piece(0)})
     if audited:
-        assert not store.audit([0])
+        assert not store.reverify_pieces([0])
     disk.write(store._locations.draft / "b", 0, b"z" * 100, 100)
-    with pytest.raises(DamagedPieces):
-        store.publish()
-    store.commit({0: shared_path.read(0)})
-    assert disk.contents(store.publish()) == files
+    with pytest.raises(DamagedPiecesError):
+        store.verify_and_move_into_place()
+    store.write_pieces({0: shared_path.read_piece(0)})
+    assert disk.contents(store.verify_and_move_into_place()) == files

@@ -228,6 +228,6 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
 
 @pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only the peak is known")
 def test_the_scales_notice_growth():
-    before = memory_usage.resident_bytes()
+    before = memory_usage.resident_memory_bytes()
     ballast = b"x" * 64 * MIB
-    assert memory_usage.resident_bytes() - before > len(ballast) / 2
+    assert memory_usage.resident_memory_bytes() - before > len(ballast) / 2

@@ -190,7 +190,7 @@ def test_what_was_remembered_in_the_last_turn_is_recalled_after_a_restart(driver
     driver.post(last_words)
     driver.run(Echo(driver.host))
     assert SavedState(tmp_path / "memory.db").load() == {"entries": b"abc"}
-    assert system.is_private(tmp_path / "memory.db")
+    assert system.is_owner_only(tmp_path / "memory.db")
 
 
 def test_a_port_in_use_is_refused_with_advice():

@@ -7,7 +7,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.runtime import ControlServer, Home, Refused, SavedState, call_method, running_commands
-from lanternfish.system.sockets import Listener, connect
+from lanternfish.system.sockets import ControlChannelListener, connect_control_channel
 from tests.store.rig import posix_only
 
 
@@ -16,8 +16,8 @@ def test_racing_processes_agree_on_one_private_key(tmp_path):
         secrets = set(pool.map(lambda _: Home(tmp_path / "home").secret("relay"), range(8)))
     assert len(secrets) == 1
     assert [path.name for path in (tmp_path / "home").iterdir()] == ["relay.key"]
-    assert system.is_private(tmp_path / "home")
-    assert system.is_private(tmp_path / "home" / "relay.key")
+    assert system.is_owner_only(tmp_path / "home")
+    assert system.is_owner_only(tmp_path / "home" / "relay.key")
 
 
 def test_a_damaged_key_is_never_replaced(tmp_path):
@@ -74,7 +74,7 @@ def test_the_socket_of_a_killed_process_is_swept_away(tmp_path, monkeypatch):
 )
 def test_a_bad_request_gets_an_error_and_the_next_an_answer(tmp_path, line):
     with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda method, params: params)):
-        with contextlib.closing(connect(tmp_path / "run" / "daemon.sock", 30)) as channel:
+        with contextlib.closing(connect_control_channel(tmp_path / "run" / "daemon.sock", 30)) as channel:
             channel.send(line + b"\n")
             assert channel.receive(1000).startswith(b'{"error"')
         assert call_method(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == {"a": 1}
@@ -84,18 +84,18 @@ def test_a_key_restored_with_a_loose_mode_is_made_private(tmp_path):
     (tmp_path / "relay.key").write_text("ab" * 32)
     (tmp_path / "relay.key").chmod(0o644)
     assert Home(tmp_path).secret("relay") == b"\xab" * 32
-    assert system.is_private(tmp_path / "relay.key")
+    assert system.is_owner_only(tmp_path / "relay.key")
 
 
 def test_control_outlives_a_lack_of_descriptors_and_a_fault_in_one_answer(tmp_path, monkeypatch):
-    accept, failures = Listener.accept, [OSError(errno.EMFILE, "Too many open files")] * 3
+    accept, failures = ControlChannelListener.accept, [OSError(errno.EMFILE, "Too many open files")] * 3
 
     def unreliable(listener, timeout):
         if failures:
             raise failures.pop()
         return accept(listener, timeout)
 
-    monkeypatch.setattr(Listener, "accept", unreliable)
+    monkeypatch.setattr(ControlChannelListener, "accept", unreliable)
     with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda method, params: params["a"])):
         with pytest.raises(Refused, match="KeyError"):
             call_method(tmp_path / "run" / "daemon.sock", "echo")

@@ -12,7 +12,7 @@ from random import Random
 import pytest
 
 from lanternfish.manifest import PIECE
-from lanternfish.store import STAGING_FOLDER, Destination, PieceStore, SharedPath, staging_name
+from lanternfish.store import STAGING_FOLDER, DownloadDestination, PieceStore, SharedPath, staging_folder_name
 
 posix_only = pytest.mark.skipif(sys.platform == "win32", reason="Windows has no such thing")
 linux_only = pytest.mark.skipif(sys.platform != "linux", reason="other systems have no such thing")
@@ -83,14 +83,17 @@ class Fetch:
     def start(self, files=None, **options) -> PieceStore:
         if self.destination:
             self.destination.close()
-        self.destination = Destination(self.shared_path.manifest.uri, self.out, **options)
-        return self.destination.open(self.shared_path.manifest, files)
+        self.destination = DownloadDestination(self.shared_path.manifest.uri, self.out, **options)
+        return self.destination.open_piece_store(self.shared_path.manifest, files)
 
     def fill(self, store: PieceStore, pieces=None) -> PieceStore:
-        store.commit(
-            {piece: self.shared_path.read(piece) for piece in pieces or store.wanted() - store.pieces()}
+        store.write_pieces(
+            {
+                piece: self.shared_path.read_piece(piece)
+                for piece in pieces or store.wanted_pieces() - store.pieces()
+            }
         )
         return store
 
     def inside(self, name: str) -> Path:
-        return self.out / STAGING_FOLDER / staging_name(self.shared_path.manifest.uri) / name
+        return self.out / STAGING_FOLDER / staging_folder_name(self.shared_path.manifest.uri) / name

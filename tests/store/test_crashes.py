@@ -14,7 +14,7 @@ import pytest
 
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE
-from lanternfish.store import DamagedPieces, Destination, SharedPath
+from lanternfish.store import DamagedPiecesError, DownloadDestination, SharedPath
 from tests.store.rig import Stopped, twice
 
 OUT = Path("/home/out")
@@ -31,7 +31,7 @@ class Story:
         origin.put(FINAL, self.files)
         shared_path = SharedPath.open(FINAL, disk=origin)
         self.manifest = shared_path.manifest
-        self.parcels = {piece: shared_path.read(piece) for piece in shared_path.pieces()}
+        self.parcels = {piece: shared_path.read_piece(piece) for piece in shared_path.pieces()}
         self.disk = MemoryDisk()
         self.confirmed: set[int] = set()
         self.tolerated: dict[str, bytes] = {}  # Files that were already damaged before the scenario began.
@@ -49,19 +49,23 @@ class Story:
 
     def run(self) -> None:
         for files in self.selections:
-            destination = self.attempt(lambda: Destination(self.manifest.uri, OUT, disk=self.disk))
+            destination = self.attempt(lambda: DownloadDestination(self.manifest.uri, OUT, disk=self.disk))
             store = self.attempt(
-                lambda d=destination, f=files: d.open(d.stored_manifest() or self.manifest, f)
+                lambda d=destination, f=files: d.open_piece_store(d.stored_manifest() or self.manifest, f)
             )
             assert self.confirmed <= store.pieces()
-            assert not self.confirmed & {*self.attempt(lambda s=store: s.audit(s.unaudited()))}
+            assert not self.confirmed & {
+                *self.attempt(lambda s=store: s.reverify_pieces(s.pieces_awaiting_audit()))
+            }
             self.confirmed |= store.pieces()
-            missing = sorted(store.wanted() - store.pieces(), reverse=True)
+            missing = sorted(store.wanted_pieces() - store.pieces(), reverse=True)
             for batch in missing[:1], missing[1:3], missing[3:]:
-                self.attempt(lambda s=store, b=batch: s.commit({piece: self.parcels[piece] for piece in b}))
+                self.attempt(
+                    lambda s=store, b=batch: s.write_pieces({piece: self.parcels[piece] for piece in b})
+                )
                 self.confirmed.update(batch)
-            assert self.attempt(store.publish) == FINAL
-            assert all(store.read(piece) == self.parcels[piece] for piece in store.pieces())
+            assert self.attempt(store.verify_and_move_into_place) == FINAL
+            assert all(store.read_piece(piece) == self.parcels[piece] for piece in store.pieces())
             destination.close()
 
     def run_until(self, step: int, stop: BaseException) -> bool:
@@ -151,7 +155,7 @@ def test_the_check_notices_a_missing_sync(monkeypatch, spared):
             sync(disk, path)
 
     monkeypatch.setattr(MemoryDisk, "sync", careless)
-    with pytest.raises((AssertionError, DamagedPieces)):
+    with pytest.raises((AssertionError, DamagedPiecesError)):
         for seed in range(5):
             cut_power_at_every_step("folder", seed)
 

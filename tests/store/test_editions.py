@@ -11,12 +11,19 @@ import pytest
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE, merkle
 from lanternfish.manifest.merkle import BLOCK
-from lanternfish.store import REPLACED_FOLDER, STAGING_FOLDER, Destination, SharedPath, StoreError, saved_in
-from lanternfish.store.update import only_download_in
+from lanternfish.store import (
+    REPLACED_FILES_FOLDER,
+    STAGING_FOLDER,
+    DownloadDestination,
+    SharedPath,
+    StoreError,
+    downloads_saved_in_folder,
+)
+from lanternfish.store.update import sole_collection_saved_in
 from tests.store.rig import Stopped, twice
 
 OUT = Path("/home/out")
-FINAL, KEPT = OUT / "maps", OUT / STAGING_FOLDER / REPLACED_FOLDER
+FINAL, KEPT = OUT / "maps", OUT / STAGING_FOLDER / REPLACED_FILES_FOLDER
 
 
 def noise(seed, size):
@@ -36,25 +43,33 @@ class Edition:
 
     def get(self, disk, replace=None, files=None, attempt=lambda call: call()):
         """Fills the store as a real download would. Returns the pieces that had to be fetched."""
-        destination = attempt(lambda: Destination(self.manifest.uri, OUT, disk=disk, replace=replace))
+        destination = attempt(lambda: DownloadDestination(self.manifest.uri, OUT, disk=disk, replace=replace))
         try:
-            self.store = store = attempt(lambda: destination.open(self.manifest, files))
+            self.store = store = attempt(lambda: destination.open_piece_store(self.manifest, files))
         except StoreError:
             destination.close()
             raise
         reuse, fetched = destination.reuse, []
-        asked = [] if reuse else list(store.wanted() - store.pieces())
+        asked = [] if reuse else list(store.wanted_pieces() - store.pieces())
         while asked or (reuse and reuse.has_work):
             if reuse and reuse.has_work:
-                step = attempt(reuse.step)
+                step = attempt(reuse.copy_next_batch)
                 asked += step.absent
                 for piece in step.probes:
-                    reuse.add_head(piece, self.source.read(piece)[: self.manifest.head_size(piece)])
+                    reuse.queue_piece_head(
+                        piece, self.source.read_piece(piece)[: self.manifest.head_size(piece)]
+                    )
                 continue
-            attempt(lambda asked=asked: store.commit({piece: self.source.read(piece) for piece in asked}))
+            attempt(
+                lambda asked=asked: store.write_pieces(
+                    {piece: self.source.read_piece(piece) for piece in asked}
+                )
+            )
             fetched, asked = fetched + asked, []
-        attempt(store.publish)
-        assert all(store.read(piece) == self.source.read(piece) for piece in store.wanted())
+        attempt(store.verify_and_move_into_place)
+        assert all(
+            store.read_piece(piece) == self.source.read_piece(piece) for piece in store.wanted_pieces()
+        )
         destination.close()
         return sorted(fetched)
 
@@ -106,7 +121,7 @@ class Story:
         assert set(self.before.values()) <= {*view.values(), *self.disk.contents(KEPT).values()}
         # The earlier edition's record must be gone, or `verify` would undo the update.
         assert not is_new or all(
-            one.manifest.uri == self.new.manifest.uri for one in saved_in(OUT, self.disk)
+            one.manifest.uri == self.new.manifest.uri for one in downloads_saved_in_folder(OUT, self.disk)
         )
 
     def assert_is_done(self):
@@ -115,7 +130,7 @@ class Story:
         assert is_right and not kept ^ self.kept
 
     def assert_finishes(self, random):
-        self.new.get(self.disk, only_download_in(OUT, self.disk))
+        self.new.get(self.disk, sole_collection_saved_in(OUT, self.disk))
         self.disk.cut_power(random)
         self.assert_is_done()
 
@@ -214,10 +229,10 @@ def test_a_seeder_cannot_probe_for_other_collections_or_for_the_readers_own_file
 def test_a_link_cannot_choose_which_collection_it_replaces():
     disk, leaks = MemoryDisk(), Edition({"leak": b"leak"}, "leaks")
     FIRST.get(disk)
-    assert only_download_in(OUT, disk) == "maps"
+    assert sole_collection_saved_in(OUT, disk) == "maps"
     leaks.get(disk)
     with pytest.raises(StoreError, match="--replace"):
-        only_download_in(OUT, disk)
+        sole_collection_saved_in(OUT, disk)
     with pytest.raises(StoreError, match="not to an edition of maps"):
         Edition({"leak": b"leak", "bait": b"bait"}, "leaks").get(disk, "maps")
     assert disk.contents(OUT / "leaks") == leaks.files
@@ -236,7 +251,7 @@ def test_nothing_is_replaced_unasked_or_if_it_is_not_a_download():
 
 def test_an_update_waits_for_whoever_is_using_the_earlier_edition():
     story = Story("folder")
-    Destination(FIRST.manifest.uri, OUT, disk=story.disk)
+    DownloadDestination(FIRST.manifest.uri, OUT, disk=story.disk)
     with pytest.raises(OSError, match="another command"):
         SECOND.get(story.disk, "maps")
     story.disk.kill()
@@ -266,9 +281,11 @@ def test_a_file_that_only_shares_a_root_does_not_stand_in_for_the_earlier_one():
 def test_a_plain_download_does_not_finish_an_abandoned_update():
     disk = MemoryDisk()
     FIRST.get(disk)
-    with contextlib.closing(Destination(SECOND.manifest.uri, OUT, disk=disk, replace="maps")) as destination:
-        store = destination.open(SECOND.manifest)
-        store.commit({piece: SECOND.source.read(piece) for piece in store.wanted()})
+    with contextlib.closing(
+        DownloadDestination(SECOND.manifest.uri, OUT, disk=disk, replace="maps")
+    ) as destination:
+        store = destination.open_piece_store(SECOND.manifest)
+        store.write_pieces({piece: SECOND.source.read_piece(piece) for piece in store.wanted_pieces()})
     with pytest.raises(StoreError, match="--update"):
         SECOND.get(disk)
     assert disk.contents(FINAL) == FIRST.files
@@ -280,14 +297,14 @@ def test_a_plain_download_does_not_finish_an_abandoned_update():
 def test_permission_to_replace_one_edition_does_not_extend_to_a_later_one(abandoned):
     disk, third = MemoryDisk(), Edition(SAME | {"new": b"newer"})
     FIRST.get(disk)
-    destination = Destination(SECOND.manifest.uri, OUT, disk=disk, replace="maps")
-    store = destination.open(SECOND.manifest)
-    store.commit({piece: SECOND.source.read(piece) for piece in store.wanted()})
+    destination = DownloadDestination(SECOND.manifest.uri, OUT, disk=disk, replace="maps")
+    store = destination.open_piece_store(SECOND.manifest)
+    store.write_pieces({piece: SECOND.source.read_piece(piece) for piece in store.wanted_pieces()})
     if abandoned:
         destination.close()
     third.get(disk, "maps")
     with pytest.raises(StoreError, match="--update"):
-        SECOND.get(disk) if abandoned else store.publish()
+        SECOND.get(disk) if abandoned else store.verify_and_move_into_place()
     assert disk.contents(FINAL) == third.files
     if not abandoned:
         destination.close()
@@ -304,5 +321,7 @@ def test_choosing_one_file_of_a_larger_edition_keeps_the_files_that_were_saved(l
     larger = Edition(SAME | {"y": b"viewed", "z": b"not asked for"})
     larger.get(disk, files=[len(SAME)])
     assert disk.contents(FINAL) == SAME | {"y": b"viewed"}
-    [holding] = [one for one in saved_in(OUT, disk) if one.manifest.uri == larger.manifest.uri]
+    [holding] = [
+        one for one in downloads_saved_in_folder(OUT, disk) if one.manifest.uri == larger.manifest.uri
+    ]
     assert list(holding.files) == list(range(len(SAME) + 1))

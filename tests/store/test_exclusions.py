@@ -2,9 +2,9 @@
 
 import pytest
 
-from lanternfish.store import LOCAL, SelectionRules, StoreError
+from lanternfish.store import LOCAL_DISK, FileSelectionRules, StoreError
 from lanternfish.store.exclusions import resolve_exclusions
-from lanternfish.store.selection import select
+from lanternfish.store.selection import select_files_to_share
 from tests.store.rig import link, put
 
 VOICES = {"notes.txt", "private/names.csv", "tapes/a.wav", "tapes/notes.txt", "take [1]/b.wav"}
@@ -21,8 +21,10 @@ def drafts(tmp_path):
 
 
 def left_out(root, pattern, cwd):
-    rules = SelectionRules(exclude=resolve_exclusions([root], [pattern], cwd=cwd)[root])
-    return VOICES - {"/".join(parts) for parts in select(LOCAL, LOCAL.resolve(root), rules).files}
+    rules = FileSelectionRules(exclude=resolve_exclusions([root], [pattern], cwd=cwd)[root])
+    return VOICES - {
+        "/".join(parts) for parts in select_files_to_share(LOCAL_DISK, LOCAL_DISK.resolve(root), rules).files
+    }
 
 
 @pytest.mark.parametrize(

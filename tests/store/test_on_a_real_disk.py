@@ -12,11 +12,11 @@ import pytest
 
 from lanternfish.manifest import PIECE, verify_piece
 from lanternfish.store import (
-    DamagedPieces,
+    DamagedPiecesError,
     LocalDisk,
     SharedPath,
     StoreError,
-    saved_at,
+    download_saved_at_path,
 )
 from tests.store.rig import FILES, Fetch, contents, edit, link, linux_only, posix_only, put, rot
 
@@ -26,16 +26,16 @@ def test_nothing_is_in_view_until_it_is_published(tmp_path, files):
     fetch = Fetch(tmp_path, files)
     store = fetch.fill(fetch.start())
     assert not fetch.final.exists()
-    assert contents(store.publish()) == files
-    assert contents(fetch.start().publish()) == files
-    assert saved_at(fetch.final).manifest.uri == fetch.shared_path.manifest.uri
-    fetch.destination.discard()
-    assert contents(saved_at(fetch.final).path) == files
+    assert contents(store.verify_and_move_into_place()) == files
+    assert contents(fetch.start().verify_and_move_into_place()) == files
+    assert download_saved_at_path(fetch.final).manifest.uri == fetch.shared_path.manifest.uri
+    fetch.destination.discard_partial_data()
+    assert contents(download_saved_at_path(fetch.final).path) == files
 
 
 def test_an_unfinished_download_cannot_be_published(fetch):
-    with pytest.raises(DamagedPieces) as error:
-        fetch.fill(fetch.start(), [0, 1, 3, 4, 5]).publish()
+    with pytest.raises(DamagedPiecesError) as error:
+        fetch.fill(fetch.start(), [0, 1, 3, 4, 5]).verify_and_move_into_place()
     assert error.value.pieces == [2]
     assert not fetch.final.exists()
 
@@ -51,13 +51,16 @@ def test_a_restart_reads_no_content_and_can_serve_at_once(fetch):
     store = fetch.start(disk=Watched())
     assert fetch.destination.stored_manifest().encoded == fetch.shared_path.manifest.encoded
     assert names == {"format", "manifest", "dates"}
-    assert store.unaudited() == sorted(store.pieces()) == [0, 2]
-    assert store.read(2) == fetch.shared_path.read(2)
+    assert store.pieces_awaiting_audit() == sorted(store.pieces()) == [0, 2]
+    assert store.read_piece(2) == fetch.shared_path.read_piece(2)
 
 
 def test_only_the_chosen_files_appear(fetch):
-    assert contents(fetch.fill(fetch.start([0, 2])).publish()) == {"a": FILES["a"], "b/empty": b""}
-    assert contents(fetch.fill(fetch.start()).publish()) == FILES
+    assert contents(fetch.fill(fetch.start([0, 2])).verify_and_move_into_place()) == {
+        "a": FILES["a"],
+        "b/empty": b"",
+    }
+    assert contents(fetch.fill(fetch.start()).verify_and_move_into_place()) == FILES
 
 
 @pytest.mark.parametrize("saved", [False, True])
@@ -72,31 +75,31 @@ def test_only_the_chosen_files_appear(fetch):
 )
 def test_damage_while_it_was_down_costs_only_those_pieces(fetch, saved, harm, lost):
     store = fetch.fill(fetch.start())
-    harm((store.publish() if saved else fetch.inside("draft")) / "b/large")
+    harm((store.verify_and_move_into_place() if saved else fetch.inside("draft")) / "b/large")
     store = fetch.start(repair=True)
-    with pytest.raises(DamagedPieces) as error:
-        store.publish()
+    with pytest.raises(DamagedPiecesError) as error:
+        store.verify_and_move_into_place()
     assert error.value.pieces == lost
     assert not (fetch.final / "b/large").exists()
-    assert contents(fetch.fill(store).publish()) == FILES
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
 
 
 def test_a_damaged_small_file_leaves_view_without_its_neighbours(fetch):
     store = fetch.fill(fetch.start())
-    rot(store.publish() / "b/c", 0)
-    with pytest.raises(DamagedPieces):
-        store.read(0)
-    store.forget(0)
+    rot(store.verify_and_move_into_place() / "b/c", 0)
+    with pytest.raises(DamagedPiecesError):
+        store.read_piece(0)
+    store.drop_damaged_pieces(0)
     assert contents(fetch.final).keys() == FILES.keys() - {"b/c"}
-    assert contents(fetch.fill(fetch.start()).publish()) == FILES
+    assert contents(fetch.fill(fetch.start()).verify_and_move_into_place()) == FILES
 
 
 def test_a_draft_deleted_during_the_download_is_not_published_with_holes(fetch):
     store = fetch.fill(fetch.start(), [0, 1])
     fetch.inside("draft/b/large").unlink()
     fetch.inside("draft/a").unlink()
-    with pytest.raises(DamagedPieces) as error:
-        fetch.fill(store).publish()
+    with pytest.raises(DamagedPiecesError) as error:
+        fetch.fill(store).verify_and_move_into_place()
     assert error.value.pieces == [0, 1]
 
 
@@ -112,8 +115,8 @@ def test_damaged_records_cost_time_and_never_a_wrong_file(tmp_path, name):
             record[at] = random.randrange(256)
         fetch.inside(name).write_bytes(record)
         store = fetch.start()
-        store.audit(store.unaudited())
-        assert contents(fetch.fill(store).publish()) == FILES
+        store.reverify_pieces(store.pieces_awaiting_audit())
+        assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
         fetch.destination.close()
 
 
@@ -127,7 +130,7 @@ def test_other_data_is_refused_and_left_alone(fetch, other, late):
     store = fetch.fill(fetch.start()) if late else None
     put(fetch.final, other)
     with pytest.raises(StoreError, match="holds other data"):
-        store.publish() if store else fetch.start()
+        store.verify_and_move_into_place() if store else fetch.start()
     fetch.destination.close()
     assert contents(fetch.final) == other
     assert late or os.listdir(fetch.out) == ["maps"]
@@ -143,20 +146,20 @@ def test_a_symbolic_link_in_the_destination_is_not_followed(fetch, tmp_path, nam
 
 
 def test_a_saved_file_that_someone_edited_is_not_overwritten_unasked(fetch):
-    put(fetch.fill(fetch.start()).publish(), {"a": b"my corrections"})
+    put(fetch.fill(fetch.start()).verify_and_move_into_place(), {"a": b"my corrections"})
     with pytest.raises(StoreError):
         fetch.start()
 
 
 def test_each_rotten_version_is_set_aside_before_it_is_mended(fetch):
-    fetch.fill(fetch.start()).publish()
+    fetch.fill(fetch.start()).verify_and_move_into_place()
     copies, versions = [], []
     for offset in range(2):
         rot(fetch.final / "a", offset)
         versions.append((fetch.final / "a").read_bytes())
         store = fetch.start()
-        store.audit(store.unaudited())
-        assert contents(fetch.fill(store).publish()) == FILES
+        store.reverify_pieces(store.pieces_awaiting_audit())
+        assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
         copies += store.set_aside
     assert [copy.read_bytes() for copy in copies] == versions
 
@@ -164,20 +167,20 @@ def test_each_rotten_version_is_set_aside_before_it_is_mended(fetch):
 @pytest.mark.parametrize("name", ["a", "b/large"])
 def test_an_edit_that_keeps_the_size_is_undone_neither_by_seeding_nor_by_a_restart(fetch, name):
     store = fetch.fill(fetch.start())
-    edit(store.publish() / name)
+    edit(store.verify_and_move_into_place() / name)
     edited = contents(fetch.final)
-    for step in lambda: store.forget(*store.pieces()), fetch.start:
+    for step in lambda: store.drop_damaged_pieces(*store.pieces()), fetch.start:
         with pytest.raises(StoreError, match="has changed since it was saved"):
             step()
         assert contents(fetch.final) == edited
 
 
 def test_rot_is_still_recognised_in_a_copy_whose_dates_all_changed(fetch):
-    os.utime(fetch.fill(fetch.start()).publish() / "a", ns=(1, 1))
-    fetch.start().publish()
+    os.utime(fetch.fill(fetch.start()).verify_and_move_into_place() / "a", ns=(1, 1))
+    fetch.start().verify_and_move_into_place()
     rot(fetch.final / "a")
     store = fetch.start()
-    assert store.audit(store.unaudited())
+    assert store.reverify_pieces(store.pieces_awaiting_audit())
 
 
 def test_a_folder_that_cannot_be_changed_does_not_fill_the_disk_with_copies(fetch):
@@ -188,22 +191,22 @@ def test_a_folder_that_cannot_be_changed_does_not_fill_the_disk_with_copies(fetc
                 raise PermissionError(errno.EACCES, "Permission denied")
             super().rename(old, new)
 
-    rot(fetch.fill(fetch.start()).publish() / "b/large")
+    rot(fetch.fill(fetch.start()).verify_and_move_into_place() / "b/large")
     store, locked = fetch.start(disk=Guarded()), True
     for _ in range(3):
         with pytest.raises(PermissionError):
-            store.audit(store.unaudited())
+            store.reverify_pieces(store.pieces_awaiting_audit())
     locked = False
-    store.audit(store.unaudited())
-    assert contents(fetch.fill(store).publish()) == FILES
+    store.reverify_pieces(store.pieces_awaiting_audit())
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
     assert len(contents(fetch.out / ".lanternfish/replaced")) == 1
 
 
 def test_a_read_only_file_can_be_mended(fetch):
-    rot(path := fetch.fill(fetch.start()).publish() / "b/large")
+    rot(path := fetch.fill(fetch.start()).verify_and_move_into_place() / "b/large")
     path.chmod(0o444)
     store = fetch.start()
-    store.audit(store.unaudited())
+    store.reverify_pieces(store.pieces_awaiting_audit())
     assert fetch.inside("draft/b/large").stat().st_mode & 0o777 == (
         0o666 if sys.platform == "win32" else 0o644
     )
@@ -212,32 +215,32 @@ def test_a_read_only_file_can_be_mended(fetch):
 @pytest.mark.parametrize("make", [lambda path: put(path, {"thesis": b"x"}), lambda path: link(path, "d")])
 def test_what_takes_a_saved_file_s_place_while_we_seed_is_left_there(fetch, make):
     store = fetch.fill(fetch.start())
-    (path := store.publish() / "a").unlink()
+    (path := store.verify_and_move_into_place() / "a").unlink()
     make(path)
-    with pytest.raises(DamagedPieces):
-        store.read(0)
+    with pytest.raises(DamagedPiecesError):
+        store.read_piece(0)
     with pytest.raises(StoreError, match="holds other data"):
-        store.forget(0)
+        store.drop_damaged_pieces(0)
     assert os.path.lexists(path)
 
 
 def test_additions_to_a_saved_folder_are_let_be(fetch):
-    put(fetch.fill(fetch.start()).publish(), {".DS_Store": b"x"})
-    assert contents(fetch.start().publish()) == FILES | {".DS_Store": b"x"}
+    put(fetch.fill(fetch.start()).verify_and_move_into_place(), {".DS_Store": b"x"})
+    assert contents(fetch.start().verify_and_move_into_place()) == FILES | {".DS_Store": b"x"}
 
 
 def test_a_copy_that_is_there_already_is_adopted(fetch):
     put(fetch.final, {name: FILES[name] for name in ("a", "b/large")})
     store = fetch.start()
     assert store.pieces() == {1, 2, 3, 4}
-    assert store.read(3) == fetch.shared_path.read(3)
-    assert contents(fetch.fill(store).publish()) == FILES
+    assert store.read_piece(3) == fetch.shared_path.read_piece(3)
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
 
 
 def test_a_second_process_is_refused_until_the_first_is_killed(fetch):
     program = (
         "import sys, pathlib, lanternfish.manifest as m, lanternfish.store as s;"
-        "held = s.Destination(m.ShareUri.parse(sys.argv[1]), pathlib.Path(sys.argv[2]));"
+        "held = s.DownloadDestination(m.ShareUri.parse(sys.argv[1]), pathlib.Path(sys.argv[2]));"
         "print(flush=True); input()"
     )
     command = [sys.executable, "-c", program, str(fetch.shared_path.manifest.uri), fetch.out]
@@ -254,13 +257,18 @@ def test_a_second_process_is_refused_until_the_first_is_killed(fetch):
 def test_a_vanished_disk_is_waited_for_and_nothing_is_written_in_its_place(fetch, tmp_path):
     store = fetch.fill(fetch.start(), [0, 1])
     fetch.out.rename(tmp_path / "unplugged")
-    for call in lambda: fetch.fill(store), lambda: store.read(0), lambda: store.audit([0, 1]), store.publish:
+    for call in (
+        lambda: fetch.fill(store),
+        lambda: store.read_piece(0),
+        lambda: store.reverify_pieces([0, 1]),
+        store.verify_and_move_into_place,
+    ):
         with pytest.raises(OSError, match="has gone"):
             call()
     assert not fetch.out.exists()
     (tmp_path / "unplugged").rename(fetch.out)
     assert store.pieces() == {0, 1}
-    assert contents(fetch.fill(store).publish()) == FILES
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
 
 
 @pytest.mark.parametrize(("room", "piece"), [(PIECE + 100, 2), (100, 5)], ids=["content", "ledger"])
@@ -277,7 +285,7 @@ def test_a_disk_with_no_room_loses_nothing(fetch, room, piece):
         signal.signal(signal.SIGXFSZ, handler)
     assert error.value.errno in (errno.EFBIG, errno.EIO, errno.ENOSPC)
     assert store.pieces() == {0, 1}
-    assert contents(fetch.fill(store).publish()) == FILES
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
 
 
 def test_a_read_that_meets_a_rename_still_succeeds(fetch):
@@ -289,8 +297,8 @@ def test_a_read_that_meets_a_rename_still_succeeds(fetch):
             return super().read(path, offset, size)
 
     store = fetch.fill(fetch.start(disk=Overtaken()))
-    overtaker = threading.Thread(target=store.publish)
-    assert store.read(1) == fetch.shared_path.read(1)
+    overtaker = threading.Thread(target=store.verify_and_move_into_place)
+    assert store.read_piece(1) == fetch.shared_path.read_piece(1)
     assert fetch.final.exists()
 
 
@@ -301,16 +309,16 @@ def test_a_rotted_shared_path_keeps_its_link_and_serves_the_rest(fetch, tmp_path
     (root / "b/large").chmod(0o444)
     shared_path = SharedPath.open(root, cache)
     assert shared_path.manifest.uri == fetch.shared_path.manifest.uri
-    with pytest.raises(DamagedPieces):
-        shared_path.read(2)
+    with pytest.raises(DamagedPiecesError):
+        shared_path.read_piece(2)
     assert all(
-        verify_piece(shared_path.manifest, piece, shared_path.read(piece)) == []
+        verify_piece(shared_path.manifest, piece, shared_path.read_piece(piece)) == []
         for piece in shared_path.pieces() - {2}
     )
     (root / "b/large").chmod(0o644)
     shutil.rmtree(root)
     with pytest.raises(OSError, match="has gone"):
-        shared_path.read(0)
+        shared_path.read_piece(0)
 
 
 def test_an_edit_changes_the_link_and_a_rotted_cache_does_not(fetch, tmp_path):
@@ -349,16 +357,16 @@ def test_rot_in_any_piece_of_this_run_is_found_before_it_is_published(tmp_path, 
     fetch = Fetch(tmp_path, files := {"": Random(0).randbytes(40 * PIECE + 1)})
     store = fetch.fill(fetch.fill(fetch.start(), [3, 20, 21]))
     rot(fetch.inside("draft"), at * PIECE)
-    with pytest.raises(DamagedPieces) as error:
-        store.publish()
+    with pytest.raises(DamagedPiecesError) as error:
+        store.verify_and_move_into_place()
     assert error.value.pieces == [at]
-    assert contents(fetch.fill(store).publish()) == files
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == files
     fetch.destination.close()
 
 
 def test_discarding_leaves_only_the_pieces_of_saved_files(fetch):
-    (store := fetch.fill(fetch.start([0]))).publish()
+    (store := fetch.fill(fetch.start([0]))).verify_and_move_into_place()
     saved = store.pieces()
     fetch.fill(fetch.start())
-    fetch.destination.discard()
+    fetch.destination.discard_partial_data()
     assert fetch.start().pieces() == saved

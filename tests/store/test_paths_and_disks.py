@@ -8,7 +8,14 @@ from pathlib import Path
 import pytest
 
 from lanternfish.manifest import PIECE
-from lanternfish.store import DamagedPieces, Destination, LocalDisk, StoreError, mount_point, mounts
+from lanternfish.store import (
+    DamagedPiecesError,
+    DownloadDestination,
+    LocalDisk,
+    StoreError,
+    mount_point,
+    mounts,
+)
 from lanternfish.store.retrying_reader import MAX_READ_ATTEMPTS
 from tests.store.rig import FILES, contents, link, linux_only, posix_only, put, rot
 
@@ -16,31 +23,31 @@ LARGE = 3  # The index of the file "b/large" in the manifest.
 
 
 def mend(fetch, store) -> list[int]:
-    with pytest.raises(DamagedPieces) as error:
-        store.publish()
-    fetch.fill(store).publish()
+    with pytest.raises(DamagedPiecesError) as error:
+        store.verify_and_move_into_place()
+    fetch.fill(store).verify_and_move_into_place()
     return error.value.pieces
 
 
 @pytest.mark.parametrize(("file", "name"), [(0, "a"), (LARGE, "b/large")])
 def test_a_file_in_view_that_changes_while_the_rest_arrives_is_not_called_saved(fetch, file, name):
-    fetch.fill(fetch.start([file])).publish()
+    fetch.fill(fetch.start([file])).verify_and_move_into_place()
     store = fetch.start()
-    assert not store.audit(store.unaudited())
+    assert not store.reverify_pieces(store.pieces_awaiting_audit())
     rot(fetch.final / name)
     if file == LARGE:
         # Change the date so that this looks like an edit. Corruption in large files is left for `verify` to
         # find.
         os.utime(fetch.final / name, ns=(1, 1))
         with pytest.raises(StoreError, match="has changed since it was saved"):
-            fetch.fill(store).publish()
+            fetch.fill(store).verify_and_move_into_place()
         (fetch.final / name).unlink()
     mend(fetch, fetch.fill(store))
     assert contents(fetch.final) == FILES
 
 
 def test_a_damaged_neighbour_of_a_chosen_file_comes_back_into_view(fetch):
-    rot(fetch.fill(fetch.start([0])).publish() / "a")
+    rot(fetch.fill(fetch.start([0])).verify_and_move_into_place() / "a")
     mend(fetch, fetch.start([1]))
     assert contents(fetch.final) == {name: FILES[name] for name in ("a", "b/c")}
 
@@ -49,12 +56,12 @@ def test_a_damaged_neighbour_of_a_chosen_file_comes_back_into_view(fetch):
 @posix_only  # On Windows a repair waits until the editor closes the file. See tests/system.
 def test_a_file_that_has_been_in_view_is_never_written_to(fetch, tmp_path, name):
     store = fetch.fill(fetch.start())
-    os.link(store.publish() / name, mine := tmp_path / "mine")
+    os.link(store.verify_and_move_into_place() / name, mine := tmp_path / "mine")
     with open(mine, "ab", buffering=0) as editor:
         editor.write(b"Monday")
-        assert store.forget(*store.pieces())
+        assert store.drop_damaged_pieces(*store.pieces())
         editor.write(b"Tuesday")
-        assert contents(fetch.fill(store).publish()) == FILES
+        assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
         editor.write(b"Wednesday")
     assert contents(fetch.final) == FILES
     assert mine.read_bytes() == store.set_aside[0].read_bytes() == FILES[name] + b"MondayTuesdayWednesday"
@@ -86,42 +93,46 @@ def patiently(call, tries=4 * MAX_READ_ATTEMPTS):
 def test_one_failed_read_costs_no_piece(fetch, saved, code, when):
     store = fetch.fill(fetch.start())
     if saved:
-        store.publish()
+        store.verify_and_move_into_place()
     store, reads = fetch.start(disk=(disk := Faulty())), iter(range(1000))
     disk.code, disk.fails = code, lambda *_: next(reads) == when
-    assert contents(patiently(store.publish)) == FILES
+    assert contents(patiently(store.verify_and_move_into_place)) == FILES
     assert not store.set_aside
 
 
 def test_a_disk_that_fails_every_read_for_a_long_time_costs_no_piece(fetch):
-    fetch.fill(fetch.start()).publish()
+    fetch.fill(fetch.start()).verify_and_move_into_place()
     store = fetch.start(disk=(disk := Faulty()))
     disk.fails = lambda *_: True
-    for call in store.publish, lambda: store.read(1), fetch.destination.stored_manifest:
+    for call in (
+        store.verify_and_move_into_place,
+        lambda: store.read_piece(1),
+        fetch.destination.stored_manifest,
+    ):
         with pytest.raises(OSError, match="could not be read"):
             patiently(call, MAX_READ_ATTEMPTS - 1 if call == fetch.destination.stored_manifest else 20)
     disk.fails = lambda *_: False
-    assert contents(store.publish()) == FILES
+    assert contents(store.verify_and_move_into_place()) == FILES
 
 
 def test_a_bad_sector_costs_its_piece_and_no_more(fetch):
-    bad = (fetch.fill(fetch.start()).publish() / "b/large").stat().st_ino
+    bad = (fetch.fill(fetch.start()).verify_and_move_into_place() / "b/large").stat().st_ino
     store = fetch.start(disk=(disk := Faulty()))
     disk.fails = lambda path, at, size: (
         path.exists() and path.stat().st_ino == bad and at <= PIECE < at + size
     )
-    with pytest.raises(DamagedPieces) as error:
-        patiently(store.publish)
+    with pytest.raises(DamagedPiecesError) as error:
+        patiently(store.verify_and_move_into_place)
     assert error.value.pieces == [2]
-    assert contents(fetch.fill(store).publish()) == FILES
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
 
 
 def test_a_ledger_that_sqlite_once_fails_to_read_is_kept(fetch):
     class Once(LocalDisk):
-        def connect(self, path):
+        def open_database(self, path):
             if errors:
                 raise errors.pop()
-            return super().connect(path)
+            return super().open_database(path)
 
     errors = [sqlite3.DatabaseError("database disk image is malformed")]
     errors[0].sqlite_errorcode = sqlite3.SQLITE_CORRUPT
@@ -132,9 +143,10 @@ def test_a_ledger_that_sqlite_once_fails_to_read_is_kept(fetch):
 class Shouting(LocalDisk):
     """A disk that ignores case, and lists the names inside a saved collection in capitals."""
 
-    def names(self, folder):
+    def list_folder(self, folder):
         return [
-            name.upper() if "maps" in folder.parts and name == "d" else name for name in super().names(folder)
+            name.upper() if "maps" in folder.parts and name == "d" else name
+            for name in super().list_folder(folder)
         ]
 
     def stat(self, path):
@@ -142,22 +154,22 @@ class Shouting(LocalDisk):
 
 
 def test_a_file_that_the_disk_lists_under_another_spelling_is_still_ours(fetch):
-    fetch.fill(fetch.start()).publish()
-    assert contents(fetch.start(disk=Shouting()).publish()) == FILES
+    fetch.fill(fetch.start()).verify_and_move_into_place()
+    assert contents(fetch.start(disk=Shouting()).verify_and_move_into_place()) == FILES
 
 
 def test_nothing_is_set_aside_through_a_symbolic_link(fetch, tmp_path):
     store = fetch.fill(fetch.start())
-    (store.publish() / "b").rename(tmp_path / "old")
+    (store.verify_and_move_into_place() / "b").rename(tmp_path / "old")
     link(fetch.final / "b", put(tmp_path / "thesis", {"large": b"mine"}))
     with pytest.raises(StoreError, match="holds other data"):
-        store.forget(1)
+        store.drop_damaged_pieces(1)
     assert contents(tmp_path / "thesis") == {"large": b"mine"}
 
 
 def test_a_download_that_must_be_there_already_makes_nothing(fetch):
     with pytest.raises(OSError, match="has gone"):
-        Destination(fetch.shared_path.manifest.uri, fetch.out, begin=False)
+        DownloadDestination(fetch.shared_path.manifest.uri, fetch.out, begin=False)
     assert not fetch.out.exists()
 
 
@@ -171,7 +183,7 @@ def test_a_bind_mount_is_told_from_its_bare_mount_point(tmp_path, monkeypatch):
 
 
 def test_a_rotten_file_that_is_not_chosen_this_time_comes_back_into_view(fetch):
-    rot(fetch.fill(fetch.start()).publish() / "b/large")
+    rot(fetch.fill(fetch.start()).verify_and_move_into_place() / "b/large")
     store = fetch.start([0])
-    assert store.audit(store.unaudited())
-    assert contents(fetch.fill(store).publish()) == FILES
+    assert store.reverify_pieces(store.pieces_awaiting_audit())
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES

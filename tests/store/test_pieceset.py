@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import PIECE, File, Manifest
 from lanternfish.manifest.manifest import MAX_PIECES
-from lanternfish.store import Destination, PieceSet
+from lanternfish.store import DownloadDestination, PieceSet
 
 pieces = st.lists(st.integers(0, 40))
 
@@ -20,15 +20,15 @@ def test_it_agrees_with_a_set(first, added, removed):
     ours.update(added)
     left, model = ours - removed, {*first, *added} - {*removed}
     assert (list(left), len(left)) == (sorted(model), len(model))
-    assert left.among(range(-2, 50)) == sorted(model)
+    assert left.filter_members(range(-2, 50)) == sorted(model)
     assert (before, ours) == ({*first}, {*first, *added})
 
 
 def test_a_manifest_that_claims_a_vast_file_costs_little():
     manifest = Manifest.build("vast", [File(("vast",), MAX_PIECES // 4 * PIECE, bytes(32))], is_folder=False)
-    store = Destination(manifest.uri, Path("/"), disk=MemoryDisk()).open(manifest)
+    store = DownloadDestination(manifest.uri, Path("/"), disk=MemoryDisk()).open_piece_store(manifest)
     tracemalloc.start()
-    assert len(store.wanted() - store.pieces()) == manifest.piece_count
+    assert len(store.wanted_pieces() - store.pieces()) == manifest.piece_count
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert peak < 4 * manifest.piece_count

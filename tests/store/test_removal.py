@@ -9,8 +9,13 @@ import pytest
 import lanternfish
 from lab.memory_disk import MemoryDisk
 from lanternfish.manifest import merkle
-from lanternfish.store import LOCAL, REPLACED_FOLDER, STAGING_FOLDER, StoreError
-from lanternfish.store.removal import DuplicateFile, ServedByAnotherSeeder, discard, displace
+from lanternfish.store import LOCAL_DISK, REPLACED_FILES_FOLDER, STAGING_FOLDER, StoreError
+from lanternfish.store.removal import (
+    DuplicateFileEvidence,
+    OtherSeederEvidence,
+    delete_if_copy_exists,
+    delete_working_files,
+)
 from tests.store.rig import link, put
 
 PACKAGE = Path(lanternfish.__file__).parent
@@ -46,13 +51,15 @@ MAY_OVERWRITE = MAY_DELETE | {
     "cli/desktop.py": "the daemon's log",
 }
 
-_FILE_API = r"(os|shutil|system|LOCAL|\w*disk)"
+_FILE_API = r"(os|shutil|system|LOCAL_DISK|\w*disk)"
 DELETES = re.compile(
-    rf"(.*\.)?(unlink|rmdir|removedirs|rmtree|link_over|TemporaryDirectory|{_FILE_API}\.(remove|replace|move))"
+    rf"(.*\.)?(unlink|rmdir|removedirs|rmtree|replace_with_hard_link|TemporaryDirectory)"
+    rf"|(.*\.)?{_FILE_API}\.(remove|remove_file_or_empty_folder|replace|rename_replacing|move)"
     r"|os\.renames?"  # Unlike `Disk.rename`, these functions overwrite an existing file at the new path.
 )
 OVERWRITES = re.compile(
-    rf"(.*\.)?(write_bytes|write_text|f?truncate|O_TRUNC|{_FILE_API}\.write|shutil\.copy(file|tree|2)?)"
+    rf"(.*\.)?(write_bytes|write_text|f?truncate|O_TRUNC|shutil\.copy(file|tree|2)?)"
+    rf"|(.*\.)?{_FILE_API}\.(write|write_file_at_offset)"
 )
 
 
@@ -88,9 +95,7 @@ def test_no_other_module_deletes_or_replaces_a_file_by_itself():
 
 
 def test_only_a_mirror_deletes_on_the_word_of_another_seeder():
-    users = [
-        path.name for path in PACKAGE.rglob("*.py") if "ServedByAnotherSeeder(" in path.read_text("utf-8")
-    ]
+    users = [path.name for path in PACKAGE.rglob("*.py") if "OtherSeederEvidence(" in path.read_text("utf-8")]
     assert users == ["copies.py"]
 
 
@@ -102,10 +107,13 @@ def test_only_a_mirror_deletes_on_the_word_of_another_seeder():
         "from os import remove",
         "os.rename(a, b)",
         "draft.replace(path)",
-        "system.replace(a, b)",
+        "system.rename_replacing(a, b)",
         "shutil.rmtree(path)",
         "shutil.copyfile(a, b)",
-        "LOCAL.write(path, 0, b'', 0)",
+        "LOCAL_DISK.write(path, 0, b'', 0)",
+        "system.write_file_at_offset(path, 0, b'', 0)",
+        "system.remove_file_or_empty_folder(path)",
+        "disk.replace_with_hard_link(a, b)",
         "open(path, mode='wb')",
         "path.open('r+b')",
     ],
@@ -115,7 +123,7 @@ def test_the_search_finds_each_way_of_destroying_a_file(source):
 
 
 OUT = Path("/out")
-ASIDE = OUT / STAGING_FOLDER / REPLACED_FOLDER / "1/tape"
+ASIDE = OUT / STAGING_FOLDER / REPLACED_FILES_FOLDER / "1/tape"
 TAPE = b"a" * merkle.BLOCK + b"b" * merkle.BLOCK
 ROOT = merkle.piece_hash(merkle.leaves(TAPE), len(TAPE))
 EDITED = TAPE[:-1] + b"c"
@@ -124,22 +132,26 @@ EDITED = TAPE[:-1] + b"c"
 @pytest.mark.parametrize(
     ("files", "proof", "kept"),
     [
-        ({"tape": TAPE, "copy": TAPE}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), False),
-        ({"tape": TAPE}, ServedByAnotherSeeder(len(TAPE), ROOT), False),
+        ({"tape": TAPE, "copy": TAPE}, DuplicateFileEvidence(len(TAPE), ROOT, OUT / "copy"), False),
+        ({"tape": TAPE}, OtherSeederEvidence(len(TAPE), ROOT), False),
         ({"tape": TAPE}, None, True),
-        ({"tape": TAPE}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), True),
-        ({"tape": TAPE}, DuplicateFile(len(TAPE), ROOT, OUT / "tape"), True),
-        ({"tape": TAPE, "copy": EDITED}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), True),
-        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), True),
-        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, DuplicateFile(64, ROOT, OUT / "copy"), True),
-        ({"tape": EDITED, "copy": TAPE}, DuplicateFile(len(TAPE), ROOT, OUT / "copy"), True),
-        ({"tape": EDITED}, ServedByAnotherSeeder(len(TAPE), ROOT), True),
+        ({"tape": TAPE}, DuplicateFileEvidence(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": TAPE}, DuplicateFileEvidence(len(TAPE), ROOT, OUT / "tape"), True),
+        ({"tape": TAPE, "copy": EDITED}, DuplicateFileEvidence(len(TAPE), ROOT, OUT / "copy"), True),
+        (
+            {"tape": TAPE, "copy": merkle.leaves(TAPE)},
+            DuplicateFileEvidence(len(TAPE), ROOT, OUT / "copy"),
+            True,
+        ),
+        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, DuplicateFileEvidence(64, ROOT, OUT / "copy"), True),
+        ({"tape": EDITED, "copy": TAPE}, DuplicateFileEvidence(len(TAPE), ROOT, OUT / "copy"), True),
+        ({"tape": EDITED}, OtherSeederEvidence(len(TAPE), ROOT), True),
     ],
 )
 def test_a_file_is_moved_aside_unless_the_proof_holds(files, proof, kept):
     disk = MemoryDisk()
     disk.put(OUT, files)
-    displace(disk, OUT / "tape", proof=proof, aside=ASIDE)
+    delete_if_copy_exists(disk, OUT / "tape", proof=proof, aside=ASIDE)
     assert not disk.stat(OUT / "tape")
     assert disk.contents(ASIDE.parent) == ({"tape": files["tape"]} if kept else {})
 
@@ -147,18 +159,22 @@ def test_a_file_is_moved_aside_unless_the_proof_holds(files, proof, kept):
 def test_a_symbolic_link_does_not_make_a_file_its_own_duplicate(tmp_path):
     folder = put(tmp_path / "voices", {"tape": TAPE})
     link(tmp_path / "alias", folder)
-    displace(LOCAL, folder / "tape", proof=DuplicateFile(len(TAPE), ROOT, tmp_path / "alias/tape"))
+    delete_if_copy_exists(
+        LOCAL_DISK, folder / "tape", proof=DuplicateFileEvidence(len(TAPE), ROOT, tmp_path / "alias/tape")
+    )
     assert (folder / "tape").read_bytes() == TAPE
 
 
 def test_nothing_is_moved_aside_through_a_symbolic_link(tmp_path):
     put(tmp_path, {"tape": TAPE, f"{STAGING_FOLDER}/lock": b"", "elsewhere/note": b""})
-    link(tmp_path / STAGING_FOLDER / REPLACED_FOLDER, tmp_path / "elsewhere")
+    link(tmp_path / STAGING_FOLDER / REPLACED_FILES_FOLDER, tmp_path / "elsewhere")
     with pytest.raises(StoreError, match="in the way"):
-        displace(LOCAL, tmp_path / "tape", aside=tmp_path / STAGING_FOLDER / REPLACED_FOLDER / "tape")
+        delete_if_copy_exists(
+            LOCAL_DISK, tmp_path / "tape", aside=tmp_path / STAGING_FOLDER / REPLACED_FILES_FOLDER / "tape"
+        )
 
 
 @pytest.mark.parametrize("path", [OUT / "tape", OUT / STAGING_FOLDER, ASIDE.parent, ASIDE])
 def test_only_working_files_can_be_discarded(path):
     with pytest.raises(ValueError, match="may be a user's"):
-        discard(MemoryDisk(), path)
+        delete_working_files(MemoryDisk(), path)

@@ -2,7 +2,7 @@
 
 from lab import MBIT, Weather
 from lab.world import OUT, Original, World
-from lanternfish.store import Destination
+from lanternfish.store import DownloadDestination
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS, DIARY = (Original.make(name, [4_000_000]) for name in ("atlas", "diary"))
@@ -38,7 +38,8 @@ def test_the_download_limit_holds_for_all_downloads_together():
     node.limit(upload=None, download=LIMIT)
     del world.users[reader.machine]  # its check of the promises expects one download
     downloads = [
-        node.get(one.uri, Destination(one.uri, OUT, disk=reader.disk), began) for one in (ATLAS, DIARY)
+        node.get(one.uri, DownloadDestination(one.uri, OUT, disk=reader.disk), began)
+        for one in (ATLAS, DIARY)
     ]
     world.sim.run(5)
     before = reader.machine.down.bytes

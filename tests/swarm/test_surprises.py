@@ -21,7 +21,7 @@ def test_a_seeder_withholds_the_piece():
     host, loaded = Host(Random(0), 0, {}), []
     manifest = Manifest.build("maps", [File(("a",), 1, bytes(32))])
     piece_reader = PieceReader(
-        host, SimpleNamespace(manifest=manifest, read=ignore), 1, OrderedDict(), ignore
+        host, SimpleNamespace(manifest=manifest, read_piece=ignore), 1, OrderedDict(), ignore
     )
     piece_reader.load(piece_reader.parts, lambda parcel, now: loaded.append(parcel))
     host.jobs[0].failed(KeyError("lost"), 0)

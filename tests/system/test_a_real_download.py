@@ -9,7 +9,7 @@ from tests.cli.conftest import archivist, network_file, reader  # noqa: F401
 
 pytestmark = [pytest.mark.slow, pytest.mark.everywhere]
 
-FILES = {system.to_disk("Café: why?"): b"line\nline\r\n", "tapes/one": Random(0).randbytes(4 << 20)}
+FILES = {system.to_disk_file_name("Café: why?"): b"line\nline\r\n", "tapes/one": Random(0).randbytes(4 << 20)}
 
 
 def test_a_download_is_killed_resumed_by_the_daemon_and_verified(archivist, reader):  # noqa: F811

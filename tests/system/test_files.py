@@ -12,8 +12,8 @@ import pytest
 from lanternfish import system
 from lanternfish.archive import fixity
 from lanternfish.runtime import ControlServer, Home, call_method, running_commands
-from lanternfish.store import LOCAL, SharedPath, saved_at
-from lanternfish.system.sockets import Listener, monotonic
+from lanternfish.store import LOCAL_DISK, SharedPath, download_saved_at_path
+from lanternfish.system.sockets import ControlChannelListener, monotonic
 from tests.store.rig import FILES, Fetch, contents, put, rot
 
 on_windows = pytest.mark.skipif(sys.platform != "win32", reason="only Windows does this")
@@ -22,41 +22,44 @@ on_windows = pytest.mark.skipif(sys.platform != "win32", reason="only Windows do
 def test_a_rename_replaces_nothing_unless_it_is_told_to(tmp_path):
     put(tmp_path, {"old": b"1", "new": b"2"})
     with pytest.raises(FileExistsError):
-        system.rename(tmp_path / "old", tmp_path / "new")
-    system.replace(tmp_path / "old", tmp_path / "new")
+        system.rename_without_replacing(tmp_path / "old", tmp_path / "new")
+    system.rename_replacing(tmp_path / "old", tmp_path / "new")
     assert contents(tmp_path) == {"new": b"1"}
 
 
 def test_writes_leave_holes_cut_off_the_rest_and_translate_nothing(tmp_path):
-    system.write(path := tmp_path / "file", 3, b"\n\x1a\r\nxyz", 99)
-    system.write(path, 7, memoryview(b"!"), 8)
-    assert system.read(path, 1, 99) == b"\0\0\n\x1a\r\n!"
-    assert system.read(path, 1 << 40, 1) == b""
+    system.write_file_at_offset(path := tmp_path / "file", 3, b"\n\x1a\r\nxyz", 99)
+    system.write_file_at_offset(path, 7, memoryview(b"!"), 8)
+    assert system.read_file_at_offset(path, 1, 99) == b"\0\0\n\x1a\r\n!"
+    assert system.read_file_at_offset(path, 1 << 40, 1) == b""
 
 
 def test_errors_have_the_numbers_that_the_store_goes_by(tmp_path):
     for path, number in (tmp_path, errno.EISDIR), (tmp_path / "no/such", errno.ENOENT):
         with pytest.raises(OSError) as error:
-            system.read(path, 0, 1)
+            system.read_file_at_offset(path, 0, 1)
         assert error.value.errno == number
 
 
 def test_a_read_only_file_can_be_synced_and_removed(tmp_path):
     (path := put(tmp_path / "file", {"": b"x"})).chmod(0o444)
-    system.sync(path)
-    system.remove(path)
+    system.fsync_path(path)
+    system.remove_file_or_empty_folder(path)
     assert not path.exists()
 
 
 def test_a_collection_with_long_paths_is_saved_far_down_and_verified(tmp_path):
     deep = "/".join(["folder" * 10] * 5)
-    put(system.native(tmp_path / "source"), files := {f"{deep}/{name}": FILES[name] for name in FILES})
+    put(
+        system.to_long_path_form(tmp_path / "source"),
+        files := {f"{deep}/{name}": FILES[name] for name in FILES},
+    )
     fetch = Fetch(tmp_path)
     fetch.shared_path, fetch.out = SharedPath.open(tmp_path / "source"), tmp_path / deep
-    saved = fetch.fill(fetch.start()).publish()
+    saved = fetch.fill(fetch.start()).verify_and_move_into_place()
     fetch.destination.close()
-    assert contents(system.native(saved)) == files
-    assert fixity.check(saved_at(saved)) == fixity.FixityResult([], [], [])
+    assert contents(system.to_long_path_form(saved)) == files
+    assert fixity.check_fixity(download_saved_at_path(saved)) == fixity.FixityResult([], [], [])
 
 
 def test_keys_and_the_control_channel_are_private_even_in_a_home_that_is_not(tmp_path):
@@ -65,13 +68,13 @@ def test_keys_and_the_control_channel_are_private_even_in_a_home_that_is_not(tmp
     home.path.chmod(0o755)
     home.secret("relay")
     with contextlib.closing(ControlServer(home, "daemon", lambda method, params: params)):
-        assert all(system.is_private(home.path / name) for name in ("relay.key", "run", "run/daemon.sock"))
+        assert all(system.is_owner_only(home.path / name) for name in ("relay.key", "run", "run/daemon.sock"))
         assert call_method(home.path / "run/daemon.sock", "echo", large := {"a": "b" * 999_999}) == large
 
 
 def test_a_channel_whose_listener_has_gone_is_swept_and_a_silent_one_times_out(tmp_path):
     run = Home(tmp_path).folder("run")
-    with contextlib.closing(Listener(run / "get-1.sock")), pytest.raises(TimeoutError):
+    with contextlib.closing(ControlChannelListener(run / "get-1.sock")), pytest.raises(TimeoutError):
         call_method(run / "get-1.sock", "status", timeout=0.1)
     assert running_commands(Home(tmp_path)) == []
     assert not os.listdir(run)
@@ -98,7 +101,7 @@ def test_a_full_sync_is_used_where_there_is_one_and_its_failure_is_not_hidden(
     monkeypatch.setattr("fcntl.fcntl", full)
     monkeypatch.setattr(os, "fsync", lambda descriptor: made.append("plain"))
     with contextlib.nullcontext() if calls else pytest.raises(OSError):
-        LOCAL.sync(tmp_path)
+        LOCAL_DISK.sync(tmp_path)
     assert made == (calls or ["full"])
 
 
@@ -108,8 +111,8 @@ def test_files_and_folders_are_really_flushed(tmp_path, monkeypatch):
 
     flushed, flush = [], win32.FlushFileBuffers
     monkeypatch.setattr(win32, "FlushFileBuffers", lambda handle: flushed.append(flush(handle)))
-    system.sync(put(tmp_path / "file", {"": b"x"}))
-    system.sync(tmp_path)
+    system.fsync_path(put(tmp_path / "file", {"": b"x"}))
+    system.fsync_path(tmp_path)
     assert flushed == [1, 1]
 
 
@@ -117,20 +120,20 @@ def test_files_and_folders_are_really_flushed(tmp_path, monkeypatch):
 def test_a_brief_hold_on_a_file_is_waited_out(tmp_path):
     with open(put(tmp_path / "old", {"": b"x"}), "rb") as scanner:
         threading.Timer(0.02, scanner.close).start()
-        system.rename(tmp_path / "old", tmp_path / "new")
+        system.rename_without_replacing(tmp_path / "old", tmp_path / "new")
 
 
 @on_windows
 def test_a_damaged_file_that_another_program_holds_is_mended_once_it_lets_go(tmp_path):
     fetch = Fetch(tmp_path)
     store = fetch.fill(fetch.start())
-    rot(path := store.publish() / "b/large")
+    rot(path := store.verify_and_move_into_place() / "b/large")
     damaged = path.read_bytes()
     with open(path, "rb"), pytest.raises(OSError, match="another program has it open"):
-        store.forget(*store.pieces())
+        store.drop_damaged_pieces(*store.pieces())
     assert path.read_bytes() == damaged
-    assert store.forget(*store.pieces()) == [1]
-    assert contents(fetch.fill(store).publish()) == FILES
+    assert store.drop_damaged_pieces(*store.pieces()) == [1]
+    assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
     assert store.set_aside[0].read_bytes() == damaged
     fetch.destination.close()
 
@@ -139,7 +142,7 @@ def test_a_damaged_file_that_another_program_holds_is_mended_once_it_lets_go(tmp
 def test_a_pipe_that_is_somebody_elses_is_told_nothing(tmp_path, monkeypatch):
     heard = []
     with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda *said: heard.append(said))):
-        monkeypatch.setattr("lanternfish.system.win32.is_ours", lambda handle: False)
+        monkeypatch.setattr("lanternfish.system.win32.is_owned_by_current_user", lambda handle: False)
         with pytest.raises(ConnectionRefusedError):
             call_method(tmp_path / "run/daemon.sock", "get", {"link": "secret"})
     assert not heard

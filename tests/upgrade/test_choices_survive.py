@@ -26,7 +26,7 @@ def unpacked():
 
     def take_turn():
         with contextlib.suppress(BlockingIOError):
-            return system.lock(ROOT.with_suffix(".lock"))
+            return system.lock_file(ROOT.with_suffix(".lock"))
 
     unlock = wait_for(take_turn, patience=400)
     shutil.rmtree(ROOT, ignore_errors=True)

@@ -18,7 +18,7 @@ from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import ControlServer, Home, Refused, home
-from lanternfish.store import STAGING_FOLDER, Destination, StoreError, saved, staging_name
+from lanternfish.store import STAGING_FOLDER, DownloadDestination, StoreError, saved, staging_folder_name
 from lanternfish.wire.stamps import STAMP_FILE, UNSTAMPED, read_stamp, write_stamp
 from tests.cli.conftest import Person, wait_for
 from tests.upgrade.make_fixture import DIRECTORY, FILES, HOST, RELAYS
@@ -53,7 +53,7 @@ def snapshot(root):
 
 
 def staging_of(root, link):
-    return root / "downloads" / STAGING_FOLDER / staging_name(ShareUri.parse(link))
+    return root / "downloads" / STAGING_FOLDER / staging_folder_name(ShareUri.parse(link))
 
 
 def guards(path):
@@ -75,10 +75,14 @@ def test_a_list_in_an_earlier_wire_format_is_dropped(old, tmp_path):
 
 def test_old_downloads_keep_their_verified_pieces(old, tmp_path):
     for name, link in old["links"].items():
-        with contextlib.closing(Destination(ShareUri.parse(link), tmp_path / "downloads")) as destination:
-            store = destination.open(destination.stored_manifest())
+        with contextlib.closing(
+            DownloadDestination(ShareUri.parse(link), tmp_path / "downloads")
+        ) as destination:
+            store = destination.open_piece_store(destination.stored_manifest())
             assert sum(map(store.manifest.piece_bytes, store.pieces())) >= old["verified"][name]
-        assert read_stamp((staging_of(tmp_path, link) / STAMP_FILE).read_bytes()) == saved.FORMAT
+        assert (
+            read_stamp((staging_of(tmp_path, link) / STAMP_FILE).read_bytes()) == saved.STAGING_FORMAT_VERSION
+        )
 
 
 @pytest.fixture
@@ -166,7 +170,7 @@ def test_a_newer_home_is_refused_untouched(old, owner, tmp_path):
 def test_a_newer_download_is_refused_untouched_and_its_neighbour_is_not(old, owner, tmp_path):
     link, downloads, person = old["links"]["alone"], tmp_path / "downloads", owner("reader")
     staging = staging_of(tmp_path, link)
-    (staging / STAMP_FILE).write_bytes(write_stamp(saved.FORMAT + 1))
+    (staging / STAMP_FILE).write_bytes(write_stamp(saved.STAGING_FORMAT_VERSION + 1))
     for name in "pieces.sqlite", "saved":
         (staging / name).write_text("in a form that only the future knows")
     (downloads / "alone").write_bytes(FILES["alone"])
@@ -175,17 +179,19 @@ def test_a_newer_download_is_refused_untouched_and_its_neighbour_is_not(old, own
     checked = person.run("verify", downloads / "alone")
     assert checked.returncode and "newer Lanternfish" in checked.stdout + checked.stderr
     assert snapshot(staging) == before
-    with contextlib.closing(Destination(ShareUri.parse(old["links"]["queue"]), downloads)) as neighbour:
-        assert neighbour.open(neighbour.stored_manifest()).pieces()
+    with contextlib.closing(
+        DownloadDestination(ShareUri.parse(old["links"]["queue"]), downloads)
+    ) as neighbour:
+        assert neighbour.open_piece_store(neighbour.stored_manifest()).pieces()
 
 
 def test_a_resting_download_that_a_newer_release_has_taken_over_stays_at_rest(old, tmp_path):
     link = old["links"]["alone"]
-    with contextlib.closing(Destination(ShareUri.parse(link), tmp_path / "downloads")) as destination:
-        destination.release()
-        (staging_of(tmp_path, link) / STAMP_FILE).write_bytes(write_stamp(saved.FORMAT + 1))
+    with contextlib.closing(DownloadDestination(ShareUri.parse(link), tmp_path / "downloads")) as destination:
+        destination.release_lock_and_files()
+        (staging_of(tmp_path, link) / STAMP_FILE).write_bytes(write_stamp(saved.STAGING_FORMAT_VERSION + 1))
         with pytest.raises(StoreError, match="newer Lanternfish"):
-            destination.discard()
+            destination.discard_partial_data()
     assert (staging_of(tmp_path, link) / "draft").exists()
 
 

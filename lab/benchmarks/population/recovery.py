@@ -33,7 +33,7 @@ from lab.weather import ROUGH
 from lab.world import OUT, SHARED
 from lanternfish.host import Event
 from lanternfish.node.user import UserNode
-from lanternfish.store import Destination, SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 from lanternfish.swarm.messages import CHUNK
 
 STEP = 5
@@ -127,7 +127,9 @@ class Peak:
         if machine in self._downloads:
             self._downloads[machine].close(now)
         uri = machine.host.random.choice(self._shelf).manifest.uri
-        self._downloads[machine] = machine.node.get(uri, Destination(uri, OUT, disk=MemoryDisk()), now)
+        self._downloads[machine] = machine.node.get(
+            uri, DownloadDestination(uri, OUT, disk=MemoryDisk()), now
+        )
         self._tables.append(self._downloads[machine].fetch.table)
 
     def _hear(self, machine: Machine, event: Event) -> None:

@@ -11,18 +11,17 @@ from typing import Self
 from lanternfish.api.remote_file import RemoteFile
 from lanternfish.api.runner import ClientRunner
 from lanternfish.client.client import Limits
-from lanternfish.client.events import Event, Progress, Saved, Sharing, Waiting
+from lanternfish.client.events import DownloadSaved, Event, Progress, ShareAnnounced, WaitingEvent
 from lanternfish.client.task import TransferTask
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Get, Remove, Share, visibility_of
-from lanternfish.library.validation import share_link
+from lanternfish.library.requests import DownloadRequest, RemoveTransfer, ShareRequest, seeder_visibility_of
+from lanternfish.library.validation import normalise_share_link
 from lanternfish.runtime import Driver, Home, Refused, Udp
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.network_file import reaches_by_ipv4, read_network
 
-SHUTDOWN_DELAY_S = (
-    0.05  # Seconds to keep running after `close`, so that the cells that close circuits are sent.
-)
+# Seconds to keep running after `close`, so that the cells that close circuits are sent.
+SHUTDOWN_DELAY_S = 0.05
 
 StrPath = str | os.PathLike[str]
 
@@ -50,9 +49,9 @@ class Lanternfish:
         library = Library(Home(Path(home) if home else None))
         named = read_network(library.home, Path(network)) if network else None
         if invitation:  # Imported here, so that programs that do not use an invitation start faster.
-            from lanternfish.library.joining import join, open_invitation
+            from lanternfish.library.joining import join_by_invitation, open_invitation
 
-            join(library, open_invitation(invitation), named)
+            join_by_invitation(library, open_invitation(invitation), named)
         joined = named or read_network(library.home, None)
         library.home.stamp()
         with contextlib.ExitStack() as undo:
@@ -92,8 +91,8 @@ class Lanternfish:
 
         `confirm` is the code from a refusal that listed files which an exclusion may have missed.
         """
-        sharing = self._perform(Share(os.path.abspath(path), bool(public), confirm=confirm), None)
-        assert isinstance(sharing, Sharing)
+        sharing = self._perform(ShareRequest(os.path.abspath(path), bool(public), confirm=confirm), None)
+        assert isinstance(sharing, ShareAnnounced)
         return sharing.link
 
     def get(
@@ -110,8 +109,10 @@ class Lanternfish:
         `progress` is called in the caller's thread. `replace` names an earlier download in that folder, which
         this collection replaces as a new edition.
         """
-        saved = self._perform(Get(link, os.path.abspath(to), seed=bool(seed), replace=replace), progress)
-        assert isinstance(saved, Saved)
+        saved = self._perform(
+            DownloadRequest(link, os.path.abspath(to), seed=bool(seed), replace=replace), progress
+        )
+        assert isinstance(saved, DownloadSaved)
         return Path(saved.path)
 
     def open(self, link: str, path: str | None = None) -> RemoteFile:
@@ -119,16 +120,18 @@ class Lanternfish:
 
         Only the parts that are read are fetched, with some read-ahead.
         """
-        return RemoteFile(self._bridge, self._client, share_link(link), path, self._timeout_s)
+        return RemoteFile(self._bridge, self._client, normalise_share_link(link), path, self._timeout_s)
 
     def _run(self) -> None:
         with self._resources:
             self._driver.run(self._client, embedded=True)
 
-    def _perform(self, request: Get | Share, progress: Callable[[Progress], object] | None) -> Event:
+    def _perform(
+        self, request: DownloadRequest | ShareRequest, progress: Callable[[Progress], object] | None
+    ) -> Event:
         """Adds a transfer, blocks until it is saved or shared, and returns the event that says so."""
-        task = self._bridge.run(self._client.add(request))
-        seeds, last_reported = visibility_of(task.transfer.request) is not None, None
+        task = self._bridge.run(self._client.add_transfer(request))
+        seeds, last_reported = seeder_visibility_of(task.transfer.request) is not None, None
         # If an earlier call started seeding this collection, a failure of this call must not stop that
         # seeding.
         keep = seeds and task.transfer.round > 1
@@ -145,23 +148,25 @@ class Lanternfish:
             if not keep:
                 # Another thread may have removed the transfer already, or the node may be closed.
                 with contextlib.suppress(Refused):
-                    self._bridge.run(self._client.change(Remove(task.id)))
+                    self._bridge.run(self._client.change_transfer(RemoveTransfer(task.id)))
 
     async def _next_event(self, task: TransferTask, last_reported: Progress | None) -> Event:
         """Waits for a progress event other than the one last reported, or for the transfer's outcome."""
 
         def news() -> Event | None:
-            if task.refusal:
-                raise Refused(task.refusal)
+            if task.refusal_reason:
+                raise Refused(task.refusal_reason)
             if not (task.goal_reached or task.id in client.transfers):
                 raise Refused("Another thread requested the same transfer, and has cancelled it.")
             latest = next((event for event in task.latest_events() if isinstance(event, Progress)), None)
-            return latest if latest and latest != last_reported else task.outcome
+            return latest if latest and latest != last_reported else task.success_event
 
         client = self._client
         if found := await client.news.until(news, self._timeout_s):
             return found
         waits = (
-            event.cause for event in client.latest_events(task, client.host.now) if isinstance(event, Waiting)
+            event.cause
+            for event in client.latest_events(task, client.host.now)
+            if isinstance(event, WaitingEvent)
         )
         raise TimeoutError(next(waits, "nothing has arrived"))

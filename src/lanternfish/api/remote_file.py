@@ -4,7 +4,7 @@ import io
 from typing import TYPE_CHECKING
 
 from lanternfish.client.client import Client
-from lanternfish.client.tasks.one_shots import OnDemandViewer
+from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused
@@ -26,8 +26,8 @@ class RemoteFile(io.RawIOBase):
     def __init__(
         self, bridge: ThreadBridge, client: Client, link: str, path: str | None, timeout_s: float
     ) -> None:
-        async def begin() -> OnDemandViewer:
-            return OnDemandViewer(client, link)
+        async def begin() -> OnDemandPieceFetcher:
+            return OnDemandPieceFetcher(client, link)
 
         self._bridge = bridge
         self._timeout_s = timeout_s
@@ -37,7 +37,7 @@ class RemoteFile(io.RawIOBase):
         self._read_ahead = 0
         self._viewer = bridge.run(begin())
         try:
-            self._manifest = bridge.run(self._viewer.manifest(timeout_s))
+            self._manifest = bridge.run(self._viewer.fetch_manifest(timeout_s))
             self._file = _find(self._manifest, path)
         except BaseException:
             self.close()
@@ -90,7 +90,7 @@ class RemoteFile(io.RawIOBase):
         first = at // PIECE
         count = min(MAX_READ_AHEAD_PIECES, max((stop - 1) // PIECE - first, self._read_ahead)) + 1
         pieces = self._manifest.pieces_of(self._file)[first : first + count]
-        parcel = self._bridge.run(self._viewer.parcel(pieces, self._timeout_s))
+        parcel = self._bridge.run(self._viewer.fetch_piece(pieces, self._timeout_s))
         for span, content in self._manifest.unpack(pieces[0], parcel):
             if span.file == self._file:
                 self._content, self._content_at = content, span.offset

@@ -3,7 +3,7 @@
 import contextlib
 
 from lanternfish.client.client import Client, Limits
-from lanternfish.client.events import Waiting
+from lanternfish.client.events import WaitingEvent
 from lanternfish.directory import Network
 from lanternfish.library.library import Library
 from lanternfish.runtime.driver import Driver
@@ -30,13 +30,13 @@ class ClientRunner:
         # Load the database first, because the traffic limits saved in it apply to every command.
         if library.database.path.exists():
             with contextlib.suppress(OSError):
-                library.database.read()
+                library.database.read_snapshot()
         now = driver.now()
         self.client = Client(
             driver.host, network, library, limits, now, keep_circuits_ready_s=keep_circuits_ready_s
         )
         self.meter: TrafficMeter | None = None
-        driver.listeners.append(self.client.handle_report)
+        driver.listeners.append(self.client.handle_node_event)
         if metered or self.client.limits.monthly:
             self.meter = TrafficMeter(
                 driver, library.home, "user", self.client.limits.monthly, self._follow_meter
@@ -62,4 +62,4 @@ class ClientRunner:
     def _follow_meter(self, now: float) -> None:
         assert self.meter
         wait = self.meter.wait(now)
-        self.client.suspend(Waiting(**wait) if wait else None, now)
+        self.client.set_network_suspended(WaitingEvent(**wait) if wait else None, now)

@@ -16,22 +16,22 @@ from typing import Any
 
 from lanternfish import system
 from lanternfish.archive.dublin_core import DublinCore
-from lanternfish.archive.fixity import check
+from lanternfish.archive.fixity import check_fixity
 from lanternfish.manifest import shown
 from lanternfish.store import (
-    LOCAL,
+    LOCAL_DISK,
+    FileSelectionRules,
     LocalCollection,
-    SelectionRules,
     SharedPath,
     StoreError,
-    below,
-    staging_name,
-    walk,
+    join_manifest_path,
+    staging_folder_name,
+    walk_folder_tree,
 )
-from lanternfish.store.selection import Selection, join_truncated
+from lanternfish.store.selection import FileSelection, join_truncated
 
 BAGIT_DECLARATION_FILE = "bagit.txt"
-INFO = "bag-info.txt"
+BAG_INFO_FILE = "bag-info.txt"
 MAX_BAG_INFO_BYTES = 1 << 20  # A `bag-info.txt` larger than this many bytes is ignored.
 BAG_CHECKSUM_ALGORITHMS = ["sha256", "sha512"]
 
@@ -39,23 +39,25 @@ BAG_CHECKSUM_ALGORITHMS = ["sha256", "sha512"]
 logging.getLogger("bagit").setLevel(logging.CRITICAL)
 
 
-def open_shared_path(path: Path, cache: Path, rules: SelectionRules | None = None) -> SharedPath:
+def open_shared_path_validating_bag(
+    path: Path, cache: Path, rules: FileSelectionRules | None = None
+) -> SharedPath:
     """Like `SharedPath.open`, but raises StoreError if the path is a BagIt bag that is not valid.
 
     Each bag is validated only once. After that the collection's own piece hashes protect it, so a restart is
     quick, and corruption takes only the damaged pieces offline rather than the whole collection.
     """
     shared_path = SharedPath.open(path, cache, rules=rules)
-    mark = cache / f"valid-bag-{staging_name(shared_path.manifest.uri)}"
+    mark = cache / f"valid-bag-{staging_folder_name(shared_path.manifest.uri)}"
     if is_bag(shared_path.path) and not mark.exists():
-        validate(shared_path.path)
+        validate_bag(shared_path.path)
         require_complete_bag(shared_path.path, shared_path.left_out)
         with contextlib.suppress(OSError):
             mark.touch()
     return shared_path
 
 
-def require_complete_bag(path: Path, selection: Selection) -> None:
+def require_complete_bag(path: Path, selection: FileSelection) -> None:
     """Refuses to share a bag with files left out, since downloaders would receive an invalid bag."""
     left_out = [*selection.hidden, *selection.excluded, *selection.unacceptable]
     if not (left_out and is_bag(path)):
@@ -76,14 +78,14 @@ def require_complete_bag(path: Path, selection: Selection) -> None:
 
 
 def _is_of_the_bag(name: str) -> bool:
-    return name in ("data", BAGIT_DECLARATION_FILE, INFO) or name.startswith("manifest-")
+    return name in ("data", BAGIT_DECLARATION_FILE, BAG_INFO_FILE) or name.startswith("manifest-")
 
 
 def is_bag(path: Path) -> bool:
     return (path / BAGIT_DECLARATION_FILE).is_file()
 
 
-def validate(path: Path) -> None:
+def validate_bag(path: Path) -> None:
     with _as_store_error(f"{shown(path)} is not a valid bag, and must be corrected first"):
         _read(path).validate()
 
@@ -102,12 +104,12 @@ def _read(path: Path) -> Any:
     return bag
 
 
-def read_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
+def read_bag_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
     """Returns the Dublin Core metadata in a collection's `bag-info.txt`.
 
     `read` takes a file name and a size limit in bytes, and returns the file's content.
     """
-    content = read(INFO, MAX_BAG_INFO_BYTES)
+    content = read(BAG_INFO_FILE, MAX_BAG_INFO_BYTES)
     try:
         declared = re.search(rb"Encoding: *([\w-]+)", read(BAGIT_DECLARATION_FILE, MAX_BAG_INFO_BYTES))
         text = content.decode(declared[1].decode() if declared else "utf-8", "replace")
@@ -120,45 +122,49 @@ def read_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
     return DublinCore.from_labels((label, " ".join(value.split())) for label, _, value in tags)
 
 
-def save(collection: LocalCollection, target: Path) -> None:
+def export_as_bag(collection: LocalCollection, target: Path) -> None:
     """Copies a collection into a new BagIt bag, which appears at `target` atomically.
 
     A collection that is already a complete, valid bag is copied unchanged. The `bagit` library changes the
     process's working directory during this call, so no other thread may depend on the working directory.
     """
-    if LOCAL.stat(target):
+    if LOCAL_DISK.stat(target):
         raise StoreError(
             f"cannot create the bag, because {shown(target)} exists already; name another place with --to"
         )
     if target.is_relative_to(collection.path):
         raise StoreError("a bag cannot go inside its own collection; name another place with --to")
     manifest = collection.manifest
-    with tempfile.TemporaryDirectory(prefix=".lanternfish-bag-", dir=system.native(target.parent)) as scratch:
+    with tempfile.TemporaryDirectory(
+        prefix=".lanternfish-bag-", dir=system.to_long_path_form(target.parent)
+    ) as scratch:
         draft = Path(scratch, "bag")
-        copy = replace(collection, path=draft if manifest.is_folder else below(draft, manifest.name))
+        copy = replace(
+            collection, path=draft if manifest.is_folder else join_manifest_path(draft, manifest.name)
+        )
         for file in collection.files:
             copy.path_of(file).parent.mkdir(parents=True, exist_ok=True)
             with contextlib.suppress(FileNotFoundError):
-                shutil.copyfile(system.native(collection.path_of(file)), copy.path_of(file))
+                shutil.copyfile(system.to_long_path_form(collection.path_of(file)), copy.path_of(file))
         # Verify the copy rather than the original, because the bag's checksums will be computed from the
         # copy.
-        if check(copy).damaged_or_missing:
+        if check_fixity(copy).damaged_or_missing_files:
             raise StoreError(
                 f"{shown(collection.path)} is damaged, so no bag was made; repair it first with"
                 " `lanternfish verify`"
             )
         if not _is_valid_bag(draft):
             _wrap(draft, collection)
-        for parts, _ in walk(LOCAL, draft):
-            LOCAL.sync(draft.joinpath(*parts))
-        LOCAL.rename(draft, target)
-    LOCAL.sync(target.parent)
+        for parts, _ in walk_folder_tree(LOCAL_DISK, draft):
+            LOCAL_DISK.sync(draft.joinpath(*parts))
+        LOCAL_DISK.rename(draft, target)
+    LOCAL_DISK.sync(target.parent)
 
 
 def _is_valid_bag(path: Path) -> bool:
     with contextlib.suppress(StoreError):
         if is_bag(path):
-            validate(path)
+            validate_bag(path)
             return True
     return False
 

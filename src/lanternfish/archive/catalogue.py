@@ -8,7 +8,7 @@ from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed
 
-FILE_NAME = "catalogue.json"
+CATALOGUE_FILE_NAME = "catalogue.json"
 # The largest catalogue, in bytes. That fits about 40,000 collections with a short description of each.
 MAX_CATALOGUE_BYTES = 16 << 20
 # The most bytes that lists of file names may take in a whole catalogue, and for one collection. The names are
@@ -16,9 +16,9 @@ MAX_CATALOGUE_BYTES = 16 << 20
 MAX_FILE_NAMES_BYTES = 8 << 20
 MAX_FILE_NAMES_BYTES_PER_COLLECTION = 256 << 10
 
-Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
+NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 # An alias is needed because the catalogue entry has a field named `bytes`, which hides the built-in type.
-Jpeg = bytes
+JpegBytes = bytes
 
 
 class CatalogueEntry(msgspec.Struct, frozen=True):
@@ -26,22 +26,26 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
 
     name: str
     link: str
-    files: Count
-    bytes: Count
+    files: NonNegativeCount
+    bytes: NonNegativeCount
     description: str = ""
     # The paths of the collection's first files. The field is unset, rather than empty, in older editions, so
     # that they still encode to the bytes that were signed.
     names: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # The Dublin Core metadata, except for the description, which has its own field.
     about: DublinCore | msgspec.UnsetType = msgspec.UNSET
-    cover: Jpeg | msgspec.UnsetType = msgspec.UNSET
+    cover: JpegBytes | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         ShareUri.parse(self.link)
 
-    def dublin_core(self) -> DublinCore:
+    def to_dublin_core(self) -> DublinCore:
         """Returns the collection's metadata, truncated to the limits in case the publisher exceeded them."""
-        return DublinCore(description=self.description).over(self.about or DublinCore()).bounded()
+        return (
+            DublinCore(description=self.description)
+            .with_defaults_from(self.about or DublinCore())
+            .truncated_to_limits()
+        )
 
 
 class EditionChanges(msgspec.Struct, frozen=True):
@@ -55,7 +59,7 @@ class EditionChanges(msgspec.Struct, frozen=True):
     changed: tuple[int, ...]
     removed: int
 
-    def counts(self) -> dict[str, int]:
+    def counts_by_kind(self) -> dict[str, int]:
         return {"new": len(self.new), "changed": len(self.changed), "removed": self.removed}
 
 
@@ -69,7 +73,7 @@ class Catalogue(msgspec.Struct, frozen=True):
     def encode(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n"
 
-    def news_since(self, earlier: "Catalogue") -> EditionChanges:
+    def changes_since(self, earlier: "Catalogue") -> EditionChanges:
         names = {item.name for item in earlier.collections}
         known = {(item.link, item.description, item.about) for item in earlier.collections}
         different = {

@@ -24,20 +24,26 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.store import (
     STAGING_FOLDER,
-    Destination,
     Disk,
+    DownloadDestination,
     EntryKind,
     LocalCollection,
     StoreError,
-    below,
-    staging_name,
-    walk,
+    join_manifest_path,
+    staging_folder_name,
+    walk_folder_tree,
 )
 from lanternfish.store.quota import DiskQuota
-from lanternfish.store.removal import ServedByAnotherSeeder, discard, displace, make_folders, remove_if_empty
-from lanternfish.store.saved import DownloadRecord, records_in
+from lanternfish.store.removal import (
+    OtherSeederEvidence,
+    delete_if_copy_exists,
+    delete_working_files,
+    make_folders,
+    remove_if_empty,
+)
+from lanternfish.store.saved import DownloadRecord, download_records_in_folder
 
-WITHDRAWN_SUFFIX = ".withdrawn"
+PENDING_DELETION_SUFFIX = ".withdrawn"
 _MARKS = ".mirror"
 _KEEP = ".keep"
 _LEAVING = ".leaving"
@@ -49,15 +55,15 @@ DOWNLOAD_OVERHEAD_BYTES = (
 )  # The allowance in bytes for a download's staging folders and its empty ledger.
 
 
-def copy_folder(uri: ShareUri, folder: Path) -> Path:
+def mirrored_copy_folder(uri: ShareUri, folder: Path) -> Path:
     """Returns the folder that holds a mirror's copy of a collection.
 
     The folder is named after the link, because different editions of a collection have the same name.
     """
-    return folder / staging_name(uri)[:12]
+    return folder / staging_folder_name(uri)[:12]
 
 
-def disk_usage_bytes(uri: ShareUri, files: int, size: int) -> int:
+def estimate_disk_usage_bytes(uri: ShareUri, files: int, size: int) -> int:
     """Estimates the bytes of disk space that a copy needs, including the hashes in its ledger."""
     return size + size // 256 + files * FILE_OVERHEAD_BYTES + uri.manifest_size + DOWNLOAD_OVERHEAD_BYTES
 
@@ -69,7 +75,7 @@ def _measure(manifest: Manifest) -> int:
     """
     parents = {file.path[:-1] for file in manifest.files}
     folders = {path[: depth + 1] for path in parents for depth in range(len(path))}
-    return disk_usage_bytes(manifest.uri, len(manifest.files) + len(folders), manifest.total_bytes)
+    return estimate_disk_usage_bytes(manifest.uri, len(manifest.files) + len(folders), manifest.total_bytes)
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,18 +98,18 @@ class MirrorFolder:
         self.name = hashlib.sha256(catalogue.key).hexdigest()[:12]
         self._quota = DiskQuota(limit)
 
-    def place(self, uri: ShareUri) -> Path:
-        return copy_folder(uri, self._folder)
+    def folder_of_copy(self, uri: ShareUri) -> Path:
+        return mirrored_copy_folder(uri, self._folder)
 
-    def claim(
+    def open_copy(
         self,
         uri: ShareUri,
         earlier: Callable[[str], LocalCollection | None] | None = None,
         *,
         keep: bool = False,
-    ) -> Destination:
+    ) -> DownloadDestination:
         """Opens a copy for downloading and seeding. With `keep`, no mirror may ever delete a new copy."""
-        disk, place = self._disk, self.place(uri)
+        disk, place = self._disk, self.folder_of_copy(uri)
         self._recover(place)
         if not disk.stat(self._mark(place)):
             for folder in [*reversed(self._marks.parents), self._marks]:
@@ -114,7 +120,7 @@ class MirrorFolder:
                 disk.write(mark, 0, b"", 0)
             for path in mark, self._marks, disk.resolve(self._folder):
                 disk.sync(path)
-        return Destination(uri, place, disk=disk, earlier=earlier, admit=self._admit)
+        return DownloadDestination(uri, place, disk=disk, earlier=earlier, admit=self._admit)
 
     def _admit(self, manifest: Manifest) -> None:
         if not self._quota.reserve(manifest.uri, _measure(manifest)):
@@ -123,22 +129,22 @@ class MirrorFolder:
                 " mirror's disk limit; raise the limit to mirror it"
             )
 
-    def scan(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, MirroredCopy]:
+    def list_copies(self, offered: Mapping[ShareUri, int]) -> dict[ShareUri, MirroredCopy]:
         """Returns the non-empty copies that this mirror created, or that the catalogue lists in `offered`.
 
         The scan also finishes interrupted deletions, and restores copies that were withdrawn when the mirror
         last stopped.
         """
         disk, found = self._disk, {}
-        listed = {self.place(uri): uri for uri in offered}
+        listed = {self.folder_of_copy(uri): uri for uri in offered}
         marks = self._marks_by_place()
-        for name in disk.names(self._folder) if disk.stat(self._folder) else []:
-            place = self._folder / name.removesuffix(WITHDRAWN_SUFFIX)
+        for name in disk.list_folder(self._folder) if disk.stat(self._folder) else []:
+            place = self._folder / name.removesuffix(PENDING_DELETION_SUFFIX)
             marked = marks.get(place.name, [])
             if self._mark(place) in marked or self._mark(place, _LEAVING) in marked:
                 self._recover(place)
             uri = listed.get(place)
-            if uri and (measured := self._quota.size_of(uri)):
+            if uri and (measured := self._quota.reserved_bytes_of(uri)):
                 size = measured
             elif (uri or self._mark(place) in marked) and (manifest := self._manifest(place)):
                 uri, size = manifest.uri, _measure(manifest)
@@ -146,28 +152,31 @@ class MirrorFolder:
                 size = offered[uri]
             else:
                 continue
-            staging = place / STAGING_FOLDER / staging_name(uri)
-            contents = walk(disk, place, STAGING_FOLDER), walk(disk, staging / "draft")
+            staging = place / STAGING_FOLDER / staging_folder_name(uri)
+            contents = (
+                walk_folder_tree(disk, place, STAGING_FOLDER),
+                walk_folder_tree(disk, staging / "draft"),
+            )
             if any(entry.kind is EntryKind.FILE for entries in contents for _, entry in entries):
                 found[uri] = MirroredCopy(
                     size, bool(disk.stat(staging / "saved")), marked == [self._mark(place)]
                 )
-        self._quota.recount({uri: copy.size for uri, copy in found.items()})
+        self._quota.reset_to_measured_sizes({uri: copy.size for uri, copy in found.items()})
         return found
 
-    def withdraw(self, uri: ShareUri) -> Manifest:
-        """Renames a copy so that no seeder can read it until `put_back` or `erase`. Returns its manifest.
+    def mark_for_deletion(self, uri: ShareUri) -> Manifest:
+        """Renames a copy so that no seeder can read it while its deletion is pending. Returns its manifest.
 
         Raises StoreError, without changing anything, if this mirror may not delete the copy or if another
         command is using it.
         """
-        disk, place = self._disk, self.place(uri)
+        disk, place = self._disk, self.folder_of_copy(uri)
         self._require_ours(place)
         if not (manifest := self._manifest(place)):
             raise StoreError(
                 "the copy's list of files is missing, so another seeder's copy cannot be checked against it"
             )
-        Destination(uri, place, disk=disk, begin=False).close()
+        DownloadDestination(uri, place, disk=disk, begin=False).close()
         disk.rename(place, _withdrawn(place))
         disk.sync(disk.resolve(self._folder))
         if (first := _first_file(_withdrawn(place), manifest)) and disk.stat(first):
@@ -178,15 +187,16 @@ class MirrorFolder:
                 raise
         return manifest
 
-    def put_back(self, uri: ShareUri) -> None:
-        self._recover(self.place(uri))
+    def cancel_deletion(self, uri: ShareUri) -> None:
+        self._recover(self.folder_of_copy(uri))
 
-    def erase(self, uri: ShareUri) -> None:
-        """Deletes a withdrawn copy.
+    def delete_marked_copy(self, uri: ShareUri) -> None:
+        """Deletes a copy that was marked for deletion.
 
-        The caller must have received every piece of the collection from another seeder since `withdraw`.
+        The caller must have received every piece of the collection from another seeder since
+        `mark_for_deletion`.
         """
-        disk, place = self._disk, self.place(uri)
+        disk, place = self._disk, self.folder_of_copy(uri)
         self._require_ours(place)
         if not disk.stat(_withdrawn(place)):
             raise StoreError("another command has begun to use the copy")
@@ -206,10 +216,12 @@ class MirrorFolder:
         if disk.stat(leaving):
             if manifest := self._manifest(withdrawn):
                 files = range(len(manifest.files))
-                self._remove_files(LocalCollection(below(withdrawn, manifest.name), manifest, files))
+                self._remove_files(
+                    LocalCollection(join_manifest_path(withdrawn, manifest.name), manifest, files)
+                )
                 disk.sync(withdrawn)
             for record in self._records(withdrawn):
-                discard(disk, record.path)
+                delete_working_files(disk, record.path)
             remove_if_empty(disk, withdrawn / STAGING_FOLDER)
             remove_if_empty(disk, withdrawn)
         if disk.stat(withdrawn):
@@ -217,11 +229,11 @@ class MirrorFolder:
                 disk.rename(withdrawn, place)
             # Another program has created a new copy under the same name, which this mirror must not delete.
             else:
-                discard(disk, self._mark(place), within=_MARKS)
+                delete_working_files(disk, self._mark(place), within=_MARKS)
             disk.sync(disk.resolve(self._folder))
         if disk.stat(leaving):
             disk.sync(disk.resolve(self._folder))
-            discard(disk, leaving, within=_MARKS)
+            delete_working_files(disk, leaving, within=_MARKS)
             disk.sync(self._marks)
 
     def _remove_files(self, collection: LocalCollection) -> None:
@@ -230,15 +242,19 @@ class MirrorFolder:
         Symbolic links are never followed.
         """
         files = {collection.path_of(file): collection.manifest.files[file] for file in collection.files}
-        for parts, entry in reversed(list(walk(self._disk, collection.path))):
+        for parts, entry in reversed(list(walk_folder_tree(self._disk, collection.path))):
             path = collection.path.joinpath(*parts)
             if entry.kind is EntryKind.FOLDER:
                 remove_if_empty(self._disk, path)
             elif file := files.get(path):
-                displace(self._disk, path, proof=ServedByAnotherSeeder(file.size, file.root))
+                delete_if_copy_exists(self._disk, path, proof=OtherSeederEvidence(file.size, file.root))
 
     def _records(self, place: Path) -> list[DownloadRecord]:
-        return [each for each in records_in(place, self._disk) if each.path.name.startswith(place.stem)]
+        return [
+            each
+            for each in download_records_in_folder(place, self._disk)
+            if each.path.name.startswith(place.stem)
+        ]
 
     def _manifest(self, place: Path) -> Manifest | None:
         return next((record.manifest() for record in self._records(place)), None)
@@ -249,7 +265,7 @@ class MirrorFolder:
     def _marks_by_place(self) -> dict[str, list[Path]]:
         """Returns the marker files of all mirrors that use this folder, by the name of the copy's folder."""
         marks: dict[str, list[Path]] = {}
-        for name in self._disk.names(self._marks) if self._disk.stat(self._marks) else []:
+        for name in self._disk.list_folder(self._marks) if self._disk.stat(self._marks) else []:
             marks.setdefault(Path(name).stem.partition("-")[2], []).append(self._marks / name)
         return marks
 
@@ -259,10 +275,10 @@ class MirrorFolder:
 
 
 def _withdrawn(place: Path) -> Path:
-    return place.with_suffix(WITHDRAWN_SUFFIX)
+    return place.with_suffix(PENDING_DELETION_SUFFIX)
 
 
 def _first_file(place: Path, manifest: Manifest) -> Path | None:
     """Returns the collection's first non-empty file. A seeder without it cannot serve every piece."""
-    collection = LocalCollection(below(place, manifest.name), manifest, ())
+    collection = LocalCollection(join_manifest_path(place, manifest.name), manifest, ())
     return next((collection.path_of(index) for index, file in enumerate(manifest.files) if file.size), None)

@@ -8,7 +8,7 @@ MAX_COVER_BYTES = 32 << 10  # Clients ignore a cover image that is larger than t
 MAX_COVER_SIDE_PIXELS = 480  # Clients ignore a cover image that is wider or taller than this many pixels.
 # The total bytes of cover images in one catalogue. The publisher divides them equally among the collections.
 MAX_TOTAL_COVER_BYTES = 2 << 20
-MAX_PICTURE_BYTES = 256 << 20  # The largest picture file, in bytes, from which a cover is made.
+MAX_COVER_SOURCE_IMAGE_BYTES = 256 << 20  # The largest picture file, in bytes, from which a cover is made.
 
 _FORMATS = ("JPEG", "PNG", "WEBP", "GIF", "TIFF", "BMP")
 # Image sizes in pixels, tried in order until the encoded cover is small enough.
@@ -17,7 +17,7 @@ _QUALITY = 70
 _FRAMES = (0xC0, 0xC1, 0xC2)  # The JPEG start-of-frame markers, whose segment holds the image's dimensions.
 
 
-def make_cover(picture: bytes, room: int) -> bytes | None:
+def make_cover_thumbnail(picture: bytes, room: int) -> bytes | None:
     """Scales a picture down to a JPEG of at most `room` bytes, or returns None if that is impossible.
 
     Raises ValueError if the input is not a readable picture. Only the pixels are copied, so the cover has no
@@ -47,7 +47,7 @@ def make_cover(picture: bytes, room: int) -> bytes | None:
     return None
 
 
-def is_safe_cover(cover: bytes) -> bool:
+def is_cover_safe_to_decode(cover: bytes) -> bool:
     """Whether an untrusted cover is a JPEG small enough for a browser to decode in little memory."""
     reader = Reader(cover)
     try:

@@ -12,21 +12,25 @@ from pathlib import Path
 from lanternfish.manifest import MAX_MANIFEST, Manifest, shown
 from lanternfish.manifest.encoding import recover_name
 from lanternfish.store import (
-    LOCAL,
+    LOCAL_DISK,
     STAGING_FOLDER,
     EntryKind,
     LocalCollection,
     StoreError,
-    below,
-    saved_at,
-    saved_in,
-    staging_name,
-    walk,
+    download_saved_at_path,
+    downloads_saved_in_folder,
+    join_manifest_path,
+    staging_folder_name,
+    walk_folder_tree,
 )
 from lanternfish.store.dates import ModificationTimes
-from lanternfish.store.saved import DownloadRecord, check_format, records_in
+from lanternfish.store.saved import (
+    DownloadRecord,
+    download_records_in_folder,
+    require_supported_staging_format,
+)
 from lanternfish.store.selection import join_truncated
-from lanternfish.store.source import read_or_nothing
+from lanternfish.store.source import read_or_empty_if_damaged
 
 
 def as_spelled_on_disk(path: Path) -> Path:
@@ -38,7 +42,7 @@ def as_spelled_on_disk(path: Path) -> Path:
     for part in path.parts[1:]:
         listed = part
         with contextlib.suppress(OSError):
-            if LOCAL.stat(found / part) and part not in (names := LOCAL.names(found)):
+            if LOCAL_DISK.stat(found / part) and part not in (names := LOCAL_DISK.list_folder(found)):
                 listed = next((name for name in names if _folded(name) == _folded(part)), part)
         found /= listed
     return found
@@ -48,14 +52,14 @@ def _folded(name: str) -> str:
     return unicodedata.normalize("NFD", name).casefold().rstrip(". ")
 
 
-def download_at(path: Path, *, since: int = 0) -> LocalCollection | None:
+def find_download_at_path(path: Path, *, since: int = 0) -> LocalCollection | None:
     """Returns the download most recently saved at this path, ignoring any saved before `since` (in ns)."""
     damaged = []
-    for record in records_in(path.parent):
+    for record in download_records_in_folder(path.parent):
         manifest = record.manifest() if (record.saved or 1) > since else None
         if not manifest and (record.saved or 0) > since:
             damaged.append(record)
-        if not (manifest and _is_same(below(path.parent, manifest.name), path)):
+        if not (manifest and _is_same(join_manifest_path(path.parent, manifest.name), path)):
             continue
         # A download can be complete without its `saved` marker, if the marker was lost or the process crashed
         # just before writing it.
@@ -71,11 +75,17 @@ def _refuse_unless_elsewhere(damaged: DownloadRecord) -> None:
 
     The damaged record is ignored only if it still names an existing path that no other record accounts for.
     """
-    check_format(LOCAL, damaged.path)
+    require_supported_staging_format(LOCAL_DISK, damaged.path)
     folder = damaged.path.parent.parent
-    name = recover_name(read_or_nothing(LOCAL, damaged.path / "manifest", 0, MAX_MANIFEST))
-    others = (manifest.name for record in records_in(folder) if (manifest := record.manifest()))
-    if not (name and LOCAL.stat(below(folder, name)) and _folded(name) not in map(_folded, others)):
+    name = recover_name(read_or_empty_if_damaged(LOCAL_DISK, damaged.path / "manifest", 0, MAX_MANIFEST))
+    others = (
+        manifest.name for record in download_records_in_folder(folder) if (manifest := record.manifest())
+    )
+    if not (
+        name
+        and LOCAL_DISK.stat(join_manifest_path(folder, name))
+        and _folded(name) not in map(_folded, others)
+    ):
         raise StoreError(
             f"the record of a later download, {shown(damaged.path)}, is damaged. That download may be a"
             " newer edition of this collection, so this collection cannot be checked; run `lanternfish get`"
@@ -90,14 +100,17 @@ def _is_same(saved: Path, path: Path) -> bool:
 
 
 def _reached_final_path(record: DownloadRecord, path: Path) -> bool:
-    return bool(LOCAL.stat(path)) and not LOCAL.stat(record.path / "draft")
+    return bool(LOCAL_DISK.stat(path)) and not LOCAL_DISK.stat(record.path / "draft")
 
 
 def _files_to_verify(path: Path, record: DownloadRecord, manifest: Manifest) -> LocalCollection:
     """Returns the download with the files to verify: those present, and those saved but now missing."""
-    check_format(LOCAL, record.path)
-    every, marks = LocalCollection(path, manifest, range(len(manifest.files))), record.marks(manifest)
-    files = [f for f in every.files if any(marks[f : f + 1]) or LOCAL.stat(every.path_of(f))]
+    require_supported_staging_format(LOCAL_DISK, record.path)
+    every, marks = (
+        LocalCollection(path, manifest, range(len(manifest.files))),
+        record.saved_file_flags(manifest),
+    )
+    files = [f for f in every.files if any(marks[f : f + 1]) or LOCAL_DISK.stat(every.path_of(f))]
     if len(files) < len(every.files) and (len(marks) < len(every.files) or max(marks) != 1):
         raise StoreError(
             "the record of which of this download's files were saved is damaged; run the same"
@@ -106,32 +119,32 @@ def _files_to_verify(path: Path, record: DownloadRecord, manifest: Manifest) -> 
     return LocalCollection(path, manifest, files, downloaded=True)
 
 
-def refuse_near_downloads(path: Path) -> None:
+def refuse_path_overlapping_download(path: Path) -> None:
     """Raises StoreError if an unrecognised path is inside a download, contains one or resembles one."""
     for place in path, *path.parents:
         with contextlib.suppress(PermissionError):
-            if saved_at(place):
+            if download_saved_at_path(place):
                 raise StoreError(
                     "this path belongs to a download; to check that download against its link, name"
                     f" {shown(place)}"
                 )
             _refuse_if_record_damaged(place)
     with contextlib.suppress(PermissionError):
-        for collection in saved_in(path.parent):
-            if not LOCAL.stat(collection.path) and _looks_like(path, collection.manifest):
+        for collection in downloads_saved_in_folder(path.parent):
+            if not LOCAL_DISK.stat(collection.path) and _looks_like(path, collection.manifest):
                 raise StoreError(
                     f"this path looks like the download {collection.manifest.name}, renamed; to check that"
                     " download against its link, give it its original name again"
                 )
-    for parts, entry in walk(LOCAL, path, STAGING_FOLDER):
+    for parts, entry in walk_folder_tree(LOCAL_DISK, path, STAGING_FOLDER):
         if entry.kind is EntryKind.FOLDER:
             _refuse_if_contains_downloads(path.joinpath(*parts))
 
 
 def _refuse_if_record_damaged(place: Path) -> None:
-    for record in records_in(place.parent):
+    for record in download_records_in_folder(place.parent):
         if not record.manifest():
-            check_format(LOCAL, record.path)
+            require_supported_staging_format(LOCAL_DISK, record.path)
         if record.saved and not record.manifest():
             raise StoreError(
                 f"this path may be a download whose record, {shown(record.path)}, is damaged, so it cannot"
@@ -141,10 +154,10 @@ def _refuse_if_record_damaged(place: Path) -> None:
 
 
 def _refuse_if_contains_downloads(folder: Path) -> None:
-    for record in records_in(folder):
+    for record in download_records_in_folder(folder):
         manifest = record.manifest()
-        if LOCAL.stat(below(folder, manifest.name)) if manifest else record.saved:
-            example = f", as in {shown(below(folder, manifest.name))}" if manifest else ""
+        if LOCAL_DISK.stat(join_manifest_path(folder, manifest.name)) if manifest else record.saved:
+            example = f", as in {shown(join_manifest_path(folder, manifest.name))}" if manifest else ""
             raise StoreError(
                 f"this folder holds downloads; to check those against their links, name each{example}"
             )
@@ -153,23 +166,23 @@ def _refuse_if_contains_downloads(folder: Path) -> None:
 def _looks_like(path: Path, manifest: Manifest) -> bool:
     """Whether most of the manifest's files exist under `path` with the right sizes."""
     renamed = LocalCollection(path, manifest, ())
-    entries = ((LOCAL.stat(renamed.path_of(index)), file) for index, file in enumerate(manifest.files))
+    entries = ((LOCAL_DISK.stat(renamed.path_of(index)), file) for index, file in enumerate(manifest.files))
     alike = sum(entry is not None and entry[:2] == (EntryKind.FILE, file.size) for entry, file in entries)
     return 2 * alike > len(manifest.files)
 
 
-def unedited_files(download: LocalCollection) -> list[int]:
-    """Returns a download's files that still have their saved sizes and dates, so any change is corruption."""
-    staging = download.path.parent / STAGING_FOLDER / staging_name(download.manifest.uri)
-    dates = ModificationTimes(LOCAL, staging, download.manifest)
-    entries = ((file, LOCAL.stat(download.path_of(file))) for file in download.files)
+def files_with_saved_size_and_mtime(download: LocalCollection) -> list[int]:
+    """Returns the downloaded files whose size and date are unchanged. A wrong hash there means corruption."""
+    staging = download.path.parent / STAGING_FOLDER / staging_folder_name(download.manifest.uri)
+    dates = ModificationTimes(LOCAL_DISK, staging, download.manifest)
+    entries = ((file, LOCAL_DISK.stat(download.path_of(file))) for file in download.files)
     return [file for file, entry in entries if entry and not dates.looks_edited(file, entry)]
 
 
-def refuse_to_share_corruption(download: LocalCollection, shared: Manifest) -> None:
-    """Refuses a new link to a downloaded folder if it would record a corrupted file as valid."""
+def refuse_to_share_corrupt_download(download: LocalCollection, shared: Manifest) -> None:
+    """Refuses to share a downloaded folder if the new share link would include a corrupted file."""
     versions = {file.path: file for file in shared.files}
-    saved = (download.manifest.files[file] for file in unedited_files(download))
+    saved = (download.manifest.files[file] for file in files_with_saved_size_and_mtime(download))
     if corrupted := [shown("/".join(file.path)) for file in saved if versions.get(file.path, file) != file]:
         raise StoreError(
             f"{shown(download.path)} is a download, and {join_truncated(corrupted, 3)} changed while the size"

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 # When publishing, text that exceeds these limits is refused. In a downloaded catalogue, it is truncated.
 MAX_DESCRIPTION_CHARACTERS = 10_000  # The most characters in a description.
-MAX_ELEMENT_CHARACTERS = 500  # The most characters in any other element, and in each subject.
-MAX_SUBJECTS = 32
+MAX_METADATA_ELEMENT_CHARACTERS = 500  # The most characters in any other element, and in each subject.
+MAX_SUBJECT_KEYWORDS = 32
 
 SEARCH_FILTERS = ("creator", "subject", "language", "rights", "decade")
 
@@ -53,51 +53,57 @@ class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
         """Builds metadata from (label, value) pairs. Unknown labels are ignored, and repeats are joined."""
         values: dict[str, list[str]] = {}
         for label, value in labelled:
-            if (element := element_of(label)) and value.strip():
+            if (element := dublin_core_element_for_label(label)) and value.strip():
                 values.setdefault(element, []).append(value.strip())
         found: dict[str, Any] = {element: "; ".join(texts) for element, texts in values.items()}
         if "subject" in found:
             found["subject"] = tuple(filter(None, map(str.strip, re.split("[;|]", found["subject"]))))
         return cls(**found)
 
-    def stated(self) -> dict[str, Any]:
+    def specified_elements(self) -> dict[str, Any]:
         """Returns the elements that were specified, by name."""
         return {name: value for name in self.__struct_fields__ if (value := getattr(self, name)) is not None}
 
-    def over(self, earlier: "DublinCore") -> Self:
+    def with_defaults_from(self, earlier: "DublinCore") -> Self:
         """Returns this metadata with its unspecified elements filled in from `earlier`."""
-        return replace(self, **earlier.stated() | self.stated())
+        return replace(self, **earlier.specified_elements() | self.specified_elements())
 
-    def bounded(self) -> "DublinCore":
+    def truncated_to_limits(self) -> "DublinCore":
         """Returns a copy without empty elements, and with each element truncated to its limit."""
         found = {
             name: value[: _limit(name)] for name in DUBLIN_CORE_ELEMENTS if (value := getattr(self, name))
         }
         if "subject" in found:
-            found["subject"] = tuple(subject[:MAX_ELEMENT_CHARACTERS] for subject in found["subject"])
+            found["subject"] = tuple(
+                subject[:MAX_METADATA_ELEMENT_CHARACTERS] for subject in found["subject"]
+            )
         return DublinCore(**found)
 
     def validation_error(self) -> str | None:
         """Returns the reason why this metadata cannot be published, or None if it is acceptable."""
-        for name, value in self.stated().items():
+        for name, value in self.specified_elements().items():
             if len(value) > _limit(name):
                 unit = "entries" if name == "subject" else "characters"
                 return f"the {name} has more than {_limit(name):,} {unit}"
             if re.search("[\ud800-\udfff]", "".join(value)):
                 return f"the {name} is not valid text"
-        if any(len(subject) > MAX_ELEMENT_CHARACTERS for subject in self.subject or ()):
-            return f"a subject has more than {MAX_ELEMENT_CHARACTERS} characters"
+        if any(len(subject) > MAX_METADATA_ELEMENT_CHARACTERS for subject in self.subject or ()):
+            return f"a subject has more than {MAX_METADATA_ELEMENT_CHARACTERS} characters"
         return None
 
-    def facets(self) -> Iterator[tuple[str, str]]:
+    def search_facets(self) -> Iterator[tuple[str, str]]:
         """Yields the (filter, value) pairs under which a search lists this collection.
 
         A date range yields every decade that it spans.
         """
-        creators = (self.creator or "").split(";")[:MAX_SUBJECTS]
-        languages = (self.language or "").split(";")[:MAX_SUBJECTS]
+        creators = (self.creator or "").split(";")[:MAX_SUBJECT_KEYWORDS]
+        languages = (self.language or "").split(";")[:MAX_SUBJECT_KEYWORDS]
         spanned = [*map(int, _YEAR.findall(self.date or ""))]
-        decades = [f"{n}0s" for n in range(min(spanned), max(spanned) + 1)[:MAX_SUBJECTS]] if spanned else []
+        decades = (
+            [f"{n}0s" for n in range(min(spanned), max(spanned) + 1)[:MAX_SUBJECT_KEYWORDS]]
+            if spanned
+            else []
+        )
         every = creators, self.subject or (), languages, [self.rights or ""], decades
         for name, values in zip(SEARCH_FILTERS, every, strict=True):
             yield from ((name, value) for value in dict.fromkeys(map(str.strip, values)) if value)
@@ -106,13 +112,13 @@ class DublinCore(msgspec.Struct, frozen=True, omit_defaults=True):
 DUBLIN_CORE_ELEMENTS = DublinCore.__struct_fields__
 
 
-def element_of(label: str) -> str | None:
+def dublin_core_element_for_label(label: str) -> str | None:
     """Maps a CSV column or BagIt tag, such as `Title`, `dc.title` or `DC-Title`, to a Dublin Core element."""
     name = re.sub("^(dc|dcterms)[-.:_]", "", label.strip().lower())
     return name if name in DUBLIN_CORE_ELEMENTS else _ALIASES.get(name)
 
 
 def _limit(element: str) -> int:
-    return {"description": MAX_DESCRIPTION_CHARACTERS, "subject": MAX_SUBJECTS}.get(
-        element, MAX_ELEMENT_CHARACTERS
+    return {"description": MAX_DESCRIPTION_CHARACTERS, "subject": MAX_SUBJECT_KEYWORDS}.get(
+        element, MAX_METADATA_ELEMENT_CHARACTERS
     )

@@ -12,12 +12,12 @@ import hashlib
 from collections.abc import Collection
 from pathlib import Path
 
-from lanternfish.archive.copies import copy_folder
+from lanternfish.archive.copies import mirrored_copy_folder
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.manifest import ShareUri
-from lanternfish.store import Destination, Disk
-from lanternfish.store.removal import discard
-from lanternfish.store.saved import records_in
+from lanternfish.store import Disk, DownloadDestination
+from lanternfish.store.removal import delete_working_files
+from lanternfish.store.saved import download_records_in_folder
 
 CATALOGUE_CACHE_FOLDER = ".catalogues"
 
@@ -30,23 +30,23 @@ class EditionCache:
         self._folder = folder
         self._cache = folder / CATALOGUE_CACHE_FOLDER / hashlib.sha256(catalogue.key).hexdigest()[:12]
 
-    def claim(self, edition: ShareUri) -> Destination:
+    def open_destination(self, edition: ShareUri) -> DownloadDestination:
         # Earlier releases stored catalogue editions among the collections. Use such a copy if it exists,
         # because it may be the only one left.
-        place = copy_folder(edition, self._folder)
+        place = mirrored_copy_folder(edition, self._folder)
         if not self._disk.stat(place):
-            place = copy_folder(edition, self._cache)
-        return Destination(edition, place, disk=self._disk)
+            place = mirrored_copy_folder(edition, self._cache)
+        return DownloadDestination(edition, place, disk=self._disk)
 
-    def keep_only(self, editions: Collection[ShareUri]) -> None:
+    def delete_all_except(self, editions: Collection[ShareUri]) -> None:
         """Deletes all stored editions except these. Raises OSError if a download still has one locked."""
         disk = self._disk
-        kept = {copy_folder(edition, self._cache).name for edition in editions}
-        for name in disk.names(self._cache) if disk.stat(self._cache) else []:
+        kept = {mirrored_copy_folder(edition, self._cache).name for edition in editions}
+        for name in disk.list_folder(self._cache) if disk.stat(self._cache) else []:
             if name in kept:
                 continue
             with contextlib.ExitStack() as locks:
-                for record in records_in(self._cache / name, disk):
+                for record in download_records_in_folder(self._cache / name, disk):
                     if disk.stat(record.path / "lock"):
                         locks.callback(disk.lock(record.path / "lock"))
-            discard(disk, self._cache / name, within=CATALOGUE_CACHE_FOLDER)
+            delete_working_files(disk, self._cache / name, within=CATALOGUE_CACHE_FOLDER)

@@ -15,15 +15,22 @@ import hashlib
 from pathlib import Path
 
 from lanternfish.archive.pointer import CatalogueUri
-from lanternfish.store import STAGING_FOLDER, Disk, LocalCollection, below, saved_at, staging_name
+from lanternfish.store import (
+    STAGING_FOLDER,
+    Disk,
+    LocalCollection,
+    download_saved_at_path,
+    join_manifest_path,
+    staging_folder_name,
+)
 from lanternfish.store.dates import ModificationTimes
-from lanternfish.store.removal import DuplicateFile, displace
-from lanternfish.store.source import read_or_nothing
+from lanternfish.store.removal import DuplicateFileEvidence, delete_if_copy_exists
+from lanternfish.store.source import read_or_empty_if_damaged
 
 _MAX_NOTE = 64
 
 
-class MirrorEditions:
+class MirrorEditionDeduplicator:
     """Remembers the latest saved edition of each collection in a mirror, and deduplicates their files."""
 
     def __init__(self, disk: Disk, folder: Path, catalogue: CatalogueUri) -> None:
@@ -31,21 +38,23 @@ class MirrorEditions:
         self._folder = folder
         self._key = catalogue.key
 
-    def latest(self, name: str) -> LocalCollection | None:
-        place = read_or_nothing(self._disk, self._note(name), 0, _MAX_NOTE)
+    def latest_saved_edition(self, name: str) -> LocalCollection | None:
+        place = read_or_empty_if_damaged(self._disk, self._note(name), 0, _MAX_NOTE)
         if not place.isalnum():
             return None
-        return saved_at(below(self._disk.resolve(self._folder / place.decode()), name), self._disk)
+        return download_saved_at_path(
+            join_manifest_path(self._disk.resolve(self._folder / place.decode()), name), self._disk
+        )
 
-    def add(self, path: Path) -> None:
+    def record_and_deduplicate(self, path: Path) -> None:
         """Records a newly saved copy as the latest edition, and hard-links its unchanged files.
 
         On a file system without hard links, each edition keeps its own files.
         """
         disk = self._disk
-        if not (new := saved_at(path, disk)):
+        if not (new := download_saved_at_path(path, disk)):
             return
-        earlier, note = self.latest(new.manifest.name), self._note(new.manifest.name)
+        earlier, note = self.latest_saved_edition(new.manifest.name), self._note(new.manifest.name)
         if earlier and earlier.path == path:
             return
         if earlier:
@@ -66,12 +75,17 @@ class MirrorEditions:
             _, size, root = new.manifest.files[file]
             if size and (original := originals.get((size, root))):
                 entry = disk.stat(original)
-                displace(disk, new.path_of(file), proof=DuplicateFile(size, root, original), link_via=scratch)
+                delete_if_copy_exists(
+                    disk,
+                    new.path_of(file),
+                    proof=DuplicateFileEvidence(size, root, original),
+                    link_via=scratch,
+                )
                 if disk.stat(new.path_of(file)) == entry:
                     linked[file] = entry
-        ModificationTimes(disk, scratch.with_name(staging_name(new.manifest.uri)), new.manifest).record(
-            linked
-        )
+        ModificationTimes(
+            disk, scratch.with_name(staging_folder_name(new.manifest.uri)), new.manifest
+        ).record(linked)
 
     def _note(self, name: str) -> Path:
         return self._folder / ".editions" / hashlib.sha256(self._key + name.encode()).hexdigest()[:32]

@@ -15,28 +15,33 @@ from typing import Any, NamedTuple
 from lanternfish import system
 from lanternfish.archive.downloads import (
     as_spelled_on_disk,
-    download_at,
-    refuse_near_downloads,
-    unedited_files,
+    files_with_saved_size_and_mtime,
+    find_download_at_path,
+    refuse_path_overlapping_download,
 )
 from lanternfish.manifest import HASH, MAX_MANIFEST, BadManifest, File, Manifest, Tree, shown
 from lanternfish.manifest.names import collision_key
 from lanternfish.store import (
-    LOCAL,
+    LOCAL_DISK,
     STAGING_FOLDER,
     EntryKind,
+    FileSelectionRules,
     LocalCollection,
-    SelectionRules,
     SharedPath,
     StoreError,
-    manifest_names,
-    saved_at,
-    staging_name,
-    walk,
+    download_saved_at_path,
+    staging_folder_name,
+    to_manifest_names,
+    walk_folder_tree,
 )
-from lanternfish.store.hashes import HashesByPath, load, load_cached_hashes, save
+from lanternfish.store.hashes import (
+    HashesByPath,
+    load_cached_hashes,
+    read_checksummed_cache,
+    write_checksummed_cache,
+)
 from lanternfish.store.selection import join_truncated
-from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_nothing
+from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_empty_if_damaged
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,11 +53,11 @@ class FixityResult:
     added: list[str]  # Files that are present but not part of the collection. They are never touched.
 
     @property
-    def damaged_or_missing(self) -> list[int]:
+    def damaged_or_missing_files(self) -> list[int]:
         return sorted(self.damaged + self.missing)
 
 
-def expected_collection(
+def load_expected_collection(
     path: Path,
     baselines: Path,
     cache: Path,
@@ -60,7 +65,7 @@ def expected_collection(
     accept: bool = False,
     shared: Manifest | None = None,
     earlier: Iterable[Manifest] = (),
-    rules: SelectionRules | None = None,
+    rules: FileSelectionRules | None = None,
 ) -> LocalCollection:
     """Returns the manifest and files against which a path should be verified.
 
@@ -74,16 +79,16 @@ def expected_collection(
     the `rules` exclude are not added to it.
     """
     record, path = _baseline(path, baselines), as_spelled_on_disk(path)
-    baseline, notes = LOCAL.stat(record), _load_notes(record)
-    links = {staging_name(one.uri): one for one in [shared, *earlier] if one}
+    baseline, notes = LOCAL_DISK.stat(record), _load_notes(record)
+    links = {staging_folder_name(one.uri): one for one in [shared, *earlier] if one}
     # An earlier release's baseline has no notes, and covers all the links but the latest.
     seen = notes.links if notes else [*links][1:] if baseline else []
     new_files = [file for name in reversed(links) if name not in seen for file in links[name].files]
-    download = None if accept else download_at(path, since=baseline.modified if baseline else 0)
+    download = None if accept else find_download_at_path(path, since=baseline.modified if baseline else 0)
     saved_files = [download.manifest.files[file] for file in download.files] if download else []
-    if download and notes and notes.download == staging_name(download.manifest.uri):
+    if download and notes and notes.download == staging_folder_name(download.manifest.uri):
         new_files, download = saved_files + new_files, None  # The same link was merely downloaded again.
-    elif download and notes:  # An update keeps the files that their owner had added.
+    elif download and notes:  # A newer edition was downloaded. Keep checking the files that the user added.
         new_files = [file for file in _load_baseline(record).files if file.path in notes.added] + new_files
     if not download:
         stored = _own_baseline(path, record, cache, accept=accept, shared=shared, rules=rules)
@@ -96,25 +101,25 @@ def expected_collection(
     manifest = _extended(stored, new_files) if download or (baseline and not accept) else stored
     if accept or not baseline or manifest is not stored:
         _save_baseline(record, manifest)
-    saved = saved_at(path)
+    saved = download_saved_at_path(path)
     downloaded = {file.path for file in saved.manifest.files} if saved else set()
     is_settled = accept or (baseline and not notes)
     new_notes = _Notes(
         tuple(links),
-        staging_name(saved.manifest.uri) if saved else None,
+        staging_folder_name(saved.manifest.uri) if saved else None,
         next(iter(links), None) if is_settled else notes.settled if notes else None,
         frozenset(file.path for file in manifest.files if saved and file.path not in downloaded),
     )
     if new_notes != notes:
-        save(LOCAL, record.with_suffix(".own"), new_notes)
-    if (real := _key(LOCAL.resolve(path), baselines)) != record and not LOCAL.stat(
+        write_checksummed_cache(LOCAL_DISK, record.with_suffix(".own"), new_notes)
+    if (real := _key(LOCAL_DISK.resolve(path), baselines)) != record and not LOCAL_DISK.stat(
         real.with_suffix(".alias")
     ):
-        LOCAL.write(real.with_suffix(".alias"), 0, record.name.encode(), len(record.name))
-    collection = LocalCollection(LOCAL.resolve(path), manifest, range(len(manifest.files)))
+        LOCAL_DISK.write(real.with_suffix(".alias"), 0, record.name.encode(), len(record.name))
+    collection = LocalCollection(LOCAL_DISK.resolve(path), manifest, range(len(manifest.files)))
     # A folder with none of its files may be the mount point of a disconnected disk. A repair would then fill
     # the disk underneath.
-    if not any(LOCAL.stat(collection.path_of(file)) for file in collection.files):
+    if not any(LOCAL_DISK.stat(collection.path_of(file)) for file in collection.files):
         raise StoreError("none of the collection's files is there; check that its disk is connected")
     return collection
 
@@ -126,10 +131,10 @@ def _own_baseline(
     *,
     accept: bool,
     shared: Manifest | None,
-    rules: SelectionRules | None,
+    rules: FileSelectionRules | None,
 ) -> Manifest:
-    """Returns the baseline manifest of a path that is not a download, making one if none is stored."""
-    if not system.native(path).exists():
+    """Returns the reference hashes for a path that was not downloaded, computing them if none are stored."""
+    if not system.to_long_path_form(path).exists():
         raise StoreError("this path is not there; check its spelling, and that its disk is connected")
     if accept:
         old = _expected_before_accepting(path, record, cache, rules)
@@ -137,22 +142,26 @@ def _own_baseline(
         return _extended(manifest, _left_out_as_they_are(old, rules) if old and rules else ())
     # Early releases recorded baselines for downloads that they failed to recognise, so a baseline without
     # notes is also checked for being a download.
-    if not (LOCAL.stat(record) and (LOCAL.stat(record.with_suffix(".own")) or saved_at(path))):
-        refuse_near_downloads(as_spelled_on_disk(LOCAL.resolve(path)))
-    if LOCAL.stat(record):
+    if not (
+        LOCAL_DISK.stat(record)
+        and (LOCAL_DISK.stat(record.with_suffix(".own")) or download_saved_at_path(path))
+    ):
+        refuse_path_overlapping_download(as_spelled_on_disk(LOCAL_DISK.resolve(path)))
+    if LOCAL_DISK.stat(record):
         return _load_baseline(record)
     return shared or SharedPath.open(path, cache, rules=rules).manifest
 
 
-def superseded_files(
+def files_differing_from_latest_link(
     path: Path, baselines: Path, expected: LocalCollection, shared: Manifest | None
 ) -> list[int]:
-    """Returns the baseline's files that the path's latest link has in a different version.
+    """Returns the files whose expected hashes differ from those in the path's newest share link.
 
-    A file that matches such a baseline is not intact, since readers of the latest link cannot fetch it.
+    Such a file is not reported as intact even if it has the expected hash, because downloaders of the newest
+    link cannot fetch it.
     """
     notes = _load_notes(_baseline(path, baselines))
-    if not shared or (notes and not expected.downloaded and notes.settled == staging_name(shared.uri)):
+    if not shared or (notes and not expected.downloaded and notes.settled == staging_folder_name(shared.uri)):
         return []
     versions = {file.path: file for file in shared.files}
     files = expected.manifest.files
@@ -162,28 +171,41 @@ def superseded_files(
 
 
 class _Notes(NamedTuple):
-    """Records which links a baseline manifest covers. Each link is identified by its hash."""
+    """Records where the files in a path's baseline came from.
 
-    links: tuple[str, ...]  # The owner's links whose files the baseline includes.
-    download: str | None  # The download that the baseline takes the place of.
-    settled: str | None  # The link that was the latest when the baseline was accepted.
-    added: frozenset[tuple[str, ...]] = frozenset()  # The baseline's files that are not from that download.
+    The baseline is the stored list of file hashes against which fixity checks compare the path. A share link
+    names one version of a collection, and is stored here as a hash.
+    """
+
+    # The share links that this user issued for the path, whose files are already in the stored list of
+    # hashes.
+    links: tuple[str, ...]
+    # The share link that was downloaded to the path, if any. Checks use the baseline instead of its manifest.
+    download: str | None
+    # The path's newest share link when the user last accepted changed files with `verify --accept`.
+    settled: str | None
+    # The paths of the files that the user added to a downloaded folder, and that fixity checks also cover.
+    added: frozenset[tuple[str, ...]] = frozenset()
 
 
 def _load_notes(record: Path) -> _Notes | None:
-    return load(LOCAL, record.with_suffix(".own"), _Notes) if LOCAL.stat(record) else None
+    return (
+        read_checksummed_cache(LOCAL_DISK, record.with_suffix(".own"), _Notes)
+        if LOCAL_DISK.stat(record)
+        else None
+    )
 
 
 def _save_baseline(record: Path, manifest: Manifest) -> None:
     draft, stored = record.with_suffix(".new"), manifest.uri.info_hash + manifest.encoded
-    LOCAL.write(draft, 0, stored, len(stored))
-    LOCAL.sync(draft)
-    system.replace(draft, record)
-    LOCAL.sync(record.parent)
+    LOCAL_DISK.write(draft, 0, stored, len(stored))
+    LOCAL_DISK.sync(draft)
+    system.rename_replacing(draft, record)
+    LOCAL_DISK.sync(record.parent)
 
 
 def _load_baseline(record: Path) -> Manifest:
-    stored = LOCAL.read(record, 0, HASH + MAX_MANIFEST)
+    stored = LOCAL_DISK.read(record, 0, HASH + MAX_MANIFEST)
     if hashlib.sha256(stored[HASH:]).digest() != stored[:HASH]:
         raise StoreError(
             "the record of this path's checksums is itself damaged; make a new one with --accept"
@@ -202,37 +224,39 @@ def _extended(baseline: Manifest, more: Iterable[File]) -> Manifest:
     return baseline
 
 
-def _left_out_as_they_are(old: LocalCollection, rules: SelectionRules) -> Iterator[File]:
+def _left_out_as_they_are(old: LocalCollection, rules: FileSelectionRules) -> Iterator[File]:
     """Yields the baseline's excluded files that still exist, with their present sizes and hashes."""
     for index, file in enumerate(old.manifest.files):
-        entry = LOCAL.stat(path := old.path_of(index)) if rules.leaves_out(file.path) else None
+        entry = LOCAL_DISK.stat(path := old.path_of(index)) if rules.omits_path(file.path) else None
         if entry and entry.kind is EntryKind.FILE:
             yield File(file.path, entry.size, _root(path, entry.size) or file.root)
 
 
 def _expected_before_accepting(
-    path: Path, record: Path, cache: Path, rules: SelectionRules | None
+    path: Path, record: Path, cache: Path, rules: FileSelectionRules | None
 ) -> LocalCollection | None:
     """Returns the previous baseline, after checking that accepting would not record corruption as valid.
 
     The hash cache protects most corrupted files, by keeping their old hashes. This function reads the files
     that the cache does not cover, and raises StoreError if one is corrupted.
     """
-    baseline, old, suspects = LOCAL.stat(record), None, []
+    baseline, old, suspects = LOCAL_DISK.stat(record), None, []
     # Ignore a damaged record, because `--accept` is how the user replaces one.
     with contextlib.suppress(StoreError):
-        old = download_at(path, since=baseline.modified if baseline else 0)
-        if old and not ((notes := _load_notes(record)) and notes.download == staging_name(old.manifest.uri)):
-            suspects = unedited_files(old)
+        old = find_download_at_path(path, since=baseline.modified if baseline else 0)
+        if old and not (
+            (notes := _load_notes(record)) and notes.download == staging_folder_name(old.manifest.uri)
+        ):
+            suspects = files_with_saved_size_and_mtime(old)
         elif baseline:
-            old = LocalCollection(LOCAL.resolve(path), _load_baseline(record), ())
-            known = load_cached_hashes(LOCAL, cache, old.path)
+            old = LocalCollection(LOCAL_DISK.resolve(path), _load_baseline(record), ())
+            known = load_cached_hashes(LOCAL_DISK, cache, old.path)
             if rules:  # Excluded files are not hashed through the cache, so the cache does not protect them.
                 known = {
-                    key: one for key, one in known.items() if not rules.leaves_out(tuple(key.split("/")))
+                    key: one for key, one in known.items() if not rules.omits_path(tuple(key.split("/")))
                 }
             suspects = list(_unchanged_but_unknown(old, known, baseline.modified))
-    if suspects and old and (corrupted := check(replace(old, files=suspects)).damaged):
+    if suspects and old and (corrupted := check_fixity(replace(old, files=suspects)).damaged):
         names = join_truncated([shown("/".join(old.manifest.files[file].path)) for file in corrupted], 3)
         raise StoreError(
             f"the contents of {names} changed although the size and date did not, which usually means"
@@ -245,14 +269,19 @@ def _expected_before_accepting(
 def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:
     """Yields the baseline's files that look unedited, but are missing from the hash cache."""
     for index, file in enumerate(old.manifest.files):
-        entry, key = LOCAL.stat(old.path_of(index)), "/".join(file.path) if old.manifest.is_folder else ""
+        entry, key = (
+            LOCAL_DISK.stat(old.path_of(index)),
+            "/".join(file.path) if old.manifest.is_folder else "",
+        )
         if entry and entry.size == file.size and entry.modified < made_at and key not in known:
             yield index
 
 
 def has_fixity_record(path: Path, baselines: Path) -> bool:
     """Whether a path has been verified or downloaded before, and so has a record to be checked against."""
-    return bool(LOCAL.stat(_baseline(path, baselines)) or download_at(as_spelled_on_disk(path)))
+    return bool(
+        LOCAL_DISK.stat(_baseline(path, baselines)) or find_download_at_path(as_spelled_on_disk(path))
+    )
 
 
 def _baseline(path: Path, baselines: Path) -> Path:
@@ -263,30 +292,30 @@ def _baseline(path: Path, baselines: Path) -> Path:
     same folder find the baseline. Early releases used the path exactly as it was typed.
     """
     proper, typed = _key(as_spelled_on_disk(path), baselines), _key(path, baselines)
-    if LOCAL.stat(proper) or saved_at(as_spelled_on_disk(path)):
+    if LOCAL_DISK.stat(proper) or download_saved_at_path(as_spelled_on_disk(path)):
         return proper
-    real = _key(LOCAL.resolve(as_spelled_on_disk(path)), baselines)
-    alias = read_or_nothing(LOCAL, real.with_suffix(".alias"), 0, HASH)
+    real = _key(LOCAL_DISK.resolve(as_spelled_on_disk(path)), baselines)
+    alias = read_or_empty_if_damaged(LOCAL_DISK, real.with_suffix(".alias"), 0, HASH)
     others = typed, real, *([baselines / alias.decode()] if alias.isalnum() else [])
-    return next(filter(LOCAL.stat, others), proper)
+    return next(filter(LOCAL_DISK.stat, others), proper)
 
 
 def _key(path: Path, baselines: Path) -> Path:
     return baselines / hashlib.sha256(bytes(path)).hexdigest()[:32]
 
 
-def check(collection: LocalCollection) -> FixityResult:
+def check_fixity(collection: LocalCollection) -> FixityResult:
     """Reads every byte of a collection, and reports which files are damaged, missing or extra."""
     manifest = collection.manifest
     # Lanternfish never shares a folder named `.lanternfish`, but a manifest made by another program might
     # contain one.
-    entries = walk(
-        LOCAL,
+    entries = walk_folder_tree(
+        LOCAL_DISK,
         collection.path,
         None if any(STAGING_FOLDER in f.path for f in manifest.files) else STAGING_FOLDER,
     )
     found = {
-        manifest_names(parts) or (manifest.name,): entry
+        to_manifest_names(parts) or (manifest.name,): entry
         for parts, entry in entries
         if entry.kind is not EntryKind.FOLDER
     }
@@ -297,7 +326,7 @@ def check(collection: LocalCollection) -> FixityResult:
     for index in collection.files:
         file = manifest.files[index]
         listed = file.path
-        if listed not in found and LOCAL.stat(collection.path_of(index)):
+        if listed not in found and LOCAL_DISK.stat(collection.path_of(index)):
             # A file system that ignores case or Unicode normalisation may list the file under another
             # spelling.
             listed = spellings.get(tuple(map(collision_key, listed)), listed)
@@ -313,7 +342,7 @@ def check(collection: LocalCollection) -> FixityResult:
 
 def _root(path: Path, size: int) -> bytes | None:
     try:
-        return Tree(hash_pieces(LOCAL, path, size)).root
+        return Tree(hash_pieces(LOCAL_DISK, path, size)).root
     except OSError as error:
         if error.errno not in FILE_DAMAGE_ERRORS:
             raise
@@ -326,15 +355,15 @@ class FixityLog:
     def __init__(self, path: Path) -> None:
         self.path = path
 
-    def add(self, entry: dict[str, Any]) -> None:
-        system.touch_private(self.path)
+    def append_entry(self, entry: dict[str, Any]) -> None:
+        system.ensure_owner_only_file(self.path)
         with open(self.path, "ab") as log:
             # If a crash left the last line unfinished, start a new line so that this entry stays readable.
-            torn = log.tell() and LOCAL.read(LOCAL.resolve(self.path), log.tell() - 1, 1) != b"\n"
+            torn = log.tell() and LOCAL_DISK.read(LOCAL_DISK.resolve(self.path), log.tell() - 1, 1) != b"\n"
             log.write(b"\n" * torn + json.dumps(entry).encode() + b"\n")
-        LOCAL.sync(LOCAL.resolve(self.path))
+        LOCAL_DISK.sync(LOCAL_DISK.resolve(self.path))
 
-    def entries(self) -> Iterator[dict[str, Any]]:
+    def read_entries(self) -> Iterator[dict[str, Any]]:
         with contextlib.suppress(FileNotFoundError), open(self.path, "rb") as log:
             for line in log:
                 with contextlib.suppress(ValueError, KeyError, TypeError):
@@ -342,6 +371,6 @@ class FixityLog:
                     if all(isinstance(entry[key], str) for key in ("event", "path", "time")):
                         yield entry
 
-    def last_checks(self) -> dict[str, str]:
+    def last_check_times(self) -> dict[str, str]:
         """Returns the time of the most recent complete check of each path."""
-        return {entry["path"]: entry["time"] for entry in self.entries() if entry["event"] == "checked"}
+        return {entry["path"]: entry["time"] for entry in self.read_entries() if entry["event"] == "checked"}

@@ -9,7 +9,7 @@ import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from lanternfish.archive.pointer import CatalogueUri, fingerprint_of
+from lanternfish.archive.pointer import CatalogueUri, readable_fingerprint
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory import Network
 from lanternfish.manifest import shown
@@ -21,10 +21,12 @@ from lanternfish.wire.reader import sized
 INVITATION_PREFIX = "lanternfish:invitation-"
 
 # An invitation that exceeds any of these limits is refused.
-MAX_TEXT_CHARACTERS = 16 << 10  # The most characters in a file or message that contains an invitation link.
+MAX_INVITATION_TEXT_CHARACTERS = (
+    16 << 10
+)  # The most characters in a file or message that contains an invitation link.
 MAX_INVITATION_BYTES = 4096  # The most bytes in an encoded invitation.
-MAX_CATALOGUES = 16
-MAX_NAME_BYTES = 150  # The most bytes in the federation's name, and in each catalogue's title.
+MAX_CATALOGUES_PER_INVITATION = 16
+MAX_INVITATION_NAME_BYTES = 150  # The most bytes in the federation's name, and in each catalogue's title.
 
 _CONTEXT = b"lanternfish invitation"
 
@@ -44,15 +46,20 @@ class Invitation:
     @classmethod
     def create(cls, name: str, network: Network, catalogues: Mapping[CatalogueUri, str]) -> "Invitation":
         """Builds an invitation. Catalogue titles that are too long are truncated."""
-        if len(catalogues) > MAX_CATALOGUES:
-            raise ValueError(f"an invitation can name {MAX_CATALOGUES} catalogues at most; name fewer")
-        if len(encoded_name := shown(name).encode()) > MAX_NAME_BYTES:
+        if len(catalogues) > MAX_CATALOGUES_PER_INVITATION:
             raise ValueError(
-                f"the federation's name may have {MAX_NAME_BYTES} bytes at most; choose a shorter one"
+                f"an invitation can name {MAX_CATALOGUES_PER_INVITATION} catalogues at most; name fewer"
+            )
+        if len(encoded_name := shown(name).encode()) > MAX_INVITATION_NAME_BYTES:
+            raise ValueError(
+                f"the federation's name may have {MAX_INVITATION_NAME_BYTES} bytes at most;"
+                " choose a shorter one"
             )
         body = sized(encoded_name) + sized(network.encode()) + bytes([len(catalogues)])
         for uri, title in catalogues.items():
-            body += uri.key + sized(shown(title).encode()[:MAX_NAME_BYTES].decode(errors="ignore").encode())
+            body += uri.key + sized(
+                shown(title).encode()[:MAX_INVITATION_NAME_BYTES].decode(errors="ignore").encode()
+            )
         return cls.decode(sized(body))
 
     @classmethod
@@ -61,7 +68,7 @@ class Invitation:
 
         The link encodes its own length, so it can be recovered after an e-mail program has wrapped it.
         """
-        if len(text) > MAX_TEXT_CHARACTERS:
+        if len(text) > MAX_INVITATION_TEXT_CHARACTERS:
             raise ValueError("this is too long to be an invitation; give only the link, or its file")
         _, found, letters = re.sub(r"[\s>]", "", text).lower().partition(INVITATION_PREFIX)
         if not found:
@@ -90,7 +97,7 @@ class Invitation:
             raise Malformed("it is too long")
         reader = Reader(Reader(encoded).sized())
         name, network = _read_text(reader), Network.read(Reader(reader.sized()))
-        if (count := reader.uint(1)) > MAX_CATALOGUES:
+        if (count := reader.uint(1)) > MAX_CATALOGUES_PER_INVITATION:
             raise Malformed("it names too many catalogues")
         catalogues = {CatalogueUri(reader.take(KEY_SIZE)): _read_text(reader) for _ in range(count)}
         # Pass the network through the network file's parser, which enforces further rules, such as that a
@@ -99,12 +106,12 @@ class Invitation:
 
     @property
     def fingerprint(self) -> str:
-        return fingerprint_of(_CONTEXT + self._encoded)
+        return readable_fingerprint(_CONTEXT + self._encoded)
 
     def __str__(self) -> str:
         return write_uri(INVITATION_PREFIX, self._encoded)
 
-    def to_file(self) -> str:
+    def to_file_text(self) -> str:
         """The text of an invitation file, which explains itself to somebody who opens it in an editor."""
         return (
             f"{self}\n\nThis is an invitation to Lanternfish from {self.name}.\n"
@@ -113,6 +120,6 @@ class Invitation:
 
 
 def _read_text(reader: Reader) -> str:
-    if len(field := reader.sized()) > MAX_NAME_BYTES:
+    if len(field := reader.sized()) > MAX_INVITATION_NAME_BYTES:
         raise Malformed("a name is too long")
     return " ".join(shown(field.decode(errors="replace")).split())

@@ -19,10 +19,10 @@ from typing import Generic, TypeVar
 from lanternfish.rendezvous.messages import TopicTally
 
 # journal/mirrors.md has the measurements behind these constants.
-ENOUGH_SEEDERS = 2
+TARGET_SEEDER_COUNT = 2
 # The fraction of the disk reserved for collections with too few seeders. Most of a large catalogue has only
 # one seeder, so without a limit those collections would leave no room for popular ones.
-SCARCE_DISK_FRACTION = 0.2
+DISK_FRACTION_FOR_RARE_COLLECTIONS = 0.2
 DEMAND_AVERAGING_PERIODS = 24  # Demand is a moving average over this many periods, which is four days.
 # Demand below this many downloads per period is indistinguishable from the noise in the relays' counts. One
 # download adds about a sixteenth of this to the average.
@@ -31,9 +31,8 @@ MIN_DOWNLOADS_PER_PERIOD = 0.5
 # has little effect.
 MAX_EXCESS_DOWNLOADS = 32
 VALUE_DIVISOR_PER_SEEDER = 6.0  # Each other public seeder divides the value of holding a copy by this factor.
-MAX_PUBLIC_SEEDERS_COUNTED = (
-    3  # At most this many other public seeders are counted, since anybody can claim to be one.
-)
+# At most this many other public seeders are counted, since anybody can claim to be one.
+MAX_PUBLIC_SEEDERS_COUNTED = 3
 # A new collection must be this many times as valuable as the copy that it would displace, plus a margin for
 # noise.
 HELD_COPY_VALUE_FACTOR = 2.0
@@ -43,30 +42,30 @@ MAX_ACCRUED_DELETE_FRACTION = 0.1
 
 # A mirror's download that stays below the minimum rate, in verified bytes per second, for a whole time slice
 # gives up its slot to a waiting download, and resumes later.
-TIME_SLICE_S = 600.0
-MIN_BYTES_PER_S = 50_000
+DOWNLOAD_TIME_SLICE_S = 600.0
+MIN_DOWNLOAD_BYTES_PER_S = 50_000
 # A partly fetched manifest cannot be resumed, so the first time slice is extended as if the manifest arrived
 # at this many bytes per second.
 MIN_MANIFEST_BYTES_PER_S = 2000
 
-K = TypeVar("K")
+CollectionKeyT = TypeVar("CollectionKeyT")
 
 
 class DownloadTimeSlice:
     """Limits how long a slow download may occupy one of a mirror's few download slots."""
 
     def __init__(self, manifest_size: int, now: float) -> None:
-        self._ends_at = now + TIME_SLICE_S + manifest_size / MIN_MANIFEST_BYTES_PER_S
+        self._ends_at = now + DOWNLOAD_TIME_SLICE_S + manifest_size / MIN_MANIFEST_BYTES_PER_S
         self._verified_bytes = 0
 
-    def is_over(self, verified_bytes: int, now: float) -> bool:
+    def has_expired(self, verified_bytes: int, now: float) -> bool:
         """Whether the time slice has expired.
 
         It is renewed whenever the download has made enough progress.
         """
-        if verified_bytes >= self._verified_bytes + MIN_BYTES_PER_S * TIME_SLICE_S:
+        if verified_bytes >= self._verified_bytes + MIN_DOWNLOAD_BYTES_PER_S * DOWNLOAD_TIME_SLICE_S:
             self._verified_bytes = verified_bytes
-            self._ends_at = now + TIME_SLICE_S
+            self._ends_at = now + DOWNLOAD_TIME_SLICE_S
         return now > self._ends_at
 
 
@@ -94,41 +93,45 @@ class DemandEstimate:
         usual = self.seeders if self.usual_seeders is None else self.usual_seeders
         self.usual_seeders = usual + (self.seeders - usual) / DEMAND_AVERAGING_PERIODS
 
-    def is_scarce(self, held: bool) -> bool:
+    def has_too_few_seeders(self, held: bool) -> bool:
         """Whether the collection has too few seeders.
 
         Seeders come and go, so the answer changes only when the latest count and the average count agree.
         """
-        few = self.seeders < ENOUGH_SEEDERS, round(self.usual_seeders or 0) < ENOUGH_SEEDERS
+        few = self.seeders < TARGET_SEEDER_COUNT, round(self.usual_seeders or 0) < TARGET_SEEDER_COUNT
         return any(few) if held else all(few)
 
-    def value(self, held: bool) -> float:
+    def value_of_holding_copy(self, held: bool) -> float:
         """Returns the value of holding a copy. A copy that is already `held` gets a bonus."""
         demand = HELD_COPY_VALUE_FACTOR * self.demand + MIN_DOWNLOADS_PER_PERIOD if held else self.demand
         return max(0.0, demand) / VALUE_DIVISOR_PER_SEEDER ** min(self.public, MAX_PUBLIC_SEEDERS_COUNTED)
 
 
 @dataclass(frozen=True, slots=True)
-class MirrorPlan(Generic[K]):
+class MirrorPlan(Generic[CollectionKeyT]):
     """The collections that a mirror should start to download, and those that it should delete."""
 
-    take: list[K]  # These fit on the disk once the collections in `drop` have been deleted.
-    drop: list[K]
+    take: list[CollectionKeyT]  # These fit on the disk once the collections in `drop` have been deleted.
+    drop: list[CollectionKeyT]
 
 
-class MirrorPolicy(Generic[K]):
+class MirrorPolicy(Generic[CollectionKeyT]):
     """Chooses, once per period, which collections a mirror downloads and which it deletes."""
 
     def __init__(self, disk: int, random: Random) -> None:
         self.disk = disk
         self._random = random
-        self.estimates: dict[K, DemandEstimate] = {}
+        self.estimates: dict[CollectionKeyT, DemandEstimate] = {}
         # The bytes that may still be deleted. Deleting one large collection can make this negative.
         self._deletable_bytes = 0.0
 
-    def plan(
-        self, offered: Mapping[K, int], held: Mapping[K, int], kept: Collection[K], upload: float
-    ) -> MirrorPlan[K]:
+    def plan_downloads_and_deletions(
+        self,
+        offered: Mapping[CollectionKeyT, int],
+        held: Mapping[CollectionKeyT, int],
+        kept: Collection[CollectionKeyT],
+        upload: float,
+    ) -> MirrorPlan[CollectionKeyT]:
         """Plans the next period's downloads and deletions.
 
         `offered` and `held` map the catalogue's collections and the mirror's copies to their sizes in bytes.
@@ -142,8 +145,10 @@ class MirrorPolicy(Generic[K]):
         kept = {key for key in held if key in kept or not self.estimates[key].seeders}
         ideal = self._ideal_holdings(offered, held, kept, upload)
         spare = [key for key in held if key not in ideal]
-        spare.sort(key=lambda key: (key in offered, self.estimates[key].value(True)), reverse=True)
-        plan: MirrorPlan[K] = MirrorPlan([], [])
+        spare.sort(
+            key=lambda key: (key in offered, self.estimates[key].value_of_holding_copy(True)), reverse=True
+        )
+        plan: MirrorPlan[CollectionKeyT] = MirrorPlan([], [])
         free = self.disk - sum(held.values())
         while free < 0 and spare:  # The operator has lowered the disk limit below the space in use.
             plan.drop.append(spare.pop())
@@ -164,13 +169,17 @@ class MirrorPolicy(Generic[K]):
         return plan
 
     def _ideal_holdings(
-        self, offered: Mapping[K, int], held: Mapping[K, int], kept: Collection[K], upload: float
-    ) -> dict[K, int]:
+        self,
+        offered: Mapping[CollectionKeyT, int],
+        held: Mapping[CollectionKeyT, int],
+        kept: Collection[CollectionKeyT],
+        upload: float,
+    ) -> dict[CollectionKeyT, int]:
         """Returns the collections that the mirror would ideally hold, with their sizes."""
         estimates = self.estimates
         ideal = {key: size for key, size in held.items() if key in kept}
 
-        def fill(keys: Iterable[K], limit: float) -> None:
+        def fill(keys: Iterable[CollectionKeyT], limit: float) -> None:
             room, crowded = limit - sum(ideal.values()), False
             for key in (key for key in keys if key not in ideal):
                 size = held.get(key, offered[key])
@@ -181,7 +190,7 @@ class MirrorPolicy(Generic[K]):
                     ideal[key] = size
                     room -= size
 
-        def wanted(upload: float) -> Iterator[K]:
+        def wanted(upload: float) -> Iterator[CollectionKeyT]:
             for key in ranked:
                 estimate = estimates[key]
                 if (
@@ -193,12 +202,12 @@ class MirrorPolicy(Generic[K]):
                     upload -= estimate.demand * ideal.get(key, 0) / (1 + estimate.public)
 
         ranked = [key for key in offered if key in held or estimates[key].seeders]
-        ranked.sort(key=lambda key: estimates[key].value(key in held), reverse=True)
-        scarce = [key for key in ranked if estimates[key].is_scarce(key in held)]
+        ranked.sort(key=lambda key: estimates[key].value_of_holding_copy(key in held), reverse=True)
+        scarce = [key for key in ranked if estimates[key].has_too_few_seeders(key in held)]
         # Scarce collections that are already held come first, least valuable first. One scarce collection
         # then never displaces another, and the reserved space is not spent on copies that are popular enough
         # to be kept anyway.
         scarce = [key for key in reversed(scarce) if key in held] + [key for key in scarce if key not in held]
-        fill(scarce, SCARCE_DISK_FRACTION * self.disk)
+        fill(scarce, DISK_FRACTION_FOR_RARE_COLLECTIONS * self.disk)
         fill(chain(wanted(upload), scarce), self.disk)
         return ideal

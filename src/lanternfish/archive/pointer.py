@@ -11,40 +11,40 @@ from lanternfish.manifest.share_uri import read_uri, write_uri
 from lanternfish.rendezvous import DESCRIPTOR_SIZE
 from lanternfish.wire import Malformed, Reader
 
-SCHEME = "lanternfish-catalogue:"
+CATALOGUE_URI_SCHEME = "lanternfish-catalogue:"
 
 # An edition's version has the signing key's generation in its high bits, and the Unix time in seconds in its
 # low bits. Neither field overflows before the year 2500.
-VERSION_TIME_BITS = 34
+VERSION_TIMESTAMP_BITS = 34
 MAX_EDITION_VERSION = 2**63 - 1
 
-VERSION_SIZE = 8
-DEED_SIZE = KEY_SIZE + SIGNATURE_SIZE
+EDITION_VERSION_BYTES = 8
+KEY_CERTIFICATE_BYTES = KEY_SIZE + SIGNATURE_SIZE
 _CONTEXT = b"lanternfish catalogue"
-_STATED = VERSION_SIZE + ShareUri.SIZE
+_STATED = EDITION_VERSION_BYTES + ShareUri.SIZE
 
 
-def generation_of(version: int) -> int:
-    return version >> VERSION_TIME_BITS
+def key_generation_of_version(version: int) -> int:
+    return version >> VERSION_TIMESTAMP_BITS
 
 
-def date_of(version: int) -> str:
-    return f"{datetime(1970, 1, 1) + timedelta(seconds=time_of(version)):%Y-%m-%d %H:%M:%S} UTC"
+def format_version_date(version: int) -> str:
+    return f"{datetime(1970, 1, 1) + timedelta(seconds=unix_time_of_version(version)):%Y-%m-%d %H:%M:%S} UTC"
 
 
-def time_of(version: int) -> int:
-    return version % (1 << VERSION_TIME_BITS)
+def unix_time_of_version(version: int) -> int:
+    return version % (1 << VERSION_TIMESTAMP_BITS)
 
 
-def fingerprint_of(content: bytes) -> str:
+def readable_fingerprint(content: bytes) -> str:
     """Returns a 120-bit hash as text: short enough to read aloud on the telephone, but too long to forge."""
     letters = base64.b32encode(hashlib.sha256(content).digest()[:15]).decode().lower()
     return "-".join(letters[at : at + 4] for at in range(0, len(letters), 4))
 
 
-def deed_statement(generation: int, working_key: bytes) -> bytes:
+def key_certificate_bytes_to_sign(generation: int, working_key: bytes) -> bytes:
     """Returns the bytes that a catalogue's master key signs to authorise a working key."""
-    return b"lanternfish deed" + generation.to_bytes(VERSION_SIZE) + working_key
+    return b"lanternfish deed" + generation.to_bytes(EDITION_VERSION_BYTES) + working_key
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,27 +55,27 @@ class CatalogueUri:
 
     @classmethod
     def parse(cls, text: str) -> "CatalogueUri":
-        return cls(read_uri(text, SCHEME, KEY_SIZE))
+        return cls(read_uri(text, CATALOGUE_URI_SCHEME, KEY_SIZE))
 
     @classmethod
-    def of(cls, secret: bytes) -> "CatalogueUri":
+    def from_secret_key(cls, secret: bytes) -> "CatalogueUri":
         return cls(SigningKey(secret).public)
 
     def __str__(self) -> str:
-        return write_uri(SCHEME, self.key)
+        return write_uri(CATALOGUE_URI_SCHEME, self.key)
 
     @property
     def fingerprint(self) -> str:
-        return fingerprint_of(_CONTEXT + self.key)
+        return readable_fingerprint(_CONTEXT + self.key)
 
     @property
-    def topic(self) -> ShareUri:
+    def announcement_uri(self) -> ShareUri:
         """A synthetic share URI, derived from the key, under which the catalogue's pointers are announced."""
         return ShareUri(derive(self.key, _CONTEXT), 0)
 
 
 @dataclass(frozen=True, slots=True)
-class Pointer:
+class SignedEditionPointer:
     """A signed statement that a given edition is the newest version of a catalogue."""
 
     key: bytes = field(repr=False)
@@ -85,20 +85,22 @@ class Pointer:
     _signed: bytes = field(repr=False)
 
     @classmethod
-    def sign(cls, secret: bytes, version: int, edition: ShareUri) -> "Pointer":
-        body = version.to_bytes(VERSION_SIZE) + edition.encode()
+    def sign(cls, secret: bytes, version: int, edition: ShareUri) -> "SignedEditionPointer":
+        body = version.to_bytes(EDITION_VERSION_BYTES) + edition.encode()
         signature = SigningKey(secret).sign(_CONTEXT + body)
-        return cls(CatalogueUri.of(secret).key, version, edition, body + signature)
+        return cls(CatalogueUri.from_secret_key(secret).key, version, edition, body + signature)
 
     @classmethod
-    def decode(cls, uri: CatalogueUri, record: bytes) -> "Pointer":
+    def decode(cls, uri: CatalogueUri, record: bytes) -> "SignedEditionPointer":
         """Decodes a pointer. Raises `Malformed` unless the catalogue's publisher signed it."""
         reader = Reader(record)
-        version, edition = reader.uint(VERSION_SIZE), ShareUri.decode(reader.take(ShareUri.SIZE))
+        version, edition = reader.uint(EDITION_VERSION_BYTES), ShareUri.decode(reader.take(ShareUri.SIZE))
         signature, signer = reader.take(SIGNATURE_SIZE), uri.key
-        if generation := generation_of(version):
+        if generation := key_generation_of_version(version):
             signer = reader.take(KEY_SIZE)
-            if not verify(uri.key, deed_statement(generation, signer), reader.take(SIGNATURE_SIZE)):
+            if not verify(
+                uri.key, key_certificate_bytes_to_sign(generation, signer), reader.take(SIGNATURE_SIZE)
+            ):
                 raise Malformed("a deed is not signed by the catalogue's key")
         if not verify(signer, _CONTEXT + record[:_STATED], signature):
             raise Malformed("a pointer is not signed by the catalogue's key")
@@ -106,7 +108,7 @@ class Pointer:
             raise Malformed("a pointer is out of range")
         return cls(uri.key, version, edition, record[: len(record) - reader.remaining])
 
-    def with_deed(self, uri: CatalogueUri, deed: bytes) -> "Pointer":
+    def with_key_certificate(self, uri: CatalogueUri, deed: bytes) -> "SignedEditionPointer":
         """Attaches the deed, which certifies the working key, to a pointer that the working key signed.
 
         Raises `Malformed` unless the deed authorises that key.

@@ -1,13 +1,13 @@
 """Signs an edition of a catalogue, and serves its one file from memory."""
 
-from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE_BYTES
-from lanternfish.archive.pointer import Pointer, generation_of
+from lanternfish.archive.catalogue import CATALOGUE_FILE_NAME, MAX_CATALOGUE_BYTES
+from lanternfish.archive.pointer import SignedEditionPointer, key_generation_of_version
 from lanternfish.archive.signer import CatalogueSigner
 from lanternfish.manifest import PIECE, File, Manifest, Tree, merkle, verified_parcel
-from lanternfish.store import DamagedPieces, StoreError
+from lanternfish.store import DamagedPiecesError, StoreError
 
 
-class EditionFile:
+class InMemoryEditionSource:
     """Serves a catalogue edition to downloaders from memory, so that disk damage cannot take it offline."""
 
     def __init__(self, document: bytes) -> None:
@@ -15,32 +15,34 @@ class EditionFile:
         self._pieces = [document[at : at + PIECE] for at in range(0, size, PIECE)]
         self._tree = Tree(b"".join(merkle.piece_hash(merkle.leaves(piece), size) for piece in self._pieces))
         self.manifest = Manifest.build(
-            FILE_NAME, [File((FILE_NAME,), size, self._tree.root)], is_folder=False
+            CATALOGUE_FILE_NAME, [File((CATALOGUE_FILE_NAME,), size, self._tree.root)], is_folder=False
         )
 
     def pieces(self) -> set[int]:
         return set(range(len(self._pieces)))
 
-    def read(self, piece: int) -> bytes:
+    def read_piece(self, piece: int) -> bytes:
         proof = self._tree.proof(piece) if len(self._pieces) > 1 else b""
         if (parcel := verified_parcel(self.manifest, piece, proof, [self._pieces[piece]])) is None:
-            raise DamagedPieces([piece])
+            raise DamagedPiecesError([piece])
         return parcel
 
 
-def sign_edition(signer: CatalogueSigner, document: bytes, last: Pointer | None, unix_time: float) -> Pointer:
+def sign_edition(
+    signer: CatalogueSigner, document: bytes, last: SignedEditionPointer | None, unix_time: float
+) -> SignedEditionPointer:
     """Signs and returns a pointer to this edition, or returns `last` if the edition is unchanged."""
     if len(document) > MAX_CATALOGUE_BYTES:
         raise StoreError(
             f"a catalogue may have {MAX_CATALOGUE_BYTES >> 20} MiB at most; split this one in two"
         )
-    edition = EditionFile(document).manifest.uri
-    if last and last.edition == edition and last.version >= signer.first_version:
+    edition = InMemoryEditionSource(document).manifest.uri
+    if last and last.edition == edition and last.version >= signer.lowest_edition_version:
         return last
-    version = max(signer.first_version + int(unix_time), last.version + 1 if last else 0)
-    if generation_of(version) != signer.generation:
+    version = max(signer.lowest_edition_version + int(unix_time), last.version + 1 if last else 0)
+    if key_generation_of_version(version) != signer.generation:
         raise StoreError(
             "the signing key on this computer cannot sign a newer edition of the catalogue; replace it"
             " by running `lanternfish catalogue rekey`"
         )
-    return signer.sign(version, edition)
+    return signer.sign_pointer(version, edition)

@@ -12,36 +12,38 @@ from dataclasses import replace
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.archive.downloads import download_at
+from lanternfish.archive.downloads import find_download_at_path
 from lanternfish.manifest import ShareUri, Tree, shown
 from lanternfish.store import (
-    LOCAL,
-    REPLACED_FOLDER,
+    LOCAL_DISK,
+    REPLACED_FILES_FOLDER,
     STAGING_FOLDER,
-    DamagedPieces,
-    Destination,
+    DamagedPiecesError,
+    DownloadDestination,
     EntryKind,
+    FileSelectionRules,
     LocalCollection,
     PieceSource,
     PieceStore,
-    SelectionRules,
     SharedPath,
     StoreError,
-    below,
-    saved_at,
-    staging_name,
+    download_saved_at_path,
+    join_manifest_path,
+    staging_folder_name,
 )
 from lanternfish.store.dates import ModificationTimes
-from lanternfish.store.hashes import load_cached_hashes, looks_untouched
-from lanternfish.store.removal import discard, displace, make_folders
+from lanternfish.store.hashes import is_unmodified_since_hashing, load_cached_hashes
+from lanternfish.store.removal import delete_if_copy_exists, delete_working_files, make_folders
 from lanternfish.store.source import matches_merkle_root
-from lanternfish.store.update import SWAP_LOCK_FILE
+from lanternfish.store.update import EDITION_SWAP_LOCK_FILE
 
 # The most intact pieces that are held in memory at once while being copied out of damaged files.
 SALVAGE_BATCH_PIECES = 64
 
 
-def deliberate_changes(collection: LocalCollection, unsound: Sequence[int], cache: Path) -> list[int]:
+def files_possibly_edited_by_user(
+    collection: LocalCollection, unsound: Sequence[int], cache: Path
+) -> list[int]:
     """Returns the damaged or missing files that the user may have edited or deleted on purpose.
 
     A repair must not undo such changes without being asked. Corruption leaves a file's size and modification
@@ -49,30 +51,31 @@ def deliberate_changes(collection: LocalCollection, unsound: Sequence[int], cach
     deliberate.
     """
     manifest = collection.manifest
-    known = {} if collection.downloaded else load_cached_hashes(LOCAL, cache, collection.path)
-    dates = ModificationTimes(LOCAL, _record_of(collection), manifest)
+    known = {} if collection.downloaded else load_cached_hashes(LOCAL_DISK, cache, collection.path)
+    dates = ModificationTimes(LOCAL_DISK, _record_of(collection), manifest)
     # A missing file was not deleted on purpose if it has a draft: either its download is repairing it, or a
     # repair was killed between two renames.
-    drafts = _record_of(collection) / "draft", below(_scratch_of(collection), manifest.name)
+    drafts = _record_of(collection) / "draft", join_manifest_path(_scratch_of(collection), manifest.name)
 
     def is_accident(index: int) -> bool:
         file, path = manifest.files[index], collection.path_of(index)
-        if not (entry := LOCAL.stat(path)):
-            return any(LOCAL.stat(replace(collection, path=draft).path_of(index)) for draft in drafts)
+        if not (entry := LOCAL_DISK.stat(path)):
+            return any(LOCAL_DISK.stat(replace(collection, path=draft).path_of(index)) for draft in drafts)
         if collection.downloaded:
             return not dates.looks_edited(index, entry)
         old = known.get("/".join(file.path) if manifest.is_folder else "")
         if not old or (old.size, Tree(old.piece_hashes).root) != (file.size, file.root):
             return False
-        return looks_untouched(LOCAL, path, old)
+        return is_unmodified_since_hashing(LOCAL_DISK, path, old)
 
     return [index for index in unsound if not is_accident(index)]
 
 
-class Repair:
+class CollectionRepair:
     """One repair of a set of files.
 
-    Call `prepare`, download into the result of `claim`, then call `finish`.
+    Call `salvage_intact_pieces`, download into the result of `open_scratch_destination`, then call
+    `swap_in_repaired_files`.
     """
 
     def __init__(
@@ -80,34 +83,34 @@ class Repair:
         collection: LocalCollection,
         files: Sequence[int],
         cache: Path,
-        rules: SelectionRules | None = None,
+        rules: FileSelectionRules | None = None,
     ) -> None:
         """`rules` are the exclusion rules with which the folder is shared, if it is the user's own folder."""
         self._collection = collection
-        self._was_there = bool(LOCAL.stat(collection.path))
-        self._last_saved = _uri_of(saved_at(collection.path))
+        self._was_there = bool(LOCAL_DISK.stat(collection.path))
+        self._last_saved = _uri_of(download_saved_at_path(collection.path))
         self.files = files
         self._rules = rules
-        self._as_found = {file: LOCAL.stat(collection.path_of(file)) for file in files}
+        self._as_found = {file: LOCAL_DISK.stat(collection.path_of(file)) for file in files}
         self._cache = cache
         self._uri = collection.manifest.uri
         self._staging = collection.path.parent / STAGING_FOLDER
         self.scratch = _scratch_of(collection)
 
-    def prepare(self) -> None:
+    def salvage_intact_pieces(self) -> None:
         """Copies the intact pieces of the damaged files into the scratch folder."""
         self._refuse_if_replaced()
-        with contextlib.closing(Destination(self._uri, self.scratch)) as destination:
-            store = destination.open(self._collection.manifest, self.files)
+        with contextlib.closing(DownloadDestination(self._uri, self.scratch)) as destination:
+            store = destination.open_piece_store(self._collection.manifest, self.files)
             with contextlib.ExitStack() as stack:
                 if source := self._source(stack):
                     _salvage(source, store)
 
-    def claim(self) -> Destination:
+    def open_scratch_destination(self) -> DownloadDestination:
         """Locks the scratch folder, and returns it as the destination for the download."""
-        return Destination(self._uri, self.scratch)
+        return DownloadDestination(self._uri, self.scratch)
 
-    def finish(self, label: str) -> Path:
+    def swap_in_repaired_files(self, label: str) -> Path:
         """Swaps the downloaded files into the collection.
 
         Returns the folder, named by `label`, that keeps the replaced files.
@@ -116,7 +119,7 @@ class Repair:
             # The download may have taken hours, so check again that the edition is unchanged. The lock stops
             # an update from running between that check and the renames.
             try:
-                stack.callback(LOCAL.lock(_record_of(self._collection) / SWAP_LOCK_FILE))
+                stack.callback(LOCAL_DISK.lock(_record_of(self._collection) / EDITION_SWAP_LOCK_FILE))
             except BlockingIOError:
                 raise StoreError(
                     "another command is replacing this collection's files; verify again when it has finished"
@@ -130,50 +133,50 @@ class Repair:
         """Refuses to continue if the collection has been updated to another edition, moved or removed."""
         collection = self._collection
         if collection.downloaded:
-            replaced = _uri_of(download_at(collection.path)) != self._uri
+            replaced = _uri_of(find_download_at_path(collection.path)) != self._uri
         else:  # A download with an accepted baseline is not marked as downloaded, but can still be updated.
-            replaced = _uri_of(saved_at(collection.path)) != self._last_saved
+            replaced = _uri_of(download_saved_at_path(collection.path)) != self._last_saved
         if replaced:
-            discard(LOCAL, self.scratch)
+            delete_working_files(LOCAL_DISK, self.scratch)
             raise StoreError(
                 "the collection was updated or removed meanwhile, so nothing was repaired; verify again"
             )
-        if self._was_there and collection.manifest.is_folder and not LOCAL.stat(collection.path):
+        if self._was_there and collection.manifest.is_folder and not LOCAL_DISK.stat(collection.path):
             raise StoreError(
                 "the collection was moved meanwhile, so nothing was repaired; verify it at its new location"
             )
 
     def _swap(self, label: str) -> Path:
-        manifest, kept = self._collection.manifest, self._staging / REPLACED_FOLDER / label
-        mended = LocalCollection(below(self.scratch, manifest.name), manifest, self.files)
-        replaced = LocalCollection(below(kept, manifest.name), manifest, self.files)
+        manifest, kept = self._collection.manifest, self._staging / REPLACED_FILES_FOLDER / label
+        mended = LocalCollection(join_manifest_path(self.scratch, manifest.name), manifest, self.files)
+        replaced = LocalCollection(join_manifest_path(kept, manifest.name), manifest, self.files)
         files = [file for file in self.files if self._still_needs_repair(file)]
         for file in files:
-            make_folders(LOCAL, self._collection.path_of(file).parent, inside=self._staging.parent)
+            make_folders(LOCAL_DISK, self._collection.path_of(file).parent, inside=self._staging.parent)
         record, entries = _record_of(self._collection), {}
         for file in files:
             path, new = self._collection.path_of(file), mended.path_of(file)
-            if entry := LOCAL.stat(path):
+            if entry := LOCAL_DISK.stat(path):
                 if entry.kind is EntryKind.FILE:
-                    shutil.copymode(system.native(path), system.native(new))
-                displace(LOCAL, path, aside=replaced.path_of(file))
-                LOCAL.sync(replaced.path_of(file).parent)
-            entries[file] = LOCAL.stat(new)
-            LOCAL.rename(new, path)
-            LOCAL.sync(path.parent)
+                    shutil.copymode(system.to_long_path_form(path), system.to_long_path_form(new))
+                delete_if_copy_exists(LOCAL_DISK, path, aside=replaced.path_of(file))
+                LOCAL_DISK.sync(replaced.path_of(file).parent)
+            entries[file] = LOCAL_DISK.stat(new)
+            LOCAL_DISK.rename(new, path)
+            LOCAL_DISK.sync(path.parent)
         if self._collection.downloaded:
-            ModificationTimes(LOCAL, record, manifest).record(entries)
-            LOCAL.sync(record)
-        discard(LOCAL, self.scratch)
+            ModificationTimes(LOCAL_DISK, record, manifest).record(entries)
+            LOCAL_DISK.sync(record)
+        delete_working_files(LOCAL_DISK, self.scratch)
         return kept
 
     def _still_needs_repair(self, file: int) -> bool:
         """Whether the file is still damaged. Raises StoreError if it was edited after the repair began."""
         path, (_, size, root) = self._collection.path_of(file), self._collection.manifest.files[file]
         # A running download that finds the same damage removes the file, and later puts back an intact one.
-        if LOCAL.stat(path) in (self._as_found[file], None):
+        if LOCAL_DISK.stat(path) in (self._as_found[file], None):
             return True
-        if matches_merkle_root(LOCAL, path, size, root):
+        if matches_merkle_root(LOCAL_DISK, path, size, root):
             return False
         raise StoreError(f"{shown(path)} was changed meanwhile, so nothing was repaired; verify again")
 
@@ -184,20 +187,20 @@ class Repair:
         """
         collection, source = self._collection, None
         with contextlib.suppress(StoreError, OSError):
-            if saved_at(collection.path):
-                destination = Destination(self._uri, collection.path.parent, repair=True)
+            if download_saved_at_path(collection.path):
+                destination = DownloadDestination(self._uri, collection.path.parent, repair=True)
                 stack.callback(destination.close)
-                return destination.open(collection.manifest, collection.files)
+                return destination.open_piece_store(collection.manifest, collection.files)
             source = SharedPath.open(collection.path, self._cache, rules=self._rules)
         return source if source and source.manifest.uri == self._uri else None
 
 
 def _record_of(collection: LocalCollection) -> Path:
-    return collection.path.parent / STAGING_FOLDER / staging_name(collection.manifest.uri)
+    return collection.path.parent / STAGING_FOLDER / staging_folder_name(collection.manifest.uri)
 
 
 def _scratch_of(collection: LocalCollection) -> Path:
-    return collection.path.parent / STAGING_FOLDER / f"repair-{staging_name(collection.manifest.uri)}"
+    return collection.path.parent / STAGING_FOLDER / f"repair-{staging_folder_name(collection.manifest.uri)}"
 
 
 def _uri_of(collection: LocalCollection | None) -> ShareUri | None:
@@ -205,10 +208,10 @@ def _uri_of(collection: LocalCollection | None) -> ShareUri | None:
 
 
 def _salvage(source: PieceSource, store: PieceStore) -> None:
-    pieces = sorted(store.wanted() - store.pieces())
+    pieces = sorted(store.wanted_pieces() - store.pieces())
     for first in range(0, len(pieces), SALVAGE_BATCH_PIECES):
         parcels = {}
         for piece in pieces[first : first + SALVAGE_BATCH_PIECES]:
-            with contextlib.suppress(DamagedPieces):
-                parcels[piece] = source.read(piece)
-        store.commit(parcels)
+            with contextlib.suppress(DamagedPiecesError):
+                parcels[piece] = source.read_piece(piece)
+        store.write_pieces(parcels)

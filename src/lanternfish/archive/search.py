@@ -21,9 +21,9 @@ MAX_FACET_VALUES = 30
 # A catalogue's text is untrusted, so the index ignores text beyond these limits.
 MAX_INDEXED_CHARACTERS = MAX_FILE_NAMES_BYTES_PER_COLLECTION
 # The most file names searched in one collection. Lanternfish itself publishes fewer.
-MAX_NAMES_SEARCHED = MAX_FILE_NAMES_BYTES_PER_COLLECTION // 8
+MAX_FILE_NAMES_SEARCHED = MAX_FILE_NAMES_BYTES_PER_COLLECTION // 8
 # The most filter values indexed for one catalogue. One short date range can expand to 32 values.
-MAX_FACETS = 300_000
+MAX_INDEXED_FACET_VALUES = 300_000
 # Unicode normalisation can expand one character into eighteen. Normalised text is truncated to the original's
 # length in UTF-8 bytes plus this many characters.
 MAX_NORMALISATION_GROWTH = 32
@@ -77,7 +77,7 @@ class SearchIndex:
         return [self.hits[row] for (row,) in rows]
 
 
-def apply_filters(hits: list[SearchHit], filters: Mapping[str, str]) -> list[SearchHit]:
+def apply_search_filters(hits: list[SearchHit], filters: Mapping[str, str]) -> list[SearchHit]:
     """Returns the search results that match every filter, ignoring case."""
     for name, value in filters.items():
         wanted = value.casefold()
@@ -99,9 +99,9 @@ def count_facets(hits: Sequence[SearchHit]) -> dict[str, list[tuple[str, int]]]:
     }
 
 
-def matching_names(item: CatalogueEntry, query: str) -> list[str]:
+def file_names_matching_query(item: CatalogueEntry, query: str) -> list[str]:
     """Returns the collection's file names that contain the most query words, or all names if none matches."""
-    names = (item.names or ())[:MAX_NAMES_SEARCHED]
+    names = (item.names or ())[:MAX_FILE_NAMES_SEARCHED]
     words = _words(query)
     scores = [sum(word in name for word in words) for name in map(_plain, names)] if words else []
     best = max(scores, default=0)
@@ -109,16 +109,16 @@ def matching_names(item: CatalogueEntry, query: str) -> list[str]:
 
 
 def _hits_of(catalogue: Catalogue, at: int) -> Iterator[SearchHit]:
-    room = MAX_FACETS
+    room = MAX_INDEXED_FACET_VALUES
     for place, item in enumerate(catalogue.collections):
-        facets = tuple(item.about.bounded().facets())[:room] if item.about and room else ()
+        facets = tuple(item.about.truncated_to_limits().search_facets())[:room] if item.about and room else ()
         room -= len(facets)
         yield SearchHit(at, item, place, facets)
 
 
 def _texts(item: CatalogueEntry) -> tuple[str, str, str]:
     """Returns a collection's text for the index's three columns: title, description and file names."""
-    about = item.about.bounded().stated() if item.about else {}
+    about = item.about.truncated_to_limits().specified_elements() if item.about else {}
     titles = item.name, about.pop("title", "")
     others = *about.pop("subject", ()), *about.values(), item.description
     return "\n".join(titles), "\n".join(others), "\n".join(item.names or ())

@@ -9,19 +9,19 @@ working key.
 from dataclasses import dataclass
 
 from lanternfish.archive.pointer import (
-    DEED_SIZE,
+    KEY_CERTIFICATE_BYTES,
     MAX_EDITION_VERSION,
-    VERSION_TIME_BITS,
+    VERSION_TIMESTAMP_BITS,
     CatalogueUri,
-    Pointer,
-    deed_statement,
+    SignedEditionPointer,
+    key_certificate_bytes_to_sign,
 )
 from lanternfish.crypto import KEY_SIZE, SigningKey
 from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed, Reader
 
-GENERATION_SIZE = 4
-ENCODED_SIGNER_BYTES = 2 * KEY_SIZE + GENERATION_SIZE + DEED_SIZE
+KEY_GENERATION_NUMBER_BYTES = 4
+ENCODED_SIGNER_BYTES = 2 * KEY_SIZE + KEY_GENERATION_NUMBER_BYTES + KEY_CERTIFICATE_BYTES
 
 
 @dataclass(frozen=True, slots=True, repr=False)
@@ -36,7 +36,7 @@ class CatalogueSigner:
     @classmethod
     def from_master_key(cls, secret: bytes) -> "CatalogueSigner":
         """Returns a signer that uses the catalogue's master key directly."""
-        return cls(CatalogueUri.of(secret), secret)
+        return cls(CatalogueUri.from_secret_key(secret), secret)
 
     @classmethod
     def certify_working_key(
@@ -48,26 +48,30 @@ class CatalogueSigner:
         of earlier keys.
         """
         generation, public = max(int(unix_time // 60), after + 1), SigningKey(secret).public
-        deed = public + SigningKey(master_key).sign(deed_statement(generation, public))
-        return cls(CatalogueUri.of(master_key), secret, generation, deed)
+        deed = public + SigningKey(master_key).sign(key_certificate_bytes_to_sign(generation, public))
+        return cls(CatalogueUri.from_secret_key(master_key), secret, generation, deed)
 
     @classmethod
     def decode(cls, encoded: bytes) -> "CatalogueSigner":
         """Decodes a signer. Raises `Malformed` unless subscribers would accept its signatures."""
         reader = Reader(encoded)
         uri, secret = CatalogueUri(reader.take(KEY_SIZE)), reader.take(KEY_SIZE)
-        signer = cls(uri, secret, reader.uint(GENERATION_SIZE), reader.take(DEED_SIZE))
-        if signer.first_version > MAX_EDITION_VERSION:
+        signer = cls(
+            uri, secret, reader.uint(KEY_GENERATION_NUMBER_BYTES), reader.take(KEY_CERTIFICATE_BYTES)
+        )
+        if signer.lowest_edition_version > MAX_EDITION_VERSION:
             raise Malformed("no such generation")
-        signer.sign(signer.first_version, ShareUri.of(b"any edition"))
+        signer.sign_pointer(signer.lowest_edition_version, ShareUri.of(b"any edition"))
         return signer
 
     def encode(self) -> bytes:
-        return self.uri.key + self.secret + self.generation.to_bytes(GENERATION_SIZE) + self.deed
+        return self.uri.key + self.secret + self.generation.to_bytes(KEY_GENERATION_NUMBER_BYTES) + self.deed
 
     @property
-    def first_version(self) -> int:
-        return self.generation << VERSION_TIME_BITS
+    def lowest_edition_version(self) -> int:
+        return self.generation << VERSION_TIMESTAMP_BITS
 
-    def sign(self, version: int, edition: ShareUri) -> Pointer:
-        return Pointer.sign(self.secret, version, edition).with_deed(self.uri, self.deed)
+    def sign_pointer(self, version: int, edition: ShareUri) -> SignedEditionPointer:
+        return SignedEditionPointer.sign(self.secret, version, edition).with_key_certificate(
+            self.uri, self.deed
+        )

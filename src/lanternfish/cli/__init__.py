@@ -26,7 +26,7 @@ from lanternfish.cli import (
     status,
     transfers,
 )
-from lanternfish.cli.output import printable
+from lanternfish.cli.output import replace_control_characters
 from lanternfish.runtime import Refused, describe_os_error
 
 EXIT_FAILED = 1
@@ -66,7 +66,7 @@ def lanternfish() -> None:
 
 
 def main() -> NoReturn:
-    system.prepare_process()
+    system.configure_encoding_and_limits()
     # Imports create almost no garbage, so collecting would only slow start-up. The event loop turns the
     # collector on again.
     gc.disable()
@@ -99,6 +99,6 @@ def _fail(message: str, exit_status: int, brief: str | None = None) -> NoReturn:
 
     `brief` replaces the message in the desktop alert, whose reader clicked on a link and typed no command.
     """
-    click.echo(f"lanternfish: {printable(message)}", err=True)
-    system.alert(printable(brief or message))
+    click.echo(f"lanternfish: {replace_control_characters(message)}", err=True)
+    system.show_error_dialog(replace_control_characters(brief or message))
     sys.exit(exit_status)

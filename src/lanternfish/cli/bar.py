@@ -7,7 +7,12 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn
 from rich.table import Column
 
-from lanternfish.cli.output import EventPrinter, describe_wait, print_notice, printable
+from lanternfish.cli.output import (
+    EventPrinter,
+    describe_wait_reason,
+    print_notice,
+    replace_control_characters,
+)
 from lanternfish.host import Event
 from lanternfish.runtime.units import show_duration, show_size
 
@@ -42,11 +47,13 @@ class ProgressBar:
     def __call__(self, event: Event, now: float) -> None:
         match event:
             case {"event": "manifest", "name": name}:
-                self._progress.update(self._task, description=printable(name), detail="")
+                self._progress.update(self._task, description=replace_control_characters(name), detail="")
             case {"event": "progress", "verified_bytes": verified, "total_bytes": total}:
                 self._advance(verified, total, now)
             case {"event": "waiting"} if self._drawing:
-                self._progress.update(self._task, detail=printable(describe_wait(event)))
+                self._progress.update(
+                    self._task, detail=replace_control_characters(describe_wait_reason(event))
+                )
             case {"event": "saved"}:
                 self.close()
                 self._print_event(event, now)

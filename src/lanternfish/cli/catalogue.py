@@ -10,13 +10,13 @@ from typing import TYPE_CHECKING, Any, BinaryIO
 import click
 
 from lanternfish.cli.options import (
-    DURATION,
-    SIZE,
+    DURATION_PARAM_TYPE,
+    SIZE_PARAM_TYPE,
     CommonOptions,
-    ParsedParameter,
+    ParsedParamType,
     common,
     limits,
-    link_text,
+    read_link_argument,
     refuse_expanded_wildcards,
     rules,
 )
@@ -27,18 +27,18 @@ from lanternfish.cli.output import (
     print_json,
     print_notice,
     print_result,
-    printable,
+    replace_control_characters,
 )
-from lanternfish.cli.work import perform_one_shot, perform_transfers, running_daemon
+from lanternfish.cli.work import connect_to_running_daemon, perform_transfers, run_one_shot_request
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 
 if TYPE_CHECKING:
     from lanternfish.archive.pointer import CatalogueUri
     from lanternfish.client.client import Limits
-    from lanternfish.library.requests import Description
-    from lanternfish.library.subscriptions import Subscription, Subscriptions
-    from lanternfish.store import SelectionRules
+    from lanternfish.library.requests import CollectionDescription
+    from lanternfish.library.subscriptions import Subscription, SubscriptionTable
+    from lanternfish.store import FileSelectionRules
 
 NO_SUBSCRIPTIONS_MESSAGE = "You follow no catalogue yet. Begin with `lanternfish catalogue subscribe LINK`."
 
@@ -46,10 +46,10 @@ NO_SUBSCRIPTIONS_MESSAGE = "You follow no catalogue yet. Begin with `lanternfish
 def _parse_link(text: str) -> "CatalogueUri":
     from lanternfish.archive.pointer import CatalogueUri
 
-    return CatalogueUri.parse(link_text(text))
+    return CatalogueUri.parse(read_link_argument(text))
 
 
-CATALOGUE_LINK = ParsedParameter("link", _parse_link)
+CATALOGUE_LINK_PARAM_TYPE = ParsedParamType("link", _parse_link)
 
 
 @click.group()
@@ -106,7 +106,7 @@ def publish(
     elements: tuple[tuple[str, str, str], ...],
     csv: BinaryIO | None,
     preview: bool,
-    rules: "SelectionRules",
+    rules: "FileSelectionRules",
     confirm: str | None,
     limits: "Limits",
 ) -> None:
@@ -114,9 +114,9 @@ def publish(
     from msgspec.structs import replace
 
     from lanternfish.library.descriptions import expand_publish_request
-    from lanternfish.library.keys import describe_key
+    from lanternfish.library.keys import describe_catalogue_key
     from lanternfish.library.library import Library
-    from lanternfish.library.requests import Publish, WithRules
+    from lanternfish.library.requests import PublishCatalogueRequest, RequestWithExclusionRules
 
     refuse_expanded_wildcards(paths)
     if not (paths or subfolders or keep):
@@ -129,7 +129,7 @@ def publish(
                 f"Published the edition of {_date(event['edition'])}, with the fingerprint {event['signer']}."
             )
             print_notice("This link stays the same from one edition to the next.")
-            if (key := describe_key(library)) and key["needs_backup"]:
+            if (key := describe_catalogue_key(library)) and key["needs_backup"]:
                 print_notice(
                     "Give out that fingerprint with the link, so that readers can tell that it is yours."
                 )
@@ -141,10 +141,10 @@ def publish(
         elif event["event"] != "sharing":
             printer(event, now)
 
-    typed = Publish(
+    typed = PublishCatalogueRequest(
         paths=[*map(os.path.abspath, paths)],
-        title=title and printable(title),
-        publisher=publisher and printable(publisher),
+        title=title and replace_control_characters(title),
+        publisher=publisher and replace_control_characters(publisher),
         descriptions=_descriptions([*((path, "description", text) for path, text in describe), *elements]),
         public=public,
         confirm=confirm,
@@ -153,9 +153,9 @@ def publish(
         without=[*map(os.path.abspath, without)],
         csv=csv.read().decode(errors="replace") if csv else None,
     )
-    wanted = expand_publish_request(typed, library.choices_with_daemons())
-    each = library.resolve(wanted.paths, rules, Path.cwd())
-    choices = {path: WithRules(**asdict(its_rules)) for path, its_rules in each.items()}
+    wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
+    each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
+    choices = {path: RequestWithExclusionRules(**asdict(its_rules)) for path, its_rules in each.items()}
     wanted = replace(wanted, choices=choices, exclude_as_is=True)
     if preview:
         from lanternfish.daemon.edition_preview import preview_edition
@@ -167,22 +167,25 @@ def publish(
         )
 
 
-def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | Description]":
-    from lanternfish.library.requests import Description
+def _descriptions(elements: Sequence[tuple[str, str, str]]) -> "dict[str, str | CollectionDescription]":
+    from lanternfish.library.requests import CollectionDescription
 
     stated: dict[str, dict[str, Any]] = {}
     for path, name, text in elements:
-        if name not in Description.__struct_fields__:
-            known = ", ".join(Description.__struct_fields__)
+        if name not in CollectionDescription.__struct_fields__:
+            known = ", ".join(CollectionDescription.__struct_fields__)
             raise click.BadParameter(
                 f"there is no field {name!r}. The fields are {known}", param_hint="'--set'"
             )
         fields = stated.setdefault(os.path.abspath(path), {})
         if name == "subject":
-            fields[name] = (*fields.get(name, ()), *filter(None, map(str.strip, printable(text).split(";"))))
+            fields[name] = (
+                *fields.get(name, ()),
+                *filter(None, map(str.strip, replace_control_characters(text).split(";"))),
+            )
         else:
-            fields[name] = printable(text)
-    return {path: Description(**fields) for path, fields in stated.items()}
+            fields[name] = replace_control_characters(text)
+    return {path: CollectionDescription(**fields) for path, fields in stated.items()}
 
 
 def _show_changes(preview: dict[str, Any]) -> None:
@@ -205,11 +208,11 @@ def _show_changes(preview: dict[str, Any]) -> None:
 @common
 def backup(common: CommonOptions, folder: str) -> None:
     """Copy the catalogue's secret key into FOLDER, ideally on a disk that you can lock away."""
-    from lanternfish.library.keys import back_up_key
+    from lanternfish.library.keys import back_up_master_key
     from lanternfish.library.library import Library
-    from lanternfish.library.requests import BackUpKey
+    from lanternfish.library.requests import BackUpCatalogueKey
 
-    key = back_up_key(Library(common.home), BackUpKey(os.path.abspath(folder)))
+    key = back_up_master_key(Library(common.home), BackUpCatalogueKey(os.path.abspath(folder)))
     assert key
     if common.json:
         print_json(key)
@@ -226,10 +229,10 @@ def rekey(common: CommonOptions, lasting: Path) -> None:
     FILE holds the catalogue's master key, and belongs on a disk that you can lock away. The first time, the
     master key is moved there from the home.
     """
-    from lanternfish.library.keys import replace_key
+    from lanternfish.library.keys import rotate_working_key
 
     with common.home.exclusive("catalogue"):
-        link = replace_key(common.home, lasting, _subscriptions(common), datetime.now(UTC).timestamp())
+        link = rotate_working_key(common.home, lasting, _subscriptions(common), datetime.now(UTC).timestamp())
     if common.json:
         print_json({"event": "rekeyed", "link": str(link), "signer": link.fingerprint})
     else:
@@ -243,16 +246,16 @@ def rekey(common: CommonOptions, lasting: Path) -> None:
 
 
 @catalogue.command()
-@click.argument("link", type=CATALOGUE_LINK)
+@click.argument("link", type=CATALOGUE_LINK_PARAM_TYPE)
 @common
 @limits
 def subscribe(common: CommonOptions, link: "CatalogueUri", limits: "Limits") -> None:
     """Fetch a catalogue's newest edition, and remember the catalogue. Give - to read LINK from stdin."""
-    refresh(common, [link], None, limits)
+    fetch_newest_editions(common, [link], None, limits)
 
 
 @catalogue.command()
-@click.option("--patience", type=DURATION, default="1m", help="How long to wait for a catalogue.")
+@click.option("--patience", type=DURATION_PARAM_TYPE, default="1m", help="How long to wait for a catalogue.")
 @common
 @limits
 def update(common: CommonOptions, patience: float, limits: "Limits") -> None:
@@ -260,9 +263,9 @@ def update(common: CommonOptions, patience: float, limits: "Limits") -> None:
     from lanternfish.archive.pointer import CatalogueUri
     from lanternfish.library.database import Database
 
-    if not (links := Database(common.home).read().catalogues):
+    if not (links := Database(common.home).read_snapshot().catalogues):
         raise Refused(NO_SUBSCRIPTIONS_MESSAGE)
-    refresh(common, [*map(CatalogueUri.parse, links)], patience, limits)
+    fetch_newest_editions(common, [*map(CatalogueUri.parse, links)], patience, limits)
 
 
 @catalogue.command("list")
@@ -283,7 +286,7 @@ def browse(common: CommonOptions, which: str | None, news: bool) -> None:
     """List the collections in your catalogues. WHICH is a link, a fingerprint, or part of a title."""
     for known in _chosen(common, which):
         every = range(len(known.catalogue.collections) if known.catalogue else 0)
-        _show(common, known, sorted(known.changes_by_index()) if news else every)
+        _show(common, known, sorted(known.change_status_by_index()) if news else every)
 
 
 @catalogue.command()
@@ -296,7 +299,7 @@ def browse(common: CommonOptions, which: str | None, news: bool) -> None:
 @common
 def search(common: CommonOptions, words: tuple[str, ...], **options: str | None) -> None:
     """Find collections by title, description and file name. The words never leave this machine."""
-    from lanternfish.archive.search import SearchIndex, apply_filters
+    from lanternfish.archive.search import SearchIndex, apply_search_filters
 
     filters = {name: value for name, value in options.items() if value}
     if not (words or filters):
@@ -306,7 +309,9 @@ def search(common: CommonOptions, words: tuple[str, ...], **options: str | None)
             known,
             [
                 hit.place
-                for hit in apply_filters(SearchIndex([known.catalogue]).search(" ".join(words)), filters)
+                for hit in apply_search_filters(
+                    SearchIndex([known.catalogue]).search(" ".join(words)), filters
+                )
             ],
         )
         for known in _chosen(common, None)
@@ -325,17 +330,19 @@ def search(common: CommonOptions, words: tuple[str, ...], **options: str | None)
 def unsubscribe(common: CommonOptions, which: str) -> None:
     """Forget a catalogue, and which editions of it you have seen."""
     from lanternfish.library.library import Library
-    from lanternfish.library.requests import Unsubscribe
+    from lanternfish.library.requests import UnsubscribeFromCatalogue
 
     chosen = _chosen(common, which)
     if len(chosen) > 1:
         raise Refused(f"{len(chosen)} catalogues match {which!r}. Name one by its fingerprint or its link.")
-    request = Unsubscribe(str(chosen[0].uri))
-    daemon.send(request) if (daemon := running_daemon(common)) else Library(common.home).follow(request)
+    request = UnsubscribeFromCatalogue(str(chosen[0].uri))
+    daemon.send_request(request) if (daemon := connect_to_running_daemon(common)) else Library(
+        common.home
+    ).change_subscription(request)
 
 
 @catalogue.command()
-@click.argument("link", type=CATALOGUE_LINK)
+@click.argument("link", type=CATALOGUE_LINK_PARAM_TYPE)
 @click.option(
     "--to",
     type=click.Path(file_okay=False, path_type=Path),
@@ -345,7 +352,7 @@ def unsubscribe(common: CommonOptions, which: str) -> None:
 )
 @click.option(
     "--disk",
-    type=SIZE,
+    type=SIZE_PARAM_TYPE,
     help="The most space to use, such as 500GB. Scarce and popular collections come first.",
 )
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
@@ -355,7 +362,7 @@ def mirror(
     common: CommonOptions, link: "CatalogueUri", to: Path, disk: int | None, public: bool, limits: "Limits"
 ) -> None:
     """Download and seed what a catalogue lists, and follow its new editions, until stopped."""
-    from lanternfish.library.requests import Mirror
+    from lanternfish.library.requests import MirrorCatalogueRequest
 
     printer = EventPrinter()
 
@@ -365,11 +372,11 @@ def mirror(
         elif event["event"] != "sharing":
             printer(event, now)
 
-    wanted = Mirror(str(link), os.path.abspath(to), public, disk)
+    wanted = MirrorCatalogueRequest(str(link), os.path.abspath(to), public, disk)
     perform_transfers(common, "mirror", [wanted], limits, print_event_json if common.json else print_event)
 
 
-def refresh(
+def fetch_newest_editions(
     common: CommonOptions, links: list["CatalogueUri"], patience: float | None, limits: "Limits"
 ) -> None:
     from lanternfish.library.requests import UpdateCatalogues
@@ -385,7 +392,7 @@ def refresh(
             print_event(event, now)
 
     try:
-        done = perform_one_shot(
+        done = run_one_shot_request(
             common, "catalogue", UpdateCatalogues([*map(str, links)], patience), limits, show
         )
     finally:
@@ -397,15 +404,15 @@ def refresh(
         raise Refused("The command was stopped before the catalogues were brought up to date. Run it again.")
 
 
-def _subscriptions(common: CommonOptions) -> "Subscriptions":
+def _subscriptions(common: CommonOptions) -> "SubscriptionTable":
     from lanternfish.library.database import Database
-    from lanternfish.library.subscriptions import Subscriptions
+    from lanternfish.library.subscriptions import SubscriptionTable
 
-    return Subscriptions(Database(common.home))
+    return SubscriptionTable(Database(common.home))
 
 
 def _chosen(common: CommonOptions, which: str | None) -> list["Subscription"]:
-    if not (known := _subscriptions(common).all()):
+    if not (known := _subscriptions(common).list_all()):
         raise Refused(NO_SUBSCRIPTIONS_MESSAGE)
     if which is None:
         return known
@@ -432,7 +439,7 @@ def _show_heading(common: CommonOptions, subscription: "Subscription") -> None:
                 "collections": document and len(document.collections),
                 "edition": subscription.version and _time(subscription.version),
                 "newest_edition": _time(subscription.newest.version),
-                "news": subscription.news and subscription.news.counts(),
+                "news": subscription.news and subscription.news.counts_by_kind(),
             }
         )
         return
@@ -447,10 +454,10 @@ def _show_heading(common: CommonOptions, subscription: "Subscription") -> None:
         listed = f"{count:,} {'collection' if count == 1 else 'collections'}"
         print_result(f"  Edition of {_date(_time(subscription.version))}, listing {listed}")
     if subscription.news and (
-        news := [f"{n:,} {what}" for what, n in subscription.news.counts().items() if n]
+        news := [f"{n:,} {what}" for what, n in subscription.news.counts_by_kind().items() if n]
     ):
         print_result(f"  Since the edition that you had before: {', '.join(news)}")
-    if not subscription.up_to_date:
+    if not subscription.has_newest_edition:
         newest = _date(_time(subscription.newest.version))
         print_result(f"  There is a newer edition, of {newest}, that has not arrived")
     print_result(f"  {link}")
@@ -460,7 +467,7 @@ def _show(common: CommonOptions, subscription: "Subscription", places: Sequence[
     import msgspec
 
     _show_heading(common, subscription)
-    news = subscription.changes_by_index()
+    news = subscription.change_status_by_index()
     for place in places:
         assert subscription.catalogue
         item = subscription.catalogue.collections[place]
@@ -473,7 +480,7 @@ def _show(common: CommonOptions, subscription: "Subscription", places: Sequence[
             f"  {item.name} ({describe_size(item.files, item.bytes)})"
             + f", {news.get(place)}" * (place in news)
         )
-        for name, value in item.dublin_core().stated().items():
+        for name, value in item.to_dublin_core().specified_elements().items():
             text = "; ".join(value) if name == "subject" else " ".join(value.split())
             label = "Licence" if name == "rights" else name.capitalize()
             print_result(f"    {text}" if name == "description" else f"    {label}: {text}")
@@ -483,9 +490,9 @@ def _show(common: CommonOptions, subscription: "Subscription", places: Sequence[
 
 
 def _time(version: int) -> int:
-    from lanternfish.archive.pointer import time_of
+    from lanternfish.archive.pointer import unix_time_of_version
 
-    return time_of(version)
+    return unix_time_of_version(version)
 
 
 def _date(unix_time: int) -> str:

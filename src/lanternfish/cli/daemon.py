@@ -6,15 +6,15 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from lanternfish.cli.options import CommonOptions, common, limits, setting
+from lanternfish.cli.options import CommonOptions, common, configurable_option, limits
 from lanternfish.cli.output import (
-    describe_part,
-    describe_wait,
+    describe_partial_copy,
+    describe_wait_reason,
     print_event_json,
     print_json,
     print_notice,
     print_result,
-    printable,
+    replace_control_characters,
 )
 from lanternfish.cli.process import NodeProcess
 from lanternfish.daemon.remote import DaemonClient
@@ -34,9 +34,11 @@ KEEP_CIRCUITS_READY_S = 60
 
 
 @click.command()
-@setting("--page/--no-page", help="Serve the web page from the start, and print its address.")
-@setting("--page-port", type=click.IntRange(0, 65535), default=0, help="By default, any free port.")
-@setting(
+@configurable_option("--page/--no-page", help="Serve the web page from the start, and print its address.")
+@configurable_option(
+    "--page-port", type=click.IntRange(0, 65535), default=0, help="By default, any free port."
+)
+@configurable_option(
     "--downloads", type=click.Path(file_okay=False, path_type=Path), help="Where the page proposes to save."
 )
 @common
@@ -51,18 +53,18 @@ def daemon(
     import platformdirs
 
     from lanternfish.api.runner import ClientRunner
-    from lanternfish.client.events import to_json
+    from lanternfish.client.events import event_to_json
     from lanternfish.daemon.api import Api
     from lanternfish.daemon.server import ApiServer
     from lanternfish.library.library import Library
 
     def stop(now: float) -> None:
         client.stop(now)
-        process.finish(now)
+        process.schedule_shutdown(now)
 
     with NodeProcess(common, "daemon") as process:
         process.enter_context(common.home.exclusive("daemon"))
-        driver, network = process.driver, common.known_network
+        driver, network = process.driver, common.network_if_configured
         library = Library(common.home, for_daemon=True)
         runner = ClientRunner(
             driver, library, network, limits, metered=True, keep_circuits_ready_s=KEEP_CIRCUITS_READY_S
@@ -72,12 +74,12 @@ def daemon(
         folder = (downloads or platformdirs.user_downloads_path()).expanduser().absolute()
         api = Api(client, folder, driver.now(), runner.meter, folder_is_fixed=downloads is not None)
         server = ApiServer(api, driver, common.home, client, page_port)
-        process.enter_context(server.keeping_bookmark())
-        process.host.report("ready", **({"page": server.page_url()} if page else {}))
+        process.enter_context(server.maintain_bookmark_file())
+        process.host.report("ready", **({"page": server.start_page_and_get_url()} if page else {}))
         process.show = ignore
         show = print_event_json if common.json else _log
-        client.listeners.append(lambda event, _: show(to_json(event), driver.now()))
-        process.run(client, on_signal=stop, answer=server.answer)
+        client.listeners.append(lambda event, _: show(event_to_json(event), driver.now()))
+        process.run(client, on_signal=stop, answer=server.handle_call)
 
 
 def _log(event: Event, now: float) -> None:
@@ -89,7 +91,7 @@ def _log(event: Event, now: float) -> None:
         case {"event": "ready"}:
             print_notice("The daemon is running. See `lanternfish list`, or `lanternfish page`.")
         case {"event": "waiting"} if "link" not in event:
-            log.info("%s", printable(describe_wait(event)))
+            log.info("%s", replace_control_characters(describe_wait_reason(event)))
         case {"event": "upgrade" | "warning", "message": message}:
             log.warning("%s", message)
         case {"event": "failed" | "damaged" | "changed" | "set_aside"}:
@@ -124,8 +126,8 @@ def list_(common: CommonOptions, links: bool) -> None:
         state = "partly saved" if part and one["state"] == "saved" else one["state"]
         print_result(row(one["id"], state, _amount(one), speed, left, one["name"] or ""))
         for note in (
-            part and f"A partial copy: {describe_part(part)}",
-            one["waiting"] and describe_wait(one["waiting"]),
+            part and f"A partial copy: {describe_partial_copy(part)}",
+            one["waiting"] and describe_wait_reason(one["waiting"]),
             one["notice"],
             _check(one),
             links and one["link"],
@@ -142,7 +144,7 @@ def list_(common: CommonOptions, links: bool) -> None:
 def _check(transfer: dict[str, Any]) -> str | None:
     if not (last := transfer.get("fixity")) or not last["time"]:
         return None
-    scope = f" ({describe_part(last['part'])})" if last.get("part") else ""
+    scope = f" ({describe_partial_copy(last['part'])})" if last.get("part") else ""
     return f"Checked {last['time'][:10]}{scope}: {last['state']}" + f"; {last['message']}" * bool(
         last["message"]
     )

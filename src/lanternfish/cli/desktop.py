@@ -9,16 +9,21 @@ import time
 import click
 
 from lanternfish import system
-from lanternfish.cli.options import LINK, CommonOptions, ParsedParameter, common, link_text
+from lanternfish.cli.options import (
+    SHARE_LINK_PARAM_TYPE,
+    CommonOptions,
+    ParsedParamType,
+    common,
+    read_link_argument,
+)
 from lanternfish.cli.output import print_json, print_notice, print_result
-from lanternfish.cli.work import agree_on_network
+from lanternfish.cli.work import ensure_daemon_uses_same_network
 from lanternfish.daemon.remote import NO_DAEMON_ERRORS, DaemonClient
 from lanternfish.runtime import Home, Refused, call_method
 from lanternfish.runtime.control_socket import daemon_socket
 
-DAEMON_LOG_FILE = (
-    "daemon.log"  # The file in the home that receives the daemon's error output. Each start overwrites it.
-)
+# The file in the home that receives the daemon's error output. Each start overwrites it.
+DAEMON_LOG_FILE = "daemon.log"
 # Seconds to wait for the daemon to start or stop. A virus scanner may first read every library that it loads.
 DAEMON_TIMEOUT_S = 120
 POLL_INTERVAL_S = 0.1
@@ -30,10 +35,10 @@ def _parse_target(argument: str) -> object:
     from lanternfish.library.joining import open_invitation
     from lanternfish.manifest.share_uri import SCHEME
 
-    text = link_text(argument)
+    text = read_link_argument(argument)
     is_file = not text.lower().startswith(SCHEME) and os.path.isfile(text)
     if not (is_file or text.lower().startswith(INVITATION_PREFIX)):
-        return LINK.convert(text, None, None)
+        return SHARE_LINK_PARAM_TYPE.convert(text, None, None)
     try:
         return open_invitation(text)
     except Refused as refusal:
@@ -42,7 +47,7 @@ def _parse_target(argument: str) -> object:
 
 @click.command("open")
 @click.argument(
-    "link", metavar="[LINK_OR_INVITATION]", type=ParsedParameter("link", _parse_target), required=False
+    "link", metavar="[LINK_OR_INVITATION]", type=ParsedParamType("link", _parse_target), required=False
 )
 @click.option("--browser/--no-browser", default=True, help="Start a browser, or only print the address.")
 @click.option("--handle-links/--no-handle-links", default=None, help="From now on, open clicked links.")
@@ -56,26 +61,28 @@ def open_(
     Given a link or an invitation, the page asks before anything is fetched or joined.
     """
     from lanternfish.library.library import Library
-    from lanternfish.library.requests import Configure
-    from lanternfish.library.settings import command_for, configure
+    from lanternfish.library.requests import ChangeSettings
+    from lanternfish.library.settings import apply_settings_change, desktop_command_line
     from lanternfish.system import desktop
 
     remote = DaemonClient(common.home)
-    network = remote.network()
+    network = remote.get_network_file_text()
     if handle_links is not None:
         # A clicked link is untrusted, so it is passed after `--`, where it cannot be parsed as an option.
-        desktop.handle_links([*command_for("open", common.home), "--"] if handle_links else None)
+        desktop.handle_links([*desktop_command_line("open", common.home), "--"] if handle_links else None)
         print_notice(f"A click on a link {'now opens' if handle_links else 'no longer opens'} Lanternfish.")
     if at_login is not None:
-        request = Configure(at_login=at_login)
-        configure(Library(common.home), request) if network is None else remote.send(request)
+        request = ChangeSettings(at_login=at_login)
+        apply_settings_change(Library(common.home), request) if network is None else remote.send_request(
+            request
+        )
         print_notice(f"Lanternfish {'now starts' if at_login else 'no longer starts'} when you log in.")
     if {handle_links, at_login} - {None} == {False} and not link:
         return  # The user only turned desktop integration off, so do not start the daemon.
     if network is None:
-        _start_daemon(common, remote, command_for("daemon", common.home))
+        _start_daemon(common, remote, desktop_command_line("daemon", common.home))
     elif common.network_file:
-        agree_on_network(common, remote, network)
+        ensure_daemon_uses_same_network(common, remote, network)
     url = remote.call("page")["url"] + (f"&{link}" if link else "")
     if common.json:
         print_json({"url": url})
@@ -83,14 +90,14 @@ def open_(
     # terminal or on request.
     elif sys.stdout.isatty() or not browser:
         print_result(url)
-    if browser and not desktop.browse(url, common.home.folder("run")):
+    if browser and not desktop.open_in_browser(url, common.home.folder("run")):
         print_notice("No browser could be started. Open the address that `lanternfish page` prints.")
 
 
 def _start_daemon(common: CommonOptions, remote: DaemonClient, command: list[str]) -> None:
     named = ["--network", str(common.network_file.absolute())] if common.network_file else []
     log = common.home.folder() / DAEMON_LOG_FILE
-    system.touch_private(log)
+    system.ensure_owner_only_file(log)
     with open(log, "wb") as errors:
         daemon = subprocess.Popen(
             [*command, "--no-page", *named],
@@ -99,10 +106,10 @@ def _start_daemon(common: CommonOptions, remote: DaemonClient, command: list[str
             stderr=errors,
             # Otherwise the daemon's working directory could prevent a removable disk from being ejected.
             cwd=os.path.expanduser("~"),
-            **system.DETACHED,
+            **system.DETACHED_PROCESS_OPTIONS,
         )
     deadline = time.monotonic() + DAEMON_TIMEOUT_S
-    while remote.network() is None:
+    while remote.get_network_file_text() is None:
         # Our daemon may have exited because another `open` started one first, as after a double click on a
         # link. In that case, keep waiting for the other daemon.
         if daemon.poll() is not None and not _daemon_holds_lock(common.home):
@@ -129,7 +136,7 @@ def _daemon_holds_lock(home: Home) -> bool:
 @common
 def stop(common: CommonOptions) -> None:
     """Stop the daemon. Its transfers resume when it is next started."""
-    running = DaemonClient(common.home).network() is not None
+    running = DaemonClient(common.home).get_network_file_text() is not None
     if running:
         with contextlib.suppress(*NO_DAEMON_ERRORS):  # The daemon may exit before its reply arrives.
             call_method(daemon_socket(common.home), "stop")

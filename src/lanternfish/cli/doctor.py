@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple
 import click
 
 from lanternfish import system
-from lanternfish.cli.options import SECONDS, CommonOptions, common
+from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import RelayList, Side
@@ -37,7 +37,7 @@ MAX_RELAY_LIST_FUTURE_S = 300
 MAX_RELAY_LIST_AGE_S = 3600
 
 
-class Diagnosis(NamedTuple):
+class DiagnosticResult(NamedTuple):
     """The result of one of `doctor`'s checks, with advice if something is wrong."""
 
     check: str
@@ -48,7 +48,7 @@ class Diagnosis(NamedTuple):
 
 @click.command()
 @click.option("--to", type=click.Path(path_type=Path), default=".", help="The folder you download to.")
-@click.option("--patience", type=SECONDS, default="20", help="How long to wait for the network.")
+@click.option("--patience", type=SECONDS_PARAM_TYPE, default="20", help="How long to wait for the network.")
 @common
 def doctor(common: CommonOptions, to: Path, patience: float) -> None:
     """Check the network file, UDP, the clock and the disk."""
@@ -67,26 +67,30 @@ def doctor(common: CommonOptions, to: Path, patience: float) -> None:
         )
 
 
-def _examine(common: CommonOptions, to: Path, patience: float) -> Iterator[Diagnosis]:
-    yield (home := check_folder("home", common.home.path, private=True))
-    yield check_folder("downloads", to.absolute())
+def _examine(common: CommonOptions, to: Path, patience: float) -> Iterator[DiagnosticResult]:
+    yield (home := check_folder_is_usable("home", common.home.path, private=True))
+    yield check_folder_is_usable("downloads", to.absolute())
     try:
-        network = common.network()
+        network = common.require_network()
     except Refused as refusal:
-        yield Diagnosis("network file", "problem", str(refusal), "Whoever runs your network has a copy.")
+        yield DiagnosticResult(
+            "network file", "problem", str(refusal), "Whoever runs your network has a copy."
+        )
         return
     found = f"names {len(network.authorities)} directories"
     if network.testing:
-        yield Diagnosis("network file", "warning", f"{found}, for testing", "Do not rely on it to hide you.")
+        yield DiagnosticResult(
+            "network file", "warning", f"{found}, for testing", "Do not rely on it to hide you."
+        )
     else:
-        yield Diagnosis("network file", "ok", found)
+        yield DiagnosticResult("network file", "ok", found)
     if home.verdict != "problem":
         if not common.json:
             print_notice("Joining the network...")
         yield from _join(common, patience)
 
 
-def check_folder(check: str, path: Path, private: bool = False) -> Diagnosis:
+def check_folder_is_usable(check: str, path: Path, private: bool = False) -> DiagnosticResult:
     nearest = next(folder for folder in (path, *path.parents) if os.path.exists(folder))
     try:
         with tempfile.TemporaryFile(dir=nearest) as probe:
@@ -95,21 +99,26 @@ def check_folder(check: str, path: Path, private: bool = False) -> Diagnosis:
             os.fsync(probe.fileno())
     except OSError as error:
         found = f"cannot write in {nearest}: {error.strerror or describe_os_error(error)}"
-        return Diagnosis(
+        return DiagnosticResult(
             check, "problem", found, "Make room, correct its permissions, or name another folder."
         )
     free = shutil.disk_usage(nearest).free
     found = f"{path} can be written, and has {show_size(free)} free"
-    if private and nearest == path and not system.is_private(path):
-        return Diagnosis(
-            check, "warning", f"others may look into {path}", f"Run: {system.how_to_make_private(path)}"
+    if private and nearest == path and not system.is_owner_only(path):
+        return DiagnosticResult(
+            check,
+            "warning",
+            f"others may look into {path}",
+            f"Run: {system.command_to_restrict_to_owner(path)}",
         )
     if free < LOW_DISK_SPACE_BYTES:
-        return Diagnosis(check, "warning", found, "Make room. A download waits while its disk is full.")
-    return Diagnosis(check, "ok", found)
+        return DiagnosticResult(
+            check, "warning", found, "Make room. A download waits while its disk is full."
+        )
+    return DiagnosticResult(check, "ok", found)
 
 
-def _join(common: CommonOptions, patience: float) -> Iterator[Diagnosis]:
+def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
     from lanternfish.node.user import UserNode
 
     answered: set[Address] = set()
@@ -122,7 +131,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[Diagnosis]:
             probe.stop()
         if (circuits and user.directory_client.caught_up) or now > began + patience:
             user.keep_circuits_ready(False, now)
-            process.finish(now)
+            process.schedule_shutdown(now)
         else:
             timer.set(now + POLL_INTERVAL_S)
 
@@ -133,7 +142,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[Diagnosis]:
     with NodeProcess(common, "doctor") as process:
         process.show = ignore
         began = process.driver.now()
-        user = UserNode(process.host, process.network, began)
+        user = UserNode(process.host, process.require_network, began)
         user.directory_client.on_answer.append(lambda address, now: answered.add(address))
         user.keep_circuits_ready(True, began)
         user.receive = receive
@@ -143,73 +152,79 @@ def _join(common: CommonOptions, patience: float) -> Iterator[Diagnosis]:
         probe.start(began + patience / 2)
         timer = process.host.timer(look, began)
         process.run(user)
-        buffers = check_buffers(process.driver.udp)
+        buffers = check_udp_buffer_sizes(process.driver.udp)
     if process.signalled:
         raise click.Abort
     if not answered and not circuits:
         if probe.too_narrow:
             found = f"short packets get through, but those of {sizes.MTU:,} bytes do not"
             advice = f"Raise the MTU of your VPN, tunnel or router to {sizes.MTU}, or use another line."
-            yield Diagnosis("UDP", "problem", found, advice)
+            yield DiagnosticResult("UDP", "problem", found, advice)
             return
         if probe.cells_pass:
             found = "gets through, but no directory accepts a link"
             advice = "Check that the network file is current. If it is, they are busy: try again later."
-            yield Diagnosis("UDP", "problem", found, advice)
+            yield DiagnosticResult("UDP", "problem", found, advice)
             return
         refusals = [reason for reason in process.host.drops if reason.startswith("send")]
         found = f"nobody answered within {patience:g} s" + "".join(f" ({reason})" for reason in refusals[:1])
         advice = (
             "Check that you are online, that no firewall blocks outgoing UDP, and that the file is current."
         )
-        yield Diagnosis("UDP", "problem", found, advice)
+        yield DiagnosticResult("UDP", "problem", found, advice)
         return
-    yield Diagnosis("UDP", "ok", "the network answers")
+    yield DiagnosticResult("UDP", "ok", "the network answers")
     yield buffers
     if (relays := user.directory_client.current) is None:
-        yield Diagnosis(
+        yield DiagnosticResult(
             "relay list", "problem", user.directory_client.waiting or "", "Tell whoever runs your network."
         )
         return
-    yield check_clock(process.host.unix_time(process.driver.now()) - relays.serial)
-    yield check_relays(relays)
+    yield check_clock_skew(process.host.unix_time(process.driver.now()) - relays.serial)
+    yield check_relay_counts(relays)
     if circuits:
-        yield Diagnosis("circuits", "ok", "built one through three relays")
+        yield DiagnosticResult("circuits", "ok", "built one through three relays")
     else:
         advice = (
             "The relays may be down or busy, or a firewall may let only some UDP through. Try again later."
         )
-        yield Diagnosis("circuits", "problem", f"none could be built within {patience:g} s", advice)
+        yield DiagnosticResult("circuits", "problem", f"none could be built within {patience:g} s", advice)
 
 
-def check_buffers(udp: Udp) -> Diagnosis:
+def check_udp_buffer_sizes(udp: Udp) -> DiagnosticResult:
     size = min(sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) for sock in udp.sockets.values())
     found = f"the system holds {show_size(size)} of waiting datagrams"
     if size < SMALL_UDP_BUFFER_BYTES:
         advice = "For more than about 50 Mbit/s, have root run: sysctl -w net.core.rmem_max=4194304"
-        return Diagnosis("UDP buffer", "warning", found, advice)
-    return Diagnosis("UDP buffer", "ok", found)
+        return DiagnosticResult("UDP buffer", "warning", found, advice)
+    return DiagnosticResult("UDP buffer", "ok", found)
 
 
-def check_clock(list_age: float) -> Diagnosis:
+def check_clock_skew(list_age: float) -> DiagnosticResult:
     """Checks the local clock against the newest signed relay list, which needs no time server."""
     advice = "Turn on automatic time, for example with: timedatectl set-ntp true"
     if list_age < -MAX_RELAY_LIST_FUTURE_S:
-        return Diagnosis("clock", "problem", f"is {show_duration(-list_age)} behind the directories'", advice)
+        return DiagnosticResult(
+            "clock", "problem", f"is {show_duration(-list_age)} behind the directories'", advice
+        )
     if list_age > MAX_RELAY_LIST_AGE_S:
         found = f"is {show_duration(list_age)} ahead, or else the directories have stopped signing"
-        return Diagnosis("clock", "problem", found, advice)
-    return Diagnosis("clock", "ok", "agrees with the newest relay list")
+        return DiagnosticResult("clock", "problem", found, advice)
+    return DiagnosticResult("clock", "ok", "agrees with the newest relay list")
 
 
-def check_relays(relays: RelayList) -> Diagnosis:
+def check_relay_counts(relays: RelayList) -> DiagnosticResult:
     count = len(relays.relays)
     advice = "The network needs more volunteers, on both sides."
     if count < MIN_RELAYS_FOR_PUBLIC_SEEDERS or {relay.side for relay in relays.relays} != set(Side):
-        return Diagnosis("relay list", "problem", f"{count} relays cannot make a circuit to a seeder", advice)
+        return DiagnosticResult(
+            "relay list", "problem", f"{count} relays cannot make a circuit to a seeder", advice
+        )
     if count < MIN_RELAYS_FOR_HIDDEN_SEEDERS:
-        return Diagnosis("relay list", "warning", f"{count} relays may be too few for hidden seeders", advice)
-    return Diagnosis("relay list", "ok", f"{count} relays")
+        return DiagnosticResult(
+            "relay list", "warning", f"{count} relays may be too few for hidden seeders", advice
+        )
+    return DiagnosticResult("relay list", "ok", f"{count} relays")
 
 
 COMMANDS = (doctor,)

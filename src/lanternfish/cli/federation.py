@@ -6,8 +6,15 @@ from typing import TYPE_CHECKING
 import click
 
 from lanternfish import __version__
-from lanternfish.cli.catalogue import CATALOGUE_LINK
-from lanternfish.cli.options import ADDRESS, RATE, RELEASE, CommonOptions, common, setting
+from lanternfish.cli.catalogue import CATALOGUE_LINK_PARAM_TYPE
+from lanternfish.cli.options import (
+    ADDRESS_PARAM_TYPE,
+    RATE_PARAM_TYPE,
+    RELEASE_PARAM_TYPE,
+    CommonOptions,
+    common,
+    configurable_option,
+)
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import Network, public_key_text
@@ -36,23 +43,32 @@ def keygen(common: CommonOptions) -> None:
 
 
 @directory.command()
-@setting("--listen", type=ADDRESS, required=True, help="The address and UDP port to listen on.")
-@setting("--listen6", type=ADDRESS, help="A second one, in IPv6, if the network file gives two.")
-@setting(
+@configurable_option(
+    "--listen", type=ADDRESS_PARAM_TYPE, required=True, help="The address and UDP port to listen on."
+)
+@configurable_option(
+    "--listen6", type=ADDRESS_PARAM_TYPE, help="A second one, in IPv6, if the network file gives two."
+)
+@configurable_option(
     "--bandwidth",
-    type=RATE,
+    type=RATE_PARAM_TYPE,
     default="100Mbit",
     show_default=True,
     help="The speed of this machine's link. Relays are measured through it.",
 )
-@setting(
+@configurable_option(
     "--recommend",
-    type=RELEASE,
+    type=RELEASE_PARAM_TYPE,
     default=__version__,
     show_default=True,
     help="Vote that older releases warn their users.",
 )
-@setting("--require", type=RELEASE, default="0.0.0", help="Vote that older releases stop using the network.")
+@configurable_option(
+    "--require",
+    type=RELEASE_PARAM_TYPE,
+    default="0.0.0",
+    help="Vote that older releases stop using the network.",
+)
 @common
 def run(
     common: CommonOptions,
@@ -65,7 +81,7 @@ def run(
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode
 
-    members = [member.key.as_text for member in common.network().authorities]
+    members = [member.key.as_text for member in common.require_network().authorities]
     if not (common.home.path / "directory.key").exists():
         raise Refused(
             f"{common.home.path} has no directory key. Name the right home, or run `directory keygen`."
@@ -75,7 +91,7 @@ def run(
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
     with NodeProcess(common, "directory", "directory", listen, listen6) as process:
         advice, now = UpgradeAdvice(recommend, require), process.driver.now()
-        process.run(AuthorityNode(process.host, process.network, secret, now, bandwidth, advice))
+        process.run(AuthorityNode(process.host, process.require_network, secret, now, bandwidth, advice))
 
 
 @click.group()
@@ -107,7 +123,7 @@ def create(common: CommonOptions, members: tuple[str, ...], testing: bool) -> No
 
 
 @network.command()
-@click.argument("links", metavar="[CATALOGUE]...", nargs=-1, type=CATALOGUE_LINK)
+@click.argument("links", metavar="[CATALOGUE]...", nargs=-1, type=CATALOGUE_LINK_PARAM_TYPE)
 @click.option("--name", required=True, help="Who the invitation is from.")
 @click.option(
     "--file", type=click.Path(dir_okay=False, path_type=Path), help="Such as federation.lanternfish."
@@ -120,18 +136,18 @@ def invite(common: CommonOptions, links: "tuple[CatalogueUri, ...]", name: str, 
     """
     from lanternfish.archive.invitation import Invitation
     from lanternfish.library.database import Database
-    from lanternfish.library.subscriptions import Subscriptions
+    from lanternfish.library.subscriptions import SubscriptionTable
 
-    known = {link: Subscriptions(Database(common.home)).get(link) for link in links}
+    known = {link: SubscriptionTable(Database(common.home)).get(link) for link in links}
     titles = {link: one.catalogue.title if one and one.catalogue else "" for link, one in known.items()}
     try:
-        invitation = Invitation.create(name, common.network(), titles)
+        invitation = Invitation.create(name, common.require_network(), titles)
     except ValueError as error:
         raise click.UsageError(f"Cannot make that invitation: {error}") from None
     if file:
         try:
             with open(file, "x", encoding="utf-8") as saved:
-                saved.write(invitation.to_file())
+                saved.write(invitation.to_file_text())
         except FileExistsError:
             raise Refused(f"{file} exists already. Delete it first, or name another file.") from None
     if common.json:

@@ -6,8 +6,15 @@ from typing import TYPE_CHECKING
 
 import click
 
-from lanternfish.cli.catalogue import refresh
-from lanternfish.cli.options import DURATION, TESTING_WARNING, CommonOptions, common, limits, link_text
+from lanternfish.cli.catalogue import fetch_newest_editions
+from lanternfish.cli.options import (
+    DURATION_PARAM_TYPE,
+    TEST_NETWORK_WARNING,
+    CommonOptions,
+    common,
+    limits,
+    read_link_argument,
+)
 from lanternfish.cli.output import print_json, print_notice
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Refused
@@ -23,7 +30,9 @@ if TYPE_CHECKING:
 @click.option(
     "--leave-network", is_flag=True, help="Move this home, with all that it shares, to that network."
 )
-@click.option("--patience", type=DURATION, default="2m", help="How long to wait for its catalogues.")
+@click.option(
+    "--patience", type=DURATION_PARAM_TYPE, default="2m", help="How long to wait for its catalogues."
+)
 @common
 @limits
 def join(
@@ -32,25 +41,25 @@ def join(
     """Accept an invitation, which is a link or a file: join its network, and follow its catalogues."""
     from lanternfish.library import joining
     from lanternfish.library.library import Library
-    from lanternfish.library.requests import Join
+    from lanternfish.library.requests import JoinByInvitation
 
-    invitation = joining.open_invitation(link_text(source))
-    if common.network_file and common.network() != invitation.network:
+    invitation = joining.open_invitation(read_link_argument(source))
+    if common.network_file and common.require_network() != invitation.network:
         raise Refused(
             "This invitation is to another network than the one named with --network. Leave out"
             " --network to join the invitation's network."
         )
-    if common.known_network not in (None, invitation.network) and not leave_network:
+    if common.network_if_configured not in (None, invitation.network) and not leave_network:
         raise Refused(joining.OTHER_NETWORK_MESSAGE)
     _present(invitation)
     if not yes and not (sys.stdin.isatty() and click.confirm("Join?", err=True)):
         raise Refused("Nothing was joined. To join without being asked, add --yes.")
     daemon = DaemonClient(common.home)
-    if leave_network or daemon.network() is None:
+    if leave_network or daemon.get_network_file_text() is None:
         with common.home.exclusive("daemon") if leave_network else contextlib.nullcontext():
-            joining.join(Library(common.home), invitation, leave=leave_network)
+            joining.join_by_invitation(Library(common.home), invitation, leave=leave_network)
     else:
-        daemon.send(Join(str(invitation)))
+        daemon.send_request(JoinByInvitation(str(invitation)))
     if common.json:
         print_json({"event": "joined", "name": invitation.name, "fingerprint": invitation.fingerprint})
     else:
@@ -58,7 +67,7 @@ def join(
     if invitation.catalogues:
         # Make a new options object, because the old one has cached the network from before joining.
         joined = CommonOptions(common.home, None, common.json)
-        refresh(joined, [*invitation.catalogues], patience, limits)
+        fetch_newest_editions(joined, [*invitation.catalogues], patience, limits)
 
 
 def _present(invitation: "Invitation") -> None:
@@ -72,7 +81,7 @@ def _present(invitation: "Invitation") -> None:
         "Whoever runs a network can learn what you read and share on it. Join only if you trust them."
     )
     if invitation.network.testing:
-        print_notice(TESTING_WARNING)
+        print_notice(TEST_NETWORK_WARNING)
 
 
 COMMANDS = (join,)

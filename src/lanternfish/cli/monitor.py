@@ -40,7 +40,8 @@ def monitor(common: CommonOptions) -> None:
             history.append(_sending(status) if status else 0)
             if live:
                 live.update(
-                    status_table(status, list(history)) if status else RELAY_STOPPED_MESSAGE, refresh=True
+                    render_status_table(status, list(history)) if status else RELAY_STOPPED_MESSAGE,
+                    refresh=True,
                 )
             elif common.json:
                 print_json(status or {})
@@ -61,7 +62,7 @@ def _sending(status: dict[str, Any]) -> float:
     return float(status["links"]["uplink_rate"] * status["links"]["uplink_utilisation"])
 
 
-def status_table(status: dict[str, Any], history: list[float]) -> "Table":
+def render_status_table(status: dict[str, Any], history: list[float]) -> "Table":
     from rich.table import Table
 
     links, month, upload = status["links"], status["month"], status["upload"]

@@ -26,19 +26,18 @@ from lanternfish.runtime.network_file import NETWORK_FILE, known_network, read_n
 if TYPE_CHECKING:
     from lanternfish.manifest import ShareUri
 
-Function = Callable[..., Any]
+CommandFunction = Callable[..., Any]
 
 SETTINGS_FILE = "settings.toml"
-MAX_LINK_CHARACTERS = (
-    8192  # The most characters read from stdin as a link. An invitation is the longest kind of link.
-)
+# The most characters read from stdin as a link. An invitation is the longest kind of link.
+MAX_LINK_CHARACTERS = 8192
 
-TESTING_WARNING = "Warning: this is a --testing network. Do not rely on it to hide anybody."
+TEST_NETWORK_WARNING = "Warning: this is a --testing network. Do not rely on it to hide anybody."
 
 _setting_names: set[str] = set()
 
 
-class ParsedParameter(click.ParamType):  # type: ignore[type-arg]
+class ParsedParamType(click.ParamType):  # type: ignore[type-arg]
     """A command-line parameter type, parsed by a function that raises ValueError with a plain message."""
 
     def __init__(self, name: str, parse: Callable[[str], object]) -> None:
@@ -55,10 +54,10 @@ class ParsedParameter(click.ParamType):  # type: ignore[type-arg]
 def _parse_link(text: str) -> "ShareUri":
     from lanternfish.manifest import ShareUri
 
-    return ShareUri.parse(link_text(text))
+    return ShareUri.parse(read_link_argument(text))
 
 
-def link_text(argument: str) -> str:
+def read_link_argument(argument: str) -> str:
     """Returns a link argument, reading it from stdin if the argument is `-`."""
     # Stdin keeps the link private: every user of a machine can read a process's arguments, and anybody who
     # has a link can download the collection.
@@ -74,13 +73,13 @@ def _parse_seconds(text: str) -> float:
     raise ValueError(f"{text!r} is not a number of seconds. Write one such as 1 or 0.5, and at least 0.01.")
 
 
-ADDRESS = ParsedParameter("host:port", parse_address)
-DURATION = ParsedParameter("duration", units.parse_duration)
-LINK = ParsedParameter("link", _parse_link)
-RATE = ParsedParameter("rate", units.parse_rate)
-RELEASE = ParsedParameter("release", Release.parse)
-SECONDS = ParsedParameter("seconds", _parse_seconds)
-SIZE = ParsedParameter("size", units.parse_size)
+ADDRESS_PARAM_TYPE = ParsedParamType("host:port", parse_address)
+DURATION_PARAM_TYPE = ParsedParamType("duration", units.parse_duration)
+SHARE_LINK_PARAM_TYPE = ParsedParamType("link", _parse_link)
+RATE_PARAM_TYPE = ParsedParamType("rate", units.parse_rate)
+RELEASE_PARAM_TYPE = ParsedParamType("release", Release.parse)
+SECONDS_PARAM_TYPE = ParsedParamType("seconds", _parse_seconds)
+SIZE_PARAM_TYPE = ParsedParamType("size", units.parse_size)
 
 
 class _Setting(click.Option):
@@ -96,7 +95,7 @@ class _Setting(click.Option):
         return f"'{self.opts[0]}'"
 
 
-def setting(flag: str, **details: Any) -> Callable[[Function], Function]:
+def configurable_option(flag: str, **details: Any) -> Callable[[CommandFunction], CommandFunction]:
     """Declares an option that can also be set in the environment or in `settings.toml`."""
     name = flag.partition("/")[0].removeprefix("--")
     _setting_names.add(name)
@@ -111,22 +110,25 @@ class CommonOptions:
     network_file: Path | None  # None unless `--network` was given for this run.
     json: bool
 
-    def network(self) -> Network:
-        return self.known_network or read_network(self.home, None)
+    def require_network(self) -> Network:
+        return self.network_if_configured or read_network(self.home, None)
 
     @functools.cached_property
-    def known_network(self) -> Network | None:
+    def network_if_configured(self) -> Network | None:
         """The network from the named or saved network file. It is cached, since the file may be a pipe."""
         return known_network(self.home, self.network_file)
 
-    def remember_network(self) -> None:
+    def save_network_file(self) -> None:
         """Saves the network file in the home, so that later commands need no `--network`. Blocks."""
-        path, text = self.home.path / NETWORK_FILE, self.known_network and self.known_network.to_toml()
+        path, text = (
+            self.home.path / NETWORK_FILE,
+            self.network_if_configured and self.network_if_configured.to_toml(),
+        )
         if text and (not path.exists() or path.read_bytes() != text.encode()):
             self.home.write(NETWORK_FILE, text)
 
 
-def common(function: Function) -> Function:
+def common(function: CommandFunction) -> CommandFunction:
     """Adds --home, --network and --json to a command, and passes them as its first argument."""
 
     @click.option(
@@ -139,7 +141,9 @@ def common(function: Function) -> Function:
         callback=_enter_home,
         help="The folder for this node's keys, settings and state.",
     )
-    @setting("--network", type=click.Path(path_type=Path), help="The network file. It is remembered.")
+    @configurable_option(
+        "--network", type=click.Path(path_type=Path), help="The network file. It is remembered."
+    )
     @click.option("--json", is_flag=True, help="Print one JSON object a line, for scripts.")
     @functools.wraps(function)
     def command(home: Home, network: Path | None, json: bool, **rest: Any) -> Any:
@@ -147,19 +151,25 @@ def common(function: Function) -> Function:
         # Ignore a missing or invalid network file here. A command that needs the network reports the problem
         # itself.
         with contextlib.suppress(Refused, OSError):
-            if common.network().testing:
-                print_notice(TESTING_WARNING)
+            if common.require_network().testing:
+                print_notice(TEST_NETWORK_WARNING)
         return function(common, **rest)
 
     return command
 
 
-def limits(function: Function) -> Function:
+def limits(function: CommandFunction) -> CommandFunction:
     """Adds the settings that limit a user's traffic, and passes them as `limits`."""
 
-    @setting("--upload-limit", type=RATE, help="The most to send, such as 2Mbit.")
-    @setting("--download-limit", type=RATE, help="The most to download, such as 20Mbit.")
-    @setting("--monthly-limit", type=SIZE, help="Wait for next month after this much traffic, such as 200GB.")
+    @configurable_option("--upload-limit", type=RATE_PARAM_TYPE, help="The most to send, such as 2Mbit.")
+    @configurable_option(
+        "--download-limit", type=RATE_PARAM_TYPE, help="The most to download, such as 20Mbit."
+    )
+    @configurable_option(
+        "--monthly-limit",
+        type=SIZE_PARAM_TYPE,
+        help="Wait for next month after this much traffic, such as 200GB.",
+    )
     @functools.wraps(function)
     def command(
         *first: Any,
@@ -175,7 +185,7 @@ def limits(function: Function) -> Function:
     return command
 
 
-def rules(function: Function) -> Function:
+def rules(function: CommandFunction) -> CommandFunction:
     """Adds the options that leave files out of a collection, and passes them as `rules` and `confirm`."""
 
     @click.option("--hidden/--no-hidden", default=None, help="Include hidden and system files. Remembered.")
@@ -200,9 +210,9 @@ def rules(function: Function) -> Function:
     def command(
         *first: Any, hidden: bool | None, exclude: tuple[str, ...], skip_bad_names: bool | None, **rest: Any
     ) -> Any:
-        from lanternfish.store import SelectionRules
+        from lanternfish.store import FileSelectionRules
 
-        return function(*first, rules=SelectionRules(hidden, exclude or None, skip_bad_names), **rest)
+        return function(*first, rules=FileSelectionRules(hidden, exclude or None, skip_bad_names), **rest)
 
     return command
 

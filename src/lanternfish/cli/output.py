@@ -16,14 +16,14 @@ def print_json(value: Any) -> None:
 
 
 def print_result(text: str) -> None:
-    print(printable(text), flush=True)
+    print(replace_control_characters(text), flush=True)
 
 
 def print_notice(text: str) -> None:
-    print(printable(text), file=sys.stderr, flush=True)
+    print(replace_control_characters(text), file=sys.stderr, flush=True)
 
 
-def printable(text: str) -> str:
+def replace_control_characters(text: str) -> str:
     """Replaces control characters, so that an untrusted file name cannot send commands to the terminal."""
     return "".join(
         c if c.isprintable() or _is_space_or_joiner(c) else "\N{REPLACEMENT CHARACTER}" for c in text
@@ -42,12 +42,12 @@ def describe_size(files: int, size: int) -> str:
     return f"{files:,} {'file' if files == 1 else 'files'}, {show_size(size)}"
 
 
-def describe_part(part: Mapping[str, int]) -> str:
+def describe_partial_copy(part: Mapping[str, int]) -> str:
     files = f"{part['files']:,} of {part['total_files']:,} files"
     return f"{files}, {show_size(part['bytes'])} of {show_size(part['total_bytes'])}"
 
 
-def describe_wait(wait: dict[str, Any]) -> str:
+def describe_wait_reason(wait: dict[str, Any]) -> str:
     retry = f"; trying again in {show_duration(max(1, wait['retry_s']))}" if wait.get("retry_s") else ""
     return f"Waiting ({wait['stage']}): {wait['cause']}{retry}."
 
@@ -63,14 +63,14 @@ class EventPrinter:
             case {"event": "waiting", "stage": stage, "cause": cause}:
                 if self._last_wait != (stage, cause):
                     self._last_wait = stage, cause
-                    print_notice(describe_wait(event))
+                    print_notice(describe_wait_reason(event))
             case {"event": "ready"}:
                 print_notice("Ready. Press Ctrl-C to stop.")
             case {"event": "sharing", "name": name, "link": link}:
                 print_notice(f"Sharing {name}. Anyone who has this link can download it:")
                 print_result(link)
             case {"event": "saved", "path": path, "part": part}:
-                print_result(f"Saved part of {path} ({describe_part(part)})")
+                print_result(f"Saved part of {path} ({describe_partial_copy(part)})")
             case {"event": "saved", "path": path}:
                 print_result(f"Saved {path}")
             case {"event": "pong", "seq": seq, "rtt_ms": rtt_ms}:

@@ -10,17 +10,17 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
-from lanternfish.cli.options import DURATION, CommonOptions, common, limits
+from lanternfish.cli.options import DURATION_PARAM_TYPE, CommonOptions, common, limits
 from lanternfish.cli.output import (
     EventPrinter,
-    describe_part,
+    describe_partial_copy,
     describe_size,
     print_event_json,
     print_json,
     print_notice,
     print_result,
 )
-from lanternfish.cli.work import perform_in_process, running_daemon
+from lanternfish.cli.work import connect_to_running_daemon, run_on_in_process_node
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
@@ -28,7 +28,7 @@ from lanternfish.runtime.units import show_duration
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
-    from lanternfish.library.requests import VerifyOptions
+    from lanternfish.library.requests import FixityCheckOptions
 
 MAX_NAMES_SHOWN = 10  # The most file names printed for each kind of problem. The fixity log lists them all.
 # Sleep for at most this many seconds at a time, because a sleep does not count time during which the machine
@@ -43,10 +43,15 @@ MAX_SLEEP_S = 60
     default=True,
     help="Undo edits and removals too, or only report. With neither flag, only corruption is repaired.",
 )
-@click.option("--every", type=DURATION, help="Check each path this often, such as 30d, until stopped.")
+@click.option(
+    "--every", type=DURATION_PARAM_TYPE, help="Check each path this often, such as 30d, until stopped."
+)
 @click.option("--unschedule", is_flag=True, help="Have the daemon stop checking these paths.")
 @click.option(
-    "--patience", type=DURATION, default="10m", help="Give up a repair that is stuck for this long."
+    "--patience",
+    type=DURATION_PARAM_TYPE,
+    default="10m",
+    help="Give up a repair that is stuck for this long.",
 )
 @click.option("--accept", is_flag=True, help="Record your own edits as correct. Repairs nothing.")
 @click.option(
@@ -71,13 +76,13 @@ def verify(
     """
     from msgspec.structs import asdict
 
-    from lanternfish.client.tasks.verify import open_log
-    from lanternfish.library.requests import Verify, VerifyOptions
+    from lanternfish.client.tasks.verify import open_fixity_log
+    from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 
     if accept and every:
         raise click.UsageError("--accept applies to a single check, and cannot be used with --every")
     insist = click.get_current_context().get_parameter_source("repair") is ParameterSource.COMMANDLINE
-    options = VerifyOptions(
+    options = FixityCheckOptions(
         repair=repair,
         insist=insist,
         accept=accept,
@@ -86,12 +91,12 @@ def verify(
     )
     places = [os.path.abspath(path) for path in paths]
     if unschedule:
-        DaemonClient(common.home).send(Verify(paths=places, every=0))
+        DaemonClient(common.home).send_request(ScheduleFixityChecks(paths=places, every=0))
         return
     common.home.stamp()
-    record, checker = open_log(common.home, options), _Checker(common, options, limits)
+    record, checker = open_fixity_log(common.home, options), _FixityCheckRunner(common, options, limits)
     if every and checker.daemon:
-        checker.daemon.send(Verify(paths=places, every=every, **asdict(options)))
+        checker.daemon.send_request(ScheduleFixityChecks(paths=places, every=every, **asdict(options)))
         if common.json:
             print_json({"event": "scheduled", "paths": places, "every_s": every})
         else:
@@ -99,67 +104,67 @@ def verify(
                 f"The daemon checks these every {show_duration(every)}, until `verify --unschedule PATH`."
             )
     elif every:
-        checker.watch(places, every, record.last_checks())
-    elif unsound := sum(not checker.inspect(path) for path in places):
+        checker.check_periodically(places, every, record.last_check_times())
+    elif unsound := sum(not checker.check_and_repair(path) for path in places):
         raise Refused(f"{unsound} of {len(places)} did not pass the check. The details are in {record.path}.")
 
 
-class _Checker:
+class _FixityCheckRunner:
     """Runs fixity checks, in the daemon if one is running, and prints their progress and results."""
 
-    def __init__(self, common: CommonOptions, options: "VerifyOptions", limits: "Limits") -> None:
-        self.daemon = running_daemon(common, needs_network=False)
+    def __init__(self, common: CommonOptions, options: "FixityCheckOptions", limits: "Limits") -> None:
+        self.daemon = connect_to_running_daemon(common, needs_network=False)
         self._common = common
         self._options = options
         self._limits = limits
         self._print_event = print_event_json if common.json else EventPrinter()
         self._passed = False
 
-    def watch(self, paths: Sequence[str], every: float, checked: dict[str, str]) -> None:
-        from lanternfish.client.tasks.verify import due_at
+    def check_periodically(self, paths: Sequence[str], every: float, checked: dict[str, str]) -> None:
+        from lanternfish.client.tasks.verify import next_check_due_time
 
-        due = {path: due_at(checked.get(path), every, time.time()) for path in paths}
+        due = {path: next_check_due_time(checked.get(path), every, time.time()) for path in paths}
         while True:
             path = min(due, key=due.__getitem__)
             if not self._common.json and due[path] > time.time():
                 print_notice(f"The next check is of {path}, in {show_duration(due[path] - time.time())}.")
             while (left := due[path] - time.time()) > 0:
                 time.sleep(min(left, MAX_SLEEP_S))
-            self.daemon = running_daemon(self._common, needs_network=False)
-            self.inspect(path)
+            self.daemon = connect_to_running_daemon(self._common, needs_network=False)
+            self.check_and_repair(path)
             due[path] = time.time() + every
 
-    def inspect(self, path: str) -> bool:
+    def check_and_repair(self, path: str) -> bool:
         """Checks one path, repairing it if allowed. Returns whether it is intact afterwards."""
         from msgspec.structs import asdict
 
-        from lanternfish.client.events import to_json
-        from lanternfish.library.requests import Inspect
+        from lanternfish.client.events import event_to_json
+        from lanternfish.library.requests import CheckFixityNow
 
         self._passed = False
         if self.daemon:
-            for event in self.daemon.run(Inspect(path, **asdict(self._options))):
-                self._show(to_json(event), 0)
+            for event in self.daemon.run_one_shot(CheckFixityNow(path, **asdict(self._options))):
+                self._show(event_to_json(event), 0)
         else:
             self._inspect_here(Path(path))
         return self._passed
 
     def _inspect_here(self, path: Path) -> None:
         """Checks a path in this process. A node is started only for a repair, so checking works offline."""
-        from lanternfish.client.tasks.verify import CHECK_ERRORS, FixityCheck, repair
+        from lanternfish.client.tasks.verify import FIXITY_CHECK_EXCEPTIONS, FixityCheck, repair
         from lanternfish.library.library import Library
 
         inspection = FixityCheck(Library(self._common.home), path, self._options)
         try:
-            self._print_entry(inspection.check())
+            self._print_entry(inspection.verify_and_log())
             one_shot = partial(repair, inspection)
-            if inspection.to_repair and not perform_in_process(
+            if inspection.to_repair and not run_on_in_process_node(
                 self._common, "verify", self._limits, self._show, one_shot=one_shot
             ):
                 raise click.Abort
-            entry = inspection.conclude()
-        except CHECK_ERRORS as error:
-            entry = inspection.fail(error)
+            entry = inspection.log_unrepaired_files()
+        except FIXITY_CHECK_EXCEPTIONS as error:
+            entry = inspection.log_failure(error)
         if entry:
             self._print_entry(entry)
 
@@ -172,9 +177,9 @@ class _Checker:
             self._print_event(event, now)
 
     def _print_entry(self, entry: dict[str, Any]) -> None:
-        from lanternfish.client.tasks.verify import has_passed
+        from lanternfish.client.tasks.verify import fixity_check_passed
 
-        self._passed = has_passed(entry)
+        self._passed = fixity_check_passed(entry)
         if self._common.json:
             print_json(entry)
         else:
@@ -191,7 +196,7 @@ def _lines(entry: dict[str, Any]) -> list[str]:
         return [f"{path}: repaired.{kept}", *_listing({"mended": entry["files"]})]
     verdict = {True: "intact", False: "NOT INTACT", None: "recorded"}[entry["intact"]]
     if part := entry.get("part"):
-        lines = [f"{path}: a partial copy ({describe_part(part)}); that part is {verdict}"]
+        lines = [f"{path}: a partial copy ({describe_partial_copy(part)}); that part is {verdict}"]
     else:
         lines = [f"{path}: {verdict} ({describe_size(entry['file_count'], entry['bytes'])})"]
     lines += _listing({kind: entry[kind] for kind in ("damaged", "missing", "added")})
@@ -222,13 +227,13 @@ def _listing(lists: dict[str, list[str]]) -> list[str]:
 def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
     """Copy a finished download into a BagIt bag."""
     from lanternfish.archive import bags
-    from lanternfish.archive.downloads import as_spelled_on_disk, download_at
+    from lanternfish.archive.downloads import as_spelled_on_disk, find_download_at_path
     from lanternfish.store import StoreError
 
     path = as_spelled_on_disk(path.resolve())
     target = to.resolve() if to else Path(f"{path}.bag")
     try:
-        holding = download_at(path)
+        holding = find_download_at_path(path)
     except StoreError as error:
         raise Refused(f"{path}: {error}") from None
     if not holding:
@@ -240,7 +245,7 @@ def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
             f"Only {len(holding.files):,} of its {len(holding.manifest.files):,} files were fetched."
         )
     try:
-        bags.save(holding, target)
+        bags.export_as_bag(holding, target)
     except StoreError as error:
         raise Refused(str(error)) from None
     print_json({"event": "bagged", "path": str(target)}) if common.json else print_result(

@@ -42,7 +42,7 @@ class NodeProcess(contextlib.ExitStack):
         self._common = common
         self._command = command
         # A daemon may start without a network, and join one later through an invitation.
-        network = common.known_network if command == "daemon" else common.network()
+        network = common.network_if_configured if command == "daemon" else common.require_network()
         with contextlib.ExitStack() as undo:
             udp = Udp(listen, listen6)
             undo.callback(udp.close)
@@ -59,8 +59,8 @@ class NodeProcess(contextlib.ExitStack):
         self._started = self.driver.now()
 
     @property
-    def network(self) -> Network:
-        return self._common.network()
+    def require_network(self) -> Network:
+        return self._common.require_network()
 
     def run(
         self,
@@ -69,7 +69,7 @@ class NodeProcess(contextlib.ExitStack):
         on_signal: Callable[[float], object] | None = None,
         answer: RequestHandler | None = None,
     ) -> None:
-        """Runs the node until `finish` is called.
+        """Runs the node until `schedule_shutdown` is called.
 
         The first SIGINT or SIGTERM calls `on_signal`, and a second one stops the event loop immediately.
         `answer` handles control-socket methods other than `status` and `stop`, and is called outside the
@@ -101,13 +101,13 @@ class NodeProcess(contextlib.ExitStack):
         self.callback(ControlServer(self._common.home, name, respond).close)
         self.host.run(
             "memory",
-            self._common.remember_network,
+            self._common.save_network_file,
             ignore,
             lambda error, _: log.warning("Cannot remember the network file: %s", error),
         )
         self.driver.run(node)
 
-    def finish(self, now: float) -> None:
+    def schedule_shutdown(self, now: float) -> None:
         self.driver.stop(now + SHUTDOWN_DELAY_S)
 
     def status(self, node: Node, now: float) -> dict[str, Any]:

@@ -4,7 +4,14 @@ import ipaddress
 
 import click
 
-from lanternfish.cli.options import ADDRESS, RATE, SIZE, CommonOptions, common, setting
+from lanternfish.cli.options import (
+    ADDRESS_PARAM_TYPE,
+    RATE_PARAM_TYPE,
+    SIZE_PARAM_TYPE,
+    CommonOptions,
+    common,
+    configurable_option,
+)
 from lanternfish.cli.output import print_notice
 from lanternfish.cli.process import NodeProcess
 from lanternfish.crypto import PrivateKey
@@ -15,25 +22,40 @@ from lanternfish.wire import Address
 
 
 @click.command()
-@setting("--listen", type=ADDRESS, required=True, help="An address and a UDP port, such as 0.0.0.0:7400.")
-@setting("--listen6", type=ADDRESS, help="A public IPv6 address as well, for users who have no IPv4.")
-@setting("--upload", type=RATE, required=True, help="The most it may send, such as 20Mbit.")
-@setting(
+@configurable_option(
+    "--listen",
+    type=ADDRESS_PARAM_TYPE,
+    required=True,
+    help="An address and a UDP port, such as 0.0.0.0:7400.",
+)
+@configurable_option(
+    "--listen6", type=ADDRESS_PARAM_TYPE, help="A public IPv6 address as well, for users who have no IPv4."
+)
+@configurable_option(
+    "--upload", type=RATE_PARAM_TYPE, required=True, help="The most it may send, such as 20Mbit."
+)
+@configurable_option(
     "--side",
     type=click.Choice([side.value for side in Side]),
     help="Which users may enter through it. By default it picks one side and keeps it.",
 )
-@setting(
+@configurable_option(
     "--family",
     metavar="PHRASE",
     help="A secret shared by all your relays, so that no path has two. Best kept in settings.toml.",
 )
-@setting(
-    "--announce", type=ADDRESS, help="The public address, if a router forwards another port to --listen."
+@configurable_option(
+    "--announce",
+    type=ADDRESS_PARAM_TYPE,
+    help="The public address, if a router forwards another port to --listen.",
 )
-@setting("--upnp/--no-upnp", default=False, help="Ask the router to forward the port.")
-@setting("--monthly-quota", type=SIZE, help="The most to send and receive in a month, such as 500GB.")
-@setting("--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1.")
+@configurable_option("--upnp/--no-upnp", default=False, help="Ask the router to forward the port.")
+@configurable_option(
+    "--monthly-quota", type=SIZE_PARAM_TYPE, help="The most to send and receive in a month, such as 500GB."
+)
+@configurable_option(
+    "--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1."
+)
 @common
 def relay(
     common: CommonOptions,
@@ -61,20 +83,20 @@ def relay(
         host, driver = process.host, process.driver
         # Keep running after losing the listening address only if that address is public. A private address
         # may belong to a VPN tunnel, and the operator may not want the relay to continue without the tunnel.
-        driver.udp.rebinds_on_address_loss = is_public(listen) or process.network.testing
+        driver.udp.rebinds_on_address_loss = is_public(listen) or process.require_network.testing
         if metrics_port:
             from lanternfish.operator.metrics import Metrics
 
             metrics = Metrics(metrics_port, lambda: driver.call(lambda now: process.status(volunteer, now)))
             process.callback(metrics.close)
-        mapping = PortMapping(listen, allow_private=process.network.testing) if upnp else None
+        mapping = PortMapping(listen, allow_private=process.require_network.testing) if upnp else None
         if mapping:
             process.callback(mapping.close)
         address, now = mapping.address if mapping else announce or listen, driver.now()
         identity = PrivateKey(common.home.secret("relay"))
         node = RelayNode(
             host,
-            process.network,
+            process.require_network,
             identity,
             address,
             upload,
@@ -90,7 +112,7 @@ def relay(
             volunteer.keep_mapped(mapping, now)
         if not common.json:
             print_notice(f"Asking the directories to list this relay, on UDP port {address[1]}.")
-        process.run(volunteer, on_signal=lambda now: volunteer.stop(process.finish, now))
+        process.run(volunteer, on_signal=lambda now: volunteer.stop(process.schedule_shutdown, now))
 
 
 COMMANDS = (relay,)

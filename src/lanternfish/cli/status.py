@@ -11,7 +11,7 @@ from lanternfish.runtime import running_commands
 
 # When several commands are running in a home, the top-level fields of the JSON output come from the first of
 # these that is running.
-COMMAND_PRECEDENCE = ("relay", "directory", "daemon")
+STATUS_QUERY_ORDER = ("relay", "directory", "daemon")
 
 
 @click.command()
@@ -20,7 +20,7 @@ def status(common: CommonOptions) -> None:
     """Describe what is running in this home."""
     running = sorted(
         running_commands(common.home),
-        key=lambda one: (*COMMAND_PRECEDENCE, one["command"]).index(one["command"]),
+        key=lambda one: (*STATUS_QUERY_ORDER, one["command"]).index(one["command"]),
     )
     if common.json:
         print_json((running[0] if running else {}) | {"running": running})

@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING
 import click
 
 from lanternfish.cli.options import (
-    LINK,
-    SECONDS,
+    SECONDS_PARAM_TYPE,
+    SHARE_LINK_PARAM_TYPE,
     CommonOptions,
     common,
     limits,
@@ -22,10 +22,10 @@ from lanternfish.cli.options import (
 from lanternfish.cli.output import EventPrinter, print_event_json, print_json, print_notice, print_result
 from lanternfish.cli.work import (
     EventHandler,
-    perform_in_process,
-    perform_one_shot,
+    connect_to_running_daemon,
     perform_transfers,
-    running_daemon,
+    run_on_in_process_node,
+    run_one_shot_request,
 )
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
@@ -36,11 +36,11 @@ from lanternfish.runtime.units import show_size
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.manifest import ShareUri
-    from lanternfish.store import SelectionRules
+    from lanternfish.store import FileSelectionRules
 
 
 @click.command()
-@click.argument("link", type=LINK)
+@click.argument("link", type=SHARE_LINK_PARAM_TYPE)
 @click.option(
     "--to",
     type=click.Path(file_okay=False),
@@ -77,12 +77,14 @@ def get(
 
     Give - as the LINK to read it from stdin, where other users of this machine cannot see it.
     """
-    from lanternfish.library.requests import Get
+    from lanternfish.library.requests import DownloadRequest
 
     replace = Path(replace).name if replace else _only_download_in(Path(to)) if update else None
-    request = Get(str(link), os.path.abspath(to), only=[*only], seed=seed, circuits=circuits, replace=replace)
+    request = DownloadRequest(
+        str(link), os.path.abspath(to), only=[*only], seed=seed, circuits=circuits, replace=replace
+    )
     if detach:
-        added = (running_daemon(common) or DaemonClient(common.home)).send(request)
+        added = (connect_to_running_daemon(common) or DaemonClient(common.home)).send_request(request)
         print_json({"event": "added"} | added) if common.json else print_result(added["id"])
         return
     with _progress(common) as show:
@@ -99,7 +101,7 @@ def share(
     common: CommonOptions,
     paths: tuple[str, ...],
     public: bool,
-    rules: "SelectionRules",
+    rules: "FileSelectionRules",
     confirm: str | None,
     limits: "Limits",
 ) -> None:
@@ -108,19 +110,19 @@ def share(
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
     from lanternfish.library.library import Library
-    from lanternfish.library.requests import Share
+    from lanternfish.library.requests import ShareRequest
 
     refuse_expanded_wildcards(paths)
-    each = Library(common.home).resolve([*map(os.path.abspath, paths)], rules, Path.cwd())
+    each = Library(common.home).resolve_exclusion_patterns([*map(os.path.abspath, paths)], rules, Path.cwd())
     wanted = [
-        Share(path, public, exclude_as_is=True, confirm=confirm, **asdict(its_rules))
+        ShareRequest(path, public, exclude_as_is=True, confirm=confirm, **asdict(its_rules))
         for path, its_rules in each.items()
     ]
     perform_transfers(common, "share", wanted, limits, print_event_json if common.json else EventPrinter())
 
 
 @click.command()
-@click.argument("link", type=LINK)
+@click.argument("link", type=SHARE_LINK_PARAM_TYPE)
 @common
 @limits
 def files(common: CommonOptions, link: "ShareUri", limits: "Limits") -> None:
@@ -143,13 +145,13 @@ def files(common: CommonOptions, link: "ShareUri", limits: "Limits") -> None:
                 f"{show_size(sum(size for _, size in event['files'])):>9}  in all, in {event['name']}"
             )
 
-    if not perform_one_shot(common, "files", ListFiles(str(link)), limits, show):
+    if not run_one_shot_request(common, "files", ListFiles(str(link)), limits, show):
         raise Refused("Stopped before the list of files arrived. Run the same command again.")
 
 
 @click.command()
-@click.argument("link", type=LINK)
-@click.option("--interval", type=SECONDS, default="1", help="The time between probes.")
+@click.argument("link", type=SHARE_LINK_PARAM_TYPE)
+@click.option("--interval", type=SECONDS_PARAM_TYPE, default="1", help="The time between probes.")
 @common
 def ping(common: CommonOptions, link: "ShareUri", interval: float) -> None:
     """Measure the round-trip time to a seeder."""
@@ -159,15 +161,15 @@ def ping(common: CommonOptions, link: "ShareUri", interval: float) -> None:
     # Always ping from this process. In the daemon, the probes would queue behind its transfers, which would
     # distort the measurement.
     show = print_event_json if common.json else EventPrinter()
-    perform_in_process(common, "ping", Limits(), show, one_shot=partial(one_shots.ping, link, interval))
+    run_on_in_process_node(common, "ping", Limits(), show, one_shot=partial(one_shots.ping, link, interval))
 
 
 def _only_download_in(folder: Path) -> str | None:
-    from lanternfish.store import LOCAL, StoreError
-    from lanternfish.store.update import only_download_in
+    from lanternfish.store import LOCAL_DISK, StoreError
+    from lanternfish.store.update import sole_collection_saved_in
 
     try:
-        return only_download_in(LOCAL.resolve(folder), LOCAL)
+        return sole_collection_saved_in(LOCAL_DISK.resolve(folder), LOCAL_DISK)
     except StoreError as error:
         raise Refused(str(error)) from None
 

@@ -22,39 +22,39 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Limits
     from lanternfish.client.events import Event
     from lanternfish.client.task import Task
-    from lanternfish.client.tasks.one_shots import OneShotWork
+    from lanternfish.client.tasks.one_shots import OneShotCoroutineFunction
     from lanternfish.library.requests import OneShotRequest, TransferRequest
 
 EventHandler = Callable[[Report, float], object]
 
 # These commands count their traffic only if there is a monthly limit, because counting costs a disk write at
 # start-up.
-UNMETERED_COMMANDS = ("get", "share", "files", "ping")
+COMMANDS_WITHOUT_TRAFFIC_METER = ("get", "share", "files", "ping")
 
 
-def running_daemon(common: CommonOptions, *, needs_network: bool = True) -> DaemonClient | None:
+def connect_to_running_daemon(common: CommonOptions, *, needs_network: bool = True) -> DaemonClient | None:
     """Returns a connection to the daemon of this home, or None if no daemon is running.
 
     Raises Refused if the command line has options that the daemon would not honour.
     """
     daemon = DaemonClient(common.home)
-    if (network := daemon.network()) is None:
+    if (network := daemon.get_network_file_text()) is None:
         return None
-    if needs_network or common.known_network:
-        agree_on_network(common, daemon, network)
+    if needs_network or common.network_if_configured:
+        ensure_daemon_uses_same_network(common, daemon, network)
     for name in "upload_limit", "download_limit", "monthly_limit":
         if click.get_current_context().get_parameter_source(name) is ParameterSource.COMMANDLINE:
             raise Refused(f"A daemon is running here. Give --{name.replace('_', '-')} to the daemon instead.")
     return daemon
 
 
-def agree_on_network(common: CommonOptions, daemon: DaemonClient, its_network: str) -> None:
+def ensure_daemon_uses_same_network(common: CommonOptions, daemon: DaemonClient, its_network: str) -> None:
     """Checks that the daemon uses this command's network. A daemon with no network is made to join it."""
     if not its_network:
         from lanternfish.archive.invitation import Invitation
 
-        daemon.call("join", text=str(Invitation.create("", common.network(), {})))
-    elif common.network_file and common.network().to_toml() != its_network:
+        daemon.call("join", text=str(Invitation.create("", common.require_network(), {})))
+    elif common.network_file and common.require_network().to_toml() != its_network:
         raise Refused("The daemon in this home is on another network. Use another home, with --home.")
 
 
@@ -69,44 +69,46 @@ def perform_transfers(
 
     If there is no daemon to continue seeding, this process seeds until it is stopped.
     """
-    if (daemon := running_daemon(common)) is None:
-        if not perform_in_process(common, command, limits, show, requests=requests):
+    if (daemon := connect_to_running_daemon(common)) is None:
+        if not run_on_in_process_node(common, command, limits, show, requests=requests):
             raise Refused("Stopped before the end. Run the same command again to resume.")
         return
-    from lanternfish.library.requests import Share, ShareAll
+    from lanternfish.library.requests import SharePathsRequest, ShareRequest
 
-    shares = [request for request in requests if isinstance(request, Share)]
-    added = daemon.send(ShareAll(shares)) if shares[1:] else map(daemon.send, requests)
+    shares = [request for request in requests if isinstance(request, ShareRequest)]
+    added = (
+        daemon.send_request(SharePathsRequest(shares)) if shares[1:] else map(daemon.send_request, requests)
+    )
     ids = [summary["id"] for summary in added]
     for id in [] if common.json else ids:
         print_notice(f"Lanternfish does this in the background. To end it, run: lanternfish remove {id}")
-    if not _show_all(itertools.chain.from_iterable(map(daemon.follow, ids)), show):
+    if not _show_all(itertools.chain.from_iterable(map(daemon.stream_transfer_events, ids)), show):
         raise Refused("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
 
 
-def perform_one_shot(
+def run_one_shot_request(
     common: CommonOptions, command: str, request: "OneShotRequest", limits: "Limits", show: EventHandler
 ) -> bool:
     """Runs a request that is not stored for later. Returns False if a signal interrupted it."""
-    from lanternfish.client.tasks.one_shots import work_for
+    from lanternfish.client.tasks.one_shots import coroutine_for_request
 
-    if daemon := running_daemon(common):
-        return _show_all(daemon.run(request), show)
-    return perform_in_process(common, command, limits, show, one_shot=work_for(request))
+    if daemon := connect_to_running_daemon(common):
+        return _show_all(daemon.run_one_shot(request), show)
+    return run_on_in_process_node(common, command, limits, show, one_shot=coroutine_for_request(request))
 
 
-def perform_in_process(
+def run_on_in_process_node(
     common: CommonOptions,
     command: str,
     limits: "Limits",
     show: EventHandler,
     *,
     requests: "Sequence[TransferRequest]" = (),
-    one_shot: "OneShotWork | None" = None,
+    one_shot: "OneShotCoroutineFunction | None" = None,
 ) -> bool:
     """Starts a node in this process and runs transfers or a one-shot task. Returns whether they finished."""
     from lanternfish.api.runner import ClientRunner
-    from lanternfish.client.events import Saved, to_json
+    from lanternfish.client.events import DownloadSaved, event_to_json
     from lanternfish.library.library import Library
 
     done = False
@@ -116,16 +118,16 @@ def perform_in_process(
     saved: set[Task] = set()
 
     def on_event(event: "Event", concerned: "Iterable[Task]") -> None:
-        if isinstance(event, Saved):
-            saved.update(task for task in concerned if task.is_outcome(event))
-        show(to_json(event), monotonic())
+        if isinstance(event, DownloadSaved):
+            saved.update(task for task in concerned if task.is_success_event(event))
+        show(event_to_json(event), monotonic())
 
     def stop(now: float) -> None:
         nonlocal done
         done = done or all(task.goal_reached or task in saved for task in tasks)
-        errors.extend(filter(None, (task.refusal for task in tasks)))
+        errors.extend(filter(None, (task.refusal_reason for task in tasks)))
         client.stop(now)
-        process.finish(now)
+        process.schedule_shutdown(now)
 
     async def note_success() -> None:
         nonlocal done
@@ -133,17 +135,17 @@ def perform_in_process(
 
     async def stop_when_over() -> None:
         await client.news.until(
-            lambda: any(task.refusal for task in tasks) or all(task.finished for task in tasks)
+            lambda: any(task.refusal_reason for task in tasks) or all(task.is_finished for task in tasks)
         )
         stop(client.host.now)
 
-    network, library = common.network(), Library(common.home)
+    network, library = common.require_network(), Library(common.home)
     # Store the requests first, so that an invalid one is refused before the node sends any packet.
-    ids = library.add(*requests)
+    ids = library.add_transfers(*requests)
     with NodeProcess(common, command) as process:
         process.show = ignore
         runner = ClientRunner(
-            process.driver, library, network, limits, metered=command not in UNMETERED_COMMANDS
+            process.driver, library, network, limits, metered=command not in COMMANDS_WITHOUT_TRAFFIC_METER
         )
         client = process.enter_context(contextlib.closing(runner)).client
         tasks: list[Task] = (
@@ -159,12 +161,12 @@ def perform_in_process(
 
 
 def _show_all(events: "Iterable[Event]", show: EventHandler) -> bool:
-    from lanternfish.client.events import to_json
+    from lanternfish.client.events import event_to_json
 
     before = signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         for event in events:
-            show(to_json(event), monotonic())
+            show(event_to_json(event), monotonic())
     except KeyboardInterrupt:
         return False
     finally:

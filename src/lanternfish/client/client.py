@@ -1,11 +1,11 @@
 """The reconciler, which starts and stops tasks until they match the user's stored choices.
 
 A request never starts or stops a task directly. The library first commits the request to its database, and
-`reconcile` then compares the stored choices with the running tasks and seeds. Startup uses the same code, so
-a restarted node behaves like one that kept running.
+`reconcile_tasks` then compares the stored choices with the running tasks and seeds. Startup uses the same
+code, so a restarted node behaves like one that kept running.
 
-The code that drives the node passes the node's reports to `handle_report`, and receives typed events through
-`listeners`.
+The code that drives the node passes the node's reports to `handle_node_event`, and receives typed events
+through `listeners`.
 """
 
 import contextlib
@@ -16,7 +16,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS, MAX_CONCURRENT_RECHECKS, DownloadQueue
-from lanternfish.client.events import Event, Failed, Waiting, from_json
+from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
 from lanternfish.client.seeds import SeedManager
 from lanternfish.client.task import OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
@@ -24,17 +24,17 @@ from lanternfish.directory import Network, Side
 from lanternfish.host import Event as Report
 from lanternfish.host import Host, Semaphore, Signal, ignore
 from lanternfish.library import requests
-from lanternfish.library.choices import Choices, Transfer
-from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_id
-from lanternfish.library.roles import Role
-from lanternfish.library.validation import share_link
+from lanternfish.library.choices import LibrarySnapshot, Transfer
+from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_transfer_id
+from lanternfish.library.roles import SeedingRole
+from lanternfish.library.validation import normalise_share_link
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.swarm.download import store_queue
 from lanternfish.wire import Address
 
-T = TypeVar("T")
+ResultT = TypeVar("ResultT")
 
 # A failed transfer is retried after this long, because a disk may be reconnected or a folder cleared while
 # nobody is present to run `resume`.
@@ -44,11 +44,11 @@ RECONCILE_INTERVAL_S = 10
 # excluded from sharing.
 LIBRARY_POLL_INTERVAL_S = 1
 
-# `reconcile` examines every transfer, so changes are batched before it runs. The batching delay is this long
-# for each hundred transfers.
+# `reconcile_tasks` examines every transfer, so changes are batched before it runs. The batching delay is this
+# long for each hundred transfers.
 RECONCILE_DELAY_PER_100_TRANSFERS_S = 0.005
 
-WAITING_FOR_NETWORK = Waiting("network", "no invitation has been accepted yet", None)
+WAITING_FOR_NETWORK = WaitingEvent("network", "no invitation has been accepted yet", None)
 
 # A listener receives each event, with the tasks that the event is about, if any.
 EventListener = Callable[[Event, Sequence[Task]], object]
@@ -82,8 +82,8 @@ class Client:
         """Creates a client, and starts the transfers that the library has stored.
 
         Spare circuits are kept open for `keep_circuits_ready_s` after a download, for use by the next one. If
-        `network` is None, every transfer waits until `connect` is called. Each field of `limits` that is not
-        None overrides the stored setting.
+        `network` is None, every transfer waits until `connect_to_network` is called. Each field of `limits`
+        that is not None overrides the stored setting.
         """
         self.host = host
         self.library = library
@@ -92,7 +92,7 @@ class Client:
         self._user: UserNode | None = None
         self.receive: Callable[[bytes, Address, float], None] = self._receive_once_connected
         # The stored choices as they were when the tasks and seeds were last reconciled.
-        self.choices = Choices()
+        self.choices = LibrarySnapshot()
         self.transfers: dict[str, TransferTask] = {}  # Keyed by transfer id, with the oldest first.
         self.one_shot_tasks: dict[str, OneShotTask] = {}
         self.seeds = SeedManager(self)
@@ -107,19 +107,19 @@ class Client:
         self._circuits_ready_until = -math.inf
         self._downloading = False
         self._closed = False
-        self._reason_to_suspend: Waiting | None = None
+        self._reason_to_suspend: WaitingEvent | None = None
         self._suspended_at = now
-        # The tasks that are not allowed to run, each with the `stage` of its `Waiting` event.
+        # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
         self._wait_stages: dict[Task, str] = {}
-        self._queue = DownloadQueue(DownloadTask.is_stuck)
-        self._rechecks = DownloadQueue(DownloadTask.is_stuck, MAX_CONCURRENT_RECHECKS)
+        self._queue = DownloadQueue(DownloadTask.is_stalled)
+        self._rechecks = DownloadQueue(DownloadTask.is_stalled, MAX_CONCURRENT_RECHECKS)
         self._timer = host.timer(self._periodic_reconcile, now)
         if network:
-            self.connect(network, now)
+            self.connect_to_network(network, now)
         self._sync_tasks_with_choices(now)
         host.spawn(self._watch_other_commands())
 
-    def connect(self, network: Network, now: float) -> None:
+    def connect_to_network(self, network: Network, now: float) -> None:
         """Connects the client to a network. This may be called only once."""
         assert self._user is None
         self.network, self._user = network, UserNode(self.host, network, now)
@@ -128,7 +128,7 @@ class Client:
         self._timer.set_by(now)
 
     @property
-    def user(self) -> UserNode:
+    def user_node(self) -> UserNode:
         if self._user is None:
             raise Refused(f"This request needs a network, but {WAITING_FOR_NETWORK.cause}.")
         return self._user
@@ -136,17 +136,17 @@ class Client:
     def _receive_once_connected(self, datagram: bytes, source: Address, now: float) -> None:
         """Passes a datagram to the node, or discards it if there is no network yet.
 
-        An event loop that started before `connect` was called keeps using this method.
+        An event loop that started before `connect_to_network` was called keeps using this method.
         """
         if self._user:
             self._user.receive(datagram, source, now)
 
     # Requests from the user.
 
-    async def add(self, request: requests.TransferRequest) -> TransferTask:
-        return (await self.add_all(request))[0]
+    async def add_transfer(self, request: requests.TransferRequest) -> TransferTask:
+        return (await self.add_transfers(request))[0]
 
-    async def add_all(
+    async def add_transfers(
         self, request: requests.TransferRequest, *more: requests.TransferRequest
     ) -> list[TransferTask]:
         # Validating a request reads the disk. Each path gets its own job queue, so that one hung disk does
@@ -154,55 +154,59 @@ class Client:
         match request:
             # Use the download's own queue, so that a download that was just removed has released its folder
             # first.
-            case requests.Get():
-                queue = store_queue(ShareUri.parse(link := share_link(request.link)))
+            case requests.DownloadRequest():
+                queue = store_queue(ShareUri.parse(link := normalise_share_link(request.link)))
                 for task in list(self.transfers.values()) if request.only else ():
                     if isinstance(task, DownloadTask) and task.link == link:
-                        await task.require_matches(request.only)
-            case requests.Share():
+                        await task.require_patterns_match_files(request.only)
+            case requests.ShareRequest():
                 queue = f"validating {request.path}"
             case _:
                 queue = f"validating {type(request).__name__}"
-        return self._retry_transfers(*await self.host.job(queue, partial(self.library.add, request, *more)))
+        return self._retry_transfers(
+            *await self.host.job(queue, partial(self.library.add_transfers, request, *more))
+        )
 
-    async def change(self, request: requests.TransferChange) -> TransferTask:
+    async def change_transfer(self, request: requests.TransferChange) -> TransferTask:
         if (task := self.transfers.get(request.id)) is None:
             raise Refused(NO_SUCH_TRANSFER_MESSAGE)
-        discards = isinstance(request, requests.Remove) and request.discard
-        if discards and self.repairing and task.writes_to(self.repairing):
+        discards = isinstance(request, requests.RemoveTransfer) and request.discard
+        if discards and self.repairing and task.may_write_to_collection(self.repairing):
             raise Refused("This download is being repaired. Discard it after the repair has finished.")
-        if isinstance(request, requests.Choose):
+        if isinstance(request, requests.AddFilesToDownload):
             if not (isinstance(task, DownloadTask) and task.manifest):
                 raise Refused("Files can be chosen only in a download whose list of files has arrived.")
             if request.files and max(request.files) >= len(task.manifest.files):
                 raise Refused("There is no file with that index. Choose from what `files` lists.")
         resume_data = task.resume_data
-        places = set(task.collection_paths if isinstance(request, requests.Remove) else ())
+        places = set(task.collection_paths if isinstance(request, requests.RemoveTransfer) else ())
         # A folder keeps its scheduled fixity checks if another transfer still uses it.
         if places & self.choices.schedules.keys():
             places.difference_update(
                 *(other.collection_paths for other in self.transfers.values() if other is not task)
             )
-        await self.host.job("library", partial(self.library.change, request, places))
-        if not isinstance(request, requests.Remove):
+        await self.host.job("library", partial(self.library.change_transfer, request, places))
+        if not isinstance(request, requests.RemoveTransfer):
             return self._retry_transfers(request.id)[0]
-        self.reconcile(self.host.now)
+        self.reconcile_tasks(self.host.now)
         if discards and isinstance(task, DownloadTask) and not resume_data.saved:
-            await task.discard()
+            await task.discard_partial_data()
         return task
 
     def start_one_shot(
         self, work: Callable[[OneShotTask], Awaitable[object]], side: Side | None = Side.DOWNLOAD
     ) -> OneShotTask:
         """Starts a one-shot task, which is kept until `release_one_shot` is called, even after it ends."""
-        one_shot = OneShotTask(self, new_id(self.one_shot_tasks.keys() | self.transfers.keys()), work, side)
+        one_shot = OneShotTask(
+            self, new_transfer_id(self.one_shot_tasks.keys() | self.transfers.keys()), work, side
+        )
         self.one_shot_tasks[one_shot.id] = one_shot
         self._timer.set_by(0)
         return one_shot
 
     def release_one_shot(self, one_shot: OneShotTask, now: float) -> None:
         one_shot.abandoned = True
-        if one_shot.running and one_shot.finishes_if_abandoned:
+        if one_shot.is_running and one_shot.finishes_if_abandoned:
             if one_shot.side:
                 one_shot.interrupt("the files were not repaired, because the repair was stopped")
         else:
@@ -213,17 +217,17 @@ class Client:
     def _retry_transfers(self, *ids: str) -> list[TransferTask]:
         for task in filter(None, map(self.transfers.get, ids)):
             task.failure = None
-        self.reconcile(self.host.now)
+        self.reconcile_tasks(self.host.now)
         if not all(id in self.transfers for id in ids):
             raise Refused("Another request removed this transfer while it was being changed.")
         return [self.transfers[id] for id in ids]
 
     # Access to the library and the home folder, for tasks.
 
-    async def commit(self, change: Callable[[], T], queue: str = "library") -> T:
+    async def run_library_transaction(self, change: Callable[[], ResultT], queue: str = "library") -> ResultT:
         """Runs a library transaction as a background job, and reconciles the tasks with its result."""
         result = await self.host.job(queue, change)
-        self.reconcile(self.host.now)
+        self.reconcile_tasks(self.host.now)
         await self.host.checkpoint()  # Reconciling may have cancelled the calling task.
         return result
 
@@ -238,7 +242,7 @@ class Client:
             with contextlib.suppress(OSError, Refused):
                 await self.host.job("library", self.library.save_resume_data)
 
-    async def claim(self, *roles: Role) -> contextlib.ExitStack:
+    async def lock_seeding_roles(self, *roles: SeedingRole) -> contextlib.ExitStack:
         """Locks roles, such as hidden seeding, in the home folder until the returned context exits.
 
         Use it as `with await client.claim(...):`.
@@ -246,7 +250,7 @@ class Client:
         stack = contextlib.ExitStack()
         if roles:
             release = await self.host.job(
-                "roles", partial(self.library.roles.claim, *roles), lambda undo: undo()
+                "roles", partial(self.library.roles.acquire, *roles), lambda undo: undo()
             )
             stack.callback(self.host.run, "roles", release, ignore, ignore)
         return stack
@@ -257,36 +261,36 @@ class Client:
         self.repairing = link
         try:
             for task in self.transfers.values():
-                if task.writes_to(link):
+                if task.may_write_to_collection(link):
                     # A transfer that is not running may still have its files open for playback.
                     task.stop(self.host.now)
-            self.reconcile(self.host.now)
+            self.reconcile_tasks(self.host.now)
             yield
         finally:
             self.repairing = None
-            self.changed()
+            self.schedule_reconcile()
 
     # Delivery of events.
 
-    def handle_report(self, report: Report, now: float) -> None:
+    def handle_node_event(self, report: Report, now: float) -> None:
         self.host.now = now
-        event = from_json(report)
+        event = event_from_json(report)
         if "task" in report:
             task = self.transfers.get(report["task"]) or self.one_shot_tasks.get(report["task"])
-            if task and isinstance(event, Failed):
+            if task and isinstance(event, TaskFailed):
                 task.interrupt(event.message)
             elif task:
-                self.dispatch(event, [task])
+                self.dispatch_event(event, [task])
         elif link := report.get("link"):
-            tasks = [task for task in self.transfers.values() if task.owns_event(event, link)]
+            tasks = [task for task in self.transfers.values() if task.is_subject_of_event(event, link)]
             # A report about a seeded link is not dispatched unless a task claims it. The task that owns the
             # link has been woken, and reports the change itself.
             if not self.seeds.notify_link_watchers(link) or tasks:
-                self.dispatch(event, tasks)
+                self.dispatch_event(event, tasks)
         else:
-            self.dispatch(event, [])
+            self.dispatch_event(event, [])
 
-    def dispatch(self, event: Event, tasks: Sequence[Task]) -> None:
+    def dispatch_event(self, event: Event, tasks: Sequence[Task]) -> None:
         for task in tasks:
             task.handle_event(event)
         for listener in self.listeners:
@@ -303,7 +307,7 @@ class Client:
 
     # Reconciliation of the running tasks with the stored choices.
 
-    def suspend(self, reason: Waiting | None, now: float) -> None:
+    def set_network_suspended(self, reason: WaitingEvent | None, now: float) -> None:
         """Stops all use of the network for the given reason, or resumes it if `reason` is None.
 
         One-shot tasks that need the network fail while the client is suspended.
@@ -315,71 +319,73 @@ class Client:
         self._timer.set_by(now)
 
     @property
-    def _suspension(self) -> Waiting | None:
+    def _suspension(self) -> WaitingEvent | None:
         return self._reason_to_suspend if self._user else WAITING_FOR_NETWORK
 
-    def changed(self) -> None:
+    def schedule_reconcile(self) -> None:
         """Schedules a reconciliation, because a task's state has changed and a queued task may now run."""
         self._timer.set_by(self.host.now + len(self.transfers) // 100 * RECONCILE_DELAY_PER_100_TRANSFERS_S)
         self.news.notify()
 
-    def reconcile(self, now: float) -> None:
+    def reconcile_tasks(self, now: float) -> None:
         """Starts the tasks and seeds that should be running, and stops the others."""
         self.host.now = now
         self._sync_tasks_with_choices(now)
         if self._closed:
             return
-        self.seeds.reconcile({} if self._suspension else self.choices.offers, now)
-        ready = [task for task in self.transfers.values() if not (task.failure or task.finished)]
+        self.seeds.reconcile_seeds({} if self._suspension else self.choices.links_to_serve, now)
+        ready = [task for task in self.transfers.values() if not (task.failure or task.is_finished)]
         ready = [task for task in ready if not self._reason_not_to_run(task, now)]
         downloads = [task for task in ready if isinstance(task, DownloadTask)]
         # An unfinished download is stopped when a newer edition is to replace it. Otherwise it would keep the
         # lock on its folder, and could block the update indefinitely.
         updates = [task for task in downloads if task.request.replace]
         unsaved = (task for task in downloads if not (task.goal_reached or task.request.replace))
-        being_replaced = {task for task in unsaved if any(update.replaces(task) for update in updates)}
+        being_replaced = {task for task in unsaved if any(update.is_update_of(task) for update in updates)}
         downloads = [task for task in downloads if task not in being_replaced]
-        fetching = [task for task in downloads if task.uses_download_relays]
-        queued = self._queue.must_wait(fetching, now)
-        queued |= self._rechecks.must_wait([task for task in downloads if task.needs_checking], now)
+        fetching = [task for task in downloads if task.needs_download_guards]
+        queued = self._queue.update_and_list_waiting(fetching, now)
+        queued |= self._rechecks.update_and_list_waiting(
+            [task for task in downloads if task.needs_reverification], now
+        )
         wanted: set[Task] = {task for task in ready if task not in being_replaced and task not in queued}
         self.one_shot_tasks = {
-            id: one for id, one in self.one_shot_tasks.items() if one.running or not one.abandoned
+            id: one for id, one in self.one_shot_tasks.items() if one.is_running or not one.abandoned
         }
         wanted |= {
             one_shot
             for one_shot in self.one_shot_tasks.values()
-            if not (one_shot.failure or one_shot.finished)
+            if not (one_shot.failure or one_shot.is_finished)
         }
         earlier_stages, self._wait_stages = (
             self._wait_stages,
             dict.fromkeys(being_replaced, "update") | dict.fromkeys(queued, "queue"),
         )
         for task in *self.transfers.values(), *self.one_shot_tasks.values():
-            if task in wanted and not task.running:
+            if task in wanted and not task.is_running:
                 task.start()
-            elif task.running and task not in wanted:
+            elif task.is_running and task not in wanted:
                 task.stop(now)
             if self._suspension and isinstance(task, OneShotTask) and task.side:
                 task.interrupt(f"Stopped, since {self._suspension.cause}")
             if (wait := self.wait_reason(task, now)) and wait.link:
                 self._wait_stages[task] = wait.stage
                 if earlier_stages.get(task) != wait.stage:
-                    task.report(wait)
+                    task.emit_event(wait)
         if self._user:
             self._choose_sides(bool(fetching), now)
         self.news.notify()
 
-    def wait_reason(self, task: Task, now: float) -> Waiting | None:
+    def wait_reason(self, task: Task, now: float) -> WaitingEvent | None:
         """Returns why a transfer is not running, or None if it is running, has failed or has finished."""
-        if task.running or task.failure or task.finished or not isinstance(task, TransferTask):
+        if task.is_running or task.failure or task.is_finished or not isinstance(task, TransferTask):
             return None
         if wait := self._reason_not_to_run(task, now):
             return wait
         if self._wait_stages.get(task) == "update":
-            return Waiting("update", "a new edition is about to replace it", None, task.link)
+            return WaitingEvent("update", "a new edition is about to replace it", None, task.link)
         checks = "other saved downloads are being checked first"
-        return Waiting(
+        return WaitingEvent(
             "queue",
             checks if task.goal_reached else f"{MAX_ACTIVE_DOWNLOADS} downloads are running",
             None,
@@ -390,7 +396,7 @@ class Client:
         self._closed = True
         if self._user:
             self._user.keep_circuits_ready(False, now)
-        self.seeds.reconcile({}, now)
+        self.seeds.reconcile_seeds({}, now)
         for task in *self.transfers.values(), *self.one_shot_tasks.values():
             task.stop(now)
 
@@ -405,7 +411,7 @@ class Client:
             and not before.excluded_file_in_edition
         ):
             for one in self.transfers.values():
-                if isinstance(one.transfer.request, requests.Publish):
+                if isinstance(one.transfer.request, requests.PublishCatalogueRequest):
                     # The publication restarts, and no longer serves the edition that names an excluded file.
                     one.stop(now)
         if before.transfers == self.choices.transfers:
@@ -419,7 +425,9 @@ class Client:
                     self.library.resume_data.setdefault(id, self.choices.resume_data[id])
                 self.transfers[id] = self._new_task(id, transfer)
             elif task.transfer is not transfer:
-                seeded, seeds = (requests.visibility_of(one.request) for one in (task.transfer, transfer))
+                seeded, seeds = (
+                    requests.seeder_visibility_of(one.request) for one in (task.transfer, transfer)
+                )
                 if task.transfer.round != transfer.round or (seeded and not seeds):
                     task.stop(now)
                     task.failure = None
@@ -440,33 +448,33 @@ class Client:
             self._user.limit(self.limits.upload, self.limits.download)
 
     def _new_task(self, id: str, transfer: Transfer) -> TransferTask:
-        if isinstance(transfer.request, requests.Get):
+        if isinstance(transfer.request, requests.DownloadRequest):
             return DownloadTask(self, id, transfer)
         # These modules are imported lazily, because loading them would slow the start of every download.
-        if isinstance(transfer.request, requests.Share):
+        if isinstance(transfer.request, requests.ShareRequest):
             from lanternfish.client.tasks.share import ShareTask
 
             return ShareTask(self, id, transfer)
         from lanternfish.client.tasks.mirror import MirrorTask
         from lanternfish.client.tasks.publish import PublishTask
 
-        return (PublishTask if isinstance(transfer.request, requests.Publish) else MirrorTask)(
-            self, id, transfer
-        )
+        return (
+            PublishTask if isinstance(transfer.request, requests.PublishCatalogueRequest) else MirrorTask
+        )(self, id, transfer)
 
-    def _reason_not_to_run(self, task: TransferTask, now: float) -> Waiting | None:
+    def _reason_not_to_run(self, task: TransferTask, now: float) -> WaitingEvent | None:
         if task.transfer.paused:
-            return Waiting("paused", f"continue it with `lanternfish resume {task.id}`", None, task.link)
-        if self.repairing and task.writes_to(self.repairing):
-            return Waiting("repair", "`verify` is repairing it", None, task.link)
-        if isinstance(task, DownloadTask) and (name := task.excluded_file()):
+            return WaitingEvent("paused", f"continue it with `lanternfish resume {task.id}`", None, task.link)
+        if self.repairing and task.may_write_to_collection(self.repairing):
+            return WaitingEvent("repair", "`verify` is repairing it", None, task.link)
+        if isinstance(task, DownloadTask) and (name := task.find_excluded_file()):
             cause = (
                 f"it would seed {name}, which you excluded. Remove this download, and get it without --seed"
             )
-            return Waiting("excluded", cause, None, task.link)
+            return WaitingEvent("excluded", cause, None, task.link)
         if reason := self._suspension:
             retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
-            return Waiting(reason.stage, reason.cause, retry_s)
+            return WaitingEvent(reason.stage, reason.cause, retry_s)
         return None
 
     def _choose_sides(self, downloading: bool, now: float) -> None:
@@ -479,13 +487,15 @@ class Client:
             self._circuits_ready_until = now + self._keep_circuits_ready_s
         self._downloading = downloading
         standing_by = now < self._circuits_ready_until and not self._suspension
-        self.user.keep_circuits_ready(standing_by, now)
-        seeds = any(requests.visibility_of(transfer.request) for transfer in self.choices.transfers.values())
+        self.user_node.keep_circuits_ready(standing_by, now)
+        seeds = any(
+            requests.seeder_visibility_of(transfer.request) for transfer in self.choices.transfers.values()
+        )
         tasks = *self.transfers.values(), *self.one_shot_tasks.values()
-        fetches = standing_by or any(task.running and task.uses_download_relays for task in tasks)
+        fetches = standing_by or any(task.is_running and task.needs_download_guards for task in tasks)
         # An idle node keeps links to some guards, because it would otherwise have to fetch each relay list
         # from a directory authority.
-        self.user.use_sides([Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now)
+        self.user_node.use_sides([Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now)
 
     def _periodic_reconcile(self, now: float) -> None:
         self._timer.set(now + RECONCILE_INTERVAL_S)
@@ -494,16 +504,16 @@ class Client:
                 task.failure = None
             if isinstance(task, DownloadTask):
                 task.check_saved_files(now)
-        self.reconcile(now)
+        self.reconcile_tasks(now)
         if self.library.has_unsaved_resume_data:
             self.host.run("library", self.library.save_resume_data, ignore, ignore)
 
     async def _watch_other_commands(self) -> None:
         while not self._closed:
             await self.host.sleep(LIBRARY_POLL_INTERVAL_S)
-            if any(requests.visibility_of(one.request) for one in self.choices.transfers.values()):
+            if any(requests.seeder_visibility_of(one.request) for one in self.choices.transfers.values()):
                 # If the library cannot be read, the choices that were last read stay in force.
                 with contextlib.suppress(OSError, Refused):
-                    await self.host.job("library", self.library.refresh)
+                    await self.host.job("library", self.library.reload_from_database)
                 if self.library.database.choices is not self.choices:
-                    self.reconcile(self.host.now)
+                    self.reconcile_tasks(self.host.now)

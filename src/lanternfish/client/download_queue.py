@@ -13,19 +13,21 @@ MAX_ACTIVE_DOWNLOADS = 32
 MAX_CONCURRENT_RECHECKS = 16
 QUEUE_STALL_TIMEOUT_S = 60  # A download that has been stalled for this long moves to the back of the queue.
 
-T = TypeVar("T")
+DownloadT = TypeVar("DownloadT")
 
 
-class DownloadQueue(Generic[T]):
+class DownloadQueue(Generic[DownloadT]):
     """A first-in, first-out queue of downloads, in which a stalled download gives up its place."""
 
-    def __init__(self, is_stuck: Callable[[T, float], bool], max_active: int = MAX_ACTIVE_DOWNLOADS) -> None:
+    def __init__(
+        self, is_stuck: Callable[[DownloadT, float], bool], max_active: int = MAX_ACTIVE_DOWNLOADS
+    ) -> None:
         self._max_active = max_active
         self._is_stuck = is_stuck
         # The downloads in queue order, each with the last time at which it was not stalled.
-        self._queue: dict[T, float] = {}
+        self._queue: dict[DownloadT, float] = {}
 
-    def must_wait(self, downloads: list[T], now: float) -> set[T]:
+    def update_and_list_waiting(self, downloads: list[DownloadT], now: float) -> set[DownloadT]:
         """Updates the queue, and returns the downloads that may not run yet.
 
         Call this at least every few seconds, with all the downloads that are ready to run.

@@ -19,7 +19,7 @@ class _Event(msgspec.Struct, frozen=True, tag_field="event", omit_defaults=True)
         return f"<{type(self).__name__}>"
 
 
-class Waiting(_Event, tag="waiting", frozen=True):
+class WaitingEvent(_Event, tag="waiting", frozen=True):
     """A task or the whole node cannot make progress at present, for the reason in `cause`."""
 
     stage: str
@@ -27,12 +27,12 @@ class Waiting(_Event, tag="waiting", frozen=True):
     retry_s: float | None
     link: str | None = None  # None if the whole node is waiting, and not just one transfer.
 
-    def described(self) -> dict[str, Any]:
+    def summary_fields(self) -> dict[str, Any]:
         """Returns the fields of this event that appear in a transfer's summary."""
         return {"stage": self.stage, "cause": self.cause, "retry_s": self.retry_s}
 
 
-class Failed(_Event, tag="failed", frozen=True):
+class TaskFailed(_Event, tag="failed", frozen=True):
     """A task has failed, or has failed to fetch one collection."""
 
     link: str | None
@@ -56,7 +56,7 @@ class Progress(_Event, tag="progress", frozen=True):
     total_bytes: int
 
 
-class Repairing(_Event, tag="repairing", frozen=True):
+class RepairingPieces(_Event, tag="repairing", frozen=True):
     """A download has found damaged pieces on disk, and is fetching them again."""
 
     link: str
@@ -64,7 +64,7 @@ class Repairing(_Event, tag="repairing", frozen=True):
     message: str
 
 
-class SetAside(_Event, tag="set_aside", frozen=True):
+class FileMovedAside(_Event, tag="set_aside", frozen=True):
     """A file was moved to `path` instead of being overwritten or deleted."""
 
     link: str
@@ -72,7 +72,7 @@ class SetAside(_Event, tag="set_aside", frozen=True):
     message: str
 
 
-class Saved(_Event, tag="saved", frozen=True):
+class DownloadSaved(_Event, tag="saved", frozen=True):
     """A download has verified all its chosen files, and saved them at `path`."""
 
     link: str
@@ -81,27 +81,27 @@ class Saved(_Event, tag="saved", frozen=True):
     part: PartialCopySize | None = None
 
 
-class Reading(_Event, tag="reading", frozen=True):
+class HashingStarted(_Event, tag="reading", frozen=True):
     """A path is being read and hashed so that it can be shared."""
 
     message: str
 
 
-class Sharing(_Event, tag="sharing", frozen=True):
+class ShareAnnounced(_Event, tag="sharing", frozen=True):
     """A collection has been announced, and downloaders can now find it by its link."""
 
     name: str
     link: str
 
 
-class Changed(_Event, tag="changed", frozen=True):
+class TransferChangedNotice(_Event, tag="changed", frozen=True):
     """A notice to the user that a transfer's files or links have changed."""
 
     link: str
     message: str
 
 
-class Damaged(_Event, tag="damaged", frozen=True):
+class SeededPiecesDamaged(_Event, tag="damaged", frozen=True):
     """Some pieces of a seeded collection no longer match their hashes, and are not being served."""
 
     name: str
@@ -110,21 +110,21 @@ class Damaged(_Event, tag="damaged", frozen=True):
     message: str
 
 
-class Listed(_Event, tag="listed", frozen=True):
+class FileListReceived(_Event, tag="listed", frozen=True):
     """The result of a request to list a collection's files."""
 
     name: str
     files: list[tuple[str, int]]  # Each file's path and its size in bytes.
 
 
-class Pong(_Event, tag="pong", frozen=True):
+class PingReplyReceived(_Event, tag="pong", frozen=True):
     """A seeder has answered one probe of the `ping` command."""
 
     seq: int
     rtt_ms: float
 
 
-class Published(_Event, tag="published", frozen=True):
+class EditionPublished(_Event, tag="published", frozen=True):
     """An edition of the user's catalogue has been announced, and readers can now find it."""
 
     link: str
@@ -132,14 +132,14 @@ class Published(_Event, tag="published", frozen=True):
     signer: str
 
 
-class Outdated(_Event, tag="outdated", frozen=True):
+class OutdatedEditionOffered(_Event, tag="outdated", frozen=True):
     """The network offered only an older edition of a catalogue than the one already known."""
 
     link: str
     message: str
 
 
-class NewEdition(_Event, tag="edition", frozen=True):
+class MirrorFollowsNewEdition(_Event, tag="edition", frozen=True):
     """A mirror has started to follow an edition of its catalogue."""
 
     link: str
@@ -147,7 +147,7 @@ class NewEdition(_Event, tag="edition", frozen=True):
     message: str
 
 
-class Mirrored(_Event, tag="mirrored", frozen=True):
+class MirrorUpToDate(_Event, tag="mirrored", frozen=True):
     """A mirror has saved and is seeding everything that it chose from the current edition."""
 
     link: str
@@ -155,7 +155,7 @@ class Mirrored(_Event, tag="mirrored", frozen=True):
     message: str
 
 
-class Holdings(_Event, tag="holdings", frozen=True):
+class MirrorHoldingsReport(_Event, tag="holdings", frozen=True):
     """A mirror with a disk limit reports how many collections it is keeping, and their total size."""
 
     link: str
@@ -164,71 +164,71 @@ class Holdings(_Event, tag="holdings", frozen=True):
     message: str
 
 
-class Released(_Event, tag="released", frozen=True):
+class MirrorCopyDeleted(_Event, tag="released", frozen=True):
     """A mirror has deleted its copy of a collection to make room for others."""
 
     link: str
     message: str
 
 
-class Kept(_Event, tag="kept", frozen=True):
+class MirrorCopyDeletionSkipped(_Event, tag="kept", frozen=True):
     """A mirror wanted to delete its copy of a collection to make room, but could not safely do so."""
 
     link: str
     message: str
 
 
-class Fixity(_Event, tag="fixity", frozen=True):
+class FixityCheckLogged(_Event, tag="fixity", frozen=True):
     """A fixity check, which verifies stored files against their hashes, has logged a result."""
 
     entry: dict[str, Any]  # The entry exactly as it was written to the fixity log.
 
 
-class Notice(_Event, frozen=True):
+class NodeNotice(_Event, frozen=True):
     """A report about the node or the network, such as a misbehaving authority, passed on unchanged."""
 
     report: Report
 
 
 Event = (
-    Waiting
-    | Failed
+    WaitingEvent
+    | TaskFailed
     | ManifestArrived
     | Progress
-    | Repairing
-    | SetAside
-    | Saved
-    | Reading
-    | Sharing
-    | Changed
-    | Damaged
-    | Listed
-    | Pong
-    | Published
-    | Outdated
-    | NewEdition
-    | Mirrored
-    | Holdings
-    | Released
-    | Kept
-    | Fixity
-    | Notice
+    | RepairingPieces
+    | FileMovedAside
+    | DownloadSaved
+    | HashingStarted
+    | ShareAnnounced
+    | TransferChangedNotice
+    | SeededPiecesDamaged
+    | FileListReceived
+    | PingReplyReceived
+    | EditionPublished
+    | OutdatedEditionOffered
+    | MirrorFollowsNewEdition
+    | MirrorUpToDate
+    | MirrorHoldingsReport
+    | MirrorCopyDeleted
+    | MirrorCopyDeletionSkipped
+    | FixityCheckLogged
+    | NodeNotice
 )
 
-_CLASSES = {kind.__struct_config__.tag: kind for kind in get_args(Event) if kind is not Notice}
+_CLASSES = {kind.__struct_config__.tag: kind for kind in get_args(Event) if kind is not NodeNotice}
 
 
-def from_json(report: Report) -> Event:
+def event_from_json(report: Report) -> Event:
     """Converts a JSON report to an event.
 
     Unknown fields are ignored, because the daemon that sent the report may be newer than this program.
     """
     if (kind := _CLASSES.get(report["event"])) is None:
-        return Notice(report)
+        return NodeNotice(report)
     event: Event = kind(**{name: report[name] for name in kind.__struct_fields__ if name in report})
     return event
 
 
-def to_json(event: Event) -> dict[str, Any]:
-    report: Report = event.report if isinstance(event, Notice) else msgspec.to_builtins(event)
+def event_to_json(event: Event) -> dict[str, Any]:
+    report: Report = event.report if isinstance(event, NodeNotice) else msgspec.to_builtins(event)
     return report

@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from functools import partial
 from typing import TYPE_CHECKING
 
-from lanternfish.client.task import closing, error_message
+from lanternfish.client.task import close_on_exit, user_message_for_error
 from lanternfish.host import Signal
 from lanternfish.library.choices import ServableLink
 from lanternfish.store import SharedPath
@@ -42,18 +42,18 @@ class Seed:
         self.coroutine = client.host.spawn(self._run())
 
     @property
-    def findable(self) -> bool:
+    def is_announced(self) -> bool:
         return bool(self.seeding and self.seeding.findable)
 
     async def _run(self) -> None:
         while True:
             try:
-                with await self._client.claim("public" if self.offer.public else "hidden"):
+                with await self._client.lock_seeding_roles("public" if self.offer.public else "hidden"):
                     await self._serve()
             except Exception as error:
                 self.shared_path = self.seeding = None
-                self.refusal = error_message(error)
-                self._client.seeds.notify(self.offer.root)
+                self.refusal = user_message_for_error(error)
+                self._client.seeds.notify_path_watchers(self.offer.root)
             await self._host.sleep(SEED_RETRY_INTERVAL_S)
 
     async def _serve(self) -> None:
@@ -61,24 +61,24 @@ class Seed:
         from lanternfish.library import links
 
         def check_files() -> links.ShareHealth:
-            links.require_in_place(self.offer.root)
+            links.require_path_not_redirected(self.offer.root)
             return links.share_health(shared_path)
 
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
         shared_path = await host.job("links", partial(links.open_servable_link, database, self.offer))
-        with closing(
-            host, self._client.user.share(shared_path, host.now, public=self.offer.public)
+        with close_on_exit(
+            host, self._client.user_node.share(shared_path, host.now, public=self.offer.public)
         ) as seeding:
             self.shared_path = shared_path
             self.seeding = seeding
             self.refusal = None
-            seeds.notify(self.offer.root)
+            seeds.notify_path_watchers(self.offer.root)
             while True:
                 self.intact_bytes, file_warning = await host.job("file checks", check_files)
                 if file_warning != self.file_warning:
                     self.file_warning = file_warning
                     seeding.recheck(host.now)
-                    seeds.notify(self.offer.root)
+                    seeds.notify_path_watchers(self.offer.root)
                 files = len(shared_path.manifest.files)
                 await host.sleep(
                     SHARED_FILE_CHECK_INTERVAL_S
@@ -114,13 +114,13 @@ class SeedManager:
         seeds = (self._seeds[root, link] for root in self._roots.get(link, ()))
         return next((seed.shared_path for seed in seeds if seed.shared_path), None)
 
-    def reconcile(self, offers: Mapping[tuple[str, str], ServableLink], now: float) -> None:
+    def reconcile_seeds(self, offers: Mapping[tuple[str, str], ServableLink], now: float) -> None:
         if offers is self._offers:
             return
         self._offers = offers
         for key in [key for key, seed in self._seeds.items() if offers.get(key) != seed.offer]:
             self._seeds.pop(key).coroutine.cancel(now)
-            self.notify(key[0])
+            self.notify_path_watchers(key[0])
         self._roots = {}
         self._links = {}
         for key, offer in offers.items():
@@ -128,9 +128,9 @@ class SeedManager:
             self._links.setdefault(offer.root, []).append(offer.link)
             if key not in self._seeds:
                 self._seeds[key] = Seed(self._client, offer)
-                self.notify(offer.root)
+                self.notify_path_watchers(offer.root)
 
-    def retry(self, root: str, link: str, now: float) -> None:
+    def retry_link(self, root: str, link: str, now: float) -> None:
         """Immediately retries a link that could not be served."""
         if (seed := self.get(root, link)) and seed.refusal:
             seed.coroutine.cancel(now)
@@ -139,9 +139,9 @@ class SeedManager:
     def notify_link_watchers(self, link: str) -> bool:
         """Wakes the tasks that watch a link, and returns whether the link is one of this client's seeds."""
         for root in self._roots.get(link, ()):
-            self.notify(root)
+            self.notify_path_watchers(root)
         return link in self._roots
 
-    def notify(self, root: str) -> None:
+    def notify_path_watchers(self, root: str) -> None:
         for signal in self.watchers.get(root, ()):
             signal.notify()

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from msgspec.structs import replace
 
 from lanternfish import host
-from lanternfish.client.events import Event, Failed, Waiting
+from lanternfish.client.events import Event, TaskFailed, WaitingEvent
 from lanternfish.directory import Side
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.manifest import Manifest
@@ -19,11 +19,11 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
 
-C = TypeVar("C", bound=host.Closable)
+ClosableT = TypeVar("ClosableT", bound=host.Closable)
 
 
 @contextlib.contextmanager
-def closing(node_host: host.Host, thing: C) -> Iterator[C]:
+def close_on_exit(node_host: host.Host, thing: ClosableT) -> Iterator[ClosableT]:
     """Closes `thing` when the context exits, passing it the host's current time."""
     try:
         yield thing
@@ -31,7 +31,7 @@ def closing(node_host: host.Host, thing: C) -> Iterator[C]:
         thing.close(node_host.now)
 
 
-def error_message(error: Exception) -> str:
+def user_message_for_error(error: Exception) -> str:
     """Returns the message to show to the user for an exception."""
     if isinstance(error, OSError):
         return describe_os_error(error)
@@ -59,7 +59,7 @@ class Task(ABC):
     async def run(self) -> object: ...
 
     @property
-    def running(self) -> bool:
+    def is_running(self) -> bool:
         return self._coroutine is not None
 
     @property
@@ -68,21 +68,21 @@ class Task(ABC):
         return self.failure
 
     @property
-    def refusal(self) -> str | None:
+    def refusal_reason(self) -> str | None:
         """The reason that the task's latest request will not be carried out, or None if it still may be."""
         return self.error
 
     @property
     @abstractmethod
-    def finished(self) -> bool:
+    def is_finished(self) -> bool:
         """Whether the task has no work left, and so no longer needs to run."""
 
     @property
-    def outcome(self) -> Event | None:
+    def success_event(self) -> Event | None:
         """The event that reports the task's success, or None if the task has not succeeded yet."""
         return None
 
-    def is_outcome(self, event: Event) -> bool:
+    def is_success_event(self, event: Event) -> bool:
         """Returns whether an event reports this task's success.
 
         Such an event may be sent to listeners only after the success has been recorded on disk.
@@ -92,11 +92,11 @@ class Task(ABC):
     @property
     def goal_reached(self) -> bool:
         """Whether the task has done what was requested. It may still be running in order to seed."""
-        return self.finished or self.outcome is not None
+        return self.is_finished or self.success_event is not None
 
     @property
     @abstractmethod
-    def uses_download_relays(self) -> bool:
+    def needs_download_guards(self) -> bool:
         """Whether the task needs guards on the download side while it runs."""
 
     @property
@@ -120,14 +120,14 @@ class Task(ABC):
     def fail(self, message: str) -> None:
         self.failure = message
         self.failed_at = self.host.now
-        self.report(Failed(self.link, message))
+        self.emit_event(TaskFailed(self.link, message))
 
-    def report(self, event: Event) -> None:
-        self.client.dispatch(event, [self])
+    def emit_event(self, event: Event) -> None:
+        self.client.dispatch_event(event, [self])
 
     def handle_event(self, event: Event) -> None:
         """Records one of this task's own events. It is called before any listener sees the event."""
-        self._latest.pop(Waiting, None)  # Any new event means that the previous wait has ended.
+        self._latest.pop(WaitingEvent, None)  # Any new event means that the previous wait has ended.
         self._latest.pop(type(event), None)
         self._latest[type(event)] = event
         self.news.notify()
@@ -137,15 +137,15 @@ class Task(ABC):
         return [
             event
             for event in self._latest.values()
-            if (self.running or not isinstance(event, Waiting))
-            and (self.error or not isinstance(event, Failed))
+            if (self.is_running or not isinstance(event, WaitingEvent))
+            and (self.error or not isinstance(event, TaskFailed))
         ]
 
     def _on_end(self, result: object, error: Exception | None) -> None:
         self.stop(self.host.now)
         if error:
-            self.fail(error_message(error))
-        self.client.changed()
+            self.fail(user_message_for_error(error))
+        self.client.schedule_reconcile()
 
 
 class OneShotTask(Task):
@@ -169,11 +169,11 @@ class OneShotTask(Task):
         self._done = True
 
     @property
-    def finished(self) -> bool:
+    def is_finished(self) -> bool:
         return self._done
 
     @property
-    def uses_download_relays(self) -> bool:
+    def needs_download_guards(self) -> bool:
         return self.side is Side.DOWNLOAD
 
 
@@ -190,10 +190,10 @@ class TransferTask(Task):
 
     @property
     def link(self) -> str | None:
-        return self.client.choices.link_of(self.transfer)
+        return self.client.choices.link_of_transfer(self.transfer)
 
     @property
-    def finished(self) -> bool:
+    def is_finished(self) -> bool:
         return False
 
     @property
@@ -219,14 +219,14 @@ class TransferTask(Task):
         """The links of the collections that the transfer is seeding, once it has reached its goal."""
 
     @abstractmethod
-    def owns_event(self, event: Event, link: str) -> bool:
+    def is_subject_of_event(self, event: Event, link: str) -> bool:
         """Returns whether an event from the node, which names a link but no task, is about this transfer."""
 
     @abstractmethod
-    def activity(self, now: float) -> dict[str, Any]:
+    def activity_status(self, now: float) -> dict[str, Any]:
         """Returns the running transfer's state, with rate, sent_bytes, waiting and circuits if relevant."""
 
-    def writes_to(self, link: str) -> bool:
+    def may_write_to_collection(self, link: str) -> bool:
         """Returns whether the transfer may write to the files of the collection with this link."""
         return False
 
@@ -234,6 +234,6 @@ class TransferTask(Task):
     def manifest(self) -> Manifest | None:
         return None
 
-    def held_pieces(self) -> Collection[int]:
+    def stored_pieces(self) -> Collection[int]:
         """Returns the indexes of the verified pieces that the transfer has on disk."""
         return ()

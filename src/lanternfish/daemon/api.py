@@ -13,28 +13,28 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec.structs import replace
 
-from lanternfish.archive.mirror_policy import ENOUGH_SEEDERS
+from lanternfish.archive.mirror_policy import TARGET_SEEDER_COUNT
 from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
-from lanternfish.client.tasks.one_shots import work_for
-from lanternfish.client.tasks.verify import open_log
+from lanternfish.client.tasks.one_shots import coroutine_for_request
+from lanternfish.client.tasks.verify import open_fixity_log
 from lanternfish.daemon import folders
 from lanternfish.daemon.catalogues import CatalogueService, SearchCatalogues
 from lanternfish.daemon.checks import FixityScheduler
 from lanternfish.daemon.edition_preview import preview_edition
 from lanternfish.daemon.followers import EventStream
-from lanternfish.daemon.player import NO_MANIFEST_MESSAGE, PreviewReader
+from lanternfish.daemon.player import NO_MANIFEST_MESSAGE, PlaybackPieceReader
 from lanternfish.daemon.setup import SetupService
-from lanternfish.daemon.views import TransferSnapshot, TransferViews, list_files, map_pieces
+from lanternfish.daemon.views import TransferSnapshot, TransferStatusViews, list_files, render_piece_map
 from lanternfish.library import keys, requests
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE
-from lanternfish.library.requests import Count, Request
+from lanternfish.library.requests import NonNegativeCount, Request
 from lanternfish.library.validation import (
     absolute_path,
-    catalogue_link,
-    readable_path,
-    share_link,
-    with_absolute_log,
+    normalise_catalogue_link,
+    normalise_share_link,
+    require_readable_path,
+    with_absolute_log_path,
 )
 from lanternfish.manifest.share_uri import SCHEME
 from lanternfish.runtime.errors import Refused, describe_os_error
@@ -47,7 +47,7 @@ class ListTransfers(Request, tag="list", frozen=True):
     search: str = ""
     kind: Literal["get", "share", "publish", "mirror"] | None = None
     at_risk: bool = False
-    limit: Count | None = None
+    limit: NonNegativeCount | None = None
 
 
 class SummariseTransfer(Request, tag="summary", frozen=True):
@@ -67,10 +67,10 @@ class FollowTransfer(SummariseTransfer, tag="follow", frozen=True):
 class ListTransferFiles(SummariseTransfer, tag="files", frozen=True):
     """An API request for one page of a collection's file list."""
 
-    indices: list[Count] | None = None
+    indices: list[NonNegativeCount] | None = None
     search: str = ""
-    offset: Count = 0
-    limit: Count = 1000
+    offset: NonNegativeCount = 0
+    limit: NonNegativeCount = 1000
 
 
 class InspectLink(Request, tag="look", frozen=True):
@@ -102,13 +102,13 @@ class BrowseFolder(Request, tag="browse", frozen=True):
     path: str = "~"
 
 
-class PreviewShare(requests.WithRules, tag="preview", frozen=True):
+class PreviewShare(requests.RequestWithExclusionRules, tag="preview", frozen=True):
     """An API request for the files that sharing a path would publish, and those it would leave out."""
 
     path: str
 
 
-class PreviewEdition(requests.Publish, tag="preview_edition", frozen=True):
+class PreviewEdition(requests.PublishCatalogueRequest, tag="preview_edition", frozen=True):
     """An API request for the differences between the last catalogue edition and a proposed one."""
 
 
@@ -129,9 +129,9 @@ class ShowSettings(Request, tag="settings", frozen=True):
 STREAMING_REQUESTS = (
     FollowTransfer,
     requests.ListFiles,
-    requests.FetchCopies,
+    requests.FetchReplacementFiles,
     requests.UpdateCatalogues,
-    requests.Inspect,
+    requests.CheckFixityNow,
 )
 _STREAMS_BY_METHOD = {str(kind.__struct_config__.tag): kind for kind in STREAMING_REQUESTS}
 
@@ -156,57 +156,78 @@ class Api:
 
         The user's stored setting overrides it, unless `folder_is_fixed` is true.
         """
-        self.player = PreviewReader(client, self._link_of)
+        self.player = PlaybackPieceReader(client, self._link_of)
         self._client = client
         self._host = host = client.host
         library = client.library
-        self._views = TransferViews(client, meter, now)
+        self._views = TransferStatusViews(client, meter, now)
         self._catalogues = catalogues = CatalogueService(client)
         self._checks = FixityScheduler(client)
         self._setup = setup = SetupService(client, catalogues, folder, folder_is_fixed)
         self._methods: dict[str, tuple[type[Request], Callable[[Any], Awaitable[Any]]]] = {}
-        self.register(self._add, requests.Get, requests.Share, requests.Publish, requests.Mirror)
-        self.register(self._share_all, requests.ShareAll)
-        self.register(self._change, requests.Choose, requests.Pause, requests.Resume, requests.Remove)
-        self.register(self._verify, requests.Verify)
-        self.register(catalogues.subscribe, requests.Subscribe)
-        self.register(catalogues.unsubscribe, requests.Unsubscribe)
-        self.register(setup.join, requests.Join)
-        self.register(setup.configure, requests.Configure)
-        self.register(lambda query: setup.invitation(query.text), ReadInvitation)
-        self.register(lambda _: setup.settings(), ShowSettings)
-        self.register(self._list, ListTransfers)
-        self.register(lambda query: self._summary(self._find(query.id)), SummariseTransfer)
-        self.register(self._show, ShowTransfer)
-        self.register(self._files, ListTransferFiles)
-        self.register(lambda query: self.player.look(share_link(query.link), query.patience), InspectLink)
-        self.register(lambda _: catalogues.describe(), ListCatalogues)
-        self.register(catalogues.search, SearchCatalogues)
-        self.register(lambda query: catalogues.count_seeders(_catalogue(query)), CountSeeders)
-        self.register(
+        self.register_handler(
+            self._add,
+            requests.DownloadRequest,
+            requests.ShareRequest,
+            requests.PublishCatalogueRequest,
+            requests.MirrorCatalogueRequest,
+        )
+        self.register_handler(self._share_all, requests.SharePathsRequest)
+        self.register_handler(
+            self._change,
+            requests.AddFilesToDownload,
+            requests.PauseTransfer,
+            requests.ResumeTransfer,
+            requests.RemoveTransfer,
+        )
+        self.register_handler(self._verify, requests.ScheduleFixityChecks)
+        self.register_handler(catalogues.subscribe, requests.SubscribeToCatalogue)
+        self.register_handler(catalogues.unsubscribe, requests.UnsubscribeFromCatalogue)
+        self.register_handler(setup.join_by_invitation, requests.JoinByInvitation)
+        self.register_handler(setup.change_settings, requests.ChangeSettings)
+        self.register_handler(lambda query: setup.describe_invitation(query.text), ReadInvitation)
+        self.register_handler(lambda _: setup.describe_settings(), ShowSettings)
+        self.register_handler(self._list, ListTransfers)
+        self.register_handler(lambda query: self._summary(self._find(query.id)), SummariseTransfer)
+        self.register_handler(self._show, ShowTransfer)
+        self.register_handler(self._files, ListTransferFiles)
+        self.register_handler(
+            lambda query: self.player.describe_link(normalise_share_link(query.link), query.patience),
+            InspectLink,
+        )
+        self.register_handler(lambda _: catalogues.describe_subscriptions(), ListCatalogues)
+        self.register_handler(catalogues.search, SearchCatalogues)
+        self.register_handler(lambda query: catalogues.count_seeders(_catalogue(query)), CountSeeders)
+        self.register_handler(
             lambda query: host.job("browsing", partial(folders.complete_folder_path, query.prefix)),
             CompleteFolderPath,
         )
-        self.register(
-            lambda query: host.job("browsing", partial(folders.browse, Path(absolute_path(query.path)))),
+        self.register_handler(
+            lambda query: host.job(
+                "browsing", partial(folders.list_folder_entries, Path(absolute_path(query.path)))
+            ),
             BrowseFolder,
         )
-        self.register(self._preview, PreviewShare)
-        self.register(
+        self.register_handler(self._preview, PreviewShare)
+        self.register_handler(
             lambda query: host.job("previews", partial(preview_edition, library, query)), PreviewEdition
         )
-        self.register(lambda _: host.job("library", partial(keys.describe_key, library)), DescribeKey)
-        self.register(
-            lambda query: client.commit(partial(keys.back_up_key, library, query), "backup"),
-            requests.BackUpKey,
+        self.register_handler(
+            lambda _: host.job("library", partial(keys.describe_catalogue_key, library)), DescribeKey
+        )
+        self.register_handler(
+            lambda query: client.run_library_transaction(
+                partial(keys.back_up_master_key, library, query), "backup"
+            ),
+            requests.BackUpCatalogueKey,
         )
 
-    def register(self, handler: Callable[[Any], Awaitable[Any]], *kinds: type[Request]) -> None:
+    def register_handler(self, handler: Callable[[Any], Awaitable[Any]], *kinds: type[Request]) -> None:
         """Registers a handler for these types of request."""
         for kind in kinds:
             self._methods[str(kind.__struct_config__.tag)] = kind, handler
 
-    async def answer(self, method: str, params: dict[str, Any]) -> Any:
+    async def handle_request(self, method: str, params: dict[str, Any]) -> Any:
         """Returns a method's result, or raises Refused."""
         if method not in self._methods:
             raise Refused(f"There is no method {method[:40]!r}. The methods are {', '.join(self._methods)}.")
@@ -222,10 +243,12 @@ class Api:
         match request := _decoded(_STREAMS_BY_METHOD[method], params):
             case FollowTransfer():
                 return EventStream(client, self._find(request.id), self._host.now)
-            case requests.Inspect():
-                one_shot = self._checks.begin(absolute_path(request.path), with_absolute_log(request.options))
+            case requests.CheckFixityNow():
+                one_shot = self._checks.start_check(
+                    absolute_path(request.path), with_absolute_log_path(request.to_fixity_options)
+                )
             case _:
-                one_shot = client.start_one_shot(work_for(request))
+                one_shot = client.start_one_shot(coroutine_for_request(request))
         return EventStream(client, one_shot, self._host.now)
 
     def _find(self, which: str) -> TransferTask:
@@ -244,31 +267,31 @@ class Api:
         return found[0]
 
     def _link_of(self, which: str) -> str | None:
-        return share_link(which) if which.startswith(SCHEME) else self._find(which).link
+        return normalise_share_link(which) if which.startswith(SCHEME) else self._find(which).link
 
     # Handlers for requests that change state.
 
     async def _add(self, request: requests.TransferRequest) -> dict[str, Any]:
-        if isinstance(request, requests.Get) and request.files:
-            manifest = self.player.known_manifest(share_link(request.link))
+        if isinstance(request, requests.DownloadRequest) and request.files:
+            manifest = self.player.manifest_if_known(normalise_share_link(request.link))
             if manifest is None:
                 raise Refused("Call `look` before giving indices in `files`, or name the files in `only`.")
             if max(request.files) >= len(manifest.files):
                 raise Refused("There is no file with that index. Choose from what `files` lists.")
-        return await self._summary(await self._client.add(request))
+        return await self._summary(await self._client.add_transfer(request))
 
-    async def _share_all(self, request: requests.ShareAll) -> list[dict[str, Any]]:
-        return [self._describe(task) for task in await self._client.add_all(*request.shares)]
+    async def _share_all(self, request: requests.SharePathsRequest) -> list[dict[str, Any]]:
+        return [self._describe(task) for task in await self._client.add_transfers(*request.shares)]
 
     async def _change(self, request: requests.TransferChange) -> dict[str, Any]:
         task = self._find(request.id)
         last_summary = self._describe(task)
-        await self._client.change(replace(request, id=task.id))
-        if isinstance(request, requests.Remove):
+        await self._client.change_transfer(replace(request, id=task.id))
+        if isinstance(request, requests.RemoveTransfer):
             return last_summary | {"state": "removed"}
         return await self._summary(task)
 
-    async def _verify(self, request: requests.Verify) -> None:
+    async def _verify(self, request: requests.ScheduleFixityChecks) -> None:
         if request.accept and request.every is not None:
             raise Refused("Edits can be accepted only in a single check, and not on a schedule.")
         task = self._find(request.id) if request.id else None
@@ -278,12 +301,12 @@ class Api:
                 "There is nothing to check yet. Give paths, or a collection that is saved or shared."
             )
         request, library = (
-            replace(with_absolute_log(request), paths=paths, id=task and task.id),
+            replace(with_absolute_log_path(request), paths=paths, id=task and task.id),
             self._client.library,
         )
         if request.every != 0:
             try:
-                await self._host.job("validating", partial(open_log, library.home, request))
+                await self._host.job("validating", partial(open_fixity_log, library.home, request))
             except OSError as error:
                 raise Refused(
                     f"Cannot write the log of checks: {describe_os_error(error)}. Name another file."
@@ -304,13 +327,13 @@ class Api:
         if query.at_risk:
             found = [task for task in found if self._risk_status(task)["at_risk"]]
         shown = found if query.limit is None else found[::-1][: query.limit]
-        overview: dict[str, Any] = self._views.overview(self._host.now) | {
+        overview: dict[str, Any] = self._views.describe_all_transfers(self._host.now) | {
             "transfers": [self._describe(task) for task in shown],
             "matches": len(found),
             "total": len(everything),
-            **self._setup.overview(),
+            **self._setup.network_and_settings_summary(),
         }
-        overview["warnings"] += self._checks.warnings()
+        overview["warnings"] += self._checks.failed_check_warnings()
         await self._client.save_resume_data()
         return overview
 
@@ -321,16 +344,16 @@ class Api:
 
     async def _show(self, query: ShowTransfer) -> dict[str, Any]:
         task = self._find(query.id)
-        contents = self._views.contents(task, self._host.now)
-        shown = self._views.details(task, contents, self._host.now) | await self._summary(task)
-        return shown | {"pieces": await self._host.job("views", partial(map_pieces, contents))}
+        contents = self._views.snapshot_transfer(task, self._host.now)
+        shown = self._views.transfer_details(task, contents, self._host.now) | await self._summary(task)
+        return shown | {"pieces": await self._host.job("views", partial(render_piece_map, contents))}
 
     async def _files(self, query: ListTransferFiles) -> dict[str, Any]:
         if query.id.startswith(SCHEME):
-            tasks, manifest = self.player.transfers(query.id), self.player.known_manifest(query.id)
+            tasks, manifest = self.player.transfers_of_link(query.id), self.player.manifest_if_known(query.id)
         else:
             tasks, manifest = [self._find(query.id)], None
-        contents = self._views.contents(tasks[0], self._host.now) if tasks else None
+        contents = self._views.snapshot_transfer(tasks[0], self._host.now) if tasks else None
         # The user is previewing this collection and has no transfer for it, so no pieces are held.
         if contents is None and manifest:
             contents = TransferSnapshot(manifest, frozenset(), ())
@@ -343,12 +366,17 @@ class Api:
     async def _preview(self, query: PreviewShare) -> dict[str, Any]:
         library = self._client.library
         return await self._host.job(
-            "previews", lambda: folders.preview(library, Path(readable_path(query.path)), query.rules)
+            "previews",
+            lambda: folders.preview_share(
+                library, Path(require_readable_path(query.path)), query.selection_rules
+            ),
         )
 
     def _describe(self, task: TransferTask) -> dict[str, Any]:
         return (
-            self._views.summary(task, self._host.now) | self._risk_status(task) | {"title": self._title(task)}
+            self._views.summarise_transfer(task, self._host.now)
+            | self._risk_status(task)
+            | {"title": self._title(task)}
         )
 
     def _title(self, task: TransferTask) -> str | None:
@@ -359,10 +387,10 @@ class Api:
 
         A catalogue gets the worst values among its collections.
         """
-        fixity, known = self._checks.describe(task), self._catalogues.seeders
+        fixity, known = self._checks.describe_worst_result(task), self._catalogues.seeders
         seeders = min((known[link] for link in task.seeded_links if link in known), default=None)
         damaged = fixity is not None and fixity["state"] in ("damaged", "failed")
-        scarce = seeders is not None and seeders < ENOUGH_SEEDERS
+        scarce = seeders is not None and seeders < TARGET_SEEDER_COUNT
         return {"fixity": fixity, "seeders": seeders, "at_risk": damaged or scarce}
 
 
@@ -374,4 +402,4 @@ def _decoded(kind: type[Request], params: dict[str, Any]) -> Any:
 
 
 def _catalogue(query: CountSeeders) -> str | None:
-    return catalogue_link(query.catalogue) if query.catalogue else None
+    return normalise_catalogue_link(query.catalogue) if query.catalogue else None

@@ -13,11 +13,11 @@ BOOKMARK_FILE = "bookmark.html"
 _HEAD = '<!doctype html><html lang="en"><meta charset="utf-8"><title>Lanternfish</title>'
 
 
-def exists(home: Home) -> bool:
+def bookmark_file_exists(home: Home) -> bool:
     return (home.path / BOOKMARK_FILE).exists()
 
 
-def redirect_to(home: Home, url: str | None) -> Path:
+def write_bookmark_redirect(home: Home, url: str | None) -> Path:
     """Rewrites the bookmark file to redirect to `url`, or to say that the daemon is stopped if it is None."""
     if url:
         home.write(BOOKMARK_FILE, f'{_HEAD}<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n')

@@ -10,20 +10,31 @@ from typing import Annotated, Any
 import msgspec
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.covers import is_safe_cover
+from lanternfish.archive.covers import is_cover_safe_to_decode
 from lanternfish.archive.dublin_core import SEARCH_FILTERS
-from lanternfish.archive.pointer import CatalogueUri, time_of
-from lanternfish.archive.search import SearchIndex, apply_filters, count_facets, matching_names
+from lanternfish.archive.pointer import CatalogueUri, unix_time_of_version
+from lanternfish.archive.search import (
+    SearchIndex,
+    apply_search_filters,
+    count_facets,
+    file_names_matching_query,
+)
 from lanternfish.client.client import Client
 from lanternfish.client.task import OneShotTask
 from lanternfish.client.tasks.one_shots import count_seeders
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_catalogues
-from lanternfish.daemon.views import media_kind
+from lanternfish.daemon.views import media_kind_of_file
 from lanternfish.directory import Side
 from lanternfish.library.choices import SubscriptionRecord
-from lanternfish.library.requests import Count, Publish, Request, Subscribe, Unsubscribe
-from lanternfish.library.subscriptions import Subscription, Subscriptions
-from lanternfish.library.validation import catalogue_link, share_link
+from lanternfish.library.requests import (
+    NonNegativeCount,
+    PublishCatalogueRequest,
+    Request,
+    SubscribeToCatalogue,
+    UnsubscribeFromCatalogue,
+)
+from lanternfish.library.subscriptions import Subscription, SubscriptionTable
+from lanternfish.library.validation import normalise_catalogue_link, normalise_share_link
 from lanternfish.runtime.errors import Refused
 
 UPDATE_TIMEOUT_S = 120  # Seconds to wait for a catalogue's newest edition before reporting a failure.
@@ -37,7 +48,7 @@ MAX_NAMES_SHOWN = 5  # The most matching file names returned for each collection
 RECOUNT_SEEDERS_AFTER_S = 3600
 # A count of zero seeders is repeated sooner, because a new seeder may not have been announced yet.
 RECOUNT_NO_SEEDERS_AFTER_S = 120
-INDEX_QUEUE = "index"
+SEARCH_INDEX_JOB_QUEUE = "index"
 
 
 class SearchCatalogues(Request, tag="search", frozen=True):
@@ -49,7 +60,7 @@ class SearchCatalogues(Request, tag="search", frozen=True):
     filters: dict[str, str] = msgspec.field(default_factory=dict)
     only_news: bool = False
     scarce_first: bool = False
-    offset: Count = 0
+    offset: NonNegativeCount = 0
     limit: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 20
 
 
@@ -69,16 +80,16 @@ class CatalogueService:
         self._indexed: dict[str, SubscriptionRecord] = {}
         self._known: list[Subscription] = []
         self._index = SearchIndex([])
-        self.look_for([])
+        self.start_updates([])
         client.host.spawn(self._keep_indexed())
 
-    async def describe(self) -> Sequence[dict[str, Any]]:
+    async def describe_subscriptions(self) -> Sequence[dict[str, Any]]:
         # Take the list of unfinished updates before reading the database. An update that has already finished
         # has then stored its edition in time for that read.
         updates = {link: one_shot.error for link, one_shot in self._unfinished_updates().items()}
-        known = {str(one.uri): one for one in await self._host.job(INDEX_QUEUE, self._refresh)}
+        known = {str(one.uri): one for one in await self._host.job(SEARCH_INDEX_JOB_QUEUE, self._refresh)}
         transfers = self._client.transfers.values()
-        own = {task.link for task in transfers if isinstance(task.transfer.request, Publish)}
+        own = {task.link for task in transfers if isinstance(task.transfer.request, PublishCatalogueRequest)}
         return [
             _heading(link, known.get(link))
             | {"yours": link in own, "counting": self._is_counting(Side.DOWNLOAD)}
@@ -86,33 +97,35 @@ class CatalogueService:
             for link in {**known, **updates}
         ]
 
-    async def subscribe(self, request: Subscribe) -> None:
-        link = catalogue_link(request.link)
-        self.require_room([link])
-        await self._client.commit(partial(self._client.library.follow, request))
+    async def subscribe(self, request: SubscribeToCatalogue) -> None:
+        link = normalise_catalogue_link(request.link)
+        self.require_update_capacity([link])
+        await self._client.run_library_transaction(partial(self._client.library.change_subscription, request))
         self._begin_update(link)
 
-    def require_room(self, links: Sequence[str]) -> None:
+    def require_update_capacity(self, links: Sequence[str]) -> None:
         """Raises Refused if updating these catalogues would exceed the limit on simultaneous updates."""
         if len(self._unfinished_updates().keys() | links) > MAX_CONCURRENT_UPDATES:
             raise Refused(
                 "Too many catalogues are being looked for. Unsubscribe from those that were not found."
             )
 
-    def look_for(self, links: Sequence[str]) -> None:
+    def start_updates(self, links: Sequence[str]) -> None:
         """Starts updating these catalogues, and any subscribed catalogue that has never been fetched."""
         awaited = [link for link, followed in self._client.choices.catalogues.items() if followed.awaited]
         for link in list(dict.fromkeys([*links, *awaited]))[:MAX_CONCURRENT_UPDATES]:
             self._begin_update(link)
 
-    async def unsubscribe(self, request: Unsubscribe) -> None:
-        link = catalogue_link(request.link)
+    async def unsubscribe(self, request: UnsubscribeFromCatalogue) -> None:
+        link = normalise_catalogue_link(request.link)
         was_updating = link in self._unfinished_updates()
         self._end_update(link)
         try:
             # Commit on the job queue that catalogue updates use, so that a pending write by the cancelled
             # update cannot restore the subscription.
-            await self._client.commit(partial(self._client.library.follow, request), CATALOGUE_JOB_QUEUE)
+            await self._client.run_library_transaction(
+                partial(self._client.library.change_subscription, request), CATALOGUE_JOB_QUEUE
+            )
         except Refused:
             if was_updating:
                 self._begin_update(link)
@@ -121,7 +134,7 @@ class CatalogueService:
     async def search(self, asked: SearchCatalogues) -> dict[str, Any]:
         if asked.filters.keys() - SEARCH_FILTERS:
             raise Refused(f"There is no such filter. The filters are {', '.join(SEARCH_FILTERS)}.")
-        return await self._host.job(INDEX_QUEUE, partial(self._search, asked))
+        return await self._host.job(SEARCH_INDEX_JOB_QUEUE, partial(self._search, asked))
 
     async def count_seeders(self, catalogue: str | None) -> None:
         """Counts the seeders of every collection in a catalogue, or of every collection that this node seeds.
@@ -130,7 +143,7 @@ class CatalogueService:
         relays.
         """
         if catalogue:
-            known = await self._host.job(INDEX_QUEUE, self._refresh)
+            known = await self._host.job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
             if not (edition := next((one.catalogue for one in known if str(one.uri) == catalogue), None)):
                 raise Refused(
                     "That catalogue has not arrived yet. Subscribe to it first, and wait for it to be"
@@ -153,7 +166,7 @@ class CatalogueService:
             )
 
     def _is_counting(self, side: Side) -> bool:
-        return side in self._counts and not (self._counts[side].finished or self._counts[side].error)
+        return side in self._counts and not (self._counts[side].is_finished or self._counts[side].error)
 
     def _is_stale(self, link: str) -> bool:
         wait = RECOUNT_SEEDERS_AFTER_S if self.seeders.get(link) else RECOUNT_NO_SEEDERS_AFTER_S
@@ -170,7 +183,7 @@ class CatalogueService:
             self._client.release_one_shot(one_shot, self._host.now)
 
     def _unfinished_updates(self) -> dict[str, OneShotTask]:
-        for link in [link for link, one_shot in self._updates.items() if one_shot.finished]:
+        for link in [link for link, one_shot in self._updates.items() if one_shot.is_finished]:
             self._end_update(link)
         return self._updates
 
@@ -181,7 +194,7 @@ class CatalogueService:
             # Ignore errors here. The next request that lists the catalogues meets the same error, and reports
             # it.
             with contextlib.suppress(Exception):
-                await self._host.job(INDEX_QUEUE, self._refresh)
+                await self._host.job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
             await self._client.news.until(partial(lambda seen: self._client.choices.catalogues != seen, seen))
 
     # The methods below run on the search index's job queue.
@@ -192,8 +205,8 @@ class CatalogueService:
         The database is read on every call, because other commands may have written to it.
         """
         database = self._client.library.database
-        if (followed := database.read().catalogues) != self._indexed:
-            known = Subscriptions(database).all()
+        if (followed := database.read_snapshot().catalogues) != self._indexed:
+            known = SubscriptionTable(database).list_all()
             if _editions(known) != _editions(self._known):
                 self._index = SearchIndex(_editions(known))
                 self.titles = {hit.item.link: _title(hit.item) for hit in reversed(self._index.hits)}
@@ -204,13 +217,13 @@ class CatalogueService:
         known = [one for one in self._refresh() if one.catalogue]
         headings, news = (
             [_heading(str(one.uri), one) for one in known],
-            [one.changes_by_index() for one in known],
+            [one.change_status_by_index() for one in known],
         )
-        within = asked.catalogue and catalogue_link(asked.catalogue)
-        link = asked.link and share_link(asked.link)
+        within = asked.catalogue and normalise_catalogue_link(asked.catalogue)
+        link = asked.link and normalise_share_link(asked.link)
         hits = [
             hit
-            for hit in apply_filters(self._index.search(asked.words), asked.filters)
+            for hit in apply_search_filters(self._index.search(asked.words), asked.filters)
             if (not within or headings[hit.catalogue]["link"] == within)
             and (not link or hit.item.link == link)
             and (not asked.only_news or hit.place in news[hit.catalogue])
@@ -221,15 +234,19 @@ class CatalogueService:
             hits.sort(key=lambda hit: self.seeders.get(hit.item.link, 1.5))
         found = []
         for at, item, place, _ in hits[asked.offset : asked.offset + asked.limit]:
-            heading, names = headings[at], matching_names(item, asked.words)[:MAX_NAMES_SHOWN]
-            about = item.dublin_core()
+            heading, names = headings[at], file_names_matching_query(item, asked.words)[:MAX_NAMES_SHOWN]
+            about = item.to_dublin_core()
             found.append(
                 {key: getattr(item, key) for key in ("name", "link", "files", "bytes", "description")}
-                | {"title": about.title or item.name, "about": about.stated(), "cover": _cover_url(item)}
+                | {
+                    "title": about.title or item.name,
+                    "about": about.specified_elements(),
+                    "cover": _cover_url(item),
+                }
                 | {"catalogue": heading["title"], "catalogue_link": heading["link"]}
                 | {"publisher": heading["publisher"], "signer": heading["signer"]}
                 | {"seeders": self.seeders.get(item.link), "news": news[at].get(place)}
-                | {"names": [{"path": name, "media": media_kind(name)} for name in names]}
+                | {"names": [{"path": name, "media": media_kind_of_file(name)} for name in names]}
             )
         facets = {
             name: [{"value": value, "count": count} for value, count in values]
@@ -239,7 +256,7 @@ class CatalogueService:
 
 
 def _title(item: CatalogueEntry) -> str:
-    return (item.dublin_core().title or item.name)[:MAX_TITLE_CHARACTERS]
+    return (item.to_dublin_core().title or item.name)[:MAX_TITLE_CHARACTERS]
 
 
 def _natural(title: str) -> str:
@@ -248,7 +265,7 @@ def _natural(title: str) -> str:
 
 
 def _cover_url(item: CatalogueEntry) -> str | None:
-    if not (item.cover and is_safe_cover(item.cover)):
+    if not (item.cover and is_cover_safe_to_decode(item.cover)):
         return None
     return f"data:image/jpeg;base64,{base64.b64encode(item.cover).decode()}"
 
@@ -265,7 +282,7 @@ def _heading(link: str, known: Subscription | None) -> dict[str, Any]:
         "title": catalogue and catalogue.title[:MAX_TITLE_CHARACTERS],
         "publisher": catalogue and catalogue.publisher[:MAX_TITLE_CHARACTERS],
         "collections": catalogue and len(catalogue.collections),
-        "edition": known and known.version and time_of(known.version),
-        "newest_edition": known and time_of(known.newest.version),
-        "news": known and known.news and known.news.counts(),
+        "edition": known and known.version and unix_time_of_version(known.version),
+        "newest_edition": known and unix_time_of_version(known.newest.version),
+        "news": known and known.news and known.news.counts_by_kind(),
     }

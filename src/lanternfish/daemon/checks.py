@@ -14,12 +14,18 @@ from msgspec.structs import replace
 
 from lanternfish.archive.fixity import FixityLog
 from lanternfish.client.client import Client
-from lanternfish.client.events import Event, Fixity
+from lanternfish.client.events import Event, FixityCheckLogged
 from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.client.tasks.verify import FIXITY_JOB_QUEUE, FIXITY_LOG_NAME, FixityLogEntry, due_at, inspect
-from lanternfish.library.choices import CheckSchedule
-from lanternfish.library.requests import Verify, VerifyOptions
+from lanternfish.client.tasks.verify import (
+    FIXITY_JOB_QUEUE,
+    FIXITY_LOG_NAME,
+    FixityLogEntry,
+    inspect,
+    next_check_due_time,
+)
+from lanternfish.library.choices import FixityCheckSchedule
+from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
 
@@ -42,11 +48,11 @@ class FixityScheduler:
         self._checked_at: dict[str, float] = {}
         self._paths: dict[OneShotTask, str] = {}  # The path that each waiting or running check is for.
         # The options of the next one-off check of a path, if they permit it to undo or accept edits.
-        self._permitted: dict[str, VerifyOptions] = {}
+        self._permitted: dict[str, FixityCheckOptions] = {}
         client.listeners.append(self._on_event)
         client.host.spawn(self._run())
 
-    async def schedule(self, request: Verify) -> None:
+    async def schedule(self, request: ScheduleFixityChecks) -> None:
         """Stores a request to check some paths, either once or on a schedule.
 
         A one-off permission to undo or accept edits is kept only in memory. If it were stored, a check that
@@ -57,15 +63,17 @@ class FixityScheduler:
         holders = [
             id for id, task in self._client.transfers.items() if not paths.isdisjoint(task.collection_paths)
         ]
-        commit = partial(self._client.library.schedule, stored if is_single else request, holders)
+        commit = partial(
+            self._client.library.schedule_fixity_checks, stored if is_single else request, holders
+        )
         await self._host.job("library", commit)
         for path in request.paths:
             self._permitted.pop(path, None)
             if is_single and (request.insist or request.accept):
-                self._permitted[path] = request.options
-        self._client.reconcile(self._host.now)
+                self._permitted[path] = request.to_fixity_options
+        self._client.reconcile_tasks(self._host.now)
 
-    def begin(self, path: str, options: VerifyOptions) -> OneShotTask:
+    def start_check(self, path: str, options: FixityCheckOptions) -> OneShotTask:
         one_shot = self._client.start_one_shot(partial(inspect, Path(path), options), None)
         self._paths = {
             one: path for one, path in self._paths.items() if one.id in self._client.one_shot_tasks
@@ -73,7 +81,7 @@ class FixityScheduler:
         self._paths[one_shot] = path
         return one_shot
 
-    def describe(self, task: TransferTask) -> dict[str, Any] | None:
+    def describe_worst_result(self, task: TransferTask) -> dict[str, Any] | None:
         """Returns the worst of the latest check results for a transfer's paths.
 
         Ties go to the oldest result.
@@ -93,14 +101,14 @@ class FixityScheduler:
         is_covered = any(one.transfer == task.id for one in schedules) or (
             len(schedules) == len(paths) and all(one.every for one in schedules)
         )
-        running = any(one_shot.running and path in paths for one_shot, path in self._paths.items())
+        running = any(one_shot.is_running and path in paths for one_shot, path in self._paths.items())
         worst = min(results, key=lambda one: (STATES_WORST_FIRST.index(one["state"]), one["time"] or ""))
         return worst | {
             "checking": running or any(schedule.at_once for schedule in schedules),
             "every_s": max(one.every or 0 for one in schedules) if is_covered else None,
         }
 
-    def warnings(self) -> list[str]:
+    def failed_check_warnings(self) -> list[str]:
         """Describes the failed checks of scheduled paths that no transfer's summary would show."""
         failed = [
             (path, result)
@@ -116,12 +124,12 @@ class FixityScheduler:
             f"{path} did not pass its check: {one['message']}" for path, one in failed if path not in listed
         ]
 
-    def _schedules(self) -> dict[str, CheckSchedule]:
+    def _schedules(self) -> dict[str, FixityCheckSchedule]:
         """Returns the stored schedules, and one for each collection that a scheduled transfer has gained."""
         schedules = dict(self._client.choices.schedules)
         for id, model in {one.transfer: one for one in schedules.values() if one.transfer}.items():
             for path in task.collection_paths if (task := self._client.transfers.get(id)) else ():
-                if not (own := schedules.get(path, CheckSchedule())).every:
+                if not (own := schedules.get(path, FixityCheckSchedule())).every:
                     schedules[path] = replace(own, options=model.options, every=model.every)
         return schedules
 
@@ -144,10 +152,10 @@ class FixityScheduler:
                 path = min(due, key=due.__getitem__)
                 await self._check(path, schedules[path])
 
-    async def _check(self, path: str, schedule: CheckSchedule) -> None:
+    async def _check(self, path: str, schedule: FixityCheckSchedule) -> None:
         options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
-        client, one_shot = self._client, self.begin(path, options)
-        await client.news.until(lambda: one_shot.finished or one_shot.error)
+        client, one_shot = self._client, self.start_check(path, options)
+        await client.news.until(lambda: one_shot.is_finished or one_shot.error)
         client.release_one_shot(one_shot, self._host.now)
         self._checked_at[path] = unix_time = self._host.unix_time(self._host.now)
         # Record an unexpected error, such as an unwritable log, as a failed check, so that other checks
@@ -159,20 +167,22 @@ class FixityScheduler:
             )
         if schedule.at_once:
             try:
-                await client.commit(partial(client.library.finish_check, path, schedule))
+                await client.run_library_transaction(
+                    partial(client.library.record_fixity_check_done, path, schedule)
+                )
             # The check could not be marked as done, so it stays due and will be repeated.
             except (OSError, Refused):
                 await self._host.sleep(MAX_SLEEP_S)
 
-    def _due(self, path: str, schedule: CheckSchedule, unix_time: float) -> float:
+    def _due(self, path: str, schedule: FixityCheckSchedule, unix_time: float) -> float:
         if schedule.at_once or not schedule.every:
             return 0
         if path in self._checked_at:
             return min(self._checked_at[path], unix_time) + schedule.every
-        return due_at(self._results.get(path, {}).get("time"), schedule.every, unix_time)
+        return next_check_due_time(self._results.get(path, {}).get("time"), schedule.every, unix_time)
 
     def _on_event(self, event: Event, _: object) -> None:
-        if isinstance(event, Fixity):
+        if isinstance(event, FixityCheckLogged):
             _apply_log_entry(self._results, event.entry)
             if self._results[event.entry["path"]]["state"] in ("damaged", "failed"):
                 log.warning("A collection did not pass its check. See `lanternfish list`.")
@@ -181,13 +191,13 @@ class FixityScheduler:
 def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
     def entries(path: Path) -> Iterator[FixityLogEntry]:
         with contextlib.suppress(OSError):
-            yield from FixityLog(path).entries()
+            yield from FixityLog(path).read_entries()
 
     results: dict[str, dict[str, Any]] = {}
     for entry in heapq.merge(*map(entries, paths), key=lambda entry: entry["time"]):
         # Skip a corrupted line of the log.
         with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):
-            due_at(entry["time"], 0, 0)
+            next_check_due_time(entry["time"], 0, 0)
             _apply_log_entry(results, entry)
     return results
 

@@ -10,36 +10,40 @@ from msgspec.structs import replace
 
 from lanternfish.library.choices import PublishedCollection
 from lanternfish.library.descriptions import MetadataResolver, expand_publish_request
-from lanternfish.library.editions import last_catalogue
+from lanternfish.library.editions import last_published_catalogue
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Publish
-from lanternfish.library.review import PathSelection
+from lanternfish.library.requests import PublishCatalogueRequest
+from lanternfish.library.review import FilesSelectedFromPath
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused
-from lanternfish.store import LOCAL, below
+from lanternfish.store import LOCAL_DISK, join_manifest_path
 
 # The preview lists collections in this order of status.
-COLLECTION_STATUSES = ("new", "changed", "removed", "unchanged")
+COLLECTION_CHANGE_STATUSES = ("new", "changed", "removed", "unchanged")
 
 
-def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
+def preview_edition(library: Library, request: PublishCatalogueRequest) -> dict[str, Any]:
     """Returns the differences between the last edition and the one that a request would sign.
 
     An error that concerns one collection is returned in its `trouble` field, so that the user can leave it
     out.
     """
     with errors_as_refusals():
-        choices, last = library.database.read(), last_catalogue(library)
+        choices, last = library.database.read_snapshot(), last_published_catalogue(library)
         request = expand_publish_request(request, choices)
         describer = MetadataResolver(request, choices, last)
         there = [path for path in request.paths if os.access(path, os.R_OK)]
         own = {path: rules for path, rules in request.choices.items() if absolute_path(path) in there}
-        review = library.review(library.with_rules_resolved(replace(request, paths=there, choices=own)))
-        selections = {path: review.selections.get(str(LOCAL.resolve(Path(path)))) for path in request.paths}
+        review = library.review_files_to_share(
+            library.with_rules_resolved(replace(request, paths=there, choices=own))
+        )
+        selections = {
+            path: review.selections.get(str(LOCAL_DISK.resolve(Path(path)))) for path in request.paths
+        }
         rows = [_row(library, describer, path, selected) for path, selected in selections.items()]
     listed = {*request.paths}
-    for listing in choices.edition.listings if choices.edition else ():
+    for listing in choices.published_edition.listings if choices.published_edition else ():
         if listing.path not in listed:
             rows.append(_blank(listing.path, "removed"))
     counts = Counter(row["status"] for row in rows)
@@ -47,9 +51,9 @@ def preview_edition(library: Library, request: Publish) -> dict[str, Any]:
         "title": request.title or (last and last.title),
         "publisher": (last and last.publisher) if request.publisher is None else request.publisher,
         "question": review.question and dataclasses.asdict(review.question),
-        "counts": {status: counts[status] for status in COLLECTION_STATUSES},
+        "counts": {status: counts[status] for status in COLLECTION_CHANGE_STATUSES},
         "collections": sorted(
-            rows, key=lambda row: (COLLECTION_STATUSES.index(row["status"]), row["name"].casefold())
+            rows, key=lambda row: (COLLECTION_CHANGE_STATUSES.index(row["status"]), row["name"].casefold())
         ),
     }
 
@@ -64,9 +68,9 @@ def _blank(path: str, status: str) -> dict[str, Any]:
 
 
 def _row(
-    library: Library, describer: MetadataResolver, path: str, selected: PathSelection | None
+    library: Library, describer: MetadataResolver, path: str, selected: FilesSelectedFromPath | None
 ) -> dict[str, Any]:
-    listing, item = describer.last_of(path)
+    listing, item = describer.previous_record_and_entry(path)
     row = _blank(path, "changed" if listing else "new")
     try:
         if selected is None:
@@ -82,17 +86,19 @@ def _row(
             "deleted": len(before.keys() - now.keys()),
         }
         with errors_as_refusals():
-            entry = describer.describe(
+            entry = describer.metadata_for_path(
                 path,
                 now,
                 row["bytes"],
-                lambda name, most: LOCAL.read(below(Path(path), name), 0, most) if name in now else b"",
+                lambda name, most: (
+                    LOCAL_DISK.read(join_manifest_path(Path(path), name), 0, most) if name in now else b""
+                ),
             )
-            row |= {"about": entry.about.stated(), "cover": entry.cover, "trouble": trouble}
+            row |= {"about": entry.about.specified_elements(), "cover": entry.cover, "trouble": trouble}
     except Refused as refusal:
         return row | {"trouble": (selected and selected.fault) or str(refusal)}
     if listing and item:
-        row["described"] = (entry.about, entry.cover) != (item.dublin_core(), listing.cover)
+        row["described"] = (entry.about, entry.cover) != (item.to_dublin_core(), listing.cover)
         if not (row["described"] or trouble or now != before):
             row["status"] = "unchanged"
     return row
@@ -100,7 +106,7 @@ def _row(
 
 def _listed_files(library: Library, listing: PublishedCollection | None) -> dict[str, tuple[int, int]]:
     """Returns the size and modification time of each file that the last edition listed for a collection."""
-    issued = library.database.choices.links_of(listing.root) if listing else ()
+    issued = library.database.choices.issued_links_of_path(listing.root) if listing else ()
     document = next((one.document for one in issued if listing and one.link == listing.link), None)
-    hashes = library.hashes_in(document) if document else {}
+    hashes = library.file_hashes_of_link(document) if document else {}
     return {name: (hashed.size, hashed.modified) for name, hashed in hashes.items()}

@@ -8,17 +8,16 @@ from typing import Any
 
 from lanternfish import system
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Share
+from lanternfish.library.requests import ShareRequest
 from lanternfish.library.validation import errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime import Refused, describe_os_error
-from lanternfish.store import SelectionRules
-from lanternfish.store.selection import Parts, is_hidden
+from lanternfish.store import FileSelectionRules
+from lanternfish.store.selection import PathComponents, is_hidden_file
 
 MAX_FOLDER_SUGGESTIONS = 50
-MAX_NAMES_LISTED = (
-    1000  # The most names returned in each list of files or folders. The rest are only counted.
-)
+# The most names returned in each list of files or folders. The rest are only counted.
+MAX_NAMES_LISTED = 1000
 
 
 def complete_folder_path(prefix: str) -> list[str]:
@@ -28,24 +27,26 @@ def complete_folder_path(prefix: str) -> list[str]:
             folders = (
                 os.path.join(entry.path, "")
                 for entry in entries
-                if entry.name.startswith(start) and (start or not is_hidden((entry.name,))) and entry.is_dir()
+                if entry.name.startswith(start)
+                and (start or not is_hidden_file((entry.name,)))
+                and entry.is_dir()
             )
             return heapq.nsmallest(MAX_FOLDER_SUGGESTIONS, folders)
     except (OSError, ValueError):
         return []
 
 
-def browse(folder: Path) -> dict[str, Any]:
+def list_folder_entries(folder: Path) -> dict[str, Any]:
     try:
         with os.scandir(folder) as entries:
             found = [(not one.is_dir(), one.name.casefold(), one.name) for one in entries]
     except OSError as error:
         raise Refused(f"Cannot list that folder: {describe_os_error(error)}. Choose another.") from None
-    found = sorted(one for one in found if not is_hidden(one[2:]) and shown(one[2]) == one[2])
+    found = sorted(one for one in found if not is_hidden_file(one[2:]) and shown(one[2]) == one[2])
     return {
         "path": str(folder),
         "parent": None if folder == folder.parent else str(folder.parent),
-        "drives": system.drives(),
+        "drives": system.list_drive_roots(),
         "count": len(found),
         "entries": [
             {"name": name, "path": str(folder / name), "folder": not is_file}
@@ -54,21 +55,21 @@ def browse(folder: Path) -> dict[str, Any]:
     }
 
 
-def preview(library: Library, path: Path, asked: SelectionRules) -> dict[str, Any]:
+def preview_share(library: Library, path: Path, asked: FileSelectionRules) -> dict[str, Any]:
     """Returns the files that sharing a path would include and leave out, without changing anything."""
     trouble = None
     try:
-        asked = library.resolve([str(path)], asked)[str(path)]
+        asked = library.resolve_exclusion_patterns([str(path)], asked)[str(path)]
     except Refused as refusal:
         trouble = str(refusal)
     with errors_as_refusals():
         library.home.refuse_to_share(path)
-        review = library.review(Share(str(path), **dataclasses.asdict(asked)))
+        review = library.review_files_to_share(ShareRequest(str(path), **dataclasses.asdict(asked)))
     [(rules, selection, fault)] = review.selections.values()
     if selection.unacceptable and not rules.skip_bad_names and selection.files:
         fault = None  # Omit the summary error, because the reply's `unacceptable` list gives the details.
 
-    def listed(paths: list[Parts]) -> dict[str, Any]:
+    def listed(paths: list[PathComponents]) -> dict[str, Any]:
         first = heapq.nsmallest(MAX_NAMES_LISTED, paths)
         names = [(shown("/".join(parts) or path.name), selection.unacceptable.get(parts)) for parts in first]
         return {

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from lanternfish.client.client import Client
-from lanternfish.client.events import Event, Progress, to_json
+from lanternfish.client.events import Event, Progress, event_to_json
 from lanternfish.client.task import OneShotTask, Task
 from lanternfish.client.tasks.publish import PublishTask
 
@@ -32,22 +32,22 @@ class EventStream:
         if isinstance(self._task, OneShotTask):
             self._client.release_one_shot(self._task, now)
 
-    async def next_lines(self) -> list[dict[str, Any]]:
+    async def wait_for_events(self) -> list[dict[str, Any]]:
         """Waits for events until the next heartbeat is due, and returns those that arrived.
 
         The final line of a stream has the key `over` or `error`.
         """
         await self._client.news.until(lambda: self._backlog or self._last_line(), HEARTBEAT_INTERVAL_S)
-        events, last_line, outcome = list(self._backlog), self._last_line(), self._task.outcome
+        events, last_line, outcome = list(self._backlog), self._last_line(), self._task.success_event
         self._backlog.clear()
         # Move the outcome to the end, because scripts read the last event, and seeding may have produced
         # later ones.
         if outcome and last_line == {"over": True}:
             events = [*(event for event in events if event != outcome), outcome]
         else:
-            events = [event for event in events if not self._task.is_outcome(event)]
+            events = [event for event in events if not self._task.is_success_event(event)]
         await self._client.save_resume_data()
-        return [*map(to_json, events), *([last_line] if last_line else [])]
+        return [*map(event_to_json, events), *([last_line] if last_line else [])]
 
     def _last_line(self) -> dict[str, Any] | None:
         task = self._task
@@ -58,8 +58,8 @@ class EventStream:
             self._asked = None
         if self._is_superseded:
             return {"error": "A later `publish` has taken this one's place, so this list was not signed."}
-        if task.refusal:
-            return {"error": task.refusal}
+        if task.refusal_reason:
+            return {"error": task.refusal_reason}
         return {"over": True} if task.goal_reached else None
 
     def _on_event(self, event: Event, tasks: Sequence[Task]) -> None:

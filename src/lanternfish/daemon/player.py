@@ -1,7 +1,7 @@
 """Reads collections by link, so that the web page can preview files without starting a download.
 
 A piece is read from the local disk if it is there, or else from a running download of the collection.
-Otherwise a `OnDemandViewer` fetches it, and keeps it only in memory.
+Otherwise a `OnDemandPieceFetcher` fetches it, and keeps it only in memory.
 """
 
 import contextlib
@@ -12,27 +12,26 @@ from typing import Any
 from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.client.tasks.one_shots import OnDemandViewer
+from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.host import ignore
 from lanternfish.manifest import Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import DamagedPieces
+from lanternfish.store import DamagedPiecesError
 from lanternfish.swarm.download import store_queue
 
 POLL_INTERVAL_S = 0.1
-VIEWER_IDLE_TIMEOUT_S = (
-    60  # A viewer keeps its connections to seeders for this many seconds after its last read.
-)
+# A viewer keeps its connections to seeders for this many seconds after its last read.
+ON_DEMAND_FETCHER_IDLE_TIMEOUT_S = 60
 # The most collections previewed at once. Each viewer holds pieces in memory, so the least recently read is
 # closed.
-MAX_VIEWERS = 4
+MAX_ON_DEMAND_FETCHERS = 4
 # The most manifests cached from previews, which outlive their viewers. The oldest is evicted first.
 MAX_CACHED_MANIFESTS = 4
 
 NO_MANIFEST_MESSAGE = "The collection's list of files has not arrived yet. Try again shortly."
 
 
-class PreviewReader:
+class PlaybackPieceReader:
     """Supplies verified pieces of any collection to the web page, from disk or from the network."""
 
     def __init__(self, client: Client, link_of: Callable[[str], str | None]) -> None:
@@ -40,62 +39,64 @@ class PreviewReader:
         self._client = client
         self._host = client.host
         self._link_of = link_of
-        self._viewers: dict[str, OnDemandViewer] = {}  # The open viewers by link, least recently read first.
+        self._viewers: dict[
+            str, OnDemandPieceFetcher
+        ] = {}  # The open viewers by link, least recently read first.
         self._read_at: dict[str, float] = {}  # When each viewer was last used, by link.
         self._manifests: dict[str, Manifest] = {}  # The manifests fetched for previews by link, oldest first.
         self._timer = client.host.timer(self._close_viewers)
 
-    def transfers(self, link: str) -> list[TransferTask]:
+    def transfers_of_link(self, link: str) -> list[TransferTask]:
         """The downloads and shares of this collection, newest first."""
         return [task for task in reversed(self._client.transfers.values()) if task.link == link]
 
-    async def look(self, link: str, patience: float) -> dict[str, Any]:
+    async def describe_link(self, link: str, patience: float) -> dict[str, Any]:
         manifest = await self._find_manifest(link, patience)
-        wait = self._viewers[link].waiting if link in self._viewers else None
+        wait = self._viewers[link].wait_reason if link in self._viewers else None
         return {
             "link": link,
             "name": manifest and manifest.name,
             "file_count": manifest and len(manifest.files),
             "total_bytes": manifest and manifest.total_bytes,
-            "transfer": next((task.id for task in self.transfers(link)), None),
+            "transfer": next((task.id for task in self.transfers_of_link(link)), None),
             "yours": self._is_own(link),
             "waiting": wait and {"stage": wait.stage, "cause": wait.cause, "retry_s": wait.retry_s},
         }
 
-    async def manifest(self, id: str) -> Manifest:
+    async def fetch_manifest(self, id: str) -> Manifest:
         if (link := self._link_of(id)) and (
-            manifest := await self._find_manifest(link, VIEWER_IDLE_TIMEOUT_S / 2)
+            manifest := await self._find_manifest(link, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)
         ):
             return manifest
         raise Refused(NO_MANIFEST_MESSAGE)
 
-    async def parcel(self, id: str, manifest: Manifest, file: int, coming: list[int]) -> bytes:
+    async def fetch_piece(self, id: str, manifest: Manifest, file: int, coming: list[int]) -> bytes:
         """Waits for the first piece in `coming`, verifies it and returns it. The rest are read ahead."""
         while self._link_of(id) == str(manifest.uri):
             if (parcel := await self._read(manifest, file, coming)) is not None:
                 if await self._host.job("playback", partial(verify_piece, manifest, coming[0], parcel)):
-                    raise DamagedPieces(coming[:1])
+                    raise DamagedPiecesError(coming[:1])
                 return parcel
             await self._host.sleep(POLL_INTERVAL_S)
         raise Refused("The collection has changed while it was being read. Open the file again.")
 
-    def known_manifest(self, link: str) -> Manifest | None:
+    def manifest_if_known(self, link: str) -> Manifest | None:
         if shared_path := self._client.seeds.served_files(link):
             return shared_path.manifest
-        manifests = (task.manifest for task in self.transfers(link))
+        manifests = (task.manifest for task in self.transfers_of_link(link))
         return next(filter(None, manifests), self._manifests.get(link))
 
     async def _find_manifest(self, link: str, patience: float) -> Manifest | None:
-        tasks = self.transfers(link)
+        tasks = self.transfers_of_link(link)
         for task in tasks:
-            if isinstance(task, DownloadTask) and not (task.manifest or task.running):
-                task.load_contents(self._host.now)
+            if isinstance(task, DownloadTask) and not (task.manifest or task.is_running):
+                task.load_manifest_and_pieces(self._host.now)
                 # Wait for the job that reads the stored manifest, by queueing an empty job behind it.
                 await self._host.job(store_queue(ShareUri.parse(link)), ignore)
-        if self.known_manifest(link) or self._is_own(link) or any(task.running for task in tasks):
-            return await self._client.news.until(partial(self.known_manifest, link), patience)
+        if self.manifest_if_known(link) or self._is_own(link) or any(task.is_running for task in tasks):
+            return await self._client.news.until(partial(self.manifest_if_known, link), patience)
         with contextlib.suppress(TimeoutError), self._viewing(link, None) as viewer:
-            self._manifests[link] = await viewer.manifest(patience)
+            self._manifests[link] = await viewer.fetch_manifest(patience)
             if len(self._manifests) > MAX_CACHED_MANIFESTS:
                 del self._manifests[next(iter(self._manifests))]
         return self._manifests.get(link)
@@ -103,13 +104,13 @@ class PreviewReader:
     async def _read(self, manifest: Manifest, file: int, coming: list[int]) -> bytes | None:
         link = str(manifest.uri)
         if shared_path := self._client.seeds.served_files(link):
-            return await self._host.job("playback", partial(shared_path.read, coming[0]))
-        for task in self.transfers(link):
+            return await self._host.job("playback", partial(shared_path.read_piece, coming[0]))
+        for task in self.transfers_of_link(link):
             if isinstance(task, DownloadTask) and task.can_supply_piece(file, coming[0]):
-                return await task.parcel(coming)
+                return await task.read_piece_for_playback(coming)
         if not self._is_own(link):
             with contextlib.suppress(TimeoutError), self._viewing(link, manifest) as viewer:
-                return await viewer.parcel(coming, VIEWER_IDLE_TIMEOUT_S / 2)
+                return await viewer.fetch_piece(coming, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)
         return None
 
     def _is_own(self, link: str) -> bool:
@@ -119,15 +120,18 @@ class PreviewReader:
         """
         choices = self._client.choices
         return (
-            any(listing.link == link for listing in (choices.edition.listings if choices.edition else ()))
+            any(
+                listing.link == link
+                for listing in (choices.published_edition.listings if choices.published_edition else ())
+            )
             or any(issued.link == link for path in choices.paths.values() for issued in path.links)
-            or any(not isinstance(task, DownloadTask) for task in self.transfers(link))
+            or any(not isinstance(task, DownloadTask) for task in self.transfers_of_link(link))
         )
 
     @contextlib.contextmanager
-    def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[OnDemandViewer]:
+    def _viewing(self, link: str, manifest: Manifest | None) -> Iterator[OnDemandPieceFetcher]:
         """Yields the viewer for a link. A viewer that fails is closed, so the next request gets a new one."""
-        viewer = self._viewers.pop(link, None) or OnDemandViewer(self._client, link, manifest)
+        viewer = self._viewers.pop(link, None) or OnDemandPieceFetcher(self._client, link, manifest)
         self._viewers[link] = viewer
         self._read_at[link] = self._host.now
         self._close_viewers(self._host.now)
@@ -142,8 +146,8 @@ class PreviewReader:
         """Closes idle and surplus viewers, and sets the timer for the next viewer to expire."""
         for link in list(self._viewers):
             if (
-                len(self._viewers) <= MAX_VIEWERS
-                and (expiry := self._read_at[link] + VIEWER_IDLE_TIMEOUT_S) > now
+                len(self._viewers) <= MAX_ON_DEMAND_FETCHERS
+                and (expiry := self._read_at[link] + ON_DEMAND_FETCHER_IDLE_TIMEOUT_S) > now
             ):
                 self._timer.set(expiry)
                 return

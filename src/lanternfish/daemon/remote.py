@@ -26,7 +26,7 @@ class DaemonClient:
         self._home = home
         self._path = daemon_socket(home)
 
-    def network(self) -> str | None:
+    def get_network_file_text(self) -> str | None:
         """Returns the text of the daemon's network file.
 
         The text is empty if the daemon has not joined a network. Returns None if no daemon is running.
@@ -44,25 +44,25 @@ class DaemonClient:
         except TimeoutError:
             raise Refused("The daemon does not answer. See whether it is suspended, or restart it.") from None
 
-    def send(self, request: "Request") -> Any:
+    def send_request(self, request: "Request") -> Any:
         method, params = _encoded(request)
         try:
             return self.call(method, **params)
         except Refused as refusal:
             # A daemon of this release updates the home's format version, so an old version means that the
             # daemon is older.
-            if self._home.check_format() == FORMAT or self.network() is None:
+            if self._home.check_format() == FORMAT or self.get_network_file_text() is None:
                 raise
             raise Refused(
                 f"The daemon is of an earlier release, and said: {refusal} Restart it, with"
                 " `lanternfish stop` and `lanternfish open`, and try again."
             ) from None
 
-    def follow(self, id: str) -> Iterator["Event"]:
+    def stream_transfer_events(self, id: str) -> Iterator["Event"]:
         """Yields a transfer's events until it has done what was requested. Raises Refused if it fails."""
         return self._events("follow", {"id": id})
 
-    def run(self, request: "Request") -> Iterator["Event"]:
+    def run_one_shot(self, request: "Request") -> Iterator["Event"]:
         """Runs a one-shot request in the daemon and yields its events.
 
         It is resent if the daemon restarts.
@@ -70,7 +70,7 @@ class DaemonClient:
         return self._events(*_encoded(request))
 
     def _events(self, method: str, params: dict[str, Any]) -> Iterator["Event"]:
-        from lanternfish.client.events import Waiting, from_json
+        from lanternfish.client.events import WaitingEvent, event_from_json
 
         latest: dict[type, Event] = {}
         while True:
@@ -83,14 +83,16 @@ class DaemonClient:
                     for line in lines:
                         if "over" in line:
                             return
-                        event = from_json(line)
+                        event = event_from_json(line)
                         latest[type(event)] = event
                         if told.pop(type(event), None) != event:
                             yield event
             except (*NO_DAEMON_ERRORS, TimeoutError):
                 cause = "it has stopped, and will carry on when it is started again"
-            if cause and latest.get(Waiting) != (wait := Waiting("daemon", cause, RECONNECT_DELAY_S)):
-                latest[Waiting] = wait
+            if cause and latest.get(WaitingEvent) != (
+                wait := WaitingEvent("daemon", cause, RECONNECT_DELAY_S)
+            ):
+                latest[WaitingEvent] = wait
                 yield wait
             time.sleep(RECONNECT_DELAY_S)
 

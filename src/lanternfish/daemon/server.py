@@ -43,42 +43,44 @@ class ApiServer:
         self._page_port = page_port
         self._page_url: str | None = None
         self._starting_page = threading.Lock()
-        api.register(network_file, GetNetworkFile)
-        api.register(lambda _: driver.host.job("page", lambda: {"url": self.page_url()}), GetPageUrl)
-        api.register(lambda _: driver.host.job("page", self._bookmark), GetBookmark)
+        api.register_handler(network_file, GetNetworkFile)
+        api.register_handler(
+            lambda _: driver.host.job("page", lambda: {"url": self.start_page_and_get_url()}), GetPageUrl
+        )
+        api.register_handler(lambda _: driver.host.job("page", self._bookmark), GetBookmark)
 
-    def answer(self, method: str, params: dict[str, Any]) -> Any:
+    def handle_call(self, method: str, params: dict[str, Any]) -> Any:
         """Returns an API method's result, or a generator of its events. Raises Refused on failure."""
         if is_stream(method):
             return self._stream(method, params)
-        return self._bridge.run(self._api.answer(method, params))
+        return self._bridge.run(self._api.handle_request(method, params))
 
-    def page_url(self) -> str:
+    def start_page_and_get_url(self) -> str:
         """Returns the web page's address. The HTTP server is imported and started on the first call."""
-        from lanternfish.daemon.page import serve
+        from lanternfish.daemon.page import start_web_page_server
 
         with self._starting_page:
-            self._page_url = self._page_url or serve(self._api, self._bridge, self._page_port)
+            self._page_url = self._page_url or start_web_page_server(self._api, self._bridge, self._page_port)
             return self._page_url
 
     @contextlib.contextmanager
-    def keeping_bookmark(self) -> Iterator[None]:
+    def maintain_bookmark_file(self) -> Iterator[None]:
         """Keeps the bookmark file pointing at the web page while the daemon runs.
 
         Errors, such as a port in use or a full disk, are ignored so that they do not stop the daemon.
         """
         with contextlib.suppress(Refused, OSError):
-            if bookmark.exists(self._home):
+            if bookmark.bookmark_file_exists(self._home):
                 self._bookmark()
         try:
             yield
         finally:
             with contextlib.suppress(Refused, OSError):
-                if bookmark.exists(self._home):
-                    bookmark.redirect_to(self._home, None)
+                if bookmark.bookmark_file_exists(self._home):
+                    bookmark.write_bookmark_redirect(self._home, None)
 
     def _bookmark(self) -> dict[str, str]:
-        return {"url": bookmark.redirect_to(self._home, self.page_url()).as_uri()}
+        return {"url": bookmark.write_bookmark_redirect(self._home, self.start_page_and_get_url()).as_uri()}
 
     def _stream(self, method: str, params: dict[str, Any]) -> Iterator[dict[str, Any] | None]:
         """Yields events, with None as a heartbeat."""
@@ -89,7 +91,7 @@ class ApiServer:
         stream = self._bridge.run(self._api.open_stream(method, params))
         try:
             while True:
-                lines = self._bridge.run(stream.next_lines())
+                lines = self._bridge.run(stream.wait_for_events())
                 yield from lines
                 if lines and "event" not in lines[-1]:
                     return

@@ -10,7 +10,7 @@ from lanternfish.archive.invitation import Invitation
 from lanternfish.client.client import Client
 from lanternfish.daemon.catalogues import CatalogueService
 from lanternfish.library import joining, settings
-from lanternfish.library.requests import Configure, Join
+from lanternfish.library.requests import ChangeSettings, JoinByInvitation
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.network_file import reaches_by_ipv4
 
@@ -36,19 +36,20 @@ class SetupService:
         }
         self._fixed = [name for name, value in fixed.items() if value]
 
-    def overview(self) -> dict[str, Any]:
+    def network_and_settings_summary(self) -> dict[str, Any]:
         """Returns the network and settings fields of the `list` reply, which the web page always needs."""
         network, stored = self._client.network, self._client.choices.current_settings
         return {
-            "network": network and {"name": stored.name_of(network.digest), "testing": network.testing},
+            "network": network
+            and {"name": stored.federation_name_for_network(network.digest), "testing": network.testing},
             "folder": self._folder if "folder" in self._fixed else stored.folder or self._folder,
             "seed": stored.seed,
         }
 
-    async def settings(self) -> dict[str, Any]:
+    async def describe_settings(self) -> dict[str, Any]:
         limits, stored = self._client.limits, self._client.choices.current_settings
         return {
-            "folder": self.overview()["folder"],
+            "folder": self.network_and_settings_summary()["folder"],
             "download_limit": limits.download,
             "upload_limit": limits.upload,
             "monthly_limit": limits.monthly,
@@ -57,28 +58,32 @@ class SetupService:
             "fixed": self._fixed,
         }
 
-    async def configure(self, request: Configure) -> dict[str, Any]:
+    async def change_settings(self, request: ChangeSettings) -> dict[str, Any]:
         for name in self._fixed:
             if getattr(request, name) is not msgspec.UNSET:
                 raise Refused(
                     f"The {name.replace('_', ' ')} was given when Lanternfish was started: by a flag, in the"
                     " environment or in settings.toml. Change it there."
                 )
-        await self._client.commit(partial(settings.configure, self._client.library, request))
-        return await self.settings()
+        await self._client.run_library_transaction(
+            partial(settings.apply_settings_change, self._client.library, request)
+        )
+        return await self.describe_settings()
 
-    async def invitation(self, text: str) -> dict[str, Any]:
+    async def describe_invitation(self, text: str) -> dict[str, Any]:
         return self._describe(joining.parse_invitation(text))
 
-    async def join(self, request: Join) -> dict[str, Any]:
+    async def join_by_invitation(self, request: JoinByInvitation) -> dict[str, Any]:
         client, invitation = self._client, joining.parse_invitation(request.text)
         links = [*map(str, invitation.catalogues)]
-        self._catalogues.require_room(links)
-        await client.commit(partial(joining.join, client.library, invitation, client.network))
+        self._catalogues.require_update_capacity(links)
+        await client.run_library_transaction(
+            partial(joining.join_by_invitation, client.library, invitation, client.network)
+        )
         if client.network is None:
             client.host.has_ipv4 = reaches_by_ipv4(invitation.network)
-            client.connect(invitation.network, client.host.now)
-        self._catalogues.look_for(links)
+            client.connect_to_network(invitation.network, client.host.now)
+        self._catalogues.start_updates(links)
         return self._describe(invitation)
 
     def _describe(self, invitation: Invitation) -> dict[str, Any]:

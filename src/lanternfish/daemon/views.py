@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from lanternfish.client.client import FAILED_TRANSFER_RETRY_S, Client
-from lanternfish.client.events import Event, Notice, to_json
+from lanternfish.client.events import Event, NodeNotice, event_to_json
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.publish import PublishTask
-from lanternfish.library.requests import Get
+from lanternfish.library.requests import DownloadRequest
 from lanternfish.manifest import PIECE, Manifest
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.store import PieceSet
@@ -24,7 +24,7 @@ MAX_WARNINGS = 4  # Only this many of the most recent warnings are kept for the 
 MAX_PIECE_MAP_CELLS = 440  # The most cells in the page's map of a download's pieces.
 
 # The only content types that the browser may display directly. SVG is absent because it can contain scripts.
-MEDIA_TYPES = {
+MIME_TYPE_BY_EXTENSION = {
     "mp3": "audio/mpeg",
     "m4a": "audio/mp4",
     "aac": "audio/aac",
@@ -49,17 +49,19 @@ MEDIA_TYPES = {
 
 # These files are served as attachments. The page fetches their bytes, and renders them as plain text or as a
 # PDF.
-DOCUMENT_KINDS = {"pdf": "pdf"} | dict.fromkeys(
+DOCUMENT_KIND_BY_EXTENSION = {"pdf": "pdf"} | dict.fromkeys(
     ["txt", "text", "md", "csv", "tsv", "json", "xml", "srt", "vtt", "log", "html", "htm", "svg"], "text"
 )
 
 
-def media_type(name: str) -> str | None:
-    return MEDIA_TYPES.get(_extension(name))
+def mime_type_of_file(name: str) -> str | None:
+    return MIME_TYPE_BY_EXTENSION.get(_extension(name))
 
 
-def media_kind(name: str) -> str | None:
-    return (media_type(name) or "").partition("/")[0] or DOCUMENT_KINDS.get(_extension(name))
+def media_kind_of_file(name: str) -> str | None:
+    return (mime_type_of_file(name) or "").partition("/")[0] or DOCUMENT_KIND_BY_EXTENSION.get(
+        _extension(name)
+    )
 
 
 def _extension(name: str) -> str:
@@ -76,45 +78,45 @@ class TransferSnapshot:
 
 
 @dataclass(slots=True)
-class _Rates:
+class _RateHistory:
     """The recent transfer rates of one transfer, or of the whole node."""
 
     # The bytes transferred in each recent second.
     history: deque[int] = field(default_factory=lambda: deque(maxlen=RATE_HISTORY_S))
     total: int = 0
 
-    def count(self, total: int) -> None:
+    def record_total_bytes(self, total: int) -> None:
         self.history.append(max(0, total - self.total))
         self.total = total
 
-    def mean(self, seconds: int) -> int:
+    def mean_bytes_per_s(self, seconds: int) -> int:
         recent = list(self.history)[-seconds:]
         return sum(recent) // len(recent) if recent else 0
 
 
-class TransferViews:
+class TransferStatusViews:
     """Describes the node and its transfers for the API, and records the history of their rates."""
 
     def __init__(self, client: Client, meter: TrafficMeter | None, now: float) -> None:
         self._meter = meter
         self._client = client
-        self._rates: dict[str, _Rates] = {}  # The rate history of each transfer, by id.
-        self._up, self._down = _Rates(), _Rates()
+        self._rates: dict[str, _RateHistory] = {}  # The rate history of each transfer, by id.
+        self._up, self._down = _RateHistory(), _RateHistory()
         self._timer = client.host.timer(self._sample, now + 1)
         self._warnings: deque[str] = deque(maxlen=MAX_WARNINGS)
         self._client.listeners.append(self._on_event)
 
-    def overview(self, now: float) -> dict[str, Any]:
+    def describe_all_transfers(self, now: float) -> dict[str, Any]:
         client = self._client
-        directory_client = client.user.directory_client if client.network else None
+        directory_client = client.user_node.directory_client if client.network else None
         relays = directory_client and directory_client.current
         return {
             "upgrade": directory_client and directory_client.advice.warning,
             "blocked": directory_client.waiting if directory_client and directory_client.cut_off else None,
             "warnings": [*filter(None, [*self._warnings, client.library.database.warning])],
             "relays": len(relays.relays) if relays else None,
-            "download_rate": self._down.mean(3),
-            "upload_rate": self._up.mean(3),
+            "download_rate": self._down.mean_bytes_per_s(3),
+            "upload_rate": self._up.mean_bytes_per_s(3),
             "download_limit": client.limits.download,
             "upload_limit": client.limits.upload,
             "month": {
@@ -123,21 +125,21 @@ class TransferViews:
             },
         }
 
-    def summary(self, transfer: TransferTask, now: float) -> dict[str, Any]:
+    def summarise_transfer(self, transfer: TransferTask, now: float) -> dict[str, Any]:
         request, known, activity = (
             transfer.transfer.request,
             transfer.resume_data,
             self._activity(transfer, now),
         )
-        rates = self._rates.get(transfer.id, _Rates()) if transfer.running else _Rates()
+        rates = self._rates.get(transfer.id, _RateHistory()) if transfer.is_running else _RateHistory()
         under_way = activity["state"] == "downloading" and known.verified_bytes
-        pace = rates.mean(ETA_WINDOW_S) if under_way and not activity.get("waiting") else 0
-        if rates.mean(3) * ETA_MAX_SLOWDOWN_FACTOR < pace:
+        pace = rates.mean_bytes_per_s(ETA_WINDOW_S) if under_way and not activity.get("waiting") else 0
+        if rates.mean_bytes_per_s(3) * ETA_MAX_SLOWDOWN_FACTOR < pace:
             pace = 0
-        is_away = isinstance(transfer, DownloadTask) and transfer.missing_files_wait
+        is_away = isinstance(transfer, DownloadTask) and transfer.missing_files_event
         saved = known.saved if transfer.goal_reached and not is_away else None
         if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
-            transfer.load_contents(now)
+            transfer.load_manifest_and_pieces(now)
         return {
             "id": transfer.id,
             "kind": request.__struct_config__.tag,
@@ -146,43 +148,43 @@ class TransferViews:
             "path": transfer.path,
             "saved": saved,
             "part": known.part if saved else None,
-            "public": not isinstance(request, Get) and request.public,
-            "seed": isinstance(request, Get) and request.seed,
+            "public": not isinstance(request, DownloadRequest) and request.public,
+            "seed": isinstance(request, DownloadRequest) and request.seed,
             "verified_bytes": known.verified_bytes,
             "total_bytes": known.total_bytes,
             "state": activity["state"],
-            "rate": rates.mean(3),
+            "rate": rates.mean_bytes_per_s(3),
             "left_s": round(((known.total_bytes or 0) - known.verified_bytes) / pace) if pace else None,
             "waiting": activity.get("waiting"),
             "error": transfer.error,
             "notice": known.notice or transfer.transfer.refusal,
         }
 
-    def details(
+    def transfer_details(
         self, transfer: TransferTask, contents: TransferSnapshot | None, now: float
     ) -> dict[str, Any]:
         """Returns the fields that `show` adds to a transfer's summary, except for the map of pieces."""
-        collections = transfer.collections if isinstance(transfer, PublishTask) else []
+        collections = transfer.collection_paths_and_links if isinstance(transfer, PublishTask) else []
         return {
             "file_count": len(contents.manifest.files) if contents else None,
             "collections": [{"path": path, "link": link} for path, link in collections],
-            "history": list(self._rates.get(transfer.id, _Rates()).history),
+            "history": list(self._rates.get(transfer.id, _RateHistory()).history),
             "circuits": self._activity(transfer, now).get("circuits", []),
         }
 
-    def contents(self, transfer: TransferTask, now: float) -> TransferSnapshot | None:
+    def snapshot_transfer(self, transfer: TransferTask, now: float) -> TransferSnapshot | None:
         files = None
         if isinstance(transfer, DownloadTask):
-            transfer.load_contents(now)
+            transfer.load_manifest_and_pieces(now)
             files = transfer.request.files
         if transfer.manifest is None:
             return None
         held = (
             ()
-            if isinstance(transfer, DownloadTask) and transfer.missing_files_wait
-            else transfer.held_pieces()
+            if isinstance(transfer, DownloadTask) and transfer.missing_files_event
+            else transfer.stored_pieces()
         )
-        if transfer.running and transfer.resume_data.verified_bytes and not held:
+        if transfer.is_running and transfer.resume_data.verified_bytes and not held:
             # The piece store is still being opened. Reporting now would make the stored pieces seem lost.
             return None
         chosen = None if files is None else frozenset(files)
@@ -198,37 +200,37 @@ class TransferViews:
                 else None
             )
             return {"state": "failed", "waiting": {"stage": "failed", "cause": error, "retry_s": retry_s}}
-        if isinstance(transfer, DownloadTask) and (absence := transfer.missing_files_wait):
-            return {"state": "waiting", "waiting": absence.described()}
-        if transfer.running:
-            return transfer.activity(now)
-        if transfer.finished:
+        if isinstance(transfer, DownloadTask) and (absence := transfer.missing_files_event):
+            return {"state": "waiting", "waiting": absence.summary_fields()}
+        if transfer.is_running:
+            return transfer.activity_status(now)
+        if transfer.is_finished:
             return {"state": "saved"}
         if transfer.transfer.paused:
             return {"state": "paused"}
         wait = self._client.wait_reason(transfer, now)
-        return {"state": "waiting", "waiting": wait and wait.described()}
+        return {"state": "waiting", "waiting": wait and wait.summary_fields()}
 
     def _on_event(self, event: Event, _: object) -> None:
-        is_warning = isinstance(event, Notice) and event.report["event"] == "warning"
-        if is_warning and (message := to_json(event)["message"]) not in self._warnings:
+        is_warning = isinstance(event, NodeNotice) and event.report["event"] == "warning"
+        if is_warning and (message := event_to_json(event)["message"]) not in self._warnings:
             self._warnings.append(message)
 
     def _sample(self, now: float) -> None:
         self._timer.set(now + 1)
         if self._meter:
-            self._up.count(self._meter.sent)
-            self._down.count(self._meter.received)
-        self._rates = {id: self._rates.get(id) or _Rates() for id in self._client.transfers}
+            self._up.record_total_bytes(self._meter.sent)
+            self._down.record_total_bytes(self._meter.received)
+        self._rates = {id: self._rates.get(id) or _RateHistory() for id in self._client.transfers}
         for id, transfer in self._client.transfers.items():
-            activity = transfer.activity(now) if transfer.running else {}
+            activity = transfer.activity_status(now) if transfer.is_running else {}
             if "sent_bytes" in activity:
-                self._rates[id].count(activity["sent_bytes"])
+                self._rates[id].record_total_bytes(activity["sent_bytes"])
             else:
                 self._rates[id].history.append(activity.get("rate", 0))
 
 
-def map_pieces(contents: TransferSnapshot | None) -> dict[str, Any]:
+def render_piece_map(contents: TransferSnapshot | None) -> dict[str, Any]:
     """Draws a download's pieces as text, with one character for each group of adjacent pieces.
 
     `#` means all verified, `+` some verified, `.` none verified, and a space means not selected.
@@ -279,5 +281,5 @@ def _file(contents: TransferSnapshot, index: int) -> dict[str, Any]:
         "verified_bytes": sum(
             min(PIECE, size - at * PIECE) for at, piece in pieces if piece in contents.held
         ),
-        "media": media_kind(path[-1]),
+        "media": media_kind_of_file(path[-1]),
     }

@@ -1,6 +1,7 @@
 """The user's committed choices as an immutable value, and what can be derived from them without I/O.
 
-`Choices.offers` is the single place that decides which of the user's own files this node serves.
+`LibrarySnapshot.links_to_serve` is the single place that decides which of the user's own files this node
+serves.
 """
 
 import hashlib
@@ -15,19 +16,25 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import EditionChanges
-from lanternfish.library.requests import Description, Publish, Share, TransferRequest, VerifyOptions
+from lanternfish.library.requests import (
+    CollectionDescription,
+    FixityCheckOptions,
+    PublishCatalogueRequest,
+    ShareRequest,
+    TransferRequest,
+)
 from lanternfish.manifest import Manifest
 from lanternfish.manifest.names import collision_key
-from lanternfish.store import UNCHANGED_RULES, PartialCopySize, SelectionRules, manifest_names
-from lanternfish.store.selection import ANCHORED_PREFIX, Parts
+from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, PartialCopySize, to_manifest_names
+from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, PathComponents
 
 SINGLE_ROW_KEY = "latest"  # The key under which single-row tables, such as the settings, store their row.
 
 # An outer folder, and one of its exclusion patterns that covers the whole of a path inside it.
-OuterExclusion = tuple[str, str]
+ParentFolderExclusion = tuple[str, str]
 # A transfer's id, and an outer folder's exclusion that the user has overridden by sharing the inner path
 # explicitly.
-ExclusionOverride = tuple[str, OuterExclusion]
+ExclusionOverride = tuple[str, ParentFolderExclusion]
 
 
 class StoredRecord(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -58,7 +65,7 @@ class Transfer(StoredRecord, frozen=True):
     follows: int = 0
 
     @property
-    def unanswered(self) -> bool:
+    def has_pending_request(self) -> bool:
         return self.answered < self.round
 
 
@@ -84,16 +91,17 @@ class IssuedLink(StoredRecord, frozen=True):
     size: int
     document: str  # The digest of the stored document that has the hashes of the link's files.
     public: bool
-    download: str | None = None  # The link of the download that was saved at the path when this was issued.
+    # If the shared path held a download when this link was issued, the share link of that download.
+    download: str | None = None
     listed: bool = False  # Whether any edition of the user's catalogue has listed this link.
     whole: bool = True  # Whether all of the link's files were still present when the path was last scanned.
 
 
-class PendingRules(StoredRecord, frozen=True):
+class PendingExclusionRules(StoredRecord, frozen=True):
     """Exclusion rules that a transfer has requested. They take effect when its new link is issued."""
 
     transfer: str
-    rules: SelectionRules
+    rules: FileSelectionRules
     waived: tuple[ExclusionOverride, ...] = ()
 
 
@@ -103,11 +111,11 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # The real path. It is None in records from earlier releases, which stored only its hash.
     root: str | None = None
     # The path's exclusion rules, or None if they were lost when the database was damaged.
-    rules: SelectionRules | None = UNCHANGED_RULES
+    rules: FileSelectionRules | None = KEEP_STORED_RULES
     waived: tuple[ExclusionOverride, ...] = ()
     # True after database damage that may have lost the exclusions of a folder above or inside this path.
     doubted: bool = False
-    proposal: PendingRules | None = None
+    proposal: PendingExclusionRules | None = None
     links: tuple[IssuedLink, ...] = ()  # The links that have been issued for this path, most recent first.
     # The hashes of all links ever issued for this path, including links that are no longer served.
     past_links: tuple[str, ...] = ()
@@ -116,13 +124,13 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # The new target of a redirected symbolic link, once the exclusions have been copied to that target.
     moved_to: str | None = None
     # The metadata last entered for this path, kept in case the path skips an edition and is listed again.
-    typed: Description | None = None
+    typed: CollectionDescription | None = None
 
-    def located_at(self, root: str) -> "SharedPathRecord":
+    def with_root_path(self, root: str) -> "SharedPathRecord":
         """Fills in the path of a record from an earlier release, which stored only the path's hash."""
         if self.root:
             return self
-        return replace(self, root=root, rules=self.rules and anchored(self.rules, root))
+        return replace(self, root=root, rules=self.rules and with_relative_exclusions(self.rules, root))
 
     def with_pending_rules_of(self, transfer: str | None) -> "SharedPathRecord":
         if self.proposal and self.proposal.transfer == transfer:
@@ -137,7 +145,7 @@ class PublishedCollection(StoredRecord, frozen=True):
     root: str
     link: str
     # The metadata that the user entered. Earlier releases did not record it.
-    typed: Description | None = None
+    typed: CollectionDescription | None = None
     cover: str | None = None  # The file in the collection from which the cover image was made.
     # The files in the collection from which the catalogue's cover image or metadata were taken.
     quoted: tuple[str, ...] = ()
@@ -177,14 +185,14 @@ class SubscriptionRecord(StoredRecord, frozen=True):
     news: EditionChanges | None = None
 
 
-class CheckSchedule(StoredRecord, frozen=True):
+class FixityCheckSchedule(StoredRecord, frozen=True):
     """The fixity checks that the daemon has been asked to run on one path."""
 
-    options: VerifyOptions = VerifyOptions()
+    options: FixityCheckOptions = FixityCheckOptions()
     every: float | None = None
     transfer: str | None = None  # The transfer whose later collections are to be checked in the same way.
     # The options of a one-off check that is due now, in addition to the regular checks.
-    at_once: VerifyOptions | None = None
+    at_once: FixityCheckOptions | None = None
     # Counts the requests for a one-off check, so that a request made while a check is running is not lost.
     asked: int = 0
 
@@ -202,26 +210,26 @@ class Settings(StoredRecord, frozen=True):
     invited_by: tuple[bytes, str] | None = None
     key_backup: str | None = None  # The file to which the catalogue's secret key was last backed up.
 
-    def name_of(self, network_digest: bytes) -> str | None:
+    def federation_name_for_network(self, network_digest: bytes) -> str | None:
         return self.invited_by[1] if self.invited_by and self.invited_by[0] == network_digest else None
 
 
 @dataclass(frozen=True, slots=True)
-class EffectiveRules(SelectionRules):
+class EffectiveExclusionRules(FileSelectionRules):
     """A path's own exclusion rules, combined with those of the shared folders above it and inside it.
 
     An exclusion protects the files that it matches, so sharing their parent folder does not publish them.
     """
 
-    top: Parts = ()
-    others: tuple[tuple[Parts, SelectionRules], ...] = ()
+    top: PathComponents = ()
+    others: tuple[tuple[PathComponents, FileSelectionRules], ...] = ()
     # The outer folders' exclusions that cover this entire path, except those that the user has overridden.
-    barred_by: tuple[OuterExclusion, ...] = ()
+    barred_by: tuple[ParentFolderExclusion, ...] = ()
 
-    def excludes(self, parts: Parts) -> bool:
+    def excludes(self, parts: PathComponents) -> bool:
         whole = self.top + parts
         folded = tuple(map(collision_key, whole)) if self.others else ()
-        return SelectionRules.excludes(self, parts) or any(
+        return FileSelectionRules.excludes(self, parts) or any(
             folded[: len(top)] == top and rules.excludes(whole[len(top) :]) for top, rules in self.others
         )
 
@@ -233,17 +241,17 @@ class ServableLink(NamedTuple):
     link: str
     document: str
     public: bool
-    exclusions: EffectiveRules
+    exclusions: EffectiveExclusionRules
 
 
 @dataclass(frozen=True)
-class Choices:
+class LibrarySnapshot:
     """A snapshot of the database, with one field per table. Only a transaction may modify its own copy."""
 
     transfers: dict[str, Transfer] = field(default_factory=dict)  # By transfer id, oldest first.
     resume_data: dict[str, ResumeData] = field(default_factory=dict)  # By transfer id.
-    schedules: dict[str, CheckSchedule] = field(default_factory=dict)  # By the path to check.
-    # By the hash of the real path, as computed by `hashed_key`.
+    schedules: dict[str, FixityCheckSchedule] = field(default_factory=dict)  # By the path to check.
+    # By the hash of the real path, as computed by `hashed_record_key`.
     paths: dict[str, SharedPathRecord] = field(default_factory=dict)
     editions: dict[str, PublishedEdition] = field(default_factory=dict)
     withheld: dict[str, ExcludedFilesRecord] = field(default_factory=dict)
@@ -254,14 +262,14 @@ class Choices:
         return type(self)(*(dict(getattr(self, table.name)) for table in fields(self)))
 
     @property
-    def edition(self) -> PublishedEdition | None:
+    def published_edition(self) -> PublishedEdition | None:
         return self.editions.get(SINGLE_ROW_KEY)
 
     @property
     def current_settings(self) -> Settings:
         return self.settings.get(SINGLE_ROW_KEY) or Settings()
 
-    def documents(self) -> set[str]:
+    def referenced_document_digests(self) -> set[str]:
         """Returns the digests of the stored documents that some record still refers to."""
         holders: list[IssuedLink | PublishedEdition | SubscriptionRecord | ExcludedFilesRecord] = [
             *self.editions.values(),
@@ -277,7 +285,7 @@ class Choices:
             if path.proposal and path.proposal.transfer == transfer:
                 self.paths[key] = replace(path, proposal=None)
 
-    def drop_overrides(self, ended: Collection[OuterExclusion]) -> None:
+    def drop_exclusion_overrides(self, ended: Collection[ParentFolderExclusion]) -> None:
         """Makes these exclusions apply again to inner paths that were shared in spite of them.
 
         Call this inside a transaction.
@@ -289,18 +297,18 @@ class Choices:
                 kept = tuple(one for one in path.waived if one in waived)
                 self.paths[key] = replace(path, waived=kept, proposal=proposal)
 
-    def links_of(self, root: str) -> tuple[IssuedLink, ...]:
-        path = self.paths.get(hashed_key(root))
+    def issued_links_of_path(self, root: str) -> tuple[IssuedLink, ...]:
+        path = self.paths.get(hashed_record_key(root))
         return path.links if path else ()
 
-    def patterns_of(self, root: str) -> set[str]:
+    def own_exclusion_patterns(self, root: str) -> set[str]:
         """Returns a path's own exclusion patterns, without those of folders above or inside it."""
-        rules = self.paths.get(hashed_key(root), SharedPathRecord()).rules
+        rules = self.paths.get(hashed_record_key(root), SharedPathRecord()).rules
         return {*filter(None, (rules and rules.exclude) or ())}
 
     def effective_rules(
-        self, root: str, own: SelectionRules, transfer: str | None = None, *, as_proposed: bool = False
-    ) -> EffectiveRules:
+        self, root: str, own: FileSelectionRules, transfer: str | None = None, *, as_proposed: bool = False
+    ) -> EffectiveExclusionRules:
         """Returns the exclusion rules that apply to a path, including those of related shared folders.
 
         Only the overrides of `transfer` count, or those of all transfers if it is None. With `as_proposed`,
@@ -310,39 +318,43 @@ class Choices:
             transfer if as_proposed else None,
             self.transfers if transfer is None else [transfer],
         )
-        top, others, barred_by = manifest_names(PurePath(root).parts), [], []
-        waivers = self.paths.get(hashed_key(root), SharedPathRecord()).with_pending_rules_of(proposer).waived
+        top, others, barred_by = to_manifest_names(PurePath(root).parts), [], []
+        waivers = (
+            self.paths.get(hashed_record_key(root), SharedPathRecord()).with_pending_rules_of(proposer).waived
+        )
         waived = [bar for holder, bar in waivers if holder in holders]
         for other_root, path in self._related_to(root).items():
             rules, other, patterns = path.with_pending_rules_of(proposer).rules, _folded(other_root), []
             # If a path's rules were lost, assume that they excluded everything.
             for pattern in filter(None, rules.exclude or ()) if rules else ["*"]:
-                if not SelectionRules(exclude=(pattern,)).excludes(top[len(other) :]):
+                if not FileSelectionRules(exclude=(pattern,)).excludes(top[len(other) :]):
                     patterns.append(pattern)
                 elif (other_root, pattern) not in waived:
                     barred_by.append((other_root, pattern))
             if patterns:
-                others.append((other, SelectionRules(exclude=tuple(patterns))))
-        return EffectiveRules(
+                others.append((other, FileSelectionRules(exclude=tuple(patterns))))
+        return EffectiveExclusionRules(
             own.hidden, own.exclude, own.skip_bad_names, top, tuple(others), tuple(barred_by)
         )
 
     @cached_property
-    def exclusions(self) -> frozenset[tuple[str, SelectionRules | None]]:
+    def exclusion_rules_by_path(self) -> frozenset[tuple[str, FileSelectionRules | None]]:
         """All rules that exclude anything, by path key. Compare this to detect a change in exclusions."""
         paths = self.paths.items()
         return frozenset((key, path.rules) for key, path in paths if not path.rules or path.rules.exclude)
 
-    def excluded_from_copy(self, root: str, manifest: Manifest) -> str | None:
+    def find_excluded_file_in_download(self, root: str, manifest: Manifest) -> str | None:
         """Returns a file of a download that the user has excluded, or None if there is none.
 
         If the download is a copy of one of the user's own links, the original folder's exclusions apply too.
         An exclusion of the whole download is ignored, since it only keeps that folder out of a share.
         """
-        link = hashed_key(str(manifest.uri))
+        link = hashed_record_key(str(manifest.uri))
         originals = [path.root for path in self.paths.values() if path.root and link in path.past_links]
         for place in (root, *originals) if manifest.is_folder else ():
-            rules = self.effective_rules(place, SelectionRules(exclude=tuple(self.patterns_of(place))))
+            rules = self.effective_rules(
+                place, FileSelectionRules(exclude=tuple(self.own_exclusion_patterns(place)))
+            )
             for file in manifest.files if rules.exclude or rules.others else ():
                 if rules.excludes(file.path):
                     return "/".join(file.path)
@@ -352,9 +364,9 @@ class Choices:
         """Returns the records of the other shared paths that contain this path or lie inside it."""
         top, above = _folded(root), map(str, PurePath(root).parents)
         related = {
-            parent: self.paths[key].located_at(parent)
+            parent: self.paths[key].with_root_path(parent)
             for parent in above
-            if (key := hashed_key(parent)) in self.paths
+            if (key := hashed_record_key(parent)) in self.paths
         }
         for path in self.paths.values():
             if path.root and path.root != root and not (path.rules and not path.rules.exclude):
@@ -363,29 +375,33 @@ class Choices:
                     related[path.root] = path
         return related
 
-    def main_links(self, transfer: Transfer) -> list[tuple[str, str]]:
+    def current_paths_and_links(self, transfer: Transfer) -> list[tuple[str, str]]:
         """Returns the (path, link) pairs that a share or a published catalogue currently consists of."""
-        if transfer.answered and isinstance(transfer.request, Share):
+        if transfer.answered and isinstance(transfer.request, ShareRequest):
             [(path, root)] = transfer.roots.items()
-            [name] = manifest_names([PurePath(path).name])
-            return [(root, one.link) for one in self.links_of(root) if one.name == name][:1]
-        if transfer.answered and isinstance(transfer.request, Publish) and self.edition:
-            return [(listing.root, listing.link) for listing in self.edition.listings]
+            [name] = to_manifest_names([PurePath(path).name])
+            return [(root, one.link) for one in self.issued_links_of_path(root) if one.name == name][:1]
+        if (
+            transfer.answered
+            and isinstance(transfer.request, PublishCatalogueRequest)
+            and self.published_edition
+        ):
+            return [(listing.root, listing.link) for listing in self.published_edition.listings]
         return []
 
-    def link_of(self, transfer: Transfer) -> str | None:
+    def link_of_transfer(self, transfer: Transfer) -> str | None:
         """Returns a transfer's link, or None for a share or catalogue whose link has not been issued yet."""
         match transfer.request:
-            case Share():
-                return next((link for _, link in self.main_links(transfer)), None)
-            case Publish():
-                return self.edition.link if transfer.answered and self.edition else None
+            case ShareRequest():
+                return next((link for _, link in self.current_paths_and_links(transfer)), None)
+            case PublishCatalogueRequest():
+                return self.published_edition.link if transfer.answered and self.published_edition else None
             case request:
                 return request.link
 
     def why_not_served(self, root: str, link: str) -> str:
         """Returns the reason, in words for the user, why one of a transfer's links is not being served."""
-        if (path := self.paths.get(hashed_key(root))) is None or path.rules is None or path.doubted:
+        if (path := self.paths.get(hashed_record_key(root))) is None or path.rules is None or path.doubted:
             return "a record of exclusions has been lost to damage"
         if any(one.link == link and not one.public for one in path.links):
             return "its link was last given out as a hidden one"
@@ -397,38 +413,42 @@ class Choices:
 
         While there is such a file, that edition is not served.
         """
-        for listing in self.edition.listings if self.edition else ():
-            path = self.paths.get(hashed_key(listing.root))
+        for listing in self.published_edition.listings if self.published_edition else ():
+            path = self.paths.get(hashed_record_key(listing.root))
             for name in listing.quoted:
                 if path and path.rules and not path.doubted:
-                    rules = self.effective_rules(listing.root, SelectionRules(exclude=path.rules.exclude))
+                    rules = self.effective_rules(listing.root, FileSelectionRules(exclude=path.rules.exclude))
                     if not (rules.barred_by or rules.excludes(tuple(name.split("/")))):
                         continue
                 return os.path.join(listing.root, name)
         return None
 
     @cached_property
-    def offers(self) -> dict[tuple[str, str], ServableLink]:
+    def links_to_serve(self) -> dict[tuple[str, str], ServableLink]:
         """The links to serve, by path and link: each transfer's current links, and valid earlier ones."""
         main: list[ServableLink] = []
         earlier: dict[str, ServableLink] = {}
-        shares = [one for one in self.transfers.values() if isinstance(one.request, Share)]
+        shares = [one for one in self.transfers.values() if isinstance(one.request, ShareRequest)]
         paused = {root for one in shares if one.paused for root in one.roots.values()}
         for id, transfer in self.transfers.items():
-            if transfer.paused or not isinstance(request := transfer.request, Share | Publish):
+            if transfer.paused or not isinstance(
+                request := transfer.request, ShareRequest | PublishCatalogueRequest
+            ):
                 continue
-            for root, link in self.main_links(transfer):
-                path = self.paths.get(hashed_key(root))
+            for root, link in self.current_paths_and_links(transfer):
+                path = self.paths.get(hashed_record_key(root))
                 if path is None or path.rules is None or path.doubted:
                     continue
-                exclusions = self.effective_rules(root, SelectionRules(exclude=path.rules.exclude), id)
+                exclusions = self.effective_rules(root, FileSelectionRules(exclude=path.rules.exclude), id)
                 # A link that was issued for anonymous seeding is never seeded publicly, because its holders
                 # would learn this machine's address.
                 for issued in (one for one in path.links if one.public or not request.public):
                     offer = ServableLink(root, issued.link, issued.document, request.public, exclusions)
                     if issued.link == link:
                         main.append(offer)
-                    elif issued.whole and (issued.listed or isinstance(request, Share) or root not in paused):
+                    elif issued.whole and (
+                        issued.listed or isinstance(request, ShareRequest) or root not in paused
+                    ):
                         earlier.setdefault(issued.link, offer)
         for offer in main:
             earlier.pop(offer.link, None)
@@ -436,26 +456,26 @@ class Choices:
 
 
 @lru_cache(maxsize=1 << 16)
-def _folded(root: str) -> Parts:
+def _folded(root: str) -> PathComponents:
     """Splits a path into components, normalised as a case-insensitive file system would compare them."""
-    return tuple(map(collision_key, manifest_names(PurePath(root).parts)))
+    return tuple(map(collision_key, to_manifest_names(PurePath(root).parts)))
 
 
 @lru_cache(maxsize=1 << 16)
-def hashed_key(root: str | Path) -> str:
+def hashed_record_key(root: str | Path) -> str:
     return hashlib.sha256(os.fsencode(root)).hexdigest()[:32]
 
 
-def stricter(one: SelectionRules, other: SelectionRules) -> SelectionRules:
+def combine_rules_strictly(one: FileSelectionRules, other: FileSelectionRules) -> FileSelectionRules:
     """Combines two sets of rules so that a file is shared only if both would share it.
 
     `skip_bad_names` is taken from the first set, since it has nothing to do with privacy.
     """
     exclude = tuple(dict.fromkeys(filter(None, (*(one.exclude or ()), *(other.exclude or ())))))
-    return SelectionRules(one.hidden and other.hidden, exclude or None, one.skip_bad_names)
+    return FileSelectionRules(one.hidden and other.hidden, exclude or None, one.skip_bad_names)
 
 
-def anchored(rules: SelectionRules, root: str) -> SelectionRules:
+def with_relative_exclusions(rules: FileSelectionRules, root: str) -> FileSelectionRules:
     """Adds the relative form of each exclusion that was typed as a path from outside the shared folder.
 
     Earlier releases silently ignored such patterns, which shells produce by Tab completion.
@@ -464,5 +484,7 @@ def anchored(rules: SelectionRules, root: str) -> SelectionRules:
     for pattern in rules.exclude or ():
         parts = tuple(part for part in PurePath(pattern).parts if part != "..")
         if length := next((n for n in range(len(parts) - 1, 0, -1) if parts[:n] == top[-n:]), 0):
-            patterns.append(ANCHORED_PREFIX + "/".join(parts[length:]))
-    return SelectionRules(rules.hidden, tuple(dict.fromkeys(patterns)) or rules.exclude, rules.skip_bad_names)
+            patterns.append(ROOT_ANCHORED_PATTERN_PREFIX + "/".join(parts[length:]))
+    return FileSelectionRules(
+        rules.hidden, tuple(dict.fromkeys(patterns)) or rules.exclude, rules.skip_bad_names
+    )

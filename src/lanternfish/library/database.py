@@ -1,9 +1,9 @@
 """The SQLite database, `library.db`, that stores the user's choices. Several commands may use it at once.
 
-Each field of `Choices` is a table of keys and JSON records. SQLite does not detect corruption inside a row,
-nor every missing row, and a lost exclusion would publish a private file. So each record begins with its
-checksum, and the `seals` table holds the sum of each table's checksums. The `documents` table holds values
-that are too large to keep in memory, keyed by their SHA-256.
+Each field of `LibrarySnapshot` is a table of keys and JSON records. SQLite does not detect corruption inside
+a row, nor every missing row, and a lost exclusion would publish a private file. So each record begins with
+its checksum, and the `seals` table holds the sum of each table's checksums. The `documents` table holds
+values that are too large to keep in memory, keyed by their SHA-256.
 
 A damaged database is moved aside, and its intact records are copied into a new one. If exclusion rules may
 have been lost, the marker file `exclusions-lost` is created, and no path is shared until the user states its
@@ -27,12 +27,12 @@ from typing import Any, get_args
 import msgspec
 
 from lanternfish import system
-from lanternfish.library.choices import SINGLE_ROW_KEY, Choices, ExcludedFilesRecord
+from lanternfish.library.choices import SINGLE_ROW_KEY, ExcludedFilesRecord, LibrarySnapshot
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 from lanternfish.runtime.home import FORMAT, Home
 
 DATABASE_FILE = "library.db"
-EXCLUSIONS_LOST_FILE = "exclusions-lost"
+EXCLUSIONS_LOST_MARKER_FILE = "exclusions-lost"
 # SQLite commits by deleting its journal file. The EXTRA setting syncs that deletion, so a power cut cannot
 # undo a commit.
 SQLITE_SYNC_MODE = "EXTRA"
@@ -40,7 +40,7 @@ SQLITE_SYNC_MODE = "EXTRA"
 # daemon's reply.
 BUSY_TIMEOUT_S = 20
 
-TABLES: dict[str, type] = {table.name: get_args(table.type)[1] for table in fields(Choices)}
+TABLES: dict[str, type] = {table.name: get_args(table.type)[1] for table in fields(LibrarySnapshot)}
 # Only the daemon stores these tables. Other commands keep their own versions in memory.
 DAEMON_TABLES = "transfers", "resume_data", "schedules"
 SCHEMA = [
@@ -61,7 +61,9 @@ class Database:
         self.home = home
         self.for_daemon = for_daemon
         self.path = home.path / DATABASE_FILE
-        self.choices = Choices()  # The choices as last read or committed. Any thread may read this attribute.
+        self.choices = (
+            LibrarySnapshot()
+        )  # The choices as last read or committed. Any thread may read this attribute.
         self.warning: str | None = None  # A message for the user, if this process found the database damaged.
         self._lock = threading.RLock()
         # The checksum of each loaded row, by table and key. None forces a full integrity check at the next
@@ -71,10 +73,10 @@ class Database:
         self._documents: dict[str, bytes] = {}  # The documents added by the current transaction, by digest.
 
     @property
-    def exclusions_lost(self) -> bool:
-        return os.path.lexists(self.home.path / EXCLUSIONS_LOST_FILE)
+    def were_exclusions_lost(self) -> bool:
+        return os.path.lexists(self.home.path / EXCLUSIONS_LOST_MARKER_FILE)
 
-    def read(self) -> Choices:
+    def read_snapshot(self) -> LibrarySnapshot:
         """Returns the latest choices, including changes that other commands have committed."""
         with self._lock:
             if self._prepare(create=self.for_daemon):
@@ -83,7 +85,7 @@ class Database:
             return self.choices
 
     @contextlib.contextmanager
-    def transaction(self, *, transfers_only: bool = False) -> Iterator[Choices]:
+    def transaction(self, *, transfers_only: bool = False) -> Iterator[LibrarySnapshot]:
         """Yields a copy of the latest choices to modify, and commits it unless the block raises.
 
         With `transfers_only`, a command other than the daemon changes only its in-memory state, and needs no
@@ -108,10 +110,10 @@ class Database:
 
     def add_document(self, content: bytes) -> str:
         """Stores a large value in the current transaction, and returns the digest that refers to it."""
-        self._documents[digest := digest_of(content)] = content
+        self._documents[digest := document_digest(content)] = content
         return digest
 
-    def document(self, digest: str) -> bytes | None:
+    def load_document(self, digest: str) -> bytes | None:
         """Returns a stored document by its digest, or None if it is damaged or has been deleted."""
         try:
             with self._lock, self._connect(self.path) as connection:
@@ -135,23 +137,23 @@ class Database:
         from lanternfish.library import migration
 
         if not (was_made or self.path.exists()):
-            if not (create or migration.is_needed(self.home)):
+            if not (create or migration.needs_legacy_migration(self.home)):
                 return False
             try:
-                with self._new_file(*migration.read(self.home)) as draft:
-                    system.rename(draft, self.path)
+                with self._new_file(*migration.read_legacy_state(self.home)) as draft:
+                    system.rename_without_replacing(draft, self.path)
             except OSError:
                 # If the database exists now, another command migrated first and deleted the old files, which
                 # explains the error.
                 if not self.path.exists():
                     raise
-            system.sync(self.home.path.resolve())
+            system.fsync_path(self.home.path.resolve())
         if not was_made:
             # Mark the home with the new format, so that earlier releases, which would not see the exclusions,
             # refuse to use it.
             self.home.require_format()
         if self.path.exists():
-            migration.delete_old_files(self.home)
+            migration.delete_legacy_files(self.home)
         return True
 
     @contextlib.contextmanager
@@ -196,7 +198,7 @@ class Database:
     def _connect(self, path: Path) -> Iterator[sqlite3.Connection]:
         if not os.path.lexists(path):
             raise _Damaged("the file has gone")
-        connection = system.open_database(path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
+        connection = system.open_sqlite_database(path, timeout=BUSY_TIMEOUT_S, isolation_level=None)
         with contextlib.closing(connection):
             connection.text_factory = bytes
             connection.execute(f"PRAGMA synchronous = {SQLITE_SYNC_MODE}")
@@ -217,17 +219,19 @@ class Database:
         return OSError(errno.EIO, f"{error}, so nothing was changed. {advice}", str(self.path))
 
     @contextlib.contextmanager
-    def _new_file(self, choices: Choices, documents: dict[str, bytes]) -> Iterator[Path]:
+    def _new_file(self, choices: LibrarySnapshot, documents: dict[str, bytes]) -> Iterator[Path]:
         """Builds a complete database under a temporary name, so that a crash cannot leave a partial one."""
         draft = self.home.folder() / f".draft-{os.urandom(8).hex()}"
         try:
-            system.create_private(draft)
+            system.create_owner_only_file(draft)
             with self._connect(draft) as connection:
                 connection.execute("BEGIN")
                 for statement in SCHEMA:
                     connection.execute(statement)
                 connection.executemany("INSERT INTO seals VALUES (?, 0)", zip(TABLES))
-                _write(connection, Choices(), choices, TABLES, {table: {} for table in TABLES}, documents)
+                _write(
+                    connection, LibrarySnapshot(), choices, TABLES, {table: {} for table in TABLES}, documents
+                )
                 connection.commit()
             yield draft
         except DATABASE_ERRORS as error:
@@ -235,16 +239,20 @@ class Database:
         finally:
             draft.unlink(missing_ok=True)
 
-    def _read_intact_records(self) -> tuple[Choices, dict[str, bytes], set[str]]:
+    def _read_intact_records(self) -> tuple[LibrarySnapshot, dict[str, bytes], set[str]]:
         """Returns the intact records and documents, and the names of the provably complete tables."""
-        choices, documents, whole = Choices(), {}, set()
+        choices, documents, whole = LibrarySnapshot(), {}, set()
         try:
             with self._connect(self.path) as connection:
                 for table in TABLES:
                     records, _, intact = _read_table(connection, table)
                     getattr(choices, table).update(records)
                     whole |= {table} if intact else set()
-                documents = {one: text for one in choices.documents() if (text := _document(connection, one))}
+                documents = {
+                    one: text
+                    for one in choices.referenced_document_digests()
+                    if (text := _document(connection, one))
+                }
         except DATABASE_ERRORS as error:
             # A temporary read error is not damage, and must not cause records to be discarded.
             if not is_damage(error):
@@ -268,13 +276,13 @@ class Database:
                 choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
             # Refer to a document that does not exist, so that the loss of the excluded files' record is
             # reported later.
-            if "withheld" not in whole and choices.exclusions:
+            if "withheld" not in whole and choices.exclusion_rules_by_path:
                 choices.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord("lost")
             if "paths" not in whole:
                 for key, path in choices.paths.items():
                     choices.paths[key] = msgspec.structs.replace(path, doubted=True)
                 self.home.write(
-                    EXCLUSIONS_LOST_FILE, "Delete this once you have stated your exclusions again.\n"
+                    EXCLUSIONS_LOST_MARKER_FILE, "Delete this once you have stated your exclusions again.\n"
                 )
             with self._new_file(choices, documents) as draft:
                 advice = (
@@ -283,20 +291,20 @@ class Database:
                 )
                 set_aside(self.path, advice, in_place=True)
                 self.path.with_name(f"{DATABASE_FILE}-journal").unlink(missing_ok=True)
-                system.replace(draft, self.path)
-            system.sync(self.home.path.resolve())
+                system.rename_replacing(draft, self.path)
+            system.fsync_path(self.home.path.resolve())
         self.warning = f"{self.path} was damaged, and what was sound in it has been kept. {advice}"
         self._checksums = None
 
 
-def digest_of(content: bytes) -> str:
+def document_digest(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()
 
 
 def _write(
     connection: sqlite3.Connection,
-    old: Choices,
-    new: Choices,
+    old: LibrarySnapshot,
+    new: LibrarySnapshot,
     tables: Iterable[str],
     checksums: dict[str, dict[str, int]],
     documents: dict[str, bytes],
@@ -323,8 +331,10 @@ def _write(
                 )
         connection.execute("REPLACE INTO seals VALUES (?, ?)", [table, sum(checksums[table].values())])
     if documents or (old.paths, old.editions, old.catalogues) != (new.paths, new.editions, new.catalogues):
-        needed = new.documents()
-        connection.executemany("DELETE FROM documents WHERE digest = ?", zip(old.documents() - needed))
+        needed = new.referenced_document_digests()
+        connection.executemany(
+            "DELETE FROM documents WHERE digest = ?", zip(old.referenced_document_digests() - needed)
+        )
         for digest in needed & documents.keys():
             if _document(connection, digest) is None:
                 connection.execute("REPLACE INTO documents VALUES (?, ?)", [digest, documents[digest]])
@@ -386,4 +396,4 @@ def _document(connection: sqlite3.Connection, digest: str) -> bytes | None:
         if not is_damage(error):
             raise
         return None
-    return row[0] if row and isinstance(row[0], bytes) and digest_of(row[0]) == digest else None
+    return row[0] if row and isinstance(row[0], bytes) and document_digest(row[0]) == digest else None

@@ -18,14 +18,23 @@ from msgspec.structs import replace
 from lanternfish.archive import bags
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.dublin_core import DublinCore
-from lanternfish.library.choices import Choices, PublishedCollection, SharedPathRecord, hashed_key
-from lanternfish.library.requests import Description, Publish, WithRules
-from lanternfish.library.spreadsheets import read_descriptions
-from lanternfish.library.validation import absolute_path, readable_path
+from lanternfish.library.choices import (
+    LibrarySnapshot,
+    PublishedCollection,
+    SharedPathRecord,
+    hashed_record_key,
+)
+from lanternfish.library.requests import (
+    CollectionDescription,
+    PublishCatalogueRequest,
+    RequestWithExclusionRules,
+)
+from lanternfish.library.spreadsheets import read_descriptions_from_csv
+from lanternfish.library.validation import absolute_path, require_readable_path
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import LOCAL, STAGING_FOLDER, EntryKind
-from lanternfish.store.selection import is_hidden
+from lanternfish.store import LOCAL_DISK, STAGING_FOLDER, EntryKind
+from lanternfish.store.selection import is_hidden_file
 
 # Unless the user names another file, a collection's cover is the first of these files that it contains.
 DEFAULT_COVER_FILES = [
@@ -36,22 +45,28 @@ DEFAULT_COVER_FILES = [
 class CollectionMetadata(NamedTuple):
     """The metadata and cover that a new catalogue edition will give for one collection."""
 
-    typed: Description
+    typed: CollectionDescription
     about: DublinCore
     cover: str | None  # The file in the collection from which to make the cover image.
     quoted: tuple[str, ...]  # The files in the collection from which the metadata or the cover are taken.
 
 
-def expand_publish_request(request: Publish, choices: Choices) -> Publish:
+def expand_publish_request(
+    request: PublishCatalogueRequest, choices: LibrarySnapshot
+) -> PublishCatalogueRequest:
     """Expands a request's `keep`, `subfolders`, `without` and `csv` into `paths` and `descriptions`.
 
     A folder that is reachable by several paths, through symbolic links, is listed once, under the first path.
     """
-    listed = [listing.path for listing in choices.edition.listings] if choices.edition else []
+    listed = (
+        [listing.path for listing in choices.published_edition.listings] if choices.published_edition else []
+    )
     unsigned = _unsigned_request(request, choices)
     # A collection that the last request left out stays out, even if that request failed.
     kept = [path for path in listed if request.keep and (not unsigned or path in unsigned.paths)]
-    inner = [path for folder in request.subfolders for path in _subfolders(readable_path(folder), listed)]
+    inner = [
+        path for folder in request.subfolders for path in _subfolders(require_readable_path(folder), listed)
+    ]
     by_root: dict[Path, str] = {}
     for path in *kept, *map(absolute_path, request.paths), *inner:
         by_root.setdefault(_root_of(path), path)
@@ -63,21 +78,23 @@ def expand_publish_request(request: Publish, choices: Choices) -> Publish:
             raise Refused(f"{shown(path)} is not among the paths to publish.")
         return by_root[root]
 
-    rules: dict[str, WithRules] = {}
+    rules: dict[str, RequestWithExclusionRules] = {}
     for path, own in request.choices.items():
         if _root_of(path) in by_root or _root_of(path) not in known:
-            both = own.rules.beside(rules.get(listed_as(path), WithRules()).rules)
-            rules[listed_as(path)] = WithRules(**dataclasses.asdict(both))
+            both = own.selection_rules.combined_with_general(
+                rules.get(listed_as(path), RequestWithExclusionRules()).selection_rules
+            )
+            rules[listed_as(path)] = RequestWithExclusionRules(**dataclasses.asdict(both))
     paths = [*by_root.values()]
     earlier = unsigned.descriptions.items() if unsigned else ()
-    descriptions: dict[str, str | Description] = {}
+    descriptions: dict[str, str | CollectionDescription] = {}
     for path, stated in (
         *(item for item in earlier if _root_of(item[0]) in by_root),
-        *(() if request.csv is None else read_descriptions(request.csv, paths).items()),
+        *(() if request.csv is None else read_descriptions_from_csv(request.csv, paths).items()),
         *request.descriptions.items(),
     ):
-        description = _as_description(stated).over(
-            _as_description(descriptions.get(listed_as(path), Description()))
+        description = _as_description(stated).with_defaults_from(
+            _as_description(descriptions.get(listed_as(path), CollectionDescription()))
         )
         if objection := description.validation_error():
             raise Refused(f"In the description of {shown(path)}, {objection}.")
@@ -97,15 +114,17 @@ def expand_publish_request(request: Publish, choices: Choices) -> Publish:
 
 
 def _root_of(path: str) -> Path:
-    return LOCAL.resolve(Path(absolute_path(path)))
+    return LOCAL_DISK.resolve(Path(absolute_path(path)))
 
 
-def _unsigned_request(request: Publish, choices: Choices) -> Publish | None:
+def _unsigned_request(
+    request: PublishCatalogueRequest, choices: LibrarySnapshot
+) -> PublishCatalogueRequest | None:
     """Returns the last publish request if it is pending or failed, so that its metadata can be kept."""
-    number = choices.edition.number if choices.edition else 0
+    number = choices.published_edition.number if choices.published_edition else 0
     for transfer in choices.transfers.values():
-        if isinstance(transfer.request, Publish) and transfer.follows == number:
-            if request.keep and transfer.unanswered:
+        if isinstance(transfer.request, PublishCatalogueRequest) and transfer.follows == number:
+            if request.keep and transfer.has_pending_request:
                 raise Refused(
                     "The edition that you asked for last has not been signed yet. Let the daemon finish it,"
                     " or remove it."
@@ -133,8 +152,12 @@ def _subfolders(folder: str, listed: Collection[str]) -> list[str]:
 
     A symbolic link could lead to something private, so it is included only if it is `listed` already.
     """
-    names = (name for name in LOCAL.names(Path(folder)) if name != STAGING_FOLDER and not is_hidden((name,)))
-    entries = ((os.path.join(folder, name), LOCAL.stat(Path(folder, name))) for name in sorted(names))
+    names = (
+        name
+        for name in LOCAL_DISK.list_folder(Path(folder))
+        if name != STAGING_FOLDER and not is_hidden_file((name,))
+    )
+    entries = ((os.path.join(folder, name), LOCAL_DISK.stat(Path(folder, name))) for name in sorted(names))
     if found := [
         path
         for path, entry in entries
@@ -144,16 +167,18 @@ def _subfolders(folder: str, listed: Collection[str]) -> list[str]:
     raise Refused(f"{shown(folder)} has no subfolders. Add it as one collection instead.")
 
 
-def _as_description(stated: str | Description) -> Description:
-    return Description(description=stated) if isinstance(stated, str) else stated
+def _as_description(stated: str | CollectionDescription) -> CollectionDescription:
+    return CollectionDescription(description=stated) if isinstance(stated, str) else stated
 
 
 class MetadataResolver:
     """Assembles the metadata for each path of a publish request, from the request and earlier editions."""
 
-    def __init__(self, request: Publish, choices: Choices, last: Catalogue | None) -> None:
+    def __init__(
+        self, request: PublishCatalogueRequest, choices: LibrarySnapshot, last: Catalogue | None
+    ) -> None:
         self._request = request
-        self._paths, edition = choices.paths, choices.edition
+        self._paths, edition = choices.paths, choices.published_edition
         self._listings = {listing.path: listing for listing in edition.listings} if edition else {}
         self._items = {item.link: item for item in last.collections} if last else {}
         # A folder that has moved since the last edition is recognised by its name, if that name is
@@ -167,20 +192,22 @@ class MetadataResolver:
         self._moved = {item.name: item for item in gone if names[item.name] == 1}
         self._typed = {listing.link: listing.typed for listing in self._listings.values()}
 
-    def last_of(self, path: str) -> tuple[PublishedCollection | None, CatalogueEntry | None]:
+    def previous_record_and_entry(
+        self, path: str
+    ) -> tuple[PublishedCollection | None, CatalogueEntry | None]:
         listing = self._listings.get(path)
         return listing, self._items.get(listing.link) if listing else self._moved.get(PurePath(path).name)
 
-    def describe(
+    def metadata_for_path(
         self, path: str, files: Collection[str], size: int, read: Callable[[str, int], bytes]
     ) -> CollectionMetadata:
         """Returns the metadata and cover for one path.
 
         `files` lists the shared files, which total `size` bytes. `read` returns one, up to a size limit.
         """
-        stated = _as_description(self._request.descriptions.get(path, Description()))
-        bagged = bags.read_metadata(read) if bags.INFO in files else DublinCore()
-        typed = stated.over(self._typed_before(path, stated, bagged, size))
+        stated = _as_description(self._request.descriptions.get(path, CollectionDescription()))
+        bagged = bags.read_bag_metadata(read) if bags.BAG_INFO_FILE in files else DublinCore()
+        typed = stated.with_defaults_from(self._typed_before(path, stated, bagged, size))
         spellings = {_folded(name): name for name in files}
         wanted = DEFAULT_COVER_FILES if typed.cover is None else [typed.cover]
         cover = next(filter(None, (spellings.get(_folded(name)) for name in wanted)), None)
@@ -189,29 +216,40 @@ class MetadataResolver:
                 f"{shown(stated.cover)} cannot be the cover of {shown(path)}, since it is not among the files"
                 " that are shared. Choose one that is."
             )
-        quoted = [bags.INFO] * bool(bagged.stated().keys() - typed.stated().keys()) + [cover or ""]
-        return CollectionMetadata(typed, typed.over(bagged).bounded(), cover, tuple(filter(None, quoted)))
+        quoted = [bags.BAG_INFO_FILE] * bool(
+            bagged.specified_elements().keys() - typed.specified_elements().keys()
+        ) + [cover or ""]
+        return CollectionMetadata(
+            typed, typed.with_defaults_from(bagged).truncated_to_limits(), cover, tuple(filter(None, quoted))
+        )
 
-    def _typed_before(self, path: str, stated: Description, bagged: DublinCore, size: int) -> Description:
-        listing, item = self.last_of(path)
-        own = self._paths.get(hashed_key(LOCAL.resolve(Path(path))), SharedPathRecord()).typed
+    def _typed_before(
+        self, path: str, stated: CollectionDescription, bagged: DublinCore, size: int
+    ) -> CollectionDescription:
+        listing, item = self.previous_record_and_entry(path)
+        own = self._paths.get(hashed_record_key(LOCAL_DISK.resolve(Path(path))), SharedPathRecord()).typed
         typed = listing.typed if listing else own or (self._typed.get(item.link) if item else None)
         if typed or not item:
-            return typed or Description()
+            return typed or CollectionDescription()
         # The last edition was made by an earlier release or on another machine, so the typed metadata was not
         # recorded. Assume that any element missing from `bag-info.txt` was typed.
         inferred = {
-            name: value for name, value in item.dublin_core().stated().items() if name not in bagged.stated()
+            name: value
+            for name, value in item.to_dublin_core().specified_elements().items()
+            if name not in bagged.specified_elements()
         }
         is_changed_bag = (
-            not listing and item.bytes != size and (bagged.stated() or bags.INFO in (item.names or ()))
+            not listing
+            and item.bytes != size
+            and (bagged.specified_elements() or bags.BAG_INFO_FILE in (item.names or ()))
         )
-        if is_changed_bag and (unsure := sorted(inferred.keys() - stated.stated().keys())):
+        if is_changed_bag and (unsure := sorted(inferred.keys() - stated.specified_elements().keys())):
             raise Refused(
                 f"The last edition gave {shown(path)} these fields: {', '.join(unsure)}. They may have come"
-                f" from a {bags.INFO} that has been edited since. State each again, or as '' to clear it"
+                f" from a {bags.BAG_INFO_FILE} that has been edited since. State each again, or as ''"
+                " to clear it"
             )
-        return Description(**inferred)
+        return CollectionDescription(**inferred)
 
 
 def _folded(name: str) -> str:

@@ -12,21 +12,26 @@ from lanternfish.archive.catalogue import (
     Catalogue,
     CatalogueEntry,
 )
-from lanternfish.archive.covers import MAX_COVER_BYTES, MAX_PICTURE_BYTES, MAX_TOTAL_COVER_BYTES, make_cover
-from lanternfish.archive.publisher import EditionFile, sign_edition
+from lanternfish.archive.covers import (
+    MAX_COVER_BYTES,
+    MAX_COVER_SOURCE_IMAGE_BYTES,
+    MAX_TOTAL_COVER_BYTES,
+    make_cover_thumbnail,
+)
+from lanternfish.archive.publisher import InMemoryEditionSource, sign_edition
 from lanternfish.library import links
 from lanternfish.library.choices import (
     SINGLE_ROW_KEY,
     PublishedCollection,
     PublishedEdition,
     Transfer,
-    hashed_key,
+    hashed_record_key,
 )
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
-from lanternfish.library.keys import has_key, signer_of
+from lanternfish.library.keys import has_catalogue_key, load_or_create_signer
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Publish, visibility_of
-from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
@@ -39,30 +44,35 @@ class UnsignedEdition(NamedTuple):
     entries: dict[str, CollectionMetadata]  # The metadata of each listed collection, by path.
 
 
-def last_catalogue(library: Library) -> Catalogue | None:
-    known = has_key(library.home) and Subscriptions(library.database).get(signer_of(library.home).uri)
+def last_published_catalogue(library: Library) -> Catalogue | None:
+    known = has_catalogue_key(library.home) and SubscriptionTable(library.database).get(
+        load_or_create_signer(library.home).uri
+    )
     return known.catalogue if known else None
 
 
-def require_title(library: Library) -> Catalogue:
+def require_previous_edition(library: Library) -> Catalogue:
     """Returns the previous edition, whose title a new one inherits. Raises Refused if there is none."""
-    if not (last := last_catalogue(library)):
+    if not (last := last_published_catalogue(library)):
         raise Refused("A new catalogue needs a title. Give one with --title.")
     return last
 
 
 def draft_edition(
-    library: Library, request: Publish, readings: dict[str, links.ScannedPath]
+    library: Library, request: PublishCatalogueRequest, readings: dict[str, links.ScannedPath]
 ) -> UnsignedEdition:
     """Assembles an unsigned edition from the hashed paths in `readings`, without changing anything.
 
     This is slow, because it makes the cover images.
     """
-    last = last_catalogue(library)
-    describer = MetadataResolver(request, library.database.read(), last)
+    last = last_published_catalogue(library)
+    describer = MetadataResolver(request, library.database.read_snapshot(), last)
     entries = {
-        path: describer.describe(
-            path, _names(one.shared_path), one.shared_path.manifest.total_bytes, one.shared_path.content_of
+        path: describer.metadata_for_path(
+            path,
+            _names(one.shared_path),
+            one.shared_path.manifest.total_bytes,
+            one.shared_path.read_verified_file,
         )
         for path, one in readings.items()
     }
@@ -78,11 +88,11 @@ def draft_edition(
     listed = sorted(items.values(), key=lambda item: (item.name, item.link))
     publisher = (last.publisher if last else "") if request.publisher is None else request.publisher
     return UnsignedEdition(
-        Catalogue(request.title or require_title(library).title, publisher, tuple(listed)), entries
+        Catalogue(request.title or require_previous_edition(library).title, publisher, tuple(listed)), entries
     )
 
 
-def commit_publish(
+def commit_published_edition(
     library: Library,
     id: str,
     transfer: Transfer,
@@ -91,18 +101,18 @@ def commit_publish(
     unix_time: float,
 ) -> None:
     signer, subscriptions, catalogue = (
-        signer_of(library.home),
-        Subscriptions(library.database),
+        load_or_create_signer(library.home),
+        SubscriptionTable(library.database),
         edition.catalogue,
     )
     known = subscriptions.get(signer.uri)
     content = catalogue.encode()
     pointer = sign_edition(signer, content, known.newest if known else None, unix_time)
-    with links.completing_request(library, id, transfer, *readings.values()) as draft:
+    with links.request_completion_transaction(library, id, transfer, *readings.values()) as draft:
         listings = []
         for path, reading in readings.items():
-            link, entry = links.issue(library, draft, id, reading), edition.entries[path]
-            key = hashed_key(reading.root)
+            link, entry = links.issue_share_link(library, draft, id, reading), edition.entries[path]
+            key = hashed_record_key(reading.root)
             draft.paths[key] = replace(draft.paths[key], typed=entry.typed)
             listings.append(
                 PublishedCollection(path, reading.root, link, entry.typed, entry.cover, entry.quoted)
@@ -116,16 +126,18 @@ def commit_publish(
             catalogue.title,
             size,
             tuple(listings),
-            visibility_of(transfer.request) == "public",
-            draft.edition.number + 1 if draft.edition else 1,
+            seeder_visibility_of(transfer.request) == "public",
+            draft.published_edition.number + 1 if draft.published_edition else 1,
         )
-        subscriptions.see_in(draft, pointer, catalogue)
+        subscriptions.store_if_newer_in_transaction(draft, pointer, catalogue)
 
 
-def open_edition(library: Library, edition: PublishedEdition) -> tuple[EditionFile, Catalogue]:
-    if not (content := library.database.document(edition.document)):
+def open_published_edition(
+    library: Library, edition: PublishedEdition
+) -> tuple[InMemoryEditionSource, Catalogue]:
+    if not (content := library.database.load_document(edition.document)):
         raise Refused("The home's record of its last edition is damaged. Publish it again.")
-    return EditionFile(content), Catalogue.decode(content)
+    return InMemoryEditionSource(content), Catalogue.decode(content)
 
 
 def _names(shared_path: SharedPath) -> list[str]:
@@ -142,12 +154,14 @@ def _cover(
     """
     if entry.cover is None:
         return None
-    listing, item = describer.last_of(path)
+    listing, item = describer.previous_record_and_entry(path)
     is_same = listing and (listing.link, listing.cover) == (str(shared_path.manifest.uri), entry.cover)
     if is_same and item and item.cover and len(item.cover) <= room:
         return item.cover
     try:
-        return make_cover(shared_path.content_of(entry.cover, MAX_PICTURE_BYTES), room)
+        return make_cover_thumbnail(
+            shared_path.read_verified_file(entry.cover, MAX_COVER_SOURCE_IMAGE_BYTES), room
+        )
     except ValueError as error:
         if entry.typed.cover is None:
             return None
@@ -176,6 +190,6 @@ def _item(
         manifest.total_bytes,
         entry.about.description or "",
         tuple(names),
-        about if about.stated() else msgspec.UNSET,
+        about if about.specified_elements() else msgspec.UNSET,
         cover or msgspec.UNSET,
     )

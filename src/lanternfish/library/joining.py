@@ -11,11 +11,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfish.archive.invitation import INVITATION_PREFIX, MAX_TEXT_CHARACTERS, Invitation
+from lanternfish.archive.invitation import INVITATION_PREFIX, MAX_INVITATION_TEXT_CHARACTERS, Invitation
 from lanternfish.directory import Network
 from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library, add_subscription
-from lanternfish.library.validation import errors_as_refusals, sentence
+from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.network_file import NETWORK_FILE, known_network
 
@@ -29,17 +29,17 @@ def parse_invitation(text: str) -> Invitation:
     try:
         return Invitation.parse(text)
     except ValueError as error:
-        raise Refused(sentence(str(error))) from None
+        raise Refused(format_as_sentence(str(error))) from None
 
 
 def open_invitation(link_or_path: str | os.PathLike[str]) -> Invitation:
     if isinstance(link_or_path, str) and INVITATION_PREFIX in link_or_path.lower():
         return parse_invitation(link_or_path)
     with errors_as_refusals(), open(Path(link_or_path), encoding="utf-8", errors="replace") as file:
-        return parse_invitation(file.read(MAX_TEXT_CHARACTERS + 1))
+        return parse_invitation(file.read(MAX_INVITATION_TEXT_CHARACTERS + 1))
 
 
-def join(
+def join_by_invitation(
     library: Library, invitation: Invitation, running_on: Network | None = None, *, leave: bool = False
 ) -> None:
     """Joins the invitation's network and subscribes to its catalogues.
@@ -58,7 +58,10 @@ def join(
             for uri in invitation.catalogues:
                 add_subscription(draft, str(uri))
             # A later invitation to the same network may add catalogues, but it does not rename the network.
-            if not (settings := draft.current_settings).name_of(network.digest) and invitation.name:
+            if (
+                not (settings := draft.current_settings).federation_name_for_network(network.digest)
+                and invitation.name
+            ):
                 draft.settings[SINGLE_ROW_KEY] = replace(
                     settings, invited_by=(network.digest, invitation.name)
                 )

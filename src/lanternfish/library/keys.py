@@ -11,23 +11,23 @@ from typing import Any
 from msgspec.structs import replace
 
 from lanternfish import system
-from lanternfish.archive.pointer import CatalogueUri, generation_of
+from lanternfish.archive.pointer import CatalogueUri, key_generation_of_version
 from lanternfish.archive.signer import ENCODED_SIGNER_BYTES, CatalogueSigner
 from lanternfish.library.choices import SINGLE_ROW_KEY, PublishedEdition
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
-from lanternfish.library.requests import BackUpKey
-from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.requests import BackUpCatalogueKey
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import SECRET_BYTES, Home
-from lanternfish.store import LOCAL, below
-from lanternfish.store.selection import Selection
+from lanternfish.store import LOCAL_DISK, join_manifest_path
+from lanternfish.store.selection import FileSelection
 from lanternfish.wire import Malformed
 from lanternfish.wire.stamps import STAMP_FILE
 
-KEY_NAME = "catalogue"
+CATALOGUE_KEY_NAME = "catalogue"
 WORKING_KEY_FILE = "catalogue-working.key"
 # The possible sizes in bytes of a key file: a hexadecimal key, followed by a line ending of up to two bytes.
 _KEY_FILE_SIZES = {2 * size + ending for size in (SECRET_BYTES, ENCODED_SIGNER_BYTES) for ending in range(3)}
@@ -36,14 +36,14 @@ _KEY_FILE_SIZES = {2 * size + ending for size in (SECRET_BYTES, ENCODED_SIGNER_B
 _HOME_FILES = {(name,) for name in ("library.db", "user.db", "relay.key", "directory.key")}
 
 
-def has_key(home: Home) -> bool:
-    return any((home.path / name).exists() for name in (WORKING_KEY_FILE, f"{KEY_NAME}.key"))
+def has_catalogue_key(home: Home) -> bool:
+    return any((home.path / name).exists() for name in (WORKING_KEY_FILE, f"{CATALOGUE_KEY_NAME}.key"))
 
 
-def signer_of(home: Home) -> CatalogueSigner:
+def load_or_create_signer(home: Home) -> CatalogueSigner:
     """Returns the signer of the user's catalogue. If the home has no key, a new one is generated."""
     if not (home.path / WORKING_KEY_FILE).exists():
-        return CatalogueSigner.from_master_key(home.secret(KEY_NAME))
+        return CatalogueSigner.from_master_key(home.secret(CATALOGUE_KEY_NAME))
     if signer := _working(home):
         return signer
     raise Refused(
@@ -53,62 +53,74 @@ def signer_of(home: Home) -> CatalogueSigner:
 
 def require_key_of_edition(home: Home, edition: PublishedEdition | None) -> None:
     """Refuses to publish with a missing or damaged key, which would silently start a new catalogue."""
-    if edition and not (has_key(home) and str(signer_of(home).uri) == edition.link):
+    if edition and not (has_catalogue_key(home) and str(load_or_create_signer(home).uri) == edition.link):
         raise Refused(
-            f"This home has lost its catalogue's key, or has a different one. Move any {KEY_NAME}.key or"
-            f" {WORKING_KEY_FILE} out of {home.path}, and give your backup to `lanternfish catalogue rekey`."
+            f"This home has lost its catalogue's key, or has a different one. Move any"
+            f" {CATALOGUE_KEY_NAME}.key or {WORKING_KEY_FILE} out of {home.path}, and give your backup to"
+            " `lanternfish catalogue rekey`."
             " To begin a new catalogue, use another home"
         )
 
 
-def refuse_to_share_secrets(home: Home, root: Path, selection: Selection) -> None:
+def refuse_to_share_secrets(home: Home, root: Path, selection: FileSelection) -> None:
     """Raises Refused if the files to share include a Lanternfish home or a catalogue's secret key."""
     for parts in selection.files:
         if parts[-1:] in _HOME_FILES and (*parts[:-1], STAMP_FILE) in selection.files:
             raise Refused(
-                f"{shown(below(root, *parts[:-1]))} is a Lanternfish home, which holds secrets."
+                f"{shown(join_manifest_path(root, *parts[:-1]))} is a Lanternfish home, which holds secrets."
                 " Move it, or leave it out."
             )
     likely = [
-        below(root, *parts) for parts, entry in selection.files.items() if entry.size in _KEY_FILE_SIZES
+        join_manifest_path(root, *parts)
+        for parts, entry in selection.files.items()
+        if entry.size in _KEY_FILE_SIZES
     ]
     # Recognise a key by its file name too, because a new computer has no key yet to compare it with.
     for path in likely:
-        if any(map(path.match, ("lanternfish-*.key", f"{KEY_NAME}.key", WORKING_KEY_FILE))):
+        if any(map(path.match, ("lanternfish-*.key", f"{CATALOGUE_KEY_NAME}.key", WORKING_KEY_FILE))):
             raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
-    if not (likely and has_key(home)):
+    if not (likely and has_catalogue_key(home)):
         return
-    uri = signer_of(home).uri
+    uri = load_or_create_signer(home).uri
     for path in likely:
-        secret = _read_hex(system.native(path))
-        if CatalogueUri.of(secret) == uri if len(secret) == SECRET_BYTES else secret.startswith(uri.key):
+        secret = _read_hex(system.to_long_path_form(path))
+        if (
+            CatalogueUri.from_secret_key(secret) == uri
+            if len(secret) == SECRET_BYTES
+            else secret.startswith(uri.key)
+        ):
             raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
 
 
-def describe_key(library: Library) -> dict[str, Any] | None:
+def describe_catalogue_key(library: Library) -> dict[str, Any] | None:
     """Returns the catalogue key's link, fingerprint and backup status, or None if the home has no key."""
-    if not has_key(home := library.home):
+    if not has_catalogue_key(home := library.home):
         return None
-    require_key_of_edition(home, library.database.read().edition)
-    uri, backup = signer_of(home).uri, library.database.read().current_settings.key_backup
+    require_key_of_edition(home, library.database.read_snapshot().published_edition)
+    uri, backup = (
+        load_or_create_signer(home).uri,
+        library.database.read_snapshot().current_settings.key_backup,
+    )
     backup = backup if backup and Path(backup).name == _backup_name(uri) else None
-    needs_backup = not backup and (home.path / f"{KEY_NAME}.key").exists()
+    needs_backup = not backup and (home.path / f"{CATALOGUE_KEY_NAME}.key").exists()
     return {"link": str(uri), "fingerprint": uri.fingerprint, "backup": backup, "needs_backup": needs_backup}
 
 
-def back_up_key(library: Library, request: BackUpKey) -> dict[str, Any] | None:
+def back_up_master_key(library: Library, request: BackUpCatalogueKey) -> dict[str, Any] | None:
     """Copies the master key into a folder that is not shared, and records the backup's location."""
     home, folder = library.home, Path(absolute_path(request.folder)).resolve()
-    if not (home.path / f"{KEY_NAME}.key").exists():
+    if not (home.path / f"{CATALOGUE_KEY_NAME}.key").exists():
         why = (
-            "was moved out of it by `catalogue rekey`" if has_key(home) else "is made when you first publish"
+            "was moved out of it by `catalogue rekey`"
+            if has_catalogue_key(home)
+            else "is made when you first publish"
         )
         raise Refused(f"This home has no key to back up. The catalogue's key {why}.")
     if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
         raise Refused("Choose a folder outside Lanternfish's own, ideally on a disk that you can lock away.")
-    require_key_of_edition(home, library.database.read().edition)
-    secret = home.secret(KEY_NAME)
-    backup = folder / _backup_name(CatalogueUri.of(secret))
+    require_key_of_edition(home, library.database.read_snapshot().published_edition)
+    secret = home.secret(CATALOGUE_KEY_NAME)
+    backup = folder / _backup_name(CatalogueUri.from_secret_key(secret))
     with errors_as_refusals(), library.database.transaction() as draft:
         for root in (path.root for path in draft.paths.values()):
             if root and folder.is_relative_to(root):
@@ -116,51 +128,57 @@ def back_up_key(library: Library, request: BackUpKey) -> dict[str, Any] | None:
                     f"You have shared {shown(root)}, and the key is secret. Choose a folder outside it."
                 )
         if not os.path.lexists(backup):
-            system.create_private(backup)
+            system.create_owner_only_file(backup)
         # The file is empty if it was just created, or if an earlier backup was interrupted.
         if backup.stat().st_size == 0:
             backup.write_text(secret.hex() + "\n")
-        LOCAL.sync(backup)
-        LOCAL.sync(folder)
+        LOCAL_DISK.sync(backup)
+        LOCAL_DISK.sync(folder)
         if _read_hex(backup) != secret:
             raise Refused(f"{shown(backup)} exists, and is not this catalogue's key. Choose another folder.")
         draft.settings[SINGLE_ROW_KEY] = replace(draft.current_settings, key_backup=str(backup))
-    return describe_key(library)
+    return describe_catalogue_key(library)
 
 
 def _backup_name(uri: CatalogueUri) -> str:
     return f"lanternfish-{uri.fingerprint[:9]}.key"
 
 
-def replace_key(home: Home, path: Path, subscriptions: Subscriptions, unix_time: float) -> CatalogueUri:
+def rotate_working_key(
+    home: Home, path: Path, subscriptions: SubscriptionTable, unix_time: float
+) -> CatalogueUri:
     """Replaces the working key, using the master key in the file at `path`.
 
     The first time, the master key is moved from the home to that file. An interrupted call can be repeated.
     """
     if path.resolve().is_relative_to(home.path.resolve()):
         raise Refused("The master key must be kept outside the home. Name a file on another disk.")
-    for root in (one.root for one in Database(home).read().paths.values() if one.links):
+    for root in (one.root for one in Database(home).read_snapshot().paths.values() if one.links):
         if root and path.resolve().is_relative_to(root):
             raise Refused(f"You have shared {shown(root)}, so a key in it may be fetched. Keep it elsewhere.")
-    at_home = home.path / f"{KEY_NAME}.key"
+    at_home = home.path / f"{CATALOGUE_KEY_NAME}.key"
     current = _working(home) or (
-        CatalogueSigner.from_master_key(home.secret(KEY_NAME)) if at_home.exists() else None
+        CatalogueSigner.from_master_key(home.secret(CATALOGUE_KEY_NAME)) if at_home.exists() else None
     )
     if not path.exists():
         if not at_home.exists():
             raise Refused(f"{path} does not exist, and this home has no master key to move there.")
-        system.create_private(path)
-        path.write_text(home.secret(KEY_NAME).hex() + "\n")
+        system.create_owner_only_file(path)
+        path.write_text(home.secret(CATALOGUE_KEY_NAME).hex() + "\n")
     master_key = _read_hex(path)
-    if len(master_key) != SECRET_BYTES or (current and current.uri != CatalogueUri.of(master_key)):
+    if len(master_key) != SECRET_BYTES or (
+        current and current.uri != CatalogueUri.from_secret_key(master_key)
+    ):
         raise Refused(f"{path} is not the master key of this home's catalogue. Name the file that is.")
-    known = subscriptions.get(CatalogueUri.of(master_key))
-    last = max(current.generation if current else 0, generation_of(known.newest.version) if known else 0)
+    known = subscriptions.get(CatalogueUri.from_secret_key(master_key))
+    last = max(
+        current.generation if current else 0, key_generation_of_version(known.newest.version) if known else 0
+    )
     signer = CatalogueSigner.certify_working_key(master_key, os.urandom(SECRET_BYTES), last, unix_time)
-    leaving = at_home.exists() and home.secret(KEY_NAME) == master_key
+    leaving = at_home.exists() and home.secret(CATALOGUE_KEY_NAME) == master_key
     if leaving:
-        LOCAL.sync(path.resolve())
-        LOCAL.sync(path.resolve().parent)
+        LOCAL_DISK.sync(path.resolve())
+        LOCAL_DISK.sync(path.resolve().parent)
     home.write(WORKING_KEY_FILE, signer.encode().hex() + "\n")
     if leaving:
         at_home.unlink()

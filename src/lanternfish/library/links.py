@@ -1,7 +1,7 @@
 """Issues a link for a shared path, keeps its earlier links working, and tells the user what has changed.
 
-`scan_path` does the slow hashing, and changes nothing. `issue` then records the link inside a transaction,
-with the hashes needed to serve it. Nothing is served until that transaction has been committed.
+`scan_path` does the slow hashing, and changes nothing. `issue_share_link` then records the link inside a
+transaction, with the hashes needed to serve it. Nothing is served until that transaction has been committed.
 """
 
 import contextlib
@@ -14,38 +14,44 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from lanternfish.archive.bags import open_shared_path
-from lanternfish.archive.downloads import refuse_to_share_corruption
+from lanternfish.archive.bags import open_shared_path_validating_bag
+from lanternfish.archive.downloads import refuse_to_share_corrupt_download
 from lanternfish.library import withheld
 from lanternfish.library.choices import (
-    Choices,
-    EffectiveRules,
+    EffectiveExclusionRules,
     IssuedLink,
+    LibrarySnapshot,
     ServableLink,
     SharedPathRecord,
     Transfer,
-    hashed_key,
+    hashed_record_key,
 )
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library, refuse_if_excluded_by_parent
-from lanternfish.library.requests import Get, Mirror, Share
-from lanternfish.library.review import require_approved
+from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest, ShareRequest
+from lanternfish.library.review import require_files_unchanged_since_review
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import collision_key
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
-    LOCAL,
-    UNCHANGED_RULES,
+    KEEP_STORED_RULES,
+    LOCAL_DISK,
     ChangedFiles,
-    SelectionRules,
+    FileSelectionRules,
     SharedPath,
     StoreError,
-    below,
-    manifest_names,
-    saved_at,
+    download_saved_at_path,
+    join_manifest_path,
+    to_manifest_names,
 )
-from lanternfish.store.hashes import HashesByPath, cache_file_for, load, load_cached_hashes, save
-from lanternfish.store.selection import is_hidden, join_truncated, select
+from lanternfish.store.hashes import (
+    HashesByPath,
+    hash_cache_path,
+    load_cached_hashes,
+    read_checksummed_cache,
+    write_checksummed_cache,
+)
+from lanternfish.store.selection import is_hidden_file, join_truncated, select_files_to_share
 
 # The most links kept for one path. Beyond this, links that can no longer be served are forgotten first, and
 # then the oldest.
@@ -54,10 +60,10 @@ MAX_PAST_LINKS = 256  # The most link hashes remembered for one path. Beyond thi
 MAX_NAMES_SHOWN = 3
 
 # What is stored for each issued link: the collection's name, and the hashes of its files.
-LinkContents = tuple[str, HashesByPath]
+LinkNameAndFileHashes = tuple[str, HashesByPath]
 
 
-class Superseded(Exception):
+class ScanSupersededError(Exception):
     """Raised when the request or its rules changed while a path was being hashed, so it must be redone."""
 
 
@@ -67,7 +73,7 @@ class ScannedPath:
 
     root: str
     shared_path: SharedPath
-    rules: EffectiveRules  # The exclusion rules with which the path was scanned.
+    rules: EffectiveExclusionRules  # The exclusion rules with which the path was scanned.
     whole: dict[str, bool]  # For each earlier link, whether all of its files are still present.
     excluded: frozenset[str]  # The earlier links that contain a file which is now excluded.
     download: str | None  # The link of the download that is saved at the path, if any.
@@ -76,23 +82,23 @@ class ScannedPath:
 
 def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> ScannedPath:
     """Hashes one of a transfer's paths. Raises StoreError or Refused if it cannot be shared."""
-    assert not isinstance(transfer.request, Get | Mirror)
+    assert not isinstance(transfer.request, DownloadRequest | MirrorCatalogueRequest)
     root, public = transfer.roots[path], transfer.request.public
     _adopt_early_link(library, path)
     _restore_cache(library, root)
-    choices = library.database.read()
-    rules = library.proposed_rules(choices, id, root)
+    choices = library.database.read_snapshot()
+    rules = library.rules_including_pending(choices, id, root)
     refuse_if_excluded_by_parent(root, rules)
-    links = choices.links_of(root)
+    links = choices.issued_links_of_path(root)
     earlier = {one.link: found for one in links if (found := _load(library.database, root, one.document))}
     excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))
-    if str(LOCAL.resolve(Path(path))) != root:
+    if str(LOCAL_DISK.resolve(Path(path))) != root:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
-    shared_path = open_shared_path(Path(path), library.home.folder("hashes"), rules)
+    shared_path = open_shared_path_validating_bag(Path(path), library.home.folder("hashes"), rules)
     if root in transfer.approvals:  # Requests stored by earlier releases have no list of approved files.
-        require_approved(Path(root), shared_path.hashes(), transfer.approvals[root])
-    if download := saved_at(Path(root)):
-        refuse_to_share_corruption(download, shared_path.manifest)
+        require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
+    if download := download_saved_at_path(Path(root)):
+        refuse_to_share_corrupt_download(download, shared_path.manifest)
     remarks = _omissions(shared_path)
     if shared_path.corrupted:
         remarks.append(
@@ -120,12 +126,12 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     return ScannedPath(root, shared_path, rules, whole, excluded, saved, " ".join(remarks) or None)
 
 
-def issue(library: Library, draft: Choices, id: str, reading: ScannedPath) -> str:
+def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading: ScannedPath) -> str:
     """Records and returns a scanned path's new link, and applies the transfer's pending rules."""
     request = draft.transfers[id].request
-    assert not isinstance(request, Get | Mirror)
-    path = draft.paths.get(hashed_key(reading.root)) or SharedPathRecord(reading.root)
-    new = record_of_link(reading.shared_path, request.public, library.database.add_document)
+    assert not isinstance(request, DownloadRequest | MirrorCatalogueRequest)
+    path = draft.paths.get(hashed_record_key(reading.root)) or SharedPathRecord(reading.root)
+    new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
     new, earlier = replace(new, download=reading.download), path.links
     was_listed = any(one.listed for one in path.links if one.link == new.link)
     others = [
@@ -133,26 +139,33 @@ def issue(library: Library, draft: Choices, id: str, reading: ScannedPath) -> st
         for one in path.links
         if one.link != new.link and one.link not in reading.excluded
     ]
-    signed = {listing.link for listing in draft.edition.listings} if draft.edition else set()
+    signed = (
+        {listing.link for listing in draft.published_edition.listings} if draft.published_edition else set()
+    )
     best = sorted(others, key=lambda one: not one.whole)[: MAX_LINKS_PER_PATH - 1]
     kept = [one for one in others if one in best or one.link in signed]
-    path = replace(path, links=(replace(new, listed=was_listed or not isinstance(request, Share)), *kept))
-    past = dict.fromkeys([*(hashed_key(one.link) for one in (new, *earlier)), *path.past_links])
+    path = replace(
+        path, links=(replace(new, listed=was_listed or not isinstance(request, ShareRequest)), *kept)
+    )
+    past = dict.fromkeys([*(hashed_record_key(one.link) for one in (new, *earlier)), *path.past_links])
     path = replace(path, past_links=tuple(past)[:MAX_PAST_LINKS])
-    draft.paths[hashed_key(reading.root)] = settled = path.with_pending_rules_of(id)
-    # An override does not make the files public, because the outer folder still excludes them.
+    draft.paths[hashed_record_key(reading.root)] = settled = path.with_pending_rules_of(id)
+    # If the user shared this path despite a parent folder's exclusion, its files stay in the record of
+    # excluded files, because the parent folder still excludes them.
     if settled.rules != path.rules and not settled.waived:
-        names = reading.shared_path.hashes()
-        withheld.release(
-            library.database, draft, {below(Path(reading.root), *name.split("/")) for name in names}
+        names = reading.shared_path.file_hashes()
+        withheld.forget_excluded_files(
+            library.database,
+            draft,
+            {join_manifest_path(Path(reading.root), *name.split("/")) for name in names},
         )
     return new.link
 
 
 @contextlib.contextmanager
-def completing_request(
+def request_completion_transaction(
     library: Library, id: str, transfer: Transfer, *readings: ScannedPath
-) -> Iterator[Choices]:
+) -> Iterator[LibrarySnapshot]:
     """Opens the transaction that completes a share or publish request.
 
     Raises Superseded if a newer request has arrived, or if the rules have changed since the paths were
@@ -161,27 +174,31 @@ def completing_request(
     with library.database.transaction() as draft:
         latest = draft.transfers.get(id)
         if latest is None or latest.round != transfer.round:
-            raise Superseded
-        if any(library.proposed_rules(draft, id, one.root) != one.rules for one in readings):
-            raise Superseded
+            raise ScanSupersededError
+        if any(library.rules_including_pending(draft, id, one.root) != one.rules for one in readings):
+            raise ScanSupersededError
         draft.transfers[id] = replace(latest, answered=latest.round, approvals={})
         yield draft
 
 
 def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:
-    with completing_request(library, id, transfer, reading) as draft:
-        link = issue(library, draft, id, reading)
+    with request_completion_transaction(library, id, transfer, reading) as draft:
+        link = issue_share_link(library, draft, id, reading)
         for other_id, other in draft.transfers.items():
-            if other_id != id and draft.link_of(other) == link:
-                place = other.request.to if isinstance(other.request, Get) else next(iter(other.roots))
+            if other_id != id and draft.link_of_transfer(other) == link:
+                place = (
+                    other.request.to
+                    if isinstance(other.request, DownloadRequest)
+                    else next(iter(other.roots))
+                )
                 raise Refused(
                     f"{next(iter(transfer.roots))} is the same collection as in {place}; keep only one"
                 )
 
 
-def commit_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:
+def record_request_refusal(library: Library, id: str, transfer: Transfer, refusal: str) -> None:
     """Completes a request with a refusal. The transfer keeps serving the links that it already had."""
-    with completing_request(library, id, transfer) as draft:
+    with request_completion_transaction(library, id, transfer) as draft:
         draft.transfers[id] = replace(draft.transfers[id], refusal=refusal)
         draft.drop_pending_rules(id)
 
@@ -193,7 +210,7 @@ def open_servable_link(database: Database, offer: ServableLink) -> SharedPath:
     """
     for outer, _ in offer.exclusions.barred_by:
         raise Refused(f"you have excluded all of it from {shown(outer)}")
-    require_in_place(offer.root)
+    require_path_not_redirected(offer.root)
     shared_path = _load(database, offer.root, offer.document)
     if shared_path is None:
         raise Refused("the home's record of its link is damaged")
@@ -202,57 +219,63 @@ def open_servable_link(database: Database, offer: ServableLink) -> SharedPath:
     return shared_path
 
 
-def require_in_place(root: str) -> None:
+def require_path_not_redirected(root: str) -> None:
     """Raises Refused if a shared folder's path now leads elsewhere through a symbolic link.
 
     Exclusions are stored by real path, so one stated after the move would not protect the earlier links.
     """
-    if (place := str(LOCAL.resolve(Path(root)))) != root:
+    if (place := str(LOCAL_DISK.resolve(Path(root)))) != root:
         raise Refused(f"it has been moved to {shown(place)}")
 
 
-def last_shared(library: Library, path: Path) -> tuple[Manifest | None, SelectionRules | None]:
+def last_shared_manifest_and_rules(
+    library: Library, path: Path
+) -> tuple[Manifest | None, FileSelectionRules | None]:
     """Returns the manifest of a path's latest link and its sharing rules, or Nones if it was never shared."""
     _adopt_early_link(library, str(path))
-    choices, root = library.database.read(), str(LOCAL.resolve(path))
-    if not (known := choices.paths.get(hashed_key(root))):
+    choices, root = library.database.read_snapshot(), str(LOCAL_DISK.resolve(path))
+    if not (known := choices.paths.get(hashed_record_key(root))):
         return None, None
     _restore_cache(library, root)
     shared_path = _load(library.database, root, known.links[0].document) if known.links else None
     return shared_path.manifest if shared_path else None, choices.effective_rules(
-        root, known.rules or UNCHANGED_RULES
+        root, known.rules or KEEP_STORED_RULES
     )
 
 
 def earlier_manifests(library: Library, path: Path) -> Iterator[Manifest]:
     """Yields the manifests of a path's links other than the latest, newest first."""
-    root = str(LOCAL.resolve(path))
-    for issued in library.database.choices.links_of(root)[1:]:
+    root = str(LOCAL_DISK.resolve(path))
+    for issued in library.database.choices.issued_links_of_path(root)[1:]:
         if shared_path := _load(library.database, root, issued.document):
             yield shared_path.manifest
 
 
-def record_of_link(shared_path: SharedPath, public: bool, add_document: Callable[[bytes], str]) -> IssuedLink:
+def make_issued_link_record(
+    shared_path: SharedPath, public: bool, add_document: Callable[[bytes], str]
+) -> IssuedLink:
     manifest = shared_path.manifest
-    document = add_document(msgspec.msgpack.encode((manifest.name, shared_path.hashes())))
+    document = add_document(msgspec.msgpack.encode((manifest.name, shared_path.file_hashes())))
     return IssuedLink(str(manifest.uri), manifest.name, manifest.total_bytes, document, public)
 
 
-def early_link(cache: Path, path: str) -> SharedPath | None:
+def rebuild_legacy_link(cache: Path, path: str) -> SharedPath | None:
     """Rebuilds the link that the first release issued for a path, from the hash cache that it left."""
-    root = LOCAL.resolve(Path(path))
-    hashes = load(LOCAL, cache_file_for(cache, root), HashesByPath)
-    return SharedPath(LOCAL, root, manifest_names([Path(path).name])[0], hashes) if hashes else None
+    root = LOCAL_DISK.resolve(Path(path))
+    hashes = read_checksummed_cache(LOCAL_DISK, hash_cache_path(cache, root), HashesByPath)
+    return SharedPath(LOCAL_DISK, root, to_manifest_names([Path(path).name])[0], hashes) if hashes else None
 
 
 def _adopt_early_link(library: Library, path: str) -> None:
     cache = library.home.path / "hashes"
-    if not (shared_path := early_link(cache, path)):
+    if not (shared_path := rebuild_legacy_link(cache, path)):
         return
     with library.database.transaction() as draft:
-        if (known := draft.paths.get(hashed_key(shared_path.path))) and known.has_early_link:
-            link = record_of_link(shared_path, False, library.database.add_document)
-            draft.paths[hashed_key(shared_path.path)] = replace(known, links=(link,), has_early_link=False)
+        if (known := draft.paths.get(hashed_record_key(shared_path.path))) and known.has_early_link:
+            link = make_issued_link_record(shared_path, False, library.database.add_document)
+            draft.paths[hashed_record_key(shared_path.path)] = replace(
+                known, links=(link,), has_early_link=False
+            )
 
 
 def _restore_cache(library: Library, root: str) -> None:
@@ -260,26 +283,28 @@ def _restore_cache(library: Library, root: str) -> None:
 
     Without a file's earlier modification time, corruption could not be distinguished from an edit.
     """
-    cache, links = library.home.path / "hashes", library.database.read().links_of(root)
+    cache, links = library.home.path / "hashes", library.database.read_snapshot().issued_links_of_path(root)
     if (
         links
-        and not load_cached_hashes(LOCAL, cache, Path(root))
-        and (content := library.database.document(links[0].document))
+        and not load_cached_hashes(LOCAL_DISK, cache, Path(root))
+        and (content := library.database.load_document(links[0].document))
     ):
-        _, hashes = msgspec.msgpack.decode(content, type=LinkContents)
-        save(LOCAL, cache_file_for(library.home.folder("hashes"), Path(root), ".files"), hashes)
+        _, hashes = msgspec.msgpack.decode(content, type=LinkNameAndFileHashes)
+        write_checksummed_cache(
+            LOCAL_DISK, hash_cache_path(library.home.folder("hashes"), Path(root), ".files"), hashes
+        )
 
 
 def _load(database: Database, root: str, digest: str) -> SharedPath | None:
-    content = database.document(digest)
+    content = database.load_document(digest)
     return (
-        SharedPath(LOCAL, Path(root), *msgspec.msgpack.decode(content, type=LinkContents))
+        SharedPath(LOCAL_DISK, Path(root), *msgspec.msgpack.decode(content, type=LinkNameAndFileHashes))
         if content
         else None
     )
 
 
-def _excluded_from(manifest: Manifest, rules: SelectionRules) -> list[tuple[str, ...]]:
+def _excluded_from(manifest: Manifest, rules: FileSelectionRules) -> list[tuple[str, ...]]:
     return [file.path for file in manifest.files if manifest.is_folder and rules.excludes(file.path)]
 
 
@@ -288,12 +313,12 @@ def _has_all_files(old: SharedPath, new: Manifest) -> bool:
     beyond = set(old.manifest.files) - set(new.files)
     if old.manifest.is_folder != new.is_folder:
         return False
-    return not beyond or (all(is_hidden(file.path) for file in beyond) and _is_whole(old))
+    return not beyond or (all(is_hidden_file(file.path) for file in beyond) and _is_whole(old))
 
 
 def _is_whole(shared_path: SharedPath) -> bool:
     try:
-        return not shared_path.changes().files
+        return not shared_path.find_changed_files().file_indexes
     except OSError:
         return False
 
@@ -308,13 +333,13 @@ def _omissions(shared_path: SharedPath) -> list[str]:
     return [f"{what}: {_some(paths)}." for what, paths in kinds.items() if paths]
 
 
-def warnings_for(shared_path: SharedPath, choices: Choices) -> str | None:
+def unshared_file_warnings(shared_path: SharedPath, choices: LibrarySnapshot) -> str | None:
     """Returns warnings about added or hidden files, for a link that is served again without rehashing."""
-    manifest, remarks, path = shared_path.manifest, [], choices.paths.get(hashed_key(shared_path.path))
-    rules = choices.effective_rules(str(shared_path.path), (path and path.rules) or UNCHANGED_RULES)
+    manifest, remarks, path = shared_path.manifest, [], choices.paths.get(hashed_record_key(shared_path.path))
+    rules = choices.effective_rules(str(shared_path.path), (path and path.rules) or KEEP_STORED_RULES)
     ours = {tuple(map(collision_key, file.path)) for file in manifest.files}
     with contextlib.suppress(OSError, StoreError):
-        there = select(LOCAL, shared_path.path, rules).files
+        there = select_files_to_share(LOCAL_DISK, shared_path.path, rules).files
         if added := sorted(
             parts for parts in there if parts and tuple(map(collision_key, parts)) not in ours
         ):
@@ -322,7 +347,7 @@ def warnings_for(shared_path: SharedPath, choices: Choices) -> str | None:
                 f"Added, and not part of its link: {_some(added)}. For a new link, share it again."
             )
     # The first release included hidden files without telling the user, so warn about them now.
-    if not rules.hidden and (hidden := [file.path for file in manifest.files if is_hidden(file.path)]):
+    if not rules.hidden and (hidden := [file.path for file in manifest.files if is_hidden_file(file.path)]):
         remarks.append(
             f"Its link gives out hidden files: {_some(hidden)}. To end that, share it with --exclude '.*'."
         )
@@ -339,11 +364,11 @@ class ShareHealth(NamedTuple):
 def share_health(shared_path: SharedPath) -> ShareHealth:
     manifest, where = shared_path.manifest, shown(shared_path.path)
     try:
-        changes = shared_path.changes()
+        changes = shared_path.find_changed_files()
     except OSError as error:
         cause = "has gone" if error.errno == errno.ENODEV else f"cannot be read ({error.strerror})"
         return ShareHealth(0, f"{where} {cause}. Check its disk; it is served again as soon as it is back.")
-    if not changes.files:
+    if not changes.file_indexes:
         return ShareHealth(manifest.total_bytes, None)
     notice = (
         f"Readers cannot finish {manifest.name}: {'; '.join(_clauses(manifest, changes))}. To keep its link,"
@@ -351,7 +376,9 @@ def share_health(shared_path: SharedPath) -> ShareHealth:
     )
     if changes.missing or changes.edited:
         notice += f" To publish it as it is now, under a new link: `lanternfish share {where}`."
-    return ShareHealth(manifest.total_bytes - sum(manifest.files[f].size for f in changes.files), notice)
+    return ShareHealth(
+        manifest.total_bytes - sum(manifest.files[f].size for f in changes.file_indexes), notice
+    )
 
 
 def _clauses(manifest: Manifest, changes: ChangedFiles) -> Iterator[str]:

@@ -26,40 +26,53 @@ from msgspec.structs import replace
 
 from lanternfish import system
 from lanternfish.archive.catalogue import Catalogue
-from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.library import links, withheld
 from lanternfish.library.choices import (
     SINGLE_ROW_KEY,
-    CheckSchedule,
-    Choices,
     ExcludedFilesRecord,
-    PendingRules,
+    FixityCheckSchedule,
+    LibrarySnapshot,
+    PendingExclusionRules,
     PublishedCollection,
     PublishedEdition,
     ResumeData,
     SharedPathRecord,
     SubscriptionRecord,
     Transfer,
-    anchored,
-    hashed_key,
-    stricter,
+    combine_rules_strictly,
+    hashed_record_key,
+    with_relative_exclusions,
 )
-from lanternfish.library.database import DATABASE_FILE, digest_of
-from lanternfish.library.requests import Get, Mirror, Publish, Share, TransferRequest
+from lanternfish.library.database import DATABASE_FILE, document_digest
+from lanternfish.library.requests import (
+    DownloadRequest,
+    MirrorCatalogueRequest,
+    PublishCatalogueRequest,
+    ShareRequest,
+    TransferRequest,
+)
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.control_socket import call_method, daemon_socket
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.units import MAX_SIZE
-from lanternfish.store import LOCAL, UNCHANGED_RULES, PartialCopySize, SelectionRules, SharedPath, StoreError
-from lanternfish.store.hashes import load
-from lanternfish.store.selection import select
+from lanternfish.store import (
+    KEEP_STORED_RULES,
+    LOCAL_DISK,
+    FileSelectionRules,
+    PartialCopySize,
+    SharedPath,
+    StoreError,
+)
+from lanternfish.store.hashes import read_checksummed_cache
+from lanternfish.store.selection import select_files_to_share
 from lanternfish.wire import Malformed
 
 # The home folder may also contain the user's own files, so an old file is deleted only if its first bytes
 # match these patterns.
-OLD_FILES = {
+LEGACY_STATE_FILES = {
     "library.json": rb'\[\s*\{\s*"kind"',
     "progress.json": rb'\{"[0-9a-f]{6}": \[',
     "checks.json": rb'\{".*?":\{"terms":',
@@ -69,7 +82,7 @@ OLD_FILES = {
 }
 # The number of bytes read from the start of an old file to recognise it.
 FILE_HEADER_BYTES = 8192
-OLD_RECORD_NAME_PATTERN = re.compile(r"([0-9a-f]{32})(\.rules|\.links)?")
+LEGACY_RECORD_NAME_PATTERN = re.compile(r"([0-9a-f]{32})(\.rules|\.links)?")
 
 
 class _OldTransfer(msgspec.Struct):
@@ -97,16 +110,16 @@ class _OldTransfer(msgspec.Struct):
     publisher: str | None = None
     replace: str | None = None
     disk: int | None = None
-    rules: SelectionRules = UNCHANGED_RULES
+    rules: FileSelectionRules = KEEP_STORED_RULES
     descriptions: dict[str, str] = {}
-    choices: dict[str, SelectionRules] = {}
+    choices: dict[str, FileSelectionRules] = {}
 
 
-def is_needed(home: Home) -> bool:
-    return any((home.path / name).exists() for name in OLD_FILES) or bool(_old_records(home))
+def needs_legacy_migration(home: Home) -> bool:
+    return any((home.path / name).exists() for name in LEGACY_STATE_FILES) or bool(_old_records(home))
 
 
-def read(home: Home) -> tuple[Choices, dict[str, bytes]]:
+def read_legacy_state(home: Home) -> tuple[LibrarySnapshot, dict[str, bytes]]:
     """Returns the choices stored in the old files, and the documents to which they refer."""
     with contextlib.suppress(OSError):
         call_method(daemon_socket(home), "network")
@@ -114,21 +127,21 @@ def read(home: Home) -> tuple[Choices, dict[str, bytes]]:
             raise Refused(
                 "An earlier release's daemon is running in this home. End it with `lanternfish stop`."
             )
-    reader = _Reader(home)
-    reader.read_paths()
-    reader.read_catalogues()
-    reader.read_transfers()
-    reader.read_schedules()
-    reader.note_withheld()
+    reader = _LegacyImporter(home)
+    reader.import_shared_paths()
+    reader.import_catalogues()
+    reader.import_transfers()
+    reader.import_check_schedules()
+    reader.record_excluded_files()
     return reader.choices, reader.documents
 
 
-def delete_old_files(home: Home) -> None:
+def delete_legacy_files(home: Home) -> None:
     """Deletes the old files after a migration. Any that cannot be deleted are ignored from then on."""
     records = [home.path / "hashes" / found[0] for found in _old_records(home) if found[2]]
-    for name, beginning in OLD_FILES.items():
+    for name, beginning in LEGACY_STATE_FILES.items():
         with contextlib.suppress(OSError):
-            if re.match(beginning, LOCAL.read(home.path / name, 0, FILE_HEADER_BYTES), re.DOTALL):
+            if re.match(beginning, LOCAL_DISK.read(home.path / name, 0, FILE_HEADER_BYTES), re.DOTALL):
                 (home.path / name).unlink()
     for path in records:
         with contextlib.suppress(OSError):
@@ -138,41 +151,54 @@ def delete_old_files(home: Home) -> None:
 def _old_records(home: Home) -> list[re.Match[str]]:
     cache = home.path / "hashes"
     return list(
-        filter(None, map(OLD_RECORD_NAME_PATTERN.fullmatch, LOCAL.names(cache) if cache.is_dir() else []))
+        filter(
+            None,
+            map(
+                LEGACY_RECORD_NAME_PATTERN.fullmatch, LOCAL_DISK.list_folder(cache) if cache.is_dir() else []
+            ),
+        )
     )
 
 
-class _Reader:
-    """Reads an earlier release's files into a `Choices` value."""
+class _LegacyImporter:
+    """Reads an earlier release's files into a `LibrarySnapshot` value."""
 
     def __init__(self, home: Home) -> None:
-        self.choices = Choices()
+        self.choices = LibrarySnapshot()
         self.documents: dict[str, bytes] = {}
         self._home = home
         self._cache = home.path / "hashes"
 
-    def read_paths(self) -> None:
+    def import_shared_paths(self) -> None:
         for key in dict.fromkeys(found[1] for found in _old_records(self._home)):
             rules_file, folder = self._cache / f"{key}.rules", self._cache / f"{key}.links"
-            rules = load(LOCAL, rules_file, SelectionRules) if LOCAL.stat(rules_file) else UNCHANGED_RULES
-            names = LOCAL.names(folder) if LOCAL.stat(folder) else []
+            rules = (
+                read_checksummed_cache(LOCAL_DISK, rules_file, FileSelectionRules)
+                if LOCAL_DISK.stat(rules_file)
+                else KEEP_STORED_RULES
+            )
+            names = LOCAL_DISK.list_folder(folder) if LOCAL_DISK.stat(folder) else []
             issued = []
-            for name in load(LOCAL, folder / "order", list[str]) or [one for one in names if one != "order"]:
-                if document := load(LOCAL, folder / name, links.LinkContents):
-                    shared_path = SharedPath(LOCAL, Path(), *document)
+            for name in read_checksummed_cache(LOCAL_DISK, folder / "order", list[str]) or [
+                one for one in names if one != "order"
+            ]:
+                if document := read_checksummed_cache(LOCAL_DISK, folder / name, links.LinkNameAndFileHashes):
+                    shared_path = SharedPath(LOCAL_DISK, Path(), *document)
                     issued.append(
-                        links.record_of_link(shared_path, name.endswith(".public"), self._add_document)
+                        links.make_issued_link_record(
+                            shared_path, name.endswith(".public"), self._add_document
+                        )
                     )
-            has_early_link = (self._cache / key).exists() and not LOCAL.stat(folder)
+            has_early_link = (self._cache / key).exists() and not LOCAL_DISK.stat(folder)
             self.choices.paths[key] = SharedPathRecord(
                 rules=rules, links=tuple(issued), has_early_link=has_early_link
             )
 
-    def read_catalogues(self) -> None:
+    def import_catalogues(self) -> None:
         if not (path := self._home.path / "catalogues.db").exists():
             return
         try:
-            with contextlib.closing(system.open_database(path)) as database:
+            with contextlib.closing(system.open_sqlite_database(path)) as database:
                 # Earlier releases wrote this database with exclusive locking, which needs no shared memory.
                 database.execute("PRAGMA locking_mode = EXCLUSIVE")
                 tables = {name for (name,) in database.execute("SELECT name FROM sqlite_master")}
@@ -182,7 +208,7 @@ class _Reader:
                     )
                 query = "SELECT key, pointer, held, document FROM catalogues"
                 for key, pointer, held, document in database.execute(query) if "catalogues" in tables else ():
-                    link = str(CatalogueUri(Pointer.decode(CatalogueUri(key), pointer).key))
+                    link = str(CatalogueUri(SignedEditionPointer.decode(CatalogueUri(key), pointer).key))
                     digest = document and self._add_document(Catalogue.decode(document).encode())
                     awaited = link in self.choices.catalogues
                     self.choices.catalogues[link] = SubscriptionRecord(
@@ -193,14 +219,14 @@ class _Reader:
                 raise OSError(None, str(error), str(path)) from None
             set_aside(path, "Follow again any catalogue that `catalogue list` lacks.", in_place=True)
 
-    def read_transfers(self) -> None:
+    def import_transfers(self) -> None:
         if not (path := self._home.path / "library.json").exists():
             return
         text = path.read_bytes().decode(errors="replace")
         figures = self._decoded("progress.json", dict[str, tuple[int, int]]) or {}
         for old, request in _intact_transfers(text):
             transfer = Transfer(request, old.paused)
-            if isinstance(request, Share | Publish):
+            if isinstance(request, ShareRequest | PublishCatalogueRequest):
                 transfer = self._with_links(old, transfer)
             else:
                 verified, total = old.verified_bytes, old.total_bytes
@@ -215,23 +241,23 @@ class _Reader:
             advice = "Add again any collection that `lanternfish list` lacks; none of their data is lost."
             set_aside(path, advice, in_place=True)
 
-    def read_schedules(self) -> None:
+    def import_check_schedules(self) -> None:
         schedules = self._decoded("checks.json", dict[str, dict[str, Any]])
         try:
             for path, old in (schedules or {}).items():
                 old["options"] = old.pop("terms", {})
-                self.choices.schedules[path] = msgspec.convert(old, CheckSchedule)
+                self.choices.schedules[path] = msgspec.convert(old, FixityCheckSchedule)
         except msgspec.ValidationError:
             schedules = None
         if schedules is None and (file := self._home.path / "checks.json").exists():
             set_aside(file, "Schedule your checks again, with `lanternfish verify --every`.", in_place=True)
 
-    def note_withheld(self) -> None:
+    def record_excluded_files(self) -> None:
         entries = []
         for path in self.choices.paths.values():
             if path.root and path.rules and path.rules.exclude:
                 with contextlib.suppress(OSError, StoreError):
-                    selection = select(LOCAL, Path(path.root), path.rules)
+                    selection = select_files_to_share(LOCAL_DISK, Path(path.root), path.rules)
                     entries += withheld.excluded_entries(Path(path.root), path.rules, selection)
         if entries:
             record = withheld.encode(dict.fromkeys(entries, True))
@@ -242,14 +268,14 @@ class _Reader:
 
         A transfer whose link is missing is left unanswered, so that its files are hashed again.
         """
-        is_share = isinstance(transfer.request, Share)
+        is_share = isinstance(transfer.request, ShareRequest)
         paths = [old.path] if is_share else old.paths
         given = dict(zip(paths, [old.link] if is_share else old.links, strict=False))
-        roots = {path: str(LOCAL.resolve(Path(path))) for path in paths}
+        roots = {path: str(LOCAL_DISK.resolve(Path(path))) for path in paths}
         usable = [self._join(old, path, root, given.get(path)) for path, root in roots.items()]
         if not is_share and given:
             self._read_edition(old, roots)
-        answered = all(usable) if is_share else bool(given and self.choices.edition)
+        answered = all(usable) if is_share else bool(given and self.choices.published_edition)
         return replace(transfer, roots=roots, answered=int(answered))
 
     def _join(self, old: _OldTransfer, path: str, root: str, link: str | None) -> bool:
@@ -257,34 +283,43 @@ class _Reader:
 
         Returns whether its link can still be served.
         """
-        known = self.choices.paths.get(hashed_key(root), SharedPathRecord()).located_at(root)
-        if known.has_early_link and (early := links.early_link(self._cache, path)):
-            issued = links.record_of_link(early, old.public, self._add_document)
+        known = self.choices.paths.get(hashed_record_key(root), SharedPathRecord()).with_root_path(root)
+        if known.has_early_link and (early := links.rebuild_legacy_link(self._cache, path)):
+            issued = links.make_issued_link_record(early, old.public, self._add_document)
             known = replace(known, links=(issued,), has_early_link=False)
         if old.kind == "publish":
             known = replace(known, links=tuple(replace(one, listed=True) for one in known.links))
         # Earlier releases stored the rules both with the transfer and with the path. Either copy may be
         # newer, so the exclusions of both are kept.
-        stated = anchored(old.choices.get(path, UNCHANGED_RULES).over(old.rules), path)
+        stated = with_relative_exclusions(
+            old.choices.get(path, KEEP_STORED_RULES).applied_on_top_of(old.rules), path
+        )
         if known.rules is not None or stated.exclude is not None:
-            recorded = known.rules or UNCHANGED_RULES
-            wanted = stated.over(recorded)
+            recorded = known.rules or KEEP_STORED_RULES
+            wanted = stated.applied_on_top_of(recorded)
             rules = (
-                stricter(wanted, recorded) if (self._cache / f"{hashed_key(root)}.rules").exists() else wanted
+                combine_rules_strictly(wanted, recorded)
+                if (self._cache / f"{hashed_record_key(root)}.rules").exists()
+                else wanted
             )
-            known = replace(known, rules=rules, proposal=None if link else PendingRules(old.id, wanted))
-        self.choices.paths[hashed_key(root)] = known
+            known = replace(
+                known, rules=rules, proposal=None if link else PendingExclusionRules(old.id, wanted)
+            )
+        self.choices.paths[hashed_record_key(root)] = known
         document = next((one.document for one in known.links if one.link == link), None)
         if not (document and known.rules):
             return False
-        _, hashes = msgspec.msgpack.decode(self.documents[document], type=links.LinkContents)
+        _, hashes = msgspec.msgpack.decode(self.documents[document], type=links.LinkNameAndFileHashes)
         return not any(known.rules.excludes(tuple(name.split("/"))) for name in hashes if name)
 
     def _read_edition(self, old: _OldTransfer, roots: dict[str, str]) -> None:
         followed = self.choices.catalogues.get(old.link or "")
         if not (old.link and followed and followed.newest and followed.document):
             return
-        if Pointer.decode(CatalogueUri.parse(old.link), followed.newest).version != followed.version:
+        if (
+            SignedEditionPointer.decode(CatalogueUri.parse(old.link), followed.newest).version
+            != followed.version
+        ):
             return
         catalogue = Catalogue.decode(self.documents[followed.document])
         signed = {item.link for item in catalogue.collections}
@@ -292,7 +327,7 @@ class _Reader:
         for (path, root), link in zip(roots.items(), old.links, strict=False):
             # The edition may have been signed by a command without the daemon, in which case it lists a newer
             # link than the daemon's record.
-            known = (one.link for one in self.choices.links_of(root))
+            known = (one.link for one in self.choices.issued_links_of_path(root))
             listings.append(
                 PublishedCollection(path, root, next((one for one in known if one in signed), link))
             )
@@ -303,7 +338,7 @@ class _Reader:
         self.choices.editions[SINGLE_ROW_KEY] = edition
 
     def _add_document(self, content: bytes) -> str:
-        self.documents[digest := digest_of(content)] = content
+        self.documents[digest := document_digest(content)] = content
         return digest
 
     def _decoded(self, name: str, kind: Any) -> Any:
@@ -339,13 +374,15 @@ def _request(old: _OldTransfer) -> TransferRequest:
     match old.kind:
         case "get":
             link = str(ShareUri.parse(old.link or ""))
-            return Get(link, old.path, old.files, old.only, old.seed, old.circuits, old.replace)
+            return DownloadRequest(link, old.path, old.files, old.only, old.seed, old.circuits, old.replace)
         case "mirror":
             # Earlier releases accepted any disk limit, so it is clamped below.
             link = str(CatalogueUri.parse(old.link or ""))
-            return Mirror(link, old.path, old.public, old.disk and min(old.disk, MAX_SIZE))
+            return MirrorCatalogueRequest(link, old.path, old.public, old.disk and min(old.disk, MAX_SIZE))
         case "share":
-            return Share(old.path, old.public)
+            return ShareRequest(old.path, old.public)
         case "publish":
-            return Publish(old.paths, old.name, old.publisher, {**old.descriptions}, public=old.public)
+            return PublishCatalogueRequest(
+                old.paths, old.name, old.publisher, {**old.descriptions}, public=old.public
+            )
     raise ValueError("there is no such kind of transfer")

@@ -11,15 +11,15 @@ import msgspec
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
 from lanternfish.runtime.units import MAX_DURATION_S, MAX_SIZE
-from lanternfish.store import UNCHANGED_RULES, SelectionRules
+from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
 
-Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
-Files = Annotated[list[Count], msgspec.Meta(min_length=1)]
+NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
+FileIndexes = Annotated[list[NonNegativeCount], msgspec.Meta(min_length=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
 # A rate limit in bytes per second. A value below the minimum is probably a mistake in the unit.
 BytesPerSecond = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_SIZE)]
 BytesPerMonth = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_SIZE)]
-Visibility = Literal["public", "hidden"]
+SeederVisibility = Literal["public", "hidden"]
 
 
 class Request(
@@ -32,7 +32,7 @@ class Request(
         return f"<{type(self).__name__}>"
 
 
-class WithRules(Request, tag="rules", frozen=True, kw_only=True):
+class RequestWithExclusionRules(Request, tag="rules", frozen=True, kw_only=True):
     """A request's settings for which files to leave out. A field that is None keeps its stored value."""
 
     hidden: bool | None = None
@@ -40,17 +40,17 @@ class WithRules(Request, tag="rules", frozen=True, kw_only=True):
     skip_bad_names: bool | None = None
 
     @property
-    def rules(self) -> SelectionRules:
-        return SelectionRules(self.hidden, self.exclude, self.skip_bad_names)
+    def selection_rules(self) -> FileSelectionRules:
+        return FileSelectionRules(self.hidden, self.exclude, self.skip_bad_names)
 
 
-class Description(DublinCore, frozen=True, forbid_unknown_fields=True):
+class CollectionDescription(DublinCore, frozen=True, forbid_unknown_fields=True):
     """The metadata that a publisher enters for a collection. A field that is None keeps its stored value."""
 
     cover: str | None = None  # The path, inside the collection, of the picture from which to make the cover.
 
 
-class VerifyOptions(Request, tag="options", frozen=True, kw_only=True):
+class FixityCheckOptions(Request, tag="options", frozen=True, kw_only=True):
     """The options of a fixity check, such as whether to repair the damage that it finds."""
 
     repair: bool = True
@@ -61,20 +61,22 @@ class VerifyOptions(Request, tag="options", frozen=True, kw_only=True):
     log: str | None = None  # The path of the fixity log, if it is not the default one in the home.
 
     @property
-    def options(self) -> "VerifyOptions":
-        return VerifyOptions(**{name: getattr(self, name) for name in VerifyOptions.__struct_fields__})
+    def to_fixity_options(self) -> "FixityCheckOptions":
+        return FixityCheckOptions(
+            **{name: getattr(self, name) for name in FixityCheckOptions.__struct_fields__}
+        )
 
 
 # The next four requests each start a transfer, or renew an existing one.
 
 
-class Get(Request, tag="get", frozen=True):
+class DownloadRequest(Request, tag="get", frozen=True):
     """Downloads a collection into the folder `to`."""
 
     link: str
     to: str
     # The indexes of the files to download. None means all files, and an empty list fetches only the manifest.
-    files: list[Count] | None = None
+    files: list[NonNegativeCount] | None = None
     # File name patterns, whose matches are added to `files` once the manifest has arrived.
     only: list[str] = []
     seed: bool = False
@@ -83,7 +85,7 @@ class Get(Request, tag="get", frozen=True):
     replace: str | None = None
 
 
-class Share(WithRules, tag="share", frozen=True):
+class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):
     """Issues a link for the current contents of a file or folder, and seeds it."""
 
     path: str
@@ -93,15 +95,17 @@ class Share(WithRules, tag="share", frozen=True):
     confirm: str | None = None
 
 
-class Publish(WithRules, tag="publish", frozen=True):
+class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=True):
     """Signs a new edition of the user's catalogue, which lists the current contents of these paths."""
 
     paths: list[str] = []
     title: str | None = None
     publisher: str | None = None
     # Metadata by path. A plain string sets only the Dublin Core element `description`.
-    descriptions: dict[str, str | Description] = {}
-    choices: dict[str, WithRules] = {}  # Exclusion rules that apply to individual paths, by path.
+    descriptions: dict[str, str | CollectionDescription] = {}
+    choices: dict[
+        str, RequestWithExclusionRules
+    ] = {}  # Exclusion rules that apply to individual paths, by path.
     public: bool = False
     exclude_as_is: bool = False
     confirm: str | None = None
@@ -112,7 +116,7 @@ class Publish(WithRules, tag="publish", frozen=True):
     csv: str | None = None  # The text of a CSV file with one row of metadata for each collection.
 
 
-class Mirror(Request, tag="mirror", frozen=True):
+class MirrorCatalogueRequest(Request, tag="mirror", frozen=True):
     """Downloads and seeds the collections that a catalogue lists, using at most `disk` bytes if given."""
 
     link: str
@@ -121,67 +125,70 @@ class Mirror(Request, tag="mirror", frozen=True):
     disk: Annotated[int, msgspec.Meta(ge=1, le=MAX_SIZE)] | None = None
 
 
-class ShareAll(Request, tag="share_all", frozen=True):
+class SharePathsRequest(Request, tag="share_all", frozen=True):
     """Shares several paths, or none of them if any is refused."""
 
-    shares: Annotated[list[Share], msgspec.Meta(min_length=1)]
+    shares: Annotated[list[ShareRequest], msgspec.Meta(min_length=1)]
 
 
-TransferRequest = Get | Share | Publish | Mirror
+TransferRequest = DownloadRequest | ShareRequest | PublishCatalogueRequest | MirrorCatalogueRequest
 
 
-def visibility_of(request: TransferRequest) -> Visibility | None:
+def seeder_visibility_of(request: TransferRequest) -> SeederVisibility | None:
     """Returns whether a transfer seeds as "public" or "hidden", or None if it does not seed."""
-    if isinstance(request, Get):
+    if isinstance(request, DownloadRequest):
         return "hidden" if request.seed else None
     return "public" if request.public else "hidden"
 
 
-def rules_by_path(request: Share | Publish) -> dict[str, SelectionRules]:
+def exclusion_rules_by_path(request: ShareRequest | PublishCatalogueRequest) -> dict[str, FileSelectionRules]:
     """Returns the paths that a request shares, each with the exclusion rules that it states for that path."""
-    if isinstance(request, Share):
-        return {request.path: request.rules}
-    own = {path: choice.rules for path, choice in request.choices.items()}
-    return {path: own.get(path, UNCHANGED_RULES).beside(request.rules) for path in request.paths}
+    if isinstance(request, ShareRequest):
+        return {request.path: request.selection_rules}
+    own = {path: choice.selection_rules for path, choice in request.choices.items()}
+    return {
+        path: own.get(path, KEEP_STORED_RULES).combined_with_general(request.selection_rules)
+        for path in request.paths
+    }
 
 
 # The next requests change an existing transfer. The daemon also accepts a collection's name or link as the
 # `id`.
 
 
-class Choose(Request, tag="choose", frozen=True):
+class AddFilesToDownload(Request, tag="choose", frozen=True):
     """Adds files to an existing download's selection. If `files` is None, all files are added."""
 
     id: str
-    files: Files | None
+    files: FileIndexes | None
 
 
-class Pause(Request, tag="pause", frozen=True):
+class PauseTransfer(Request, tag="pause", frozen=True):
     """Stops a transfer until it is resumed."""
 
     id: str
 
 
-class Resume(Request, tag="resume", frozen=True):
+class ResumeTransfer(Request, tag="resume", frozen=True):
     """Resumes a transfer that was paused or has failed."""
 
     id: str
 
 
-class Remove(Request, tag="remove", frozen=True):
+class RemoveTransfer(Request, tag="remove", frozen=True):
     """Removes a transfer from the list. With `discard`, an unfinished download's data is deleted."""
 
     id: str
     discard: bool = False
 
 
-TransferChange = Choose | Pause | Resume | Remove
+TransferChange = AddFilesToDownload | PauseTransfer | ResumeTransfer | RemoveTransfer
 
 
 # The next requests change schedules, subscriptions and settings.
 
 
-class Verify(VerifyOptions, tag="verify", frozen=True):
+class ScheduleFixityChecks(FixityCheckOptions, tag="verify", frozen=True):
     """Schedules fixity checks in the daemon: once, or every `every` seconds. Zero cancels the schedule."""
 
     id: str | None = None
@@ -189,25 +196,25 @@ class Verify(VerifyOptions, tag="verify", frozen=True):
     every: Seconds | None = None
 
 
-class Subscribe(Request, tag="subscribe", frozen=True):
+class SubscribeToCatalogue(Request, tag="subscribe", frozen=True):
     """Subscribes to a catalogue, and fetches its newest edition."""
 
     link: str
 
 
-class Unsubscribe(Request, tag="unsubscribe", frozen=True):
+class UnsubscribeFromCatalogue(Request, tag="unsubscribe", frozen=True):
     """Unsubscribes from a catalogue, and forgets which of its editions have been seen."""
 
     link: str
 
 
-class Join(Request, tag="join", frozen=True):
+class JoinByInvitation(Request, tag="join", frozen=True):
     """Accepts the invitation whose link is in `text`: joins its network, and follows its catalogues."""
 
     text: str
 
 
-class Configure(Request, tag="configure", frozen=True):
+class ChangeSettings(Request, tag="configure", frozen=True):
     """Changes the settings whose fields are set. A limit of None means unlimited."""
 
     folder: str | msgspec.UnsetType = msgspec.UNSET
@@ -219,7 +226,7 @@ class Configure(Request, tag="configure", frozen=True):
     at_login: bool | msgspec.UnsetType = msgspec.UNSET
 
 
-class BackUpKey(Request, tag="back_up_key", frozen=True):
+class BackUpCatalogueKey(Request, tag="back_up_key", frozen=True):
     """Copies the secret key of the user's catalogue into a folder, as a backup."""
 
     folder: str
@@ -234,12 +241,12 @@ class ListFiles(Request, tag="list_files", frozen=True):
     link: str
 
 
-class FetchCopies(Request, tag="fetch_copies", frozen=True):
+class FetchReplacementFiles(Request, tag="fetch_copies", frozen=True):
     """Downloads replacements for damaged files. It gives up after `patience` seconds without progress."""
 
     link: str
     folder: str
-    files: Files
+    files: FileIndexes
     patience: Seconds
 
 
@@ -250,10 +257,10 @@ class UpdateCatalogues(Request, tag="update_catalogues", frozen=True):
     patience: Seconds | None = None
 
 
-class Inspect(VerifyOptions, tag="inspect", frozen=True):
+class CheckFixityNow(FixityCheckOptions, tag="inspect", frozen=True):
     """Checks one collection for damage immediately, and repairs it if necessary."""
 
     path: str
 
 
-OneShotRequest = ListFiles | FetchCopies | UpdateCatalogues
+OneShotRequest = ListFiles | FetchReplacementFiles | UpdateCatalogues

@@ -3,7 +3,7 @@
 Two rules prevent a file from being shared without its owner's knowledge.
 
 1. A request shares only the files that existed when it was made, with the sizes and dates that they had.
-However much later a folder is hashed, `require_approved` refuses anything else.
+However much later a folder is hashed, `require_files_unchanged_since_review` refuses anything else.
 
 2. If an exclusion may have missed a file, the request is refused with a question that lists the suspect
 files. The user confirms by repeating the request with the question's code, which is a hash of that list.
@@ -23,41 +23,47 @@ from msgspec.structs import replace
 
 from lanternfish.archive.bags import require_complete_bag
 from lanternfish.library import withheld
-from lanternfish.library.choices import Choices, Transfer, hashed_key
+from lanternfish.library.choices import LibrarySnapshot, Transfer, hashed_record_key
 from lanternfish.library.database import Database
 from lanternfish.library.keys import refuse_to_share_secrets
 from lanternfish.library.library import Library, refuse_if_excluded_by_parent
-from lanternfish.library.requests import Publish, Share, rules_by_path
+from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, exclusion_rules_by_path
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.store import LOCAL, SelectionRules, StoreError, below, manifest_names
-from lanternfish.store.disk import Stat
+from lanternfish.store import (
+    LOCAL_DISK,
+    FileSelectionRules,
+    StoreError,
+    join_manifest_path,
+    to_manifest_names,
+)
+from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import (
-    ANCHORED_PREFIX,
     MAX_NAMES_IN_ERROR,
-    Parts,
-    Selection,
+    ROOT_ANCHORED_PATTERN_PREFIX,
+    FileSelection,
+    PathComponents,
     join_truncated,
-    select,
+    select_files_to_share,
 )
 
-FILE_STAMP_BYTES = 8
+FILE_METADATA_HASH_BYTES = 8
 CONFIRMATION_CODE_CHARACTERS = 6
 MAX_NAMES_SHOWN = 3
 
 _DAMAGED = "The record of where your excluded files were has been damaged, so a move would go unnoticed. "
 
 
-class PathSelection(NamedTuple):
+class FilesSelectedFromPath(NamedTuple):
     """The files that a request would share from one path, and the rules that selected them."""
 
-    rules: SelectionRules
-    selection: Selection
+    rules: FileSelectionRules
+    selection: FileSelection
     fault: str | None  # Why the path cannot be shared, or None if it can.
 
     @property
-    def approval(self) -> bytes:
+    def file_metadata_hashes(self) -> bytes:
         """A short hash of each selected file's path, size and date, to be stored with the request."""
         files = self.selection.files.items()
         return b"".join(_stamp("/".join(parts), stat.size, stat.modified) for parts, stat in files)
@@ -70,7 +76,7 @@ class ConfirmationRequest:
     text: str
     code: str
 
-    def refusal(self) -> Refused:
+    def to_refusal_error(self) -> Refused:
         return Refused(
             f"{self.text} Add an --exclude for any that is private. To give them all out, repeat the command"
             f" with --confirm {self.code}"
@@ -80,27 +86,35 @@ class ConfirmationRequest:
 class SharingReview(NamedTuple):
     """The files that some requests would share, and any question that the user must answer first."""
 
-    selections: dict[str, PathSelection]  # The selected files of each shared path, by its real path.
+    selections: dict[str, FilesSelectedFromPath]  # The selected files of each shared path, by its real path.
     question: ConfirmationRequest | None
     # The changes to make to the record of excluded files if the request is committed.
     changes: withheld.ExcludedFiles | None
     # Exclusions to add to other shared folders that have the same files, by real path.
-    exclusions: dict[str, SelectionRules]
+    exclusions: dict[str, FileSelectionRules]
 
-    def commit(self, database: Database, draft: Choices, transfers: Sequence[Transfer]) -> list[Transfer]:
+    def record_approval(
+        self, database: Database, draft: LibrarySnapshot, transfers: Sequence[Transfer]
+    ) -> list[Transfer]:
         """Records the excluded files, and returns the transfers with their lists of approved files.
 
         Call this inside a transaction.
         """
         if self.changes is not None:
-            withheld.update(database, draft, self.changes)
+            withheld.update_excluded_files(database, draft, self.changes)
         for root, added in self.exclusions.items():
-            if root not in self.selections and (path := draft.paths.get(hashed_key(root))) and path.rules:
-                draft.paths[hashed_key(root)] = replace(path, rules=added.over(path.rules), proposal=None)
+            if (
+                root not in self.selections
+                and (path := draft.paths.get(hashed_record_key(root)))
+                and path.rules
+            ):
+                draft.paths[hashed_record_key(root)] = replace(
+                    path, rules=added.applied_on_top_of(path.rules), proposal=None
+                )
         # If a symbolic link was redirected since the review, its new target was not reviewed, so none of the
         # target's files is approved.
         approvals = defaultdict(
-            bytes, {root: selected.approval for root, selected in self.selections.items()}
+            bytes, {root: selected.file_metadata_hashes for root, selected in self.selections.items()}
         )
         return [
             replace(transfer, approvals={root: approvals[root] for root in transfer.roots.values()})
@@ -108,30 +122,37 @@ class SharingReview(NamedTuple):
         ]
 
 
-def review(library: Library, before: Choices, draft: Choices, transfers: Mapping[str, str]) -> SharingReview:
+def review_files_to_share(
+    library: Library, before: LibrarySnapshot, draft: LibrarySnapshot, transfers: Mapping[str, str]
+) -> SharingReview:
     """Lists the files that a request would share, and finds those that an exclusion may have missed.
 
     `draft` has the rules that the request proposes. `transfers` maps each shared path to its transfer's id.
     """
     selections = {root: _select_files(library, draft, id, root) for root, id in transfers.items()}
-    record = withheld.load(library.database, before)
-    is_damaged = record is None and bool(before.exclusions)
-    auditor = _Auditor(before, record or {}, selections, is_damaged=is_damaged)
+    record = withheld.load_excluded_files(library.database, before)
+    is_damaged = record is None and bool(before.exclusion_rules_by_path)
+    auditor = _ExclusionAuditor(before, record or {}, selections, is_damaged=is_damaged)
     requests = (draft.transfers[id].request for id in {*transfers.values()})
-    stated = (rules_by_path(one) for one in requests if isinstance(one, Share | Publish))
-    # One `--exclude ''` applies to all of a command's paths, although its author may have had one in mind.
-    is_lifting = sum(rules.lifts_exclusions for by_path in stated for rules in by_path.values()) == 1
+    stated = (
+        exclusion_rules_by_path(one)
+        for one in requests
+        if isinstance(one, ShareRequest | PublishCatalogueRequest)
+    )
+    # `--exclude ''` clears the exclusions of every path in a command, although the user may have meant only
+    # one path. So clearing counts as deliberate only if it affects a single path.
+    is_lifting = sum(rules.clears_exclusions for by_path in stated for rules in by_path.values()) == 1
     suspects: dict[Path, _SuspectFile] = {}
-    for root, selected in selections.items() if record or before.exclusions else ():
-        links = before.links_of(root)
-        suspects |= auditor.suspects(
+    for root, selected in selections.items() if record or before.exclusion_rules_by_path else ():
+        links = before.issued_links_of_path(root)
+        suspects |= auditor.files_needing_confirmation(
             Path(root),
             selected.selection,
-            library.hashes_in(links[0].document) if links else {},
+            library.file_hashes_of_link(links[0].document) if links else {},
             is_lifting=is_lifting,
         )
     question = _question(auditor.alarm, auditor.missing, suspects) if suspects else None
-    changes = auditor.changes(is_confirmed=question is not None)
+    changes = auditor.excluded_file_changes(is_confirmed=question is not None)
     exclusions = _exclusions_for_other_places(library, before, [one for one in changes if changes[one]])
     # A damaged record of excluded files is replaced only after the user has been warned about it.
     is_stored = question if is_damaged else changes
@@ -139,9 +160,9 @@ def review(library: Library, before: Choices, draft: Choices, transfers: Mapping
 
 
 def _exclusions_for_other_places(
-    library: Library, choices: Choices, excluded: Sequence[withheld.ExcludedFile]
-) -> dict[str, SelectionRules]:
-    """Returns exclusions that apply newly excluded files to the other folders whose links have those files.
+    library: Library, choices: LibrarySnapshot, excluded: Sequence[withheld.ExcludedFile]
+) -> dict[str, FileSelectionRules]:
+    """Returns rules that also exclude the newly excluded files from other shared folders that have them.
 
     Such a folder is either a copy that serves one of the same links, or is currently missing. A disk may be
     mounted under another name for a while, and its old links are served again when it returns.
@@ -157,19 +178,24 @@ def _exclusions_for_other_places(
     for root, path in known.items():
         is_absent, names = not os.path.exists(root), set()
         for issued in path.links:
-            twins = [other for other in roots_by_link[hashed_key(issued.link)] if other != root]
-            for name, one in library.hashes_in(issued.document).items() if twins or is_absent else ():
-                is_in_twin = any(below(Path(twin), *name.split("/")) in paths for twin in twins)
+            twins = [other for other in roots_by_link[hashed_record_key(issued.link)] if other != root]
+            for name, one in (
+                library.file_hashes_of_link(issued.document).items() if twins or is_absent else ()
+            ):
+                is_in_twin = any(join_manifest_path(Path(twin), *name.split("/")) in paths for twin in twins)
                 if name and (is_in_twin or (is_absent and (name.rpartition("/")[2], *one[:2]) in files)):
-                    names.add(ANCHORED_PREFIX + glob.escape(name))
+                    names.add(ROOT_ANCHORED_PATTERN_PREFIX + glob.escape(name))
         if names:
-            found[root] = SelectionRules(exclude=tuple(sorted(names)))
+            found[root] = FileSelectionRules(exclude=tuple(sorted(names)))
     return found
 
 
-def require_approved(root: Path, hashes: HashesByPath, approval: bytes) -> None:
+def require_files_unchanged_since_review(root: Path, hashes: HashesByPath, approval: bytes) -> None:
     """Raises Refused if a path has files that were added or changed after the request was reviewed."""
-    approved = {approval[at : at + FILE_STAMP_BYTES] for at in range(0, len(approval), FILE_STAMP_BYTES)}
+    approved = {
+        approval[at : at + FILE_METADATA_HASH_BYTES]
+        for at in range(0, len(approval), FILE_METADATA_HASH_BYTES)
+    }
     late = [name for name, one in hashes.items() if _stamp(name, one.size, one.modified) not in approved]
     if late:
         names = join_truncated(sorted(shown(name or root.name) for name in late), MAX_NAMES_SHOWN)
@@ -180,47 +206,52 @@ def require_approved(root: Path, hashes: HashesByPath, approval: bytes) -> None:
 
 
 def _stamp(name: str, size: int, modified: int) -> bytes:
-    return hashlib.sha256(ascii((name, size, modified)).encode()).digest()[:FILE_STAMP_BYTES]
+    return hashlib.sha256(ascii((name, size, modified)).encode()).digest()[:FILE_METADATA_HASH_BYTES]
 
 
-def _select_files(library: Library, draft: Choices, id: str, root: str) -> PathSelection:
+def _select_files(library: Library, draft: LibrarySnapshot, id: str, root: str) -> FilesSelectedFromPath:
     """Selects the files to share from one path, and finds the errors that can be found without hashing."""
-    path, selection = Path(root), Selection()
-    rules = library.proposed_rules(draft, id, root)
+    path, selection = Path(root), FileSelection()
+    rules = library.rules_including_pending(draft, id, root)
     try:
         library.home.refuse_to_share(path)
-        selection = select(LOCAL, path, rules)
+        selection = select_files_to_share(LOCAL_DISK, path, rules)
         refuse_if_excluded_by_parent(root, rules)
-        selection.require_usable(path, rules)
+        selection.require_shareable(path, rules)
         refuse_to_share_secrets(library.home, path, selection)
         # Once a BagIt bag has been validated and shared, a stray hidden file does not make it invalid.
         require_complete_bag(
-            path, Selection(excluded=selection.excluded) if draft.links_of(root) else selection
+            path,
+            FileSelection(excluded=selection.excluded) if draft.issued_links_of_path(root) else selection,
         )
     except (StoreError, Refused) as error:
-        return PathSelection(rules, selection, str(error))
+        return FilesSelectedFromPath(rules, selection, str(error))
     except OSError as error:
-        return PathSelection(rules, selection, describe_os_error(error))
-    return PathSelection(rules, selection, None)
+        return FilesSelectedFromPath(rules, selection, describe_os_error(error))
+    return FilesSelectedFromPath(rules, selection, None)
 
 
 def _related_patterns(
-    before: Choices, selections: Mapping[str, PathSelection], moved: Collection[Path]
+    before: LibrarySnapshot, selections: Mapping[str, FilesSelectedFromPath], moved: Collection[Path]
 ) -> tuple[str, ...]:
-    """Returns the patterns that an owner may expect to apply to any of a request's paths.
+    """Returns the earlier exclusion patterns that the user may expect to apply to a request's paths.
 
     These are the earlier patterns that any of the paths keeps, and those of other folders that have `moved`,
     or that have the same name as a new path, which may be a copy of one.
     """
     patterns = [
-        before.patterns_of(root).intersection(one.rules.exclude or ()) for root, one in selections.items()
+        before.own_exclusion_patterns(root).intersection(one.rules.exclude or ())
+        for root, one in selections.items()
     ]
-    new_names = {Path(root).name for root in selections if not before.links_of(root)}
+    new_names = {Path(root).name for root in selections if not before.issued_links_of_path(root)}
     others = (path.root for path in before.paths.values() if path.root and path.root not in selections)
     patterns += [
-        before.patterns_of(root) for root in others if Path(root).name in new_names or Path(root) in moved
+        before.own_exclusion_patterns(root)
+        for root in others
+        if Path(root).name in new_names or Path(root) in moved
     ]
-    # An earlier release did not record which folder had these rules, so any new path may be that folder.
+    # Earlier releases stored exclusion rules without their folder's path, so a newly shared path may be the
+    # folder that those rules were meant for.
     unplaced = (path.rules for path in before.paths.values() if new_names and not path.root)
     patterns += [{*filter(None, rules.exclude or ())} for rules in unplaced if rules]
     return tuple(sorted(set().union(*patterns)))
@@ -229,27 +260,27 @@ def _related_patterns(
 class _SuspectFile(NamedTuple):
     """A file that the user must confirm before it is shared."""
 
-    stat: Stat
+    stat: FileStat
     reason: str | None  # Why the file looks private, or None if it is suspect only because it is new.
 
 
-class _Auditor:
+class _ExclusionAuditor:
     """Compares the record of excluded files with the disk, to find what an exclusion may have missed."""
 
     def __init__(
         self,
-        before: Choices,
+        before: LibrarySnapshot,
         record: withheld.ExcludedFiles,
-        selections: Mapping[str, PathSelection],
+        selections: Mapping[str, FilesSelectedFromPath],
         *,
         is_damaged: bool,
     ) -> None:
         found = {root: withheld.excluded_entries(Path(root), *one[:2]) for root, one in selections.items()}
         self._record = record
         self._excluded = [entry for entries in found.values() for entry in entries]
-        self._present = present = withheld.present_versions(record)
+        self._present = present = withheld.stat_excluded_files(record)
         self._watched_paths = {entry.encoded_path for entry in present}
-        # A file that has disappeared needs no question if this request excludes it at its new location.
+        # If an excluded file has moved, and this request also excludes its new path, the user is not asked.
         arrived = {
             one[1:] for one in self._excluded if one.size and one.encoded_path not in self._watched_paths
         }
@@ -258,41 +289,44 @@ class _Auditor:
         self._changed = [entry.path for entry, now in present.items() if now and now != entry]
         # Look for copies of newly excluded files only in paths that already had exclusions. A user who first
         # excludes a folder of drafts does not mean to exclude the final copies.
-        newly_excluded = (entry for root in found if before.patterns_of(root) for entry in found[root])
+        newly_excluded = (
+            entry for root in found if before.own_exclusion_patterns(root) for entry in found[root]
+        )
         self._copies = withheld.ExcludedCopyFinder(
             {*record, *filter(None, present.values()), *newly_excluded}
         )
         moved = {entry.path for entry in self.missing}
-        self._patterns = SelectionRules(exclude=_related_patterns(before, selections, moved))
+        self._patterns = FileSelectionRules(exclude=_related_patterns(before, selections, moved))
         self._missing_by_name = {entry.path.name: entry.path for entry in sorted(self.missing) if entry.size}
 
-    def suspects(
-        self, root: Path, selection: Selection, given_out: HashesByPath, *, is_lifting: bool
+    def files_needing_confirmation(
+        self, root: Path, selection: FileSelection, given_out: HashesByPath, *, is_lifting: bool
     ) -> dict[Path, _SuspectFile]:
         """Returns the selected files that need confirmation. `given_out` has the latest link's files."""
 
         @cache
-        def is_given_out_already(rules: SelectionRules) -> bool:
+        def is_given_out_already(rules: FileSelectionRules) -> bool:
             return any(rules.excludes(tuple(name.split("/"))) for name in given_out)
 
-        def pattern_for(parts: Parts) -> str | None:
-            """A related pattern that matches a file, unless the collection has such files already."""
+        def pattern_for(parts: PathComponents) -> str | None:
+            """Returns an earlier exclusion pattern that matches a file, unless such files are shared."""
             for pattern in self._patterns.exclude or () if self._patterns.excludes(parts) else ():
-                rules = SelectionRules(exclude=(pattern,))
+                rules = FileSelectionRules(exclude=(pattern,))
                 if rules.excludes(parts) and not is_given_out_already(rules):
                     return pattern
             return None
 
-        # A log is rotated by renaming it and beginning a new one, which leaves nothing missing.
+        # An excluded file may have been renamed even though its path still exists: log rotation renames a
+        # file and creates a new one in its place.
         changed = [path for path in self._changed if path.is_relative_to(root)]
         by_suffix, by_stem = (
             {one.suffix: one for one in changed if one.suffix},
             {one.stem: one for one in changed},
         )
-        root_pattern = None if given_out else pattern_for(manifest_names([root.name]))
+        root_pattern = None if given_out else pattern_for(to_manifest_names([root.name]))
         suspects = {}
         for parts, stat in selection.files.items():
-            path, old = below(root, *parts), given_out.get("/".join(parts))
+            path, old = join_manifest_path(root, *parts), given_out.get("/".join(parts))
             is_new = old is None or (old.size, old.modified) != (stat.size, stat.modified)
             if not (is_new or self.missing) or ((old or is_lifting) and bytes(path) in self._watched_paths):
                 continue  # The file has been shared as it is, or its exclusion has been lifted on purpose.
@@ -316,8 +350,11 @@ class _Auditor:
                 suspects[path] = _SuspectFile(stat, None)
         return suspects
 
-    def changes(self, *, is_confirmed: bool) -> withheld.ExcludedFiles:
-        """Returns how the request changes the record. A missing file is watched until that is confirmed."""
+    def excluded_file_changes(self, *, is_confirmed: bool) -> withheld.ExcludedFiles:
+        """Returns the changes that the request makes to the record of excluded files.
+
+        An excluded file that is missing stays in the record until the user confirms the request.
+        """
         excluded_paths = {entry.encoded_path for entry in self._excluded}
         unwatched = [
             entry

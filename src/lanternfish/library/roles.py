@@ -11,35 +11,40 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Literal
 
-from lanternfish.library.requests import Publish, TransferRequest, Visibility, visibility_of
+from lanternfish.library.requests import (
+    PublishCatalogueRequest,
+    SeederVisibility,
+    TransferRequest,
+    seeder_visibility_of,
+)
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 
-Role = Visibility | Literal["catalogue"]
+SeedingRole = SeederVisibility | Literal["catalogue"]
 
-MIXED_SHARES_MESSAGE = (
+MIXED_PUBLIC_AND_HIDDEN_MESSAGE = (
     "This home already has {} shares. It cannot have both kinds, because a public share would give away the"
     " address of a hidden one. Remove those first, or keep the two apart with --home, best on another machine"
 )
 
 
-def roles_of(request: TransferRequest) -> list[Role]:
-    visibility = visibility_of(request)
-    roles: list[Role] = ["catalogue"] if isinstance(request, Publish) else []
+def seeding_roles_of(request: TransferRequest) -> list[SeedingRole]:
+    visibility = seeder_visibility_of(request)
+    roles: list[SeedingRole] = ["catalogue"] if isinstance(request, PublishCatalogueRequest) else []
     return [*roles, visibility] if visibility else roles
 
 
-class RoleLocks:
+class SeedingRoleLocks:
     """Holds the role locks of one node. Each lock is held while any of the node's transfers claims it."""
 
     def __init__(self, home: Home) -> None:
         self._home = home
         self._name = os.urandom(4).hex()
-        self._claims: Counter[Role] = Counter()
-        self._locks: dict[Role, contextlib.ExitStack] = {}
+        self._claims: Counter[SeedingRole] = Counter()
+        self._locks: dict[SeedingRole, contextlib.ExitStack] = {}
         self._changing = threading.Lock()
 
-    def claim(self, *roles: Role) -> Callable[[], None]:
+    def acquire(self, *roles: SeedingRole) -> Callable[[], None]:
         """Claims the roles, and returns a function that releases them.
 
         Raises Refused if another command holds a conflicting role.
@@ -60,14 +65,14 @@ class RoleLocks:
             while self._locks:
                 self._locks.popitem()[1].close()
 
-    def _release(self, role: Role) -> None:
+    def _release(self, role: SeedingRole) -> None:
         with self._changing:
             self._claims[role] -= 1
             if not self._claims[role] and role in self._locks:
                 self._locks.pop(role).close()
 
     @contextlib.contextmanager
-    def _locked(self, role: Role) -> Iterator[None]:
+    def _locked(self, role: SeedingRole) -> Iterator[None]:
         """Holds the lock file of one role.
 
         A node takes its own seeding lock before it looks for locks of the opposite kind. Two nodes that start
@@ -86,7 +91,7 @@ class RoleLocks:
                             # Nobody holds this lock, so its file was left by a process that was killed.
                             self._forget(path.stem)
                     except Refused:
-                        raise Refused(MIXED_SHARES_MESSAGE.format(other)) from None
+                        raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other)) from None
                 yield
             finally:
                 self._forget(f"{role}-{self._name}")

@@ -9,14 +9,14 @@ from msgspec.structs import asdict, replace
 
 from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library
-from lanternfish.library.requests import Configure, Get
+from lanternfish.library.requests import ChangeSettings, DownloadRequest
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.system import desktop
 
 
-def command_for(name: str, home: Home) -> list[str]:
+def desktop_command_line(name: str, home: Home) -> list[str]:
     """Returns the command line with which the desktop runs a Lanternfish command.
 
     Python's -P flag prevents it from importing modules from the working directory.
@@ -24,7 +24,7 @@ def command_for(name: str, home: Home) -> list[str]:
     return [sys.executable, "-P", "-m", "lanternfish", name, "--home", str(home.path)]
 
 
-def configure(library: Library, request: Configure) -> None:
+def apply_settings_change(library: Library, request: ChangeSettings) -> None:
     changes = {name: value for name, value in asdict(request).items() if value is not msgspec.UNSET}
     if "folder" in changes:
         changes["folder"] = _download_folder(library.home, changes["folder"])
@@ -34,7 +34,7 @@ def configure(library: Library, request: Configure) -> None:
             old = draft.current_settings
             draft.settings[SINGLE_ROW_KEY] = new = replace(old, **changes)
             for id, transfer in draft.transfers.items() if old.seed and not new.seed else ():
-                if isinstance(transfer.request, Get) and transfer.request.seed:
+                if isinstance(transfer.request, DownloadRequest) and transfer.request.seed:
                     draft.transfers[id] = replace(transfer, request=replace(transfer.request, seed=False))
             if "at_login" in changes:
                 _register_at_login(library.home, new.at_login)
@@ -56,4 +56,4 @@ def _download_folder(home: Home, text: str) -> str:
 
 
 def _register_at_login(home: Home, wanted: bool) -> None:
-    desktop.start_at_login([*command_for("open", home), "--no-browser"] if wanted else None)
+    desktop.start_at_login([*desktop_command_line("open", home), "--no-browser"] if wanted else None)

@@ -9,8 +9,8 @@ from pathlib import PurePath
 
 from msgspec.structs import replace
 
-from lanternfish.archive.dublin_core import DUBLIN_CORE_ELEMENTS, element_of
-from lanternfish.library.requests import Description
+from lanternfish.archive.dublin_core import DUBLIN_CORE_ELEMENTS, dublin_core_element_for_label
+from lanternfish.library.requests import CollectionDescription
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
@@ -19,7 +19,7 @@ FOLDER, COVER = "folder", "cover"
 MAX_ERRORS_SHOWN = 10
 
 
-def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]:
+def read_descriptions_from_csv(text: str, paths: Sequence[str]) -> dict[str, CollectionDescription]:
     """Parses a CSV file into descriptions by path, ignoring empty cells.
 
     Raises Refused with the number and fault of each invalid line.
@@ -30,7 +30,7 @@ def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]
     rows = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, strict=True)
     by_name = _names_of(paths)
     columns: list[str] = []
-    descriptions: dict[str, Description] = {}
+    descriptions: dict[str, CollectionDescription] = {}
     faults, line = [], 1
     try:
         for row in rows:
@@ -58,7 +58,7 @@ def read_descriptions(text: str, paths: Sequence[str]) -> dict[str, Description]
 
 
 def _columns(row: list[str]) -> list[str]:
-    columns = [element_of(label) or label.strip().lower() for label in row]
+    columns = [dublin_core_element_for_label(label) or label.strip().lower() for label in row]
     if unknown := [column for column in columns if column not in (FOLDER, COVER, "", *DUBLIN_CORE_ELEMENTS)]:
         known = ", ".join((FOLDER, *DUBLIN_CORE_ELEMENTS, COVER))
         raise ValueError(f"'{shown(unknown[0][:40])}' is not a known column. The columns are {known}")
@@ -67,7 +67,9 @@ def _columns(row: list[str]) -> list[str]:
     return columns
 
 
-def _row(columns: list[str], row: list[str], by_name: dict[str, list[str]]) -> tuple[str, Description]:
+def _row(
+    columns: list[str], row: list[str], by_name: dict[str, list[str]]
+) -> tuple[str, CollectionDescription]:
     if any("\N{REPLACEMENT CHARACTER}" in cell for cell in row):
         raise ValueError("the text is not in UTF-8, so save the file as 'CSV UTF-8'")
     if len(row) != len(columns):
@@ -81,7 +83,9 @@ def _row(columns: list[str], row: list[str], by_name: dict[str, list[str]]) -> t
             "names several collections, so give its whole path" if found else "is not among the collections"
         )
         raise ValueError(f"'{shown(folder[:200])}' {problem}")
-    description = replace(Description.from_labels(cells), cover=(cover and cover.replace("\\", "/")) or None)
+    description = replace(
+        CollectionDescription.from_labels(cells), cover=(cover and cover.replace("\\", "/")) or None
+    )
     if objection := description.validation_error():
         raise ValueError(objection)
     if description.cover and not os.path.isfile(os.path.join(found[0], description.cover)):

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import Catalogue, EditionChanges
-from lanternfish.archive.pointer import CatalogueUri, Pointer
-from lanternfish.library.choices import Choices, SubscriptionRecord
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.library.choices import LibrarySnapshot, SubscriptionRecord
 from lanternfish.library.database import Database
 
 
@@ -20,17 +20,17 @@ class Subscription:
     """A subscribed catalogue: its newest known pointer, and the edition that has been downloaded."""
 
     uri: CatalogueUri
-    newest: Pointer
+    newest: SignedEditionPointer
     # The version of the downloaded edition, which may be older than the newest known one.
     version: int | None
     catalogue: Catalogue | None
     news: EditionChanges | None = None
 
     @property
-    def up_to_date(self) -> bool:
+    def has_newest_edition(self) -> bool:
         return self.version == self.newest.version
 
-    def changes_by_index(self) -> dict[int, str]:
+    def change_status_by_index(self) -> dict[int, str]:
         """Maps the index of each new or changed collection in the catalogue to "new" or "changed"."""
         return (
             dict.fromkeys(self.news.new, "new") | dict.fromkeys(self.news.changed, "changed")
@@ -39,14 +39,14 @@ class Subscription:
         )
 
 
-class Subscriptions:
+class SubscriptionTable:
     """Reads and updates the database's table of subscribed catalogues."""
 
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    def all(self) -> list[Subscription]:
-        links = self._database.read().catalogues
+    def list_all(self) -> list[Subscription]:
+        links = self._database.read_snapshot().catalogues
         return list(filter(None, (self.get(CatalogueUri.parse(link)) for link in links)))
 
     def get(self, uri: CatalogueUri) -> Subscription | None:
@@ -54,30 +54,32 @@ class Subscriptions:
 
         A stored edition that is damaged is treated as not downloaded.
         """
-        followed = self._database.read().catalogues.get(str(uri))
+        followed = self._database.read_snapshot().catalogues.get(str(uri))
         if not (followed and followed.newest):
             return None
-        newest = Pointer.decode(uri, followed.newest)
-        if document := followed.document and self._database.document(followed.document):
+        newest = SignedEditionPointer.decode(uri, followed.newest)
+        if document := followed.document and self._database.load_document(followed.document):
             return Subscription(uri, newest, followed.version, Catalogue.decode(document), followed.news)
         return Subscription(uri, newest, None, None)
 
-    def see(self, pointer: Pointer, catalogue: Catalogue | None = None) -> None:
+    def store_if_newer(self, pointer: SignedEditionPointer, catalogue: Catalogue | None = None) -> None:
         """Stores a pointer, and its edition if given, unless newer ones are stored already."""
         with self._database.transaction() as draft:
-            self.see_in(draft, pointer, catalogue)
+            self.store_if_newer_in_transaction(draft, pointer, catalogue)
 
-    def see_in(self, draft: Choices, pointer: Pointer, catalogue: Catalogue | None) -> None:
+    def store_if_newer_in_transaction(
+        self, draft: LibrarySnapshot, pointer: SignedEditionPointer, catalogue: Catalogue | None
+    ) -> None:
         uri = CatalogueUri(pointer.key)
         followed = draft.catalogues.get(str(uri), SubscriptionRecord())
-        if not followed.newest or Pointer.decode(uri, followed.newest).version < pointer.version:
+        if not followed.newest or SignedEditionPointer.decode(uri, followed.newest).version < pointer.version:
             followed = replace(followed, newest=pointer.encode())
         if catalogue and (followed.version or 0) <= pointer.version:
             document = self._database.add_document(catalogue.encode())
             if followed.document not in (None, document):
-                held = followed.document and self._database.document(followed.document)
+                held = followed.document and self._database.load_document(followed.document)
                 followed = replace(
-                    followed, news=catalogue.news_since(Catalogue.decode(held)) if held else None
+                    followed, news=catalogue.changes_since(Catalogue.decode(held)) if held else None
                 )
             followed = replace(followed, version=pointer.version, document=document, awaited=False)
         draft.catalogues[str(uri)] = followed

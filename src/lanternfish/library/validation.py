@@ -8,12 +8,12 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from lanternfish.library.requests import VerifyOptions
+from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.store import StoreError
 
-Options = TypeVar("Options", bound=VerifyOptions)
+FixityOptionsT = TypeVar("FixityOptionsT", bound=FixityCheckOptions)
 
 
 def absolute_path(text: str) -> str:
@@ -25,28 +25,28 @@ def absolute_path(text: str) -> str:
     raise Refused(f"Give a whole path, such as {Path.home() / 'Archive'}.")
 
 
-def readable_path(text: str) -> str:
+def require_readable_path(text: str) -> str:
     if not os.access(path := absolute_path(text), os.R_OK):
         raise Refused(f"{path} is missing or unreadable. Give the path of a file or folder.")
     return path
 
 
-def share_link(text: str) -> str:
+def normalise_share_link(text: str) -> str:
     return _spelled(ShareUri.parse, text)
 
 
-def catalogue_link(text: str) -> str:
+def normalise_catalogue_link(text: str) -> str:
     # Imported here, so that downloads that use no catalogue start faster.
     from lanternfish.archive.pointer import CatalogueUri
 
     return _spelled(CatalogueUri.parse, text)
 
 
-def with_absolute_log(options: Options) -> Options:
+def with_absolute_log_path(options: FixityOptionsT) -> FixityOptionsT:
     return replace(options, log=options.log and absolute_path(options.log))
 
 
-def sentence(text: str) -> str:
+def format_as_sentence(text: str) -> str:
     return f"{text[:1].upper()}{text[1:]}."
 
 
@@ -65,4 +65,4 @@ def _spelled(parse: Callable[[str], object], text: str) -> str:
     try:
         return str(parse(text))
     except ValueError as error:
-        raise Refused(sentence(str(error))) from None
+        raise Refused(format_as_sentence(str(error))) from None

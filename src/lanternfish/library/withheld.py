@@ -13,12 +13,12 @@ from typing import NamedTuple
 
 import msgspec
 
-from lanternfish.library.choices import SINGLE_ROW_KEY, Choices, ExcludedFilesRecord
+from lanternfish.library.choices import SINGLE_ROW_KEY, ExcludedFilesRecord, LibrarySnapshot
 from lanternfish.library.database import Database
-from lanternfish.store import LOCAL, EntryKind, below, walk
-from lanternfish.store.disk import Stat
-from lanternfish.store.selection import Selection, SelectionRules
-from lanternfish.store.source import read_or_nothing
+from lanternfish.store import LOCAL_DISK, EntryKind, join_manifest_path, walk_folder_tree
+from lanternfish.store.disk import FileStat
+from lanternfish.store.selection import FileSelection, FileSelectionRules
+from lanternfish.store.source import read_or_empty_if_damaged
 
 # The most entries kept for excluded files that are no longer watched. Beyond this, the oldest are forgotten.
 MAX_UNWATCHED_ENTRIES = 20_000
@@ -42,37 +42,37 @@ class ExcludedFile(NamedTuple):
 ExcludedFiles = dict[ExcludedFile, bool]
 
 
-def excluded_entries(root: Path, rules: SelectionRules, selection: Selection) -> list[ExcludedFile]:
+def excluded_entries(root: Path, rules: FileSelectionRules, selection: FileSelection) -> list[ExcludedFile]:
     """Returns an entry for every file and folder that a selection excludes.
 
     The shared folder itself is included, because its exclusions would not follow it if it were moved.
     """
     entries = [ExcludedFile(bytes(root))] if any(rules.exclude or ()) else []
-    for top in (below(root, *parts) for parts in selection.excluded):
+    for top in (join_manifest_path(root, *parts) for parts in selection.excluded):
         with contextlib.suppress(OSError):  # An excluded folder may be unreadable, which is not an error.
-            for parts, stat in walk(LOCAL, top):
+            for parts, stat in walk_folder_tree(LOCAL_DISK, top):
                 if entry := _entry_for(top.joinpath(*parts), stat):
                     entries.append(entry)
     return entries
 
 
-def present_versions(record: ExcludedFiles) -> dict[ExcludedFile, ExcludedFile | None]:
-    """Maps each watched entry to what is at its path now.
+def stat_excluded_files(record: ExcludedFiles) -> dict[ExcludedFile, ExcludedFile | None]:
+    """Maps each recorded excluded file to the size and date of the file that is at its path now.
 
-    That is None if the entry has gone from its path, or is reachable only via a symbolic link.
+    The value is None if the file has gone from its path, or is reachable only via a symbolic link.
     """
-    is_real = cache(lambda folder: LOCAL.resolve(folder) == folder)
+    is_real = cache(lambda folder: LOCAL_DISK.resolve(folder) == folder)
 
     def present(entry: ExcludedFile) -> ExcludedFile | None:
         with contextlib.suppress(OSError):
-            if (stat := LOCAL.stat(entry.path)) and is_real(entry.path.parent):
+            if (stat := LOCAL_DISK.stat(entry.path)) and is_real(entry.path.parent):
                 return _entry_for(entry.path, stat)
         return None
 
     return {entry: present(entry) for entry, watched in record.items() if watched}
 
 
-def _entry_for(path: Path, stat: Stat) -> ExcludedFile | None:
+def _entry_for(path: Path, stat: FileStat) -> ExcludedFile | None:
     if stat.kind is EntryKind.FILE:
         return ExcludedFile(bytes(path), stat.size, stat.modified)
     return ExcludedFile(bytes(path)) if stat.kind is EntryKind.FOLDER else None
@@ -88,7 +88,7 @@ class ExcludedCopyFinder:
             self._index.setdefault((entry.size, entry.path.name), []).append(entry)
             self._index.setdefault((entry.size, entry.modified), []).append(entry)
 
-    def originals_of(self, path: Path, stat: Stat) -> list[ExcludedFile]:
+    def originals_of(self, path: Path, stat: FileStat) -> list[ExcludedFile]:
         """Returns the excluded files of which this file may be a copy.
 
         A match has the same size, and the same name or modification time. If the excluded file still exists,
@@ -105,20 +105,23 @@ class ExcludedCopyFinder:
 def _sample(entry: ExcludedFile) -> int | None:
     """Hashes the start and end of a file. Returns None if the file no longer matches its entry."""
     with contextlib.suppress(OSError):
-        if LOCAL.stat(entry.path) == (EntryKind.FILE, entry.size, entry.modified):
+        if LOCAL_DISK.stat(entry.path) == (EntryKind.FILE, entry.size, entry.modified):
             offsets = 0, max(0, entry.size - CONTENT_SAMPLE_BYTES)
             return hash(
-                tuple(read_or_nothing(LOCAL, entry.path, offset, CONTENT_SAMPLE_BYTES) for offset in offsets)
+                tuple(
+                    read_or_empty_if_damaged(LOCAL_DISK, entry.path, offset, CONTENT_SAMPLE_BYTES)
+                    for offset in offsets
+                )
             )
     return None
 
 
-def load(database: Database, choices: Choices) -> ExcludedFiles | None:
+def load_excluded_files(database: Database, choices: LibrarySnapshot) -> ExcludedFiles | None:
     """Returns the stored record of excluded files, or None if that record is damaged."""
     if not (row := choices.withheld.get(SINGLE_ROW_KEY)):
         return {}
     with contextlib.suppress(msgspec.DecodeError):
-        content = database.document(row.document) or b""
+        content = database.load_document(row.document) or b""
         return dict(msgspec.msgpack.decode(content, type=list[tuple[ExcludedFile, bool]]))
     return None
 
@@ -128,17 +131,17 @@ def encode(record: ExcludedFiles) -> bytes:
     return msgspec.msgpack.encode([item for item in record.items() if item[0] not in forgotten])
 
 
-def update(database: Database, draft: Choices, changes: ExcludedFiles) -> None:
+def update_excluded_files(database: Database, draft: LibrarySnapshot, changes: ExcludedFiles) -> None:
     """Merges a request's changes into the record of excluded files, replacing the record if it is damaged.
 
     Call this inside a transaction.
     """
-    record = (load(database, draft) or {}) | changes
+    record = (load_excluded_files(database, draft) or {}) | changes
     draft.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(database.add_document(encode(record)))
 
 
-def release(database: Database, draft: Choices, paths: Collection[Path]) -> None:
+def forget_excluded_files(database: Database, draft: LibrarySnapshot, paths: Collection[Path]) -> None:
     """Forgets the files at some paths, whose exclusions have been lifted. Call this inside a transaction."""
-    record = load(database, draft) or {}
+    record = load_excluded_files(database, draft) or {}
     if (kept := {entry: watched for entry, watched in record.items() if entry.path not in paths}) != record:
         draft.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(database.add_document(encode(kept)))

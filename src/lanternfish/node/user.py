@@ -13,7 +13,7 @@ from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.onion import CircuitManager, SeedGuards
 from lanternfish.rendezvous.client import PreemptiveCircuits
 from lanternfish.rendezvous.service import Listener, seeder_keys_of
-from lanternfish.store import Destination, PieceSource
+from lanternfish.store import DownloadDestination, PieceSource
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import (
     AvailabilityCheck,
@@ -87,7 +87,7 @@ class UserNode:
     def get(
         self,
         uri: ShareUri,
-        destination: Destination,
+        destination: DownloadDestination,
         now: float,
         *,
         seed: bool = False,

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from lanternfish.host import budget
 from lanternfish.node.relay import RelayNode
 from lanternfish.runtime.driver import GC_THRESHOLDS
-from lanternfish.system import resident_bytes
+from lanternfish.system import resident_memory_bytes
 
 log = logging.getLogger(__name__)
 
@@ -21,7 +21,7 @@ FULL_GC_ABOVE_BYTES = 128 * budget.MIB
 UNREACHABLE_GC_THRESHOLD = 2**31 - 1  # A garbage collector threshold so high that it is never reached.
 
 
-def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resident_bytes) -> None:
+def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resident_memory_bytes) -> None:
     def look(now: float) -> None:
         timer.set(now + MEMORY_CHECK_INTERVAL_S)
         before, resident = node.host.room, weigh()

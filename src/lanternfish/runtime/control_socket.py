@@ -16,7 +16,7 @@ from typing import Any
 from lanternfish import system
 from lanternfish.runtime.errors import Refused, describe_bug, describe_os_error
 from lanternfish.runtime.home import Home
-from lanternfish.system.sockets import Channel, Listener, connect
+from lanternfish.system.sockets import ControlChannel, ControlChannelListener, connect_control_channel
 
 # A function that takes an API method's name and parameters, and returns the result or raises Refused.
 RequestHandler = Callable[[str, dict[str, Any]], Any]
@@ -52,8 +52,8 @@ class ControlServer:
         # after it is listening.
         draft = self._path.with_suffix(".new")
         draft.unlink(missing_ok=True)
-        self._listener = Listener(draft)
-        system.replace(draft, self._path)
+        self._listener = ControlChannelListener(draft)
+        system.rename_replacing(draft, self._path)
         threading.Thread(target=self._accept, daemon=True).start()
 
     def close(self) -> None:
@@ -70,7 +70,7 @@ class ControlServer:
                 self._connection_slots.release()
                 time.sleep(ACCEPT_RETRY_AFTER_S)
 
-    def _serve_connection(self, channel: Channel) -> None:
+    def _serve_connection(self, channel: ControlChannel) -> None:
         place = self._connection_slots
         try:
             with contextlib.suppress(OSError), contextlib.closing(channel):
@@ -106,7 +106,7 @@ def _refusal(error: Exception) -> dict[str, Any]:
     return {"error": f"The request failed: {reason}."}
 
 
-def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause: bool) -> None:
+def _send_stream(stream: Generator[Any, None, None], channel: ControlChannel, may_pause: bool) -> None:
     """Sends a stream of events to a client.
 
     The stream yields None when idle, which is sent as an empty line.
@@ -125,7 +125,7 @@ def _send_stream(stream: Generator[Any, None, None], channel: Channel, may_pause
 
 def stream_method(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[str, Any], None, None]:
     """Calls an API method that replies with a stream, and yields its events until the server closes it."""
-    with contextlib.closing(connect(path, REQUEST_TIMEOUT_S)) as channel:
+    with contextlib.closing(connect_control_channel(path, REQUEST_TIMEOUT_S)) as channel:
         channel.send(_line({"method": method, "params": params}))
         while (line := channel.receive(sys.maxsize)).endswith(b"\n"):
             if line.strip():
@@ -141,7 +141,7 @@ def call_method(
 
     Raises Refused if the server refuses, and OSError if the server does not answer.
     """
-    with contextlib.closing(connect(path, timeout)) as channel:
+    with contextlib.closing(connect_control_channel(path, timeout)) as channel:
         channel.send(_line({"method": method, "params": params or {}}))
         line = channel.receive(sys.maxsize)
     if not line.endswith(b"\n"):

@@ -45,7 +45,7 @@ def set_aside(path: Path, consequence: str, *, in_place: bool = False) -> None:
     # Another command that uses this home may have renamed the file first.
     with contextlib.suppress(FileNotFoundError):
         if in_place:
-            system.touch_private(aside)
+            system.ensure_owner_only_file(aside)
             aside.write_bytes(path.read_bytes())
         else:
             path.rename(aside)

@@ -25,7 +25,7 @@ from lanternfish.runtime.pauses import STEP_RECEIVING, STEP_REPORTING, STEP_SEND
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.runtime.udp import MAX_RECEIVE_BATCH, Udp
 from lanternfish.runtime.workers import Callback, Workers
-from lanternfish.system.sockets import make_poller, monotonic
+from lanternfish.system.sockets import make_socket_poller, monotonic
 
 T = TypeVar("T")
 
@@ -124,7 +124,7 @@ class Driver:
         host, udp, timers, posted, receive = self.host, self.udp, self.host.timers, self._posted, node.receive
         wakeup_fd = self._wakeup_reader.fileno()
         polled = udp.sockets
-        poll = make_poller([wakeup_fd, *polled])
+        poll = make_socket_poller([wakeup_fd, *polled])
         sleep_until = began = monotonic()
         pacer = LoopPacer(host, began)
         pauses = self.pauses
@@ -140,7 +140,7 @@ class Driver:
                 pacer.woke(overslept)
             if udp.sockets is not polled:
                 polled = udp.sockets
-                poll = make_poller([wakeup_fd, *polled])
+                poll = make_socket_poller([wakeup_fd, *polled])
             wait = timers.deadline() - now
             wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
             ready = poll(wait_ms)

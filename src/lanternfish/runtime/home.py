@@ -82,8 +82,8 @@ class Home:
         if not self._stamped:
             self.check_format()
         try:
-            system.make_private_folder(self.path)
-            system.make_private_folder(self.path / name)
+            system.make_owner_only_folder(self.path)
+            system.make_owner_only_folder(self.path / name)
         except OSError as error:
             raise Refused(
                 f"Cannot use the home folder: {describe_os_error(error)}. Name another with --home."
@@ -109,11 +109,11 @@ class Home:
                 self._draft(os.urandom(SECRET_BYTES).hex() + "\n") as draft,
                 contextlib.suppress(FileExistsError),
             ):
-                system.link(draft, path)
+                system.rename_exclusively(draft, path)
         # A key file that was restored from a backup may have lost its private permissions.
         with contextlib.suppress(OSError):
-            if not system.is_private(path):
-                system.make_private(path)
+            if not system.is_owner_only(path):
+                system.restrict_to_owner(path)
         with contextlib.suppress(ValueError):
             secret = bytes.fromhex(path.read_text())
             if len(secret) == SECRET_BYTES:
@@ -123,7 +123,7 @@ class Home:
     def write(self, name: str, text: str) -> None:
         """Replaces a file in the home folder atomically, and syncs it to disk."""
         with self._draft(text) as draft:
-            system.replace(draft, self.path / name)
+            system.rename_replacing(draft, self.path / name)
 
     def forget(self, name: str) -> None:
         """Deletes a file that `write` created in the home folder."""
@@ -136,7 +136,7 @@ class Home:
         The operating system releases the lock however the process ends.
         """
         try:
-            unlock = system.lock(self.folder("run") / f"{role}.lock")
+            unlock = system.lock_file(self.folder("run") / f"{role}.lock")
         except BlockingIOError:
             raise Refused(
                 f"A {role} is already running in {self.path}. Stop it, or name another home with --home."
@@ -152,10 +152,10 @@ class Home:
         draft = self.folder() / f".draft-{os.urandom(8).hex()}"
         try:
             content = text.encode()
-            system.create_private(draft)
-            system.write(draft, 0, content, len(content))
-            system.sync(draft)
+            system.create_owner_only_file(draft)
+            system.write_file_at_offset(draft, 0, content, len(content))
+            system.fsync_path(draft)
             yield draft
         finally:
             draft.unlink(missing_ok=True)
-        system.sync(self.path.resolve())
+        system.fsync_path(self.path.resolve())

@@ -62,7 +62,9 @@ class SavedState:
             # Byte 18 is SQLite's write-format version. With a higher value, SQLite would read the file but
             # refuse to write to it.
             intact = file.read(19)[18:] <= b"\2"
-        with contextlib.closing(system.open_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)) as database:
+        with contextlib.closing(
+            system.open_sqlite_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)
+        ) as database:
             database.text_factory = bytes
             tables = database.execute("SELECT sql FROM sqlite_master WHERE type = 'table'").fetchall()
             if not database.execute("SELECT 1 FROM sqlite_master").fetchall():
@@ -116,8 +118,8 @@ class SavedState:
     def _connect(self) -> sqlite3.Connection:
         if not self._path.exists():
             # The file is readable only by its owner, because it lists the user's guards.
-            system.touch_private(self._path)
-        database = system.open_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)
+            system.ensure_owner_only_file(self._path)
+        database = system.open_sqlite_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)
         try:
             # Deleted values are overwritten, so that old onion keys do not remain in the database's free
             # pages.

@@ -117,8 +117,8 @@ class TrafficMeter:
 def _add(path: Path, month: int, size: int) -> int | None:
     """Adds `size` bytes to a month's saved total. Returns the new total, or None if the disk failed."""
     try:
-        system.touch_private(path)
-        with contextlib.closing(system.open_database(path)) as database, database:
+        system.ensure_owner_only_file(path)
+        with contextlib.closing(system.open_sqlite_database(path)) as database, database:
             database.execute("CREATE TABLE IF NOT EXISTS usage (month INTEGER PRIMARY KEY, bytes INTEGER)")
             database.execute("INSERT OR IGNORE INTO usage VALUES (?, 0)", (month,))
             database.execute("UPDATE usage SET bytes = bytes + ? WHERE month = ?", (size, month))

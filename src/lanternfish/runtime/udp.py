@@ -16,7 +16,7 @@ from collections import Counter
 
 from lanternfish.host import budget
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.system.sockets import CAN_SEGMENT, enlarge_buffers
+from lanternfish.system.sockets import SUPPORTS_UDP_SEGMENTATION, enlarge_socket_buffers
 from lanternfish.wire import Address, sizes
 
 try:
@@ -34,7 +34,7 @@ MAX_RECEIVE_BATCH = 192
 
 # The socket option for UDP segmentation offload, with which Linux splits a buffer of up to 64 KB into equal
 # datagrams. Python has no name for UDP_SEGMENT, which is 103.
-_SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if CAN_SEGMENT else []
+_SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if SUPPORTS_UDP_SEGMENTATION else []
 MAX_SEGMENTS = 44
 
 # The temporary port for an authority's reachability calls is replaced after this long. Answers still in
@@ -230,7 +230,7 @@ def _bound(family: socket.AddressFamily, address: Address) -> socket.socket:
         sock.setblocking(False)
         if family == socket.AF_INET6:
             sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
-        enlarge_buffers(sock, BUFFER_BYTES)
+        enlarge_socket_buffers(sock, BUFFER_BYTES)
         sock.bind(address)
     except OSError:
         sock.close()

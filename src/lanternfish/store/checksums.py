@@ -12,9 +12,9 @@ from pathlib import Path
 
 from lanternfish.manifest import PIECE, Manifest, Span
 from lanternfish.store.disk import Disk
-from lanternfish.store.source import read_or_nothing
+from lanternfish.store.source import read_or_empty_if_damaged
 
-MAX_RUN_PIECES = 16  # The most pieces that one checksum covers. They are read into memory together.
+MAX_PIECES_PER_CHECKSUM = 16  # The most pieces that one checksum covers. They are read into memory together.
 
 
 class WrittenPieceChecksums:
@@ -37,14 +37,14 @@ class WrittenPieceChecksums:
         run: list[memoryview] = []
         following = None
         for (file, offset, size), content in spans:
-            if (file, offset) != following or len(run) == MAX_RUN_PIECES:
+            if (file, offset) != following or len(run) == MAX_PIECES_PER_CHECKSUM:
                 run = runs[self._manifest.pieces_of(file)[offset // PIECE]] = []
             run.append(content)
             following = file, offset + size
         for first, run in runs.items():
             self._lengths[first], self._sums[first] = len(run), zlib.crc32(b"".join(run))
 
-    def confirm(self, first: int) -> range:
+    def read_back_and_verify(self, first: int) -> range:
         """Reads back pieces starting at `first`, and returns those whose checksums still match.
 
         The range is empty if no checksum starts at that piece, or if the first checksum does not match.
@@ -53,13 +53,19 @@ class WrittenPieceChecksums:
             return range(0)
         [(file, offset, _)] = self._manifest.spans(first)
         starts, end = [], first
-        while end - first < MAX_RUN_PIECES and end in self._manifest.pieces_of(file) and self._lengths[end]:
+        while (
+            end - first < MAX_PIECES_PER_CHECKSUM
+            and end in self._manifest.pieces_of(file)
+            and self._lengths[end]
+        ):
             starts.append(end)
             end += self._lengths[end]
         size = sum(map(self._manifest.piece_bytes, range(first, end)))
         # Reading one byte past the expected end detects a file that has grown.
         past_end = offset + size == self._manifest.files[file].size
-        content = memoryview(read_or_nothing(self._disk, self._path_of(file), offset, size + past_end))
+        content = memoryview(
+            read_or_empty_if_damaged(self._disk, self._path_of(file), offset, size + past_end)
+        )
         if len(content) != size:
             return range(0)
         for start in starts:

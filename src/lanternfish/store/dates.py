@@ -10,8 +10,8 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from lanternfish.manifest import Manifest
-from lanternfish.store.disk import Disk, EntryKind, Stat
-from lanternfish.store.source import read_or_nothing
+from lanternfish.store.disk import Disk, EntryKind, FileStat
+from lanternfish.store.source import read_or_empty_if_damaged
 
 _DATE = struct.Struct("<Q")  # A modification time in nanoseconds. Zero means that no time has been recorded.
 
@@ -24,10 +24,10 @@ class ModificationTimes:
         self._path = staging / "dates"
         self._manifest = manifest
         size = _DATE.size * len(manifest.files)
-        self._stored = read_or_nothing(disk, self._path, 0, size).ljust(size, b"\0")
+        self._stored = read_or_empty_if_damaged(disk, self._path, 0, size).ljust(size, b"\0")
         self._saved = disk.stat(staging / "saved")
 
-    def looks_edited(self, file: int, entry: Stat) -> bool:
+    def looks_edited(self, file: int, entry: FileStat) -> bool:
         """Whether the file's type, size or modification time has changed since it was last verified."""
         if entry[:2] != (EntryKind.FILE, self._manifest.files[file].size):
             return True
@@ -38,7 +38,7 @@ class ModificationTimes:
         # than the `saved` marker file.
         return self._saved is not None and entry.modified > self._saved.modified
 
-    def record(self, verified: Mapping[int, Stat | None]) -> None:
+    def record(self, verified: Mapping[int, FileStat | None]) -> None:
         """Records the modification times of verified files. The caller must sync the staging folder."""
         dates = bytearray(self._stored)
         for file, entry in verified.items():
@@ -49,5 +49,5 @@ class ModificationTimes:
             self._disk.sync(self._path)
 
 
-def _unsigned(entry: Stat) -> int:
+def _unsigned(entry: FileStat) -> int:
     return entry.modified % (1 << 64)

@@ -23,23 +23,28 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, ShareUri, shown
-from lanternfish.store.disk import LOCAL, Disk, EntryKind, below
+from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.ledger import PieceLedger
 from lanternfish.store.locations import FileLocations
 from lanternfish.store.pieces import PieceStore
-from lanternfish.store.removal import discard, remove_if_empty
+from lanternfish.store.removal import delete_working_files, remove_if_empty
 from lanternfish.store.retrying_reader import RetryingReader
-from lanternfish.store.reuse import EditionReuse
+from lanternfish.store.reuse import EarlierEditionPieceCopier
 from lanternfish.store.saved import (
-    FORMAT,
+    STAGING_FORMAT_VERSION,
     DownloadRecord,
     LocalCollection,
-    check_format,
-    saved_at,
-    staging_name,
-    stored_format,
+    download_saved_at_path,
+    read_staging_format_version,
+    require_supported_staging_format,
+    staging_folder_name,
 )
-from lanternfish.store.source import STAGING_FOLDER, StoreError, read_or_nothing, require_disk_present
+from lanternfish.store.source import (
+    STAGING_FOLDER,
+    StoreError,
+    read_or_empty_if_damaged,
+    require_disk_present,
+)
 from lanternfish.store.update import EditionUpdate
 from lanternfish.wire.stamps import STAMP_FILE, write_stamp
 
@@ -48,7 +53,7 @@ from lanternfish.wire.stamps import STAMP_FILE, write_stamp
 _IGNORED_SYNC_ERRORS = errno.EACCES, errno.EINVAL, errno.EROFS
 
 
-class Destination:
+class DownloadDestination:
     """Holds the lock on a download's staging folder, and opens its store."""
 
     def __init__(
@@ -56,7 +61,7 @@ class Destination:
         uri: ShareUri,
         directory: Path,
         *,
-        disk: Disk = LOCAL,
+        disk: Disk = LOCAL_DISK,
         repair: bool = False,
         begin: bool = True,
         fetch_missing: bool = True,
@@ -77,7 +82,7 @@ class Destination:
         """
         # Copies pieces from an earlier edition into the most recently opened store, if there is such an
         # edition.
-        self.reuse: EditionReuse | None = None
+        self.reuse: EarlierEditionPieceCopier | None = None
         self.replace = replace
         self._earlier = earlier
         self._admit = admit
@@ -86,14 +91,14 @@ class Destination:
         self._disk = disk
         self._repair = repair
         self._fetch_missing = fetch_missing
-        self._staging = self.directory / STAGING_FOLDER / staging_name(uri)
+        self._staging = self.directory / STAGING_FOLDER / staging_folder_name(uri)
         self._ledger = PieceLedger(disk, self._staging)
         # While the lock is released, a hash of the ledger's piece list, to detect changes by other processes.
         self._ledger_hash_at_release: int | None = None
         self._reader = RetryingReader(disk)
         if not begin:
             require_disk_present(disk, self._staging)
-        check_format(disk, self._staging)
+        require_supported_staging_format(disk, self._staging)
         self._fresh = not disk.stat(self._staging)
         for folder in [*reversed(self._staging.parents), self._staging]:
             entry = disk.stat(folder)
@@ -120,9 +125,11 @@ class Destination:
 
     def _stored(self) -> bytes:
         require_disk_present(self._disk, self._staging)
-        return read_or_nothing(self._reader, self._staging / "manifest", 0, self.uri.manifest_size + 1)
+        return read_or_empty_if_damaged(
+            self._reader, self._staging / "manifest", 0, self.uri.manifest_size + 1
+        )
 
-    def open(self, manifest: Manifest, files: Collection[int] | None = None) -> PieceStore:
+    def open_piece_store(self, manifest: Manifest, files: Collection[int] | None = None) -> PieceStore:
         """Opens the piece store for downloading `files`, or the whole collection if `files` is None.
 
         Raises StoreError, without changing anything, if unrelated data already occupies the collection's
@@ -151,7 +158,7 @@ class Destination:
                 if error.errno not in _IGNORED_SYNC_ERRORS:
                     raise
         locations = FileLocations(
-            disk, manifest, self._staging / "draft", below(self.directory, manifest.name)
+            disk, manifest, self._staging / "draft", join_manifest_path(self.directory, manifest.name)
         )
         update = EditionUpdate.resume(disk, manifest, self._staging, wanted=bool(self.replace))
         if self.replace and not update:
@@ -163,15 +170,15 @@ class Destination:
         )
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
-        if stored_format(disk, self._staging) < FORMAT:
-            stamp = write_stamp(FORMAT)
+        if read_staging_format_version(disk, self._staging) < STAGING_FORMAT_VERSION:
+            stamp = write_stamp(STAGING_FORMAT_VERSION)
             disk.write(self._staging / STAMP_FILE, 0, stamp, len(stamp))
             disk.sync(self._staging / STAMP_FILE)
         locations.sync([path, self._staging])
         self.reuse = None
-        if store.wanted() - store.pieces():
-            earlier = update.earlier() if update else self._earlier and self._earlier(manifest.name)
-            self.reuse = EditionReuse(disk, store, earlier) if earlier else None
+        if store.wanted_pieces() - store.pieces():
+            earlier = update.earlier_edition() if update else self._earlier and self._earlier(manifest.name)
+            self.reuse = EarlierEditionPieceCopier(disk, store, earlier) if earlier else None
         return store
 
     def _inherited_files(self, manifest: Manifest) -> list[int]:
@@ -179,26 +186,26 @@ class Destination:
 
         This download's record will replace that edition's record, so it must cover those files too.
         """
-        path = below(self.directory, manifest.name)
-        earlier = saved_at(path, self._disk) if self._disk.stat(path) else None
+        path = join_manifest_path(self.directory, manifest.name)
+        earlier = download_saved_at_path(path, self._disk) if self._disk.stat(path) else None
         if earlier is None or earlier.manifest.uri == self.uri:
             return []
         names = {earlier.manifest.files[file].path for file in earlier.files}
         return [index for index, file in enumerate(manifest.files) if file.path in names]
 
-    def release(self) -> None:
+    def release_lock_and_files(self) -> None:
         """Releases the lock and all open files, so that one process can seed any number of collections.
 
-        The store may still be read, because every read is verified. Call `reacquire` before any other
+        The store may still be read, because every read is verified. Call `reacquire_lock` before any other
         operation.
         """
         if self._ledger_hash_at_release is None:
-            self._ledger_hash_at_release = hash(tuple(self._ledger.load()))
-            self._ledger.release()
+            self._ledger_hash_at_release = hash(tuple(self._ledger.load_piece_numbers()))
+            self._ledger.close_until_next_use()
             self._unlock()
 
-    def reacquire(self) -> None:
-        """Takes the staging folder's lock again after `release`.
+    def reacquire_lock(self) -> None:
+        """Takes the staging folder's lock again after `release_lock_and_files`.
 
         Raises OSError if another command holds the lock, and StoreError if the ledger changed in the
         meantime.
@@ -211,9 +218,9 @@ class Destination:
             except BlockingIOError:
                 raise OSError(errno.EBUSY, "another command is using this collection") from None
             undo.callback(unlock)
-            check_format(self._disk, self._staging)
-            undo.callback(self._ledger.release)
-            if hash(tuple(self._ledger.load())) != self._ledger_hash_at_release:
+            require_supported_staging_format(self._disk, self._staging)
+            undo.callback(self._ledger.close_until_next_use)
+            if hash(tuple(self._ledger.load_piece_numbers())) != self._ledger_hash_at_release:
                 where = shown(self.directory)
                 raise StoreError(
                     f"the record of this collection in {where} has changed, because another command used"
@@ -237,18 +244,18 @@ class Destination:
                 self._clear()
         self._unlock()
 
-    def discard(self) -> None:
+    def discard_partial_data(self) -> None:
         """Cancels the download and deletes its unfinished files. Saved files and their record are kept."""
-        self.reacquire()
+        self.reacquire_lock()
         try:
             manifest = self._disk.stat(self._staging / "saved") and self.stored_manifest()
-            if manifest and self._disk.stat(below(self.directory, manifest.name)):
-                marks = DownloadRecord(self._disk, self._staging, None).marks(manifest)
+            if manifest and self._disk.stat(join_manifest_path(self.directory, manifest.name)):
+                marks = DownloadRecord(self._disk, self._staging, None).saved_file_flags(manifest)
                 kept = {
                     piece for file, mark in enumerate(marks) if mark for piece in manifest.pieces_of(file)
                 }
-                self._ledger.remove({*self._ledger.load()} - kept)
-                discard(self._disk, self._staging / "draft")
+                self._ledger.remove({*self._ledger.load_piece_numbers()} - kept)
+                delete_working_files(self._disk, self._staging / "draft")
             else:
                 self._ledger.close()
                 self._clear()
@@ -258,8 +265,8 @@ class Destination:
 
     def _clear(self) -> None:
         self._fresh = False
-        for name in self._disk.names(self._staging) if self._disk.stat(self._staging) else []:
-            discard(self._disk, self._staging / name)
+        for name in self._disk.list_folder(self._staging) if self._disk.stat(self._staging) else []:
+            delete_working_files(self._disk, self._staging / name)
         # Some file systems keep a deleted file's name for as long as the file is open, so close the lock file
         # first.
         self._unlock()

@@ -19,7 +19,7 @@ class EntryKind(Enum):
     OTHER = auto()  # A symbolic link, device or pipe.
 
 
-class Stat(NamedTuple):
+class FileStat(NamedTuple):
     """A directory entry's type, its size in bytes and its modification time in nanoseconds."""
 
     kind: EntryKind
@@ -40,15 +40,15 @@ class Disk(Protocol):
         No other method follows a symbolic link in the last component of a path.
         """
 
-    def stat(self, path: Path) -> Stat | None: ...
+    def stat(self, path: Path) -> FileStat | None: ...
 
-    def identity(self, path: Path) -> tuple[int, int]:
+    def inode_and_ctime(self, path: Path) -> tuple[int, int]:
         """Returns a file's inode number and inode change time.
 
         Unlike the mtime, programs cannot set these.
         """
 
-    def names(self, folder: Path) -> list[str]:
+    def list_folder(self, folder: Path) -> list[str]:
         """Returns the names of a folder's entries, sorted."""
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
@@ -71,12 +71,12 @@ class Disk(Protocol):
     def rename(self, old: Path, new: Path) -> None:
         """Renames atomically, and raises FileExistsError rather than replace anything."""
 
-    def link_over(self, original: Path, copy: Path, scratch: Path) -> None:
+    def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         """Atomically replaces `copy` with a hard link to `original`, and makes the file read-only."""
 
     def is_same_file(self, one: Path, other: Path) -> bool: ...
 
-    def has_other_names(self, path: Path) -> bool:
+    def has_other_hard_links(self, path: Path) -> bool:
         """Whether the file has more than one hard link."""
 
     def remove(self, path: Path) -> None:
@@ -88,24 +88,26 @@ class Disk(Protocol):
         The lock is also released when the process ends. Raises BlockingIOError if the lock is already held.
         """
 
-    def connect(self, path: Path) -> sqlite3.Connection:
+    def open_database(self, path: Path) -> sqlite3.Connection:
         """Opens a database whose commits are durable."""
 
-    def peek(self, path: Path) -> sqlite3.Connection:
+    def open_database_read_only(self, path: Path) -> sqlite3.Connection:
         """Opens a database read-only and without locking, seeing its contents as of its last clean close."""
 
 
-def below(root: Path, *names: str) -> Path:
+def join_manifest_path(root: Path, *names: str) -> Path:
     """Joins file names from a manifest onto `root`, escaping names that this system does not allow."""
-    return root.joinpath(*map(system.to_disk, names))
+    return root.joinpath(*map(system.to_disk_file_name, names))
 
 
-def manifest_names(parts: Iterable[str]) -> tuple[str, ...]:
+def to_manifest_names(parts: Iterable[str]) -> tuple[str, ...]:
     """Converts file names on disk to the names used in a manifest, by undoing the escaping."""
-    return tuple(map(system.from_disk, parts))
+    return tuple(map(system.from_disk_file_name, parts))
 
 
-def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tuple[str, ...], Stat]]:
+def walk_folder_tree(
+    disk: Disk, root: Path, skip: str | None = None
+) -> Iterator[tuple[tuple[str, ...], FileStat]]:
     """Yields the root and every entry below it, each folder before its contents."""
     waiting: list[tuple[tuple[str, ...], Path]] = [((), root)]
     while waiting:
@@ -113,7 +115,7 @@ def walk(disk: Disk, root: Path, skip: str | None = None) -> Iterator[tuple[tupl
         if entry := disk.stat(path):
             yield parts, entry
             if entry.kind is EntryKind.FOLDER:
-                waiting += [((*parts, n), path / n) for n in reversed(disk.names(path)) if n != skip]
+                waiting += [((*parts, n), path / n) for n in reversed(disk.list_folder(path)) if n != skip]
 
 
 class LocalDisk:
@@ -122,9 +124,9 @@ class LocalDisk:
     def resolve(self, path: Path) -> Path:
         return Path(os.path.realpath(path))
 
-    def stat(self, path: Path) -> Stat | None:
+    def stat(self, path: Path) -> FileStat | None:
         try:
-            found = os.lstat(system.native(path))
+            found = os.lstat(system.to_long_path_form(path))
         except (FileNotFoundError, NotADirectoryError):
             return None
         mode = found.st_mode
@@ -135,61 +137,68 @@ class LocalDisk:
             if stat.S_ISDIR(mode)
             else EntryKind.OTHER
         )
-        return Stat(
-            EntryKind.OTHER if system.is_link(path, found) else kind, found.st_size, found.st_mtime_ns
+        return FileStat(
+            EntryKind.OTHER if system.is_symlink(path, found) else kind, found.st_size, found.st_mtime_ns
         )
 
-    def identity(self, path: Path) -> tuple[int, int]:
-        found = os.lstat(system.native(path))
+    def inode_and_ctime(self, path: Path) -> tuple[int, int]:
+        found = os.lstat(system.to_long_path_form(path))
         # Inode numbers on Windows ReFS can exceed the 64 bits that the hash cache stores.
         return found.st_ino % (1 << 64), found.st_ctime_ns
 
-    def names(self, folder: Path) -> list[str]:
-        return sorted(os.listdir(system.native(folder)))
+    def list_folder(self, folder: Path) -> list[str]:
+        return sorted(os.listdir(system.to_long_path_form(folder)))
 
     def read(self, path: Path, offset: int, size: int) -> bytes:
-        return system.read(path, offset, size)
+        return system.read_file_at_offset(path, offset, size)
 
     def write(self, path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
-        system.write(path, offset, content, length)
+        system.write_file_at_offset(path, offset, content, length)
 
     def sync(self, path: Path) -> None:
-        system.sync(path)
+        system.fsync_path(path)
 
     def copy_permissions(self, original: Path, copy: Path) -> None:
-        original, copy = system.native(original), system.native(copy)
+        original, copy = system.to_long_path_form(original), system.to_long_path_form(copy)
         if (mode := os.lstat(original).st_mode | stat.S_IWUSR) != os.lstat(copy).st_mode:
             os.chmod(copy, mode & 0o777)
 
     def make_folder(self, path: Path) -> None:
-        system.native(path).mkdir(exist_ok=True)
+        system.to_long_path_form(path).mkdir(exist_ok=True)
 
     def rename(self, old: Path, new: Path) -> None:
-        system.rename(old, new)
+        system.rename_without_replacing(old, new)
 
-    def link_over(self, original: Path, copy: Path, scratch: Path) -> None:
+    def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         if self.stat(scratch):
-            system.remove(scratch)
-        os.link(system.native(original), system.native(scratch))
-        os.chmod(system.native(scratch), os.lstat(system.native(scratch)).st_mode & 0o555)
-        system.sync(scratch.parent)
-        system.replace(scratch, copy)
+            system.remove_file_or_empty_folder(scratch)
+        os.link(system.to_long_path_form(original), system.to_long_path_form(scratch))
+        os.chmod(
+            system.to_long_path_form(scratch), os.lstat(system.to_long_path_form(scratch)).st_mode & 0o555
+        )
+        system.fsync_path(scratch.parent)
+        system.rename_replacing(scratch, copy)
 
     def is_same_file(self, one: Path, other: Path) -> bool:
         there = self.stat(one) and self.stat(other)
-        return bool(there and os.path.samestat(os.lstat(system.native(one)), os.lstat(system.native(other))))
+        return bool(
+            there
+            and os.path.samestat(
+                os.lstat(system.to_long_path_form(one)), os.lstat(system.to_long_path_form(other))
+            )
+        )
 
-    def has_other_names(self, path: Path) -> bool:
-        return os.lstat(system.native(path)).st_nlink > 1
+    def has_other_hard_links(self, path: Path) -> bool:
+        return os.lstat(system.to_long_path_form(path)).st_nlink > 1
 
     def remove(self, path: Path) -> None:
-        system.remove(path)
+        system.remove_file_or_empty_folder(path)
 
     def lock(self, path: Path) -> Callable[[], None]:
-        return system.lock(path)
+        return system.lock_file(path)
 
-    def connect(self, path: Path) -> sqlite3.Connection:
-        database = system.open_database(path, check_same_thread=False)
+    def open_database(self, path: Path) -> sqlite3.Connection:
+        database = system.open_sqlite_database(path, check_same_thread=False)
         # These settings cost one sync per commit. With exclusive locking, SQLite's write-ahead log needs no
         # shared memory, which NFS lacks.
         try:
@@ -200,8 +209,8 @@ class LocalDisk:
             raise
         return database
 
-    def peek(self, path: Path) -> sqlite3.Connection:
-        return sqlite3.connect(f"{system.database_uri(path)}&mode=ro&immutable=1", uri=True)
+    def open_database_read_only(self, path: Path) -> sqlite3.Connection:
+        return sqlite3.connect(f"{system.sqlite_uri(path)}&mode=ro&immutable=1", uri=True)
 
 
-LOCAL = LocalDisk()
+LOCAL_DISK = LocalDisk()

@@ -13,8 +13,8 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 from lanternfish.manifest import shown
-from lanternfish.store.disk import LOCAL, EntryKind, manifest_names
-from lanternfish.store.selection import ANCHORED_PREFIX, Parts, SelectionRules
+from lanternfish.store.disk import LOCAL_DISK, EntryKind, to_manifest_names
+from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, FileSelectionRules, PathComponents
 from lanternfish.store.source import StoreError
 
 
@@ -61,20 +61,20 @@ def _interpretations(roots: Sequence[Path], pattern: str, cwd: Path | None) -> d
     interpretations = {} if is_only_a_path else {root: [pattern] for root in roots}
     for root, rest in ((root, rest) for root, rests in inner.items() for rest in rests):
         if is_only_a_path or "/".join(rest) != pattern.removeprefix("./").rstrip("/"):
-            interpretations.setdefault(root, []).append(ANCHORED_PREFIX + "/".join(rest))
+            interpretations.setdefault(root, []).append(ROOT_ANCHORED_PATTERN_PREFIX + "/".join(rest))
     return interpretations
 
 
-def _relative_to(root: Path, pattern: str, cwd: Path | None) -> list[Parts]:
+def _relative_to(root: Path, pattern: str, cwd: Path | None) -> list[PathComponents]:
     """Interprets a pattern as a path on this machine, and returns its possible forms relative to `root`."""
     for path in _spellings(pattern, cwd):
-        for top in root, LOCAL.resolve(root):
+        for top in root, LOCAL_DISK.resolve(root):
             if rests := _remainders(path.parts, top.parts):
-                return [manifest_names(rest) for rest in rests if rest]
+                return [to_manifest_names(rest) for rest in rests if rest]
     return []
 
 
-def _remainders(pattern: Parts, names: Parts) -> list[Parts]:
+def _remainders(pattern: PathComponents, names: PathComponents) -> list[PathComponents]:
     """Matches the start of a wildcard pattern against a path, and returns each possible unmatched rest.
 
     An empty rest means that the pattern matches the path itself or one of its ancestors.
@@ -98,7 +98,7 @@ def _spellings(pattern: str, cwd: Path | None) -> list[Path]:
         path = cwd / path
     if not path.is_absolute():
         return []
-    return [Path(os.path.normpath(path)), Path(os.path.normpath(LOCAL.resolve(path.parent) / path.name))]
+    return [Path(os.path.normpath(path)), Path(os.path.normpath(LOCAL_DISK.resolve(path.parent) / path.name))]
 
 
 def _fits(name: str, pattern: str) -> bool:
@@ -108,7 +108,7 @@ def _fits(name: str, pattern: str) -> bool:
 def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) -> None:
     """Refuses a pattern that matches an entire shared path, because that path would still be shared."""
     for root in roots:
-        by_name = SelectionRules(exclude=(pattern,)).excludes(manifest_names([root.name]))
+        by_name = FileSelectionRules(exclude=(pattern,)).excludes(to_manifest_names([root.name]))
         by_path = any(() in _remainders(path.parts, root.parts) for path in _spellings(pattern, cwd))
         if by_name or by_path:
             raise StoreError(
@@ -119,17 +119,17 @@ def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) ->
 
 
 def _matches(root: Path, patterns: Sequence[str]) -> bool:
-    return any(map(SelectionRules(exclude=tuple(patterns)).excludes, _contents(root)))
+    return any(map(FileSelectionRules(exclude=tuple(patterns)).excludes, _contents(root)))
 
 
-def _contents(root: Path) -> Iterator[Parts]:
+def _contents(root: Path) -> Iterator[PathComponents]:
     """Yields the paths under a folder, shallowest first. A folder that cannot be read is not entered."""
-    waiting: deque[tuple[Parts, Path]] = deque([((), LOCAL.resolve(root))])
+    waiting: deque[tuple[PathComponents, Path]] = deque([((), LOCAL_DISK.resolve(root))])
     while waiting:
         parts, path = waiting.popleft()
         with contextlib.suppress(OSError):
-            entry = LOCAL.stat(path)
-            for name in LOCAL.names(path) if entry and entry.kind is EntryKind.FOLDER else []:
-                inner = parts + manifest_names([name])
+            entry = LOCAL_DISK.stat(path)
+            for name in LOCAL_DISK.list_folder(path) if entry and entry.kind is EntryKind.FOLDER else []:
+                inner = parts + to_manifest_names([name])
                 yield inner
                 waiting.append((inner, path / name))

@@ -9,8 +9,8 @@ from typing import Any, NamedTuple
 import msgspec
 
 from lanternfish.manifest import HASH, shown
-from lanternfish.store.disk import Disk, EntryKind, Stat, below
-from lanternfish.store.source import StoreError, hash_pieces, read_or_nothing
+from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path
+from lanternfish.store.source import StoreError, hash_pieces, read_or_empty_if_damaged
 
 
 class HashedFile(NamedTuple):
@@ -26,7 +26,7 @@ class HashedFile(NamedTuple):
 HashesByPath = dict[str, HashedFile]  # Keyed by the file's path within the collection.
 
 
-def cache_file_for(cache: Path, root: Path, suffix: str = "") -> Path:
+def hash_cache_path(cache: Path, root: Path, suffix: str = "") -> Path:
     """Returns the path of the cache file for a shared path.
 
     Early releases used the path without a suffix. That file is still read, but never written.
@@ -36,12 +36,12 @@ def cache_file_for(cache: Path, root: Path, suffix: str = "") -> Path:
 
 def load_cached_hashes(disk: Disk, cache: Path, root: Path) -> HashesByPath:
     """Returns the cached hashes of a shared path's files, or an empty mapping if there are none."""
-    latest = load(disk, cache_file_for(cache, root, ".files"), HashesByPath)
-    return latest or load(disk, cache_file_for(cache, root), HashesByPath) or {}
+    latest = read_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), HashesByPath)
+    return latest or read_checksummed_cache(disk, hash_cache_path(cache, root), HashesByPath) or {}
 
 
 def hash_files(
-    disk: Disk, root: Path, entries: Mapping[tuple[str, ...], Stat], cache: Path | None
+    disk: Disk, root: Path, entries: Mapping[tuple[str, ...], FileStat], cache: Path | None
 ) -> tuple[HashesByPath, list[tuple[str, ...]]]:
     """Hashes the files that are new, edited or replaced, and updates the cache.
 
@@ -54,8 +54,8 @@ def hash_files(
     hashes: HashesByPath = {}
     corrupted = []
     for parts, entry in entries.items():
-        key, path = "/".join(parts), below(root, *parts)
-        old, identity = known.get(key), disk.identity(path)
+        key, path = "/".join(parts), join_manifest_path(root, *parts)
+        old, identity = known.get(key), disk.inode_and_ctime(path)
         looks_alike = old and old[:2] == (entry.size, entry.modified)
         if old and looks_alike and old.identity == identity:
             hashes[key] = old
@@ -69,35 +69,41 @@ def hash_files(
     left_out = {
         key: known[key]
         for key in known
-        if key and key not in hashes and disk.stat(below(root, *key.split("/")))
+        if key and key not in hashes and disk.stat(join_manifest_path(root, *key.split("/")))
     }
     if cache and hashes | left_out != known:
-        save(disk, cache_file_for(cache, root, ".files"), hashes | left_out)
+        write_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), hashes | left_out)
     return hashes, corrupted
 
 
-def refresh_cached_dates(disk: Disk, root: Path, cache: Path) -> None:
+def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path) -> None:
     """Records the present date of each file that still has its cached contents, as after a repair.
 
     Otherwise later corruption of that file would be taken for an edit.
     """
     known, refreshed = load_cached_hashes(disk, cache, root), {}
     for key, old in known.items():
-        path = below(root, *filter(None, key.split("/")))
+        path = join_manifest_path(root, *filter(None, key.split("/")))
         with contextlib.suppress(OSError, StoreError):
             entry = disk.stat(path)
-            if entry and entry[:2] == (EntryKind.FILE, old.size) and not looks_untouched(disk, path, old):
-                identity = disk.identity(path)
+            if (
+                entry
+                and entry[:2] == (EntryKind.FILE, old.size)
+                and not is_unmodified_since_hashing(disk, path, old)
+            ):
+                identity = disk.inode_and_ctime(path)
                 if _hash(disk, path, entry) == old.piece_hashes:
                     refreshed[key] = old._replace(modified=entry.modified, identity=identity)
     if refreshed:
-        save(disk, cache_file_for(cache, root, ".files"), load_cached_hashes(disk, cache, root) | refreshed)
+        write_checksummed_cache(
+            disk, hash_cache_path(cache, root, ".files"), load_cached_hashes(disk, cache, root) | refreshed
+        )
 
 
-def looks_untouched(disk: Disk, path: Path, old: HashedFile) -> bool:
+def is_unmodified_since_hashing(disk: Disk, path: Path, old: HashedFile) -> bool:
     """Whether the path is still the same file that was hashed, with the same size and modification time."""
     same = disk.stat(path) == (EntryKind.FILE, old.size, old.modified)
-    return same and not _is_another_file(old, disk.identity(path))
+    return same and not _is_another_file(old, disk.inode_and_ctime(path))
 
 
 def _is_another_file(old: HashedFile, identity: tuple[int, int]) -> bool:
@@ -109,24 +115,24 @@ def _is_another_file(old: HashedFile, identity: tuple[int, int]) -> bool:
     return old.identity is not None and old.identity[0] != identity[0] and old.identity[1] != identity[1]
 
 
-def _hash(disk: Disk, path: Path, entry: Stat) -> bytes:
+def _hash(disk: Disk, path: Path, entry: FileStat) -> bytes:
     piece_hashes = hash_pieces(disk, path, entry.size)
     if disk.stat(path) != entry:
         raise StoreError(f"{shown(path)} is still being written; share it when it is finished")
     return piece_hashes
 
 
-def load(disk: Disk, path: Path, kind: Any) -> Any:
+def read_checksummed_cache(disk: Disk, path: Path, kind: Any) -> Any:
     """Reads a checksummed cache file. Returns None if the file is missing or damaged."""
     entry = disk.stat(path)
-    stored = read_or_nothing(disk, path, 0, entry.size) if entry else b""
+    stored = read_or_empty_if_damaged(disk, path, 0, entry.size) if entry else b""
     # A partly written or corrupted cache file is ignored, because wrong hashes would change the share URI.
     if stored[:HASH] != hashlib.sha256(stored[HASH:]).digest():
         return None
     return msgspec.msgpack.decode(stored[HASH:], type=kind)
 
 
-def save(disk: Disk, path: Path, record: object) -> None:
+def write_checksummed_cache(disk: Disk, path: Path, record: object) -> None:
     """Writes a cache file with a checksum in front. A failure to write is ignored."""
     body = msgspec.msgpack.encode(record)
     # If the disk is full, the only cost is that the files are hashed again at the next start.

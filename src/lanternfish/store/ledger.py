@@ -9,9 +9,9 @@ from pathlib import Path
 
 from lanternfish.manifest import PIECE
 from lanternfish.store.disk import Disk
-from lanternfish.store.removal import discard
+from lanternfish.store.removal import delete_working_files
 from lanternfish.store.retrying_reader import RetryingReader
-from lanternfish.store.source import read_or_nothing, require_disk_present
+from lanternfish.store.source import read_or_empty_if_damaged, require_disk_present
 
 _TABLE = "pieces (piece INTEGER PRIMARY KEY, proof BLOB NOT NULL)"
 _CORRUPTION_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR
@@ -29,12 +29,12 @@ class PieceLedger:
         self._closed = False
         self._released = False
 
-    def load(self) -> list[int]:
+    def load_piece_numbers(self) -> list[int]:
         """Returns the numbers of all recorded pieces. A corrupted ledger is replaced by an empty one."""
         with self._transaction() as database:
             return [piece for (piece,) in database.execute("SELECT piece FROM pieces")]
 
-    def proof(self, piece: int) -> bytes:
+    def merkle_proof(self, piece: int) -> bytes:
         with self._lock:
             if self._released:
                 return self._peek(piece)
@@ -49,7 +49,7 @@ class PieceLedger:
         with self._transaction() as database:
             database.executemany("DELETE FROM pieces WHERE piece = ?", [(piece,) for piece in pieces])
 
-    def release(self) -> None:
+    def close_until_next_use(self) -> None:
         """Closes the database until the next load or write. Until then, proofs are read without locking."""
         with self._lock:
             self._released = True
@@ -66,7 +66,7 @@ class PieceLedger:
         If another command is writing at the same time, the worst outcome is a proof that fails verification.
         """
         try:
-            with contextlib.closing(self._disk.peek(self._path)) as database:
+            with contextlib.closing(self._disk.open_database_read_only(self._path)) as database:
                 return _proof(database, piece)
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             if _is_damage(error) or not self._disk.stat(self._path):
@@ -98,23 +98,23 @@ class PieceLedger:
             # files directly, which raises on a transient error, and then repeat the integrity check.
             for path in self._files():
                 offset = 0
-                while read_or_nothing(self._reader, path, offset, PIECE):
+                while read_or_empty_if_damaged(self._reader, path, offset, PIECE):
                     offset += PIECE
             if not self._passes_integrity_check():
                 for path in self._files():
-                    discard(self._disk, path)
-        database = self._disk.connect(self._path)
+                    delete_working_files(self._disk, path)
+        database = self._disk.open_database(self._path)
         database.execute(f"CREATE TABLE IF NOT EXISTS {_TABLE}")
         self._disk.sync(self._path.parent)
         return database
 
     def _files(self) -> list[Path]:
-        names = self._disk.names(self._path.parent)
+        names = self._disk.list_folder(self._path.parent)
         return [self._path.with_name(name) for name in names if name.startswith(self._path.name)]
 
     def _passes_integrity_check(self) -> bool:
         try:
-            with contextlib.closing(self._disk.connect(self._path)) as database:
+            with contextlib.closing(self._disk.open_database(self._path)) as database:
                 tables = database.execute("SELECT sql FROM sqlite_master").fetchall()
                 verdict = database.execute("PRAGMA quick_check").fetchall()
                 return tables == [(f"CREATE TABLE {_TABLE}",)] and verdict == [("ok",)]

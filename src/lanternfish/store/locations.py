@@ -12,11 +12,11 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import PIECE, Manifest, shown
-from lanternfish.store.disk import Disk, EntryKind, Stat, walk
-from lanternfish.store.removal import discard, displace
+from lanternfish.store.disk import Disk, EntryKind, FileStat, walk_folder_tree
+from lanternfish.store.removal import delete_if_copy_exists, delete_working_files
 from lanternfish.store.retrying_reader import RetryingReader
-from lanternfish.store.saved import saved_at
-from lanternfish.store.source import REPLACED_FOLDER, StoreError, read_or_nothing
+from lanternfish.store.saved import download_saved_at_path
+from lanternfish.store.source import REPLACED_FILES_FOLDER, StoreError, read_or_empty_if_damaged
 
 # The prefix of the marker file that exists while a damaged file is being moved back to staging. While the
 # marked file is still at its final path, its draft is only a copy and can be discarded.
@@ -36,25 +36,25 @@ class FileLocations:
         self.reader = RetryingReader(disk, draft.with_name("manifest"))
 
     def path_of(self, file: int) -> Path:
-        return self.under(self.final if file in self.at_final_path else self.draft, file)
+        return self.path_under_root(self.final if file in self.at_final_path else self.draft, file)
 
-    def under(self, root: Path, file: int) -> Path:
+    def path_under_root(self, root: Path, file: int) -> Path:
         return root.joinpath(*self._parts(file))
 
-    def scan(self, root: Path) -> tuple[dict[int, int], Path | None]:
+    def scan_existing_files(self, root: Path) -> tuple[dict[int, int], Path | None]:
         """Returns the sizes of the collection's files under `root`, and the first unrelated file there."""
         if not self._disk.stat(root):
             return {}, None
         files = {self._parts(file): file for file in range(len(self._manifest.files))}
         folders = _folders_above(files)
         sizes, unrelated = {}, None
-        for parts, entry in walk(self._disk, root):
+        for parts, entry in walk_folder_tree(self._disk, root):
             if parts in files and entry.kind is EntryKind.FILE:
                 sizes[files[parts]] = entry.size
             elif parts in files or (parts in folders and entry.kind is not EntryKind.FOLDER):
                 # The entry occupies a path that the collection needs. If it is a symbolic link, it could also
                 # redirect writes outside the destination.
-                raise self.occupied_error(root.joinpath(*parts))
+                raise self.path_occupied_error(root.joinpath(*parts))
             elif entry.kind is not EntryKind.FOLDER:
                 unrelated = unrelated or root.joinpath(*parts)
         if unrelated:
@@ -67,27 +67,31 @@ class FileLocations:
                     sizes[file] = found.size
         return sizes, unrelated
 
-    def _expect(self, path: Path, kind: EntryKind) -> Stat | None:
+    def _expect(self, path: Path, kind: EntryKind) -> FileStat | None:
         if (found := self._disk.stat(path)) and found.kind is not kind:
-            raise self.occupied_error(path)
+            raise self.path_occupied_error(path)
         return found
 
-    def occupied_error(self, path: Path) -> StoreError:
+    def path_occupied_error(self, path: Path) -> StoreError:
         """Returns the error for a path that the collection needs but that holds unrelated data."""
-        advice = "; if it is an earlier edition, use --update" if saved_at(self.final, self._disk) else ""
+        advice = (
+            "; if it is an earlier edition, use --update"
+            if download_saved_at_path(self.final, self._disk)
+            else ""
+        )
         return StoreError(
             f"{shown(path)} holds other data, which this download will not overwrite; move it away, or"
             f" choose another folder{advice}"
         )
 
-    def prepare(self, root: Path, files: Iterable[int]) -> list[Path]:
+    def create_parent_folders(self, root: Path, files: Iterable[int]) -> list[Path]:
         """Creates the parent folders of these files. Returns the folders that the caller must sync."""
-        folders = self.folders(root, files)
+        folders = self.parent_folders(root, files)
         for folder in folders[1:]:
             self._disk.make_folder(folder)
         return folders
 
-    def folders(self, root: Path, files: Iterable[int]) -> list[Path]:
+    def parent_folders(self, root: Path, files: Iterable[int]) -> list[Path]:
         inside = sorted(_folders_above(map(self._parts, files)))
         return [root.parent, *(root.joinpath(*parts) for parts in inside)]
 
@@ -105,16 +109,16 @@ class FileLocations:
             return
         self._move([file for file in files if file not in self.at_final_path])
         # An earlier run may have been killed between its renames and their syncs.
-        self.sync(self.folders(self.final, files))
+        self.sync(self.parent_folders(self.final, files))
         if everything:
-            discard(self._disk, self.draft)
+            delete_working_files(self._disk, self.draft)
 
     def require_regular_files(self, files: Sequence[int]) -> None:
         """Raises StoreError if one of these files or its folders was replaced, say by a symbolic link."""
-        for folder in self.folders(self.final, files)[1:]:
+        for folder in self.parent_folders(self.final, files)[1:]:
             self._expect(folder, EntryKind.FOLDER)
         for file in files:
-            self._expect(self.under(self.final, file), EntryKind.FILE)
+            self._expect(self.path_under_root(self.final, file), EntryKind.FILE)
 
     def return_to_staging(self, files: Iterable[int]) -> None:
         """Copies damaged files back to the staging folder for repair, and moves the originals aside."""
@@ -122,13 +126,13 @@ class FileLocations:
         self.recover_interrupted_moves()
         for file in [file for file in files if file in self.at_final_path]:
             self.require_regular_files([file])
-            if found := disk.stat(self.under(self.final, file)):
+            if found := disk.stat(self.path_under_root(self.final, file)):
                 marker = self.draft.with_name(f"{_LEAVING_MARKER_PREFIX}{file}")
                 disk.write(marker, 0, b"", 0)
                 self.sync([marker, marker.parent])
                 self._copy_to_draft(file, min(found.size, self._manifest.files[file].size))
-                aside = self.under(self._replaced_folders(file)[-1], file)
-                displace(disk, self.under(self.final, file), aside=aside)
+                aside = self.path_under_root(self._replaced_folders(file)[-1], file)
+                delete_if_copy_exists(disk, self.path_under_root(self.final, file), aside=aside)
             self.at_final_path.discard(file)
             self.recover_interrupted_moves()
 
@@ -138,60 +142,70 @@ class FileLocations:
         If the file is still at its final path, the move is rolled back. Otherwise the move is made durable.
         """
         disk, staging = self._disk, self.draft.parent
-        for name in disk.names(staging):
+        for name in disk.list_folder(staging):
             if not (marker := re.fullmatch(f"{_LEAVING_MARKER_PREFIX}([0-9]+)", name)):
                 continue
             if (file := int(marker[1])) < len(self._manifest.files):
-                if disk.stat(self.under(self.final, file)):
-                    discard(disk, self.under(self.draft, file))
-                    self.sync(filter(disk.stat, self.folders(self.draft, [file])))
+                if disk.stat(self.path_under_root(self.final, file)):
+                    delete_working_files(disk, self.path_under_root(self.draft, file))
+                    self.sync(filter(disk.stat, self.parent_folders(self.draft, [file])))
                 else:
                     for root in self._replaced_folders(file)[-2:-1]:
-                        self.sync(self.folders(root, [file]))
-                        self.sync(filter(disk.stat, self.folders(self.final, [file])))
-                        if self.under(root, file) not in self.set_aside:
-                            self.set_aside.append(self.under(root, file))
-            discard(disk, staging / name)
+                        self.sync(self.parent_folders(root, [file]))
+                        self.sync(filter(disk.stat, self.parent_folders(self.final, [file])))
+                        if self.path_under_root(root, file) not in self.set_aside:
+                            self.set_aside.append(self.path_under_root(root, file))
+            delete_working_files(disk, staging / name)
             disk.sync(staging)
 
     def _copy_to_draft(self, file: int, size: int) -> None:
-        disk, original, copy = self._disk, self.under(self.final, file), self.under(self.draft, file)
-        folders = self.prepare(self.draft, [file])
+        disk, original, copy = (
+            self._disk,
+            self.path_under_root(self.final, file),
+            self.path_under_root(self.draft, file),
+        )
+        folders = self.create_parent_folders(self.draft, [file])
         try:
             for at in range(0, size or 1, PIECE):
                 length = min(PIECE, size - at)
-                content = read_or_nothing(self.reader, original, at, length)
+                content = read_or_empty_if_damaged(self.reader, original, at, length)
                 disk.write(copy, at, content.ljust(length, b"\0"), size)
             disk.copy_permissions(original, copy)
             self.sync([copy, *folders])
         except OSError:
             # Delete the partial copy, so that it does not keep the disk full.
             with contextlib.suppress(OSError):
-                discard(disk, copy)
+                delete_working_files(disk, copy)
             raise
 
     def _replaced_folders(self, file: int) -> list[Path]:
         """Returns the folders that hold replaced versions of this file, followed by the first unused one."""
         staging = self.draft.parent
         roots: list[Path] = []
-        while not roots or self._disk.stat(self.under(roots[-1], file)):
+        while not roots or self._disk.stat(self.path_under_root(roots[-1], file)):
             roots.append(
-                staging.with_name(REPLACED_FOLDER) / f"{staging.name[:8]}-{len(roots) + 1}" / self.final.name
+                staging.with_name(REPLACED_FILES_FOLDER)
+                / f"{staging.name[:8]}-{len(roots) + 1}"
+                / self.final.name
             )
         return roots
 
     def _move(self, files: Sequence[int]) -> None:
         # Sync the folders first. Otherwise a power cut could keep a rename but lose the folder that the file
         # moved into.
-        folders = self.prepare(self.final, files)
+        folders = self.create_parent_folders(self.final, files)
         self.sync(folders)
         for file in files:
-            self._disk.rename(self.under(self.draft, file), self.under(self.final, file))
+            self._disk.rename(self.path_under_root(self.draft, file), self.path_under_root(self.final, file))
             self.at_final_path.add(file)
         self.sync(folders)
 
     def _parts(self, file: int) -> tuple[str, ...]:
-        return tuple(map(system.to_disk, self._manifest.files[file].path)) if self._manifest.is_folder else ()
+        return (
+            tuple(map(system.to_disk_file_name, self._manifest.files[file].path))
+            if self._manifest.is_folder
+            else ()
+        )
 
 
 def _folders_above(paths: Iterable[tuple[str, ...]]) -> set[tuple[str, ...]]:

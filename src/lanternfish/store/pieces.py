@@ -15,34 +15,34 @@ from pathlib import Path
 from lanternfish.manifest import PIECE, Manifest, Tree, merkle, shown
 from lanternfish.store.checksums import WrittenPieceChecksums
 from lanternfish.store.dates import ModificationTimes
-from lanternfish.store.disk import Disk, Stat
+from lanternfish.store.disk import Disk, FileStat
 from lanternfish.store.ledger import PieceLedger
 from lanternfish.store.locations import FileLocations
 from lanternfish.store.pieceset import PieceSet
-from lanternfish.store.removal import discard
+from lanternfish.store.removal import delete_working_files
 from lanternfish.store.saved import (
     PartialCopySize,
+    download_saved_at_path,
     partial_copy_size,
     record_saved_files,
-    retire_other_editions,
-    saved_at,
+    unmark_other_saved_editions,
 )
 from lanternfish.store.source import (
-    DamagedPieces,
+    DamagedPiecesError,
     StoreError,
     hash_pieces,
     matches_merkle_root,
-    read_or_nothing,
-    read_parcel,
+    read_or_empty_if_damaged,
+    read_piece_with_proof,
     require_disk_present,
 )
 from lanternfish.store.update import EditionUpdate
 
 
 class PieceStore:
-    """Writes, reads and audits the pieces of one download. `Destination.open` creates it.
+    """Writes, reads and audits the pieces of one download. `Destination.open_piece_store` creates it.
 
-    `read` may be called from any thread. The other methods must be called one at a time.
+    `read_piece` may be called from any thread. The other methods must be called one at a time.
     """
 
     def __init__(
@@ -79,7 +79,9 @@ class PieceStore:
         self._move_lock = threading.RLock()
         # Large unfinished files whose directory entries are known to be synced.
         self._synced_drafts: set[int] = set()
-        self._held = PieceSet(piece for piece in ledger.load() if 0 <= piece < manifest.piece_count)
+        self._held = PieceSet(
+            piece for piece in ledger.load_piece_numbers() if 0 <= piece < manifest.piece_count
+        )
         locations.recover_interrupted_moves()
         if (
             self._held
@@ -92,7 +94,7 @@ class PieceStore:
         self._checksums = WrittenPieceChecksums(disk, manifest, locations.path_of)
         # The size and modification time of each large file after our last write, to detect writes by other
         # programs.
-        self._last_stat: dict[int, Stat | None] = {}
+        self._last_stat: dict[int, FileStat | None] = {}
         drafts = self._scan_existing_files()
         # Files saved earlier stay selected, so that they are fetched again if they turn out to be corrupted.
         if files is not None:
@@ -106,15 +108,15 @@ class PieceStore:
         return self._held.copy()
 
     @property
-    def chosen(self) -> Sequence[int]:
-        """The indexes of the files that `publish` will save: those requested, and those saved earlier."""
+    def selected_files(self) -> Sequence[int]:
+        """The indexes of the files that the download will save: those requested, and those saved earlier."""
         return self._files
 
-    def wanted(self) -> PieceSet:
+    def wanted_pieces(self) -> PieceSet:
         """Returns all pieces of the selected files, including pieces that are already stored."""
         return PieceSet(piece for file in self._files for piece in self.manifest.pieces_of(file))
 
-    def read(self, piece: int) -> bytes:
+    def read_piece(self, piece: int) -> bytes:
         """Returns a verified piece with its Merkle proof. Raises DamagedPieces if verification fails."""
         parcel = self._parcel(piece)
         if parcel is None:
@@ -123,14 +125,16 @@ class PieceStore:
                 parcel = self._parcel(piece)
         if parcel is None:
             require_disk_present(self._disk, self._staging)
-            raise DamagedPieces([piece])
+            raise DamagedPiecesError([piece])
         return parcel
 
     def _parcel(self, piece: int) -> bytes | None:
-        proof = self._ledger.proof(piece) if self.manifest.proof_size(piece) else b""
-        return read_parcel(self._locations.reader, self.manifest, piece, proof, self._locations.path_of)
+        proof = self._ledger.merkle_proof(piece) if self.manifest.proof_size(piece) else b""
+        return read_piece_with_proof(
+            self._locations.reader, self.manifest, piece, proof, self._locations.path_of
+        )
 
-    def commit(self, parcels: Mapping[int, bytes]) -> None:
+    def write_pieces(self, parcels: Mapping[int, bytes]) -> None:
         """Stores pieces that have passed `verify_piece`, with their proofs. They are durable on return."""
         require_disk_present(self._disk, self._staging)
         locations, files = self._locations, self.manifest.files
@@ -144,7 +148,7 @@ class PieceStore:
         # file's size and leaving holes.
         self._mark_changed_for_audit(large)
         unnamed = [file for file in drafts if file not in self._synced_drafts]
-        folders = locations.prepare(locations.draft, unnamed) if unnamed else []
+        folders = locations.create_parent_folders(locations.draft, unnamed) if unnamed else []
         for span, content in spans:
             if span.file in drafts:
                 self._disk.write(drafts[span.file], span.offset, content, files[span.file].size)
@@ -156,7 +160,7 @@ class PieceStore:
         self._checksums.record(part for part in spans if files[part[0].file].size > PIECE)
         self._mark_large_for_audit(pieces)
 
-    def unaudited(self, most: int | None = None) -> list[int]:
+    def pieces_awaiting_audit(self, most: int | None = None) -> list[int]:
         """Returns up to `most` stored pieces that still have to be read back and verified."""
         return list(itertools.islice(self._unaudited, most))
 
@@ -167,27 +171,27 @@ class PieceStore:
     def _mark_large_for_audit(self, pieces: Iterable[int]) -> None:
         """Marks pieces of large files to be read back and verified again.
 
-        Small files are verified in `publish` instead, because there can be too many of them to watch for
-        writes by other programs until then.
+        Small files are verified in `verify_and_move_into_place` instead, because there can be too many of
+        them to watch for writes by other programs until then.
         """
         self._unaudited.update(filter(self.manifest.proof_size, pieces))
 
-    def audit(self, pieces: Iterable[int]) -> list[int]:
+    def reverify_pieces(self, pieces: Iterable[int]) -> list[int]:
         """Reads pieces back from disk and verifies them.
 
         Drops the damaged ones, and returns their numbers.
         """
-        held, intact, damaged = self._held.among(pieces), PieceSet(), []
+        held, intact, damaged = self._held.filter_members(pieces), PieceSet(), []
         for piece in held:
             if piece not in intact:
-                intact.update(self._checksums.confirm(piece))
+                intact.update(self._checksums.read_back_and_verify(piece))
             if piece not in intact and self._parcel(piece) is None:
                 damaged.append(piece)
-        damaged = self.forget(*damaged)
+        damaged = self.drop_damaged_pieces(*damaged)
         self._unaudited.difference_update([*held, *intact])
         return damaged
 
-    def forget(self, *suspects: int) -> list[int]:
+    def drop_damaged_pieces(self, *suspects: int) -> list[int]:
         """Reads suspect pieces again, drops those that still fail, and returns their numbers.
 
         Saved files that contain those pieces move back to the staging folder.
@@ -196,7 +200,7 @@ class PieceStore:
             return []
         # The disk may have been disconnected during the first read and reconnected since.
         require_disk_present(self._disk, self._staging)
-        pieces = [piece for piece in self._held.among(suspects) if self._parcel(piece) is None]
+        pieces = [piece for piece in self._held.filter_members(suspects) if self._parcel(piece) is None]
         if not pieces:
             return []
         require_disk_present(self._disk, self._staging)
@@ -214,7 +218,9 @@ class PieceStore:
             # Move the files before changing the ledger. After a crash, a saved file whose pieces are missing
             # from the ledger would be mistaken for unrelated data.
             self._locations.return_to_staging(leaving)
-        self._locations.sync(filter(self._disk.stat, self._locations.folders(self._locations.draft, files)))
+        self._locations.sync(
+            filter(self._disk.stat, self._locations.parent_folders(self._locations.draft, files))
+        )
         self._ledger.remove(pieces)
         self._held.difference_update(pieces)
         self._unaudited.difference_update(pieces)
@@ -222,13 +228,13 @@ class PieceStore:
 
     def _awaits_earlier_edition(self) -> bool:
         """Whether an earlier edition still occupies the final path, as it does until this one is complete."""
-        return bool(self._update and self._update.earlier())
+        return bool(self._update and self._update.earlier_edition())
 
     def _refuse_if_superseded(self) -> None:
         """Refuses to repair files that differ only because another edition was saved at the same path."""
-        latest = saved_at(self.path, self._disk) if self._disk.stat(self.path) else None
+        latest = download_saved_at_path(self.path, self._disk) if self._disk.stat(self.path) else None
         if latest and latest.manifest.uri != self.manifest.uri and not self._update:
-            raise self._locations.occupied_error(self.path)
+            raise self._locations.path_occupied_error(self.path)
 
     def _refuse_if_edited(self, files: Iterable[int]) -> None:
         """Raises StoreError if the user has edited a saved file, because a repair would undo the edit.
@@ -241,12 +247,12 @@ class PieceStore:
             path, (_, size, root) = self._locations.path_of(file), self.manifest.files[file]
             if not ((entry := disk.stat(path)) or self.fetch_missing):
                 raise StoreError(
-                    f"{shown(self._locations.under(self.path, file))} has gone since it was saved: it was"
-                    " deleted, moved or renamed. To fetch it again, run the same `lanternfish get`"
+                    f"{shown(self._locations.path_under_root(self.path, file))} has gone since it was saved:"
+                    " it was deleted, moved or renamed. To fetch it again, run the same `lanternfish get`"
                 )
             if not (entry and file in self._locations.at_final_path and dates.looks_edited(file, entry)):
                 continue
-            if not (disk.has_other_names(path) or matches_merkle_root(disk, path, size, root)):
+            if not (disk.has_other_hard_links(path) or matches_merkle_root(disk, path, size, root)):
                 self._refuse_if_superseded()
                 raise self._edited_error(path)
 
@@ -265,7 +271,9 @@ class PieceStore:
         _, size, root = self.manifest.files[index]
         if size > PIECE:
             return False
-        content = read_or_nothing(self._locations.reader, self._locations.path_of(index), 0, size + 1)
+        content = read_or_empty_if_damaged(
+            self._locations.reader, self._locations.path_of(index), 0, size + 1
+        )
         return len(content) == size and merkle.piece_hash(merkle.leaves(content), size) == root
 
     def _remember_stats(self, files: Iterable[int]) -> None:
@@ -279,9 +287,9 @@ class PieceStore:
                 self._mark_for_audit(file)
 
     def _mark_for_audit(self, file: int) -> None:
-        self._unaudited.update(self._held.among(self.manifest.pieces_of(file)))
+        self._unaudited.update(self._held.filter_members(self.manifest.pieces_of(file)))
 
-    def publish(self) -> Path:
+    def verify_and_move_into_place(self) -> Path:
         """Verifies the selected files and moves them from the staging folder to their final paths.
 
         Raises DamagedPieces if some pieces must be fetched again.
@@ -299,13 +307,13 @@ class PieceStore:
             # be recorded as the time of a verified file.
             entries = {file: self._disk.stat(locations.path_of(file)) for file in self._files}
             self._mark_changed_for_audit(self._last_stat)
-            wanted = self.wanted()
-            self.audit(wanted.among(self._unaudited))
+            wanted = self.wanted_pieces()
+            self.reverify_pieces(wanted.filter_members(self._unaudited))
             if missing := wanted - self._held:
-                raise DamagedPieces(missing)
+                raise DamagedPiecesError(missing)
             # Empty files belong to no piece, so they have not been created yet.
             if empty := [f for f in self._files if not files[f].size and f not in locations.at_final_path]:
-                folders = locations.prepare(locations.draft, empty)
+                folders = locations.create_parent_folders(locations.draft, empty)
                 for file in empty:
                     self._disk.write(locations.path_of(file), 0, b"", 0)
                 locations.sync([*map(locations.path_of, empty), *folders])
@@ -316,7 +324,7 @@ class PieceStore:
         is_first = not self._disk.stat(self._staging / "saved")
         record_saved_files(self._disk, self._staging, self.manifest, self._files)
         if is_first:
-            retire_other_editions(self._disk, self._staging, self.manifest.name)
+            unmark_other_saved_editions(self._disk, self._staging, self.manifest.name)
         if self._update:
             self.replaced, self._update = self._update.finish(locations.at_final_path), None
         self.part = partial_copy_size(self.manifest, locations.at_final_path)
@@ -329,8 +337,10 @@ class PieceStore:
         the manifest.
         """
         locations, files = self._locations, self.manifest.files
-        found, unrelated = ({}, None) if self._awaits_earlier_edition() else locations.scan(locations.final)
-        drafts, _ = locations.scan(locations.draft)
+        found, unrelated = (
+            ({}, None) if self._awaits_earlier_edition() else locations.scan_existing_files(locations.final)
+        )
+        drafts, _ = locations.scan_existing_files(locations.draft)
         # A file whose pieces are all in the ledger, and which is no longer in the staging folder, was saved
         # by this download.
         ours = {
@@ -344,22 +354,22 @@ class PieceStore:
         # files.
         if unrelated:
             if not ours:
-                raise locations.occupied_error(unrelated)
+                raise locations.path_occupied_error(unrelated)
             self._refuse_if_superseded()
         for file, size in found.items():
             if size != files[file].size:
                 if file not in ours:
-                    raise locations.occupied_error(locations.under(locations.final, file))
+                    raise locations.path_occupied_error(locations.path_under_root(locations.final, file))
                 if not self._repair:
                     self._refuse_if_superseded()
-                    raise self._edited_error(locations.under(locations.final, file))
+                    raise self._edited_error(locations.path_under_root(locations.final, file))
                 self._mark_for_audit(file)
         self._adopt(
             [file for file in found if file not in ours and file not in locations.at_final_path], found
         )
         for file in found:
             if file in drafts:
-                discard(self._disk, locations.under(locations.draft, file))
+                delete_working_files(self._disk, locations.path_under_root(locations.draft, file))
         locations.at_final_path = set(found)
         return drafts
 
@@ -368,10 +378,10 @@ class PieceStore:
         manifest, locations = self.manifest, self._locations
         proofs = {}
         for file in files:
-            path = locations.under(locations.final, file)
+            path = locations.path_under_root(locations.final, file)
             tree = Tree(hash_pieces(self._disk, path, manifest.files[file].size))
             if tree.root != manifest.files[file].root:
-                raise locations.occupied_error(path)
+                raise locations.path_occupied_error(path)
             proofs.update({piece: tree.proof(at) for at, piece in enumerate(manifest.pieces_of(file))})
         whole = {
             piece: proof
@@ -379,8 +389,8 @@ class PieceStore:
             if all(span.file in found for span in manifest.spans(piece))
         }
         if files:
-            locations.sync(locations.under(locations.final, file) for file in files)
-            locations.sync(locations.folders(locations.final, files))
+            locations.sync(locations.path_under_root(locations.final, file) for file in files)
+            locations.sync(locations.parent_folders(locations.final, files))
             self._ledger.add(whole)
-            self._unaudited.update(self._held.among(proofs))
+            self._unaudited.update(self._held.filter_members(proofs))
             self._held.update(whole)

@@ -37,7 +37,7 @@ class PieceSet(Set[int]):
         twin._marks, twin._count = self._marks.copy(), self._count
         return twin
 
-    def among(self, pieces: Iterable[int]) -> list[int]:
+    def filter_members(self, pieces: Iterable[int]) -> list[int]:
         """Returns the given pieces that are members of this set, in the order given."""
         return [piece for piece in pieces if piece in self]
 

@@ -15,7 +15,7 @@ class DiskQuota:
         self._sizes: dict[ShareUri, int] = {}
         self._recent: set[ShareUri] = set()  # The collections that reserved space since the last recount.
 
-    def size_of(self, uri: ShareUri) -> int | None:
+    def reserved_bytes_of(self, uri: ShareUri) -> int | None:
         return self._sizes.get(uri)
 
     def reserve(self, uri: ShareUri, size: int) -> bool:
@@ -33,7 +33,7 @@ class DiskQuota:
             self._sizes.pop(uri, None)
             self._recent.discard(uri)
 
-    def recount(self, on_disk: Mapping[ShareUri, int]) -> None:
+    def reset_to_measured_sizes(self, on_disk: Mapping[ShareUri, int]) -> None:
         """Replaces the tracked sizes with those measured on disk.
 
         A reservation that has not stored anything yet is kept until the following recount.

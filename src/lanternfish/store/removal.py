@@ -1,11 +1,12 @@
 """The only module that deletes or replaces a user's file.
 
 A user's file is any file that has been at its final path in a collection, since it may have been edited, or
-be the last copy anywhere. `displace` deletes such a file only with proof that the same bytes exist elsewhere.
-Without proof it moves the file into `.lanternfish/replaced`, where the file stays until the user deletes it.
+be the last copy anywhere. `delete_if_copy_exists` deletes such a file only with proof that the same bytes
+exist elsewhere. Without proof it moves the file into `.lanternfish/replaced`, where the file stays until the
+user deletes it.
 
-The program's own working files, such as drafts and records, go through `discard`, which refuses every other
-path. `tests/store/test_removal.py` fails if another module deletes or replaces a file directly.
+The program's own working files, such as drafts and records, go through `delete_working_files`, which refuses
+every other path. `tests/store/test_removal.py` fails if another module deletes or replaces a file directly.
 """
 
 import itertools
@@ -13,13 +14,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish.manifest import shown
-from lanternfish.store.disk import Disk, EntryKind, walk
-from lanternfish.store.source import REPLACED_FOLDER, STAGING_FOLDER, StoreError, matches_merkle_root
+from lanternfish.store.disk import Disk, EntryKind, walk_folder_tree
+from lanternfish.store.source import REPLACED_FILES_FOLDER, STAGING_FOLDER, StoreError, matches_merkle_root
 
 
 @dataclass(frozen=True, slots=True)
-class DuplicateFile:
-    """Evidence for deleting a file: another local file has the same content. `displace` verifies both.
+class DuplicateFileEvidence:
+    """Evidence for deleting a file: another local file has the same content. Both files are verified first.
 
     A Merkle root identifies content only together with a size, because a 64-byte file that consists of the
     root's two child hashes has the same root.
@@ -31,18 +32,18 @@ class DuplicateFile:
 
 
 @dataclass(frozen=True, slots=True)
-class ServedByAnotherSeeder:
+class OtherSeederEvidence:
     """Evidence for deleting a file: another seeder has just served every piece with this size and root."""
 
     size: int
     root: bytes
 
 
-def displace(
+def delete_if_copy_exists(
     disk: Disk,
     path: Path,
     *,
-    proof: DuplicateFile | ServedByAnotherSeeder | None = None,
+    proof: DuplicateFileEvidence | OtherSeederEvidence | None = None,
     aside: Path | None = None,
     link_via: Path | None = None,
 ) -> None:
@@ -56,22 +57,24 @@ def displace(
     folders.
     """
     if proof and _proof_is_valid(disk, path, proof):
-        if link_via and isinstance(proof, DuplicateFile):
-            disk.link_over(proof.path, path, link_via)
+        if link_via and isinstance(proof, DuplicateFileEvidence):
+            disk.replace_with_hard_link(proof.path, path, link_via)
         else:
             disk.remove(path)
     elif aside:
         replaced = next(
-            each for each in reversed(aside.parents) if each.parts[-2:] == (STAGING_FOLDER, REPLACED_FOLDER)
+            each
+            for each in reversed(aside.parents)
+            if each.parts[-2:] == (STAGING_FOLDER, REPLACED_FILES_FOLDER)
         )
         make_folders(disk, aside.parent, inside=replaced.parent.parent)
         disk.rename(path, aside)
 
 
-def _proof_is_valid(disk: Disk, path: Path, proof: DuplicateFile | ServedByAnotherSeeder) -> bool:
+def _proof_is_valid(disk: Disk, path: Path, proof: DuplicateFileEvidence | OtherSeederEvidence) -> bool:
     # On a case-insensitive file system, or through a symbolic link, the supposed duplicate may be the file
     # itself.
-    if isinstance(proof, DuplicateFile) and (
+    if isinstance(proof, DuplicateFileEvidence) and (
         disk.is_same_file(path, proof.path)
         or not matches_merkle_root(disk, proof.path, proof.size, proof.root)
     ):
@@ -80,21 +83,21 @@ def _proof_is_valid(disk: Disk, path: Path, proof: DuplicateFile | ServedByAnoth
     return matches_merkle_root(disk, path, proof.size, proof.root)
 
 
-def discard(disk: Disk, path: Path, *, within: str = STAGING_FOLDER) -> None:
+def delete_working_files(disk: Disk, path: Path, *, within: str = STAGING_FOLDER) -> None:
     """Deletes one of the program's own working files or folders, if it exists.
 
     As a safeguard, the path must be inside a folder named `within`.
     """
     if not any(
-        folder == within and name != REPLACED_FOLDER for folder, name in itertools.pairwise(path.parts)
+        folder == within and name != REPLACED_FILES_FOLDER for folder, name in itertools.pairwise(path.parts)
     ):
         raise ValueError(f"only working files may be discarded, and {path.name} may be a user's file")
-    for parts, _ in reversed(list(walk(disk, path))):
+    for parts, _ in reversed(list(walk_folder_tree(disk, path))):
         disk.remove(path.joinpath(*parts))
 
 
 def remove_if_empty(disk: Disk, folder: Path) -> None:
-    if (entry := disk.stat(folder)) and entry.kind is EntryKind.FOLDER and not disk.names(folder):
+    if (entry := disk.stat(folder)) and entry.kind is EntryKind.FOLDER and not disk.list_folder(folder):
         disk.remove(folder)
 
 

@@ -19,17 +19,17 @@ from lanternfish.manifest import HASH, PIECE, Tree, merkle, verified_parcel
 from lanternfish.store.disk import Disk, EntryKind
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.saved import LocalCollection
-from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_nothing
+from lanternfish.store.source import FILE_DAMAGE_ERRORS, hash_pieces, read_or_empty_if_damaged
 
 COPY_BATCH_PIECES = 64  # The most pieces that are copied, and held in memory, at once.
 
 
-class ReuseBatch(NamedTuple):
+class PieceReuseBatchResult(NamedTuple):
     """The outcome of one batch of comparing a new edition with an earlier one."""
 
     stored: list[int]  # Pieces that were copied from the earlier edition and are now durable.
     absent: list[int]  # Pieces that the earlier edition lacks, which must be downloaded.
-    # Pieces whose heads (Merkle proof and leaf hashes) the caller must fetch and pass to `add_head`.
+    # Pieces whose heads (Merkle proof and leaf hashes) the caller must fetch and pass to `queue_piece_head`.
     probes: list[int]
 
 
@@ -43,10 +43,11 @@ class _Subtree(NamedTuple):
     proof: bytes  # The sibling hashes from this subtree up to the file's root.
 
 
-class EditionReuse:
+class EarlierEditionPieceCopier:
     """Fills a piece store from an earlier edition, one batch at a time.
 
-    `step` reports each missing piece exactly once: either as copied, or as having to be downloaded.
+    `copy_next_batch` reports each missing piece exactly once: either as copied, or as having to be
+    downloaded.
     """
 
     def __init__(self, disk: Disk, store: PieceStore, earlier: LocalCollection) -> None:
@@ -56,7 +57,7 @@ class EditionReuse:
         self._earlier = earlier
         self._by_root = {earlier.manifest.files[file].root: file for file in earlier.files}
         self._by_path = {earlier.manifest.files[file].path: file for file in earlier.files}
-        self._lacking = store.wanted() - store.pieces()
+        self._lacking = store.wanted_pieces() - store.pieces()
         # The Merkle trees of the earlier edition's files, by file index.
         self._trees: dict[int, Tree | None] = {}
         # Subtrees that differ between the editions, keyed by the piece whose proof will show which parts
@@ -64,11 +65,11 @@ class EditionReuse:
         self._probes: dict[int, _Subtree] = {}
         # Received proofs that await processing. There is at most one per probe.
         self._heads: deque[tuple[int, bytes]] = deque()
-        self._next = ReuseBatch([], [], [])
+        self._next = PieceReuseBatchResult([], [], [])
         self._subtrees: deque[_Subtree] = deque()
         self._copies: deque[tuple[int, _Subtree | None]] = deque()
         for file, (_, size, root) in enumerate(manifest.files):
-            if size > PIECE and self._lacking.among(pieces := manifest.pieces_of(file)):
+            if size > PIECE and self._lacking.filter_members(pieces := manifest.pieces_of(file)):
                 # Changed files are compared first, so that their download proceeds while unchanged files are
                 # being copied.
                 add = self._subtrees.append if root in self._by_root else self._subtrees.appendleft
@@ -79,11 +80,11 @@ class EditionReuse:
     def has_work(self) -> bool:
         return bool(self._copies or self._subtrees or self._heads)
 
-    def add_head(self, piece: int, head: bytes) -> None:
-        """Queues a piece's head that has passed `verify_head`. Safe while another thread is in `step`."""
+    def queue_piece_head(self, piece: int, head: bytes) -> None:
+        """Queues a piece's head that has passed `verify_head`. Safe while another thread copies a batch."""
         self._heads.append((piece, head))
 
-    def step(self) -> ReuseBatch:
+    def copy_next_batch(self) -> PieceReuseBatchResult:
         """Compares and copies the next batch of pieces. The call may be retried after a failure."""
         while self._heads:
             self._subtrees.extendleft(self._split(*self._heads.popleft()))
@@ -91,13 +92,17 @@ class EditionReuse:
             self._compare(self._subtrees[0])
             self._subtrees.popleft()
         self._copy()
-        step, self._next = self._next, ReuseBatch([], [], [])
+        step, self._next = self._next, PieceReuseBatchResult([], [], [])
         return step
 
     def _compare(self, subtree: _Subtree) -> None:
         file, level, position = subtree[:3]
         first = position << level
-        if not (pieces := self._lacking.among(self._manifest.pieces_of(file)[first : first + (1 << level)])):
+        if not (
+            pieces := self._lacking.filter_members(
+                self._manifest.pieces_of(file)[first : first + (1 << level)]
+            )
+        ):
             return
         tree = self._tree(file)
         if tree and tree.node(level, position) == subtree.hash:
@@ -125,7 +130,7 @@ class EditionReuse:
         batch = list(itertools.islice(self._copies, COPY_BATCH_PIECES))
         found = {piece: parcel for piece, subtree in batch if (parcel := self._parcel(piece, subtree))}
         if found:
-            self._store.commit(found)
+            self._store.write_pieces(found)
         for piece, _ in batch:
             self._copies.popleft()
             (self._next.stored if piece in found else self._next.absent).append(piece)
@@ -136,7 +141,9 @@ class EditionReuse:
             if (source := self._source(file)) is None:
                 return None
             try:
-                contents.append(read_or_nothing(self._disk, self._earlier.path_of(source), offset, size))
+                contents.append(
+                    read_or_empty_if_damaged(self._disk, self._earlier.path_of(source), offset, size)
+                )
             except PermissionError:
                 return None
             if subtree and (tree := self._tree(file)):

@@ -12,12 +12,12 @@ from typing import TypedDict
 
 from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri, shown
 from lanternfish.manifest.encoding import recover_name
-from lanternfish.store.disk import LOCAL, Disk, EntryKind, below
-from lanternfish.store.removal import discard
-from lanternfish.store.source import STAGING_FOLDER, StoreError, read_or_nothing
+from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
+from lanternfish.store.removal import delete_working_files
+from lanternfish.store.source import STAGING_FOLDER, StoreError, read_or_empty_if_damaged
 from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, read_stamp
 
-FORMAT = 1  # The version of the staging folder's layout.
+STAGING_FORMAT_VERSION = 1  # The version of the staging folder's layout.
 _RECORD_NAME = re.compile("[0-9a-f]{32}")
 _NAME_TAIL_BYTES = 512  # The collection's name lies within this many bytes of the end of an encoded manifest.
 
@@ -33,7 +33,11 @@ class LocalCollection:
     downloaded: bool = field(default=False, compare=False)
 
     def path_of(self, file: int) -> Path:
-        return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path
+        return (
+            join_manifest_path(self.path, *self.manifest.files[file].path)
+            if self.manifest.is_folder
+            else self.path
+        )
 
 
 class PartialCopySize(TypedDict):
@@ -55,19 +59,19 @@ def partial_copy_size(manifest: Manifest, files: Collection[int]) -> PartialCopy
     )
 
 
-def staging_name(uri: ShareUri) -> str:
+def staging_folder_name(uri: ShareUri) -> str:
     """Returns the name of a download's staging folder."""
     # Paths appear in error messages, so the folder's name must not reveal the share URI.
     return hashlib.sha256(b"lanternfish workshop" + uri.info_hash).hexdigest()[:32]
 
 
-def stored_format(disk: Disk, staging: Path) -> int:
-    return read_stamp(read_or_nothing(disk, staging / STAMP_FILE, 0, MAX_STAMP))
+def read_staging_format_version(disk: Disk, staging: Path) -> int:
+    return read_stamp(read_or_empty_if_damaged(disk, staging / STAMP_FILE, 0, MAX_STAMP))
 
 
-def check_format(disk: Disk, staging: Path) -> None:
+def require_supported_staging_format(disk: Disk, staging: Path) -> None:
     """Refuses a staging folder written by a newer release, whose ledger would be mistaken for corrupt."""
-    if stored_format(disk, staging) > FORMAT:
+    if read_staging_format_version(disk, staging) > STAGING_FORMAT_VERSION:
         raise StoreError(
             f"a download in {shown(staging.parent.parent)} was last used by a newer Lanternfish, and has been"
             " left as it is; upgrade Lanternfish to continue that download"
@@ -80,7 +84,7 @@ def record_saved_files(disk: Disk, staging: Path, manifest: Manifest, files: Ite
     Bytes only ever change from 0 to 1, so a partly completed write is harmless.
     """
     path, count = staging / "saved", len(manifest.files)
-    marks = bytearray(map(bool, read_or_nothing(disk, path, 0, count).ljust(count, b"\0")))
+    marks = bytearray(map(bool, read_or_empty_if_damaged(disk, path, 0, count).ljust(count, b"\0")))
     for file in files:
         marks[file] = 1
     disk.write(path, 0, bytes(marks), count)
@@ -88,38 +92,54 @@ def record_saved_files(disk: Disk, staging: Path, manifest: Manifest, files: Ite
     disk.sync(staging)
 
 
-def retire_other_editions(disk: Disk, staging: Path, name: str) -> None:
+def unmark_other_saved_editions(disk: Disk, staging: Path, name: str) -> None:
     """Deletes the `saved` markers of other editions that were saved under the same name.
 
     The markers' modification times also show which edition is the latest, but those times do not survive
     copying the folder.
     """
-    for record in records_in(staging.parent.parent, disk):
+    for record in download_records_in_folder(staging.parent.parent, disk):
         if record.saved and record.path != staging and (entry := disk.stat(record.path / "manifest")):
-            tail = read_or_nothing(
+            tail = read_or_empty_if_damaged(
                 disk, record.path / "manifest", max(0, entry.size - _NAME_TAIL_BYTES), _NAME_TAIL_BYTES
             )
-            if recover_name(tail) == name and stored_format(disk, record.path) <= FORMAT:
-                discard(disk, record.path / "saved")
+            if (
+                recover_name(tail) == name
+                and read_staging_format_version(disk, record.path) <= STAGING_FORMAT_VERSION
+            ):
+                delete_working_files(disk, record.path / "saved")
                 disk.sync(record.path)
 
 
-def saved_at(path: Path, disk: Disk = LOCAL, *, since: int = 0) -> LocalCollection | None:
+def download_saved_at_path(path: Path, disk: Disk = LOCAL_DISK, *, since: int = 0) -> LocalCollection | None:
     """Returns the download most recently saved at this path, ignoring any saved before `since` (in ns)."""
     return next(
-        (collection for collection in saved_in(path.parent, disk, since) if collection.path == path), None
+        (
+            collection
+            for collection in downloads_saved_in_folder(path.parent, disk, since)
+            if collection.path == path
+        ),
+        None,
     )
 
 
-def saved_in(folder: Path, disk: Disk = LOCAL, since: int = 0) -> Iterator[LocalCollection]:
+def downloads_saved_in_folder(
+    folder: Path, disk: Disk = LOCAL_DISK, since: int = 0
+) -> Iterator[LocalCollection]:
     """Yields the downloads that were saved in a folder, most recent first."""
-    for record in records_in(folder, disk):
-        if not record.saved or record.saved <= since or stored_format(disk, record.path) > FORMAT:
+    for record in download_records_in_folder(folder, disk):
+        if (
+            not record.saved
+            or record.saved <= since
+            or read_staging_format_version(disk, record.path) > STAGING_FORMAT_VERSION
+        ):
             continue
         if manifest := record.manifest():
-            marks = record.marks(manifest)
+            marks = record.saved_file_flags(manifest)
             yield LocalCollection(
-                below(folder, manifest.name), manifest, [file for file, mark in enumerate(marks) if mark]
+                join_manifest_path(folder, manifest.name),
+                manifest,
+                [file for file, mark in enumerate(marks) if mark],
             )
 
 
@@ -133,19 +153,19 @@ class DownloadRecord:
 
     def manifest(self) -> Manifest | None:
         """Returns the stored manifest, or None if its hash does not match the staging folder's name."""
-        encoded = read_or_nothing(self.disk, self.path / "manifest", 0, MAX_MANIFEST)
-        return Manifest(encoded) if staging_name(ShareUri.of(encoded)) == self.path.name else None
+        encoded = read_or_empty_if_damaged(self.disk, self.path / "manifest", 0, MAX_MANIFEST)
+        return Manifest(encoded) if staging_folder_name(ShareUri.of(encoded)) == self.path.name else None
 
-    def marks(self, manifest: Manifest) -> bytes:
+    def saved_file_flags(self, manifest: Manifest) -> bytes:
         """Returns one byte for each file of the manifest, which is non-zero if the file was saved."""
-        return read_or_nothing(self.disk, self.path / "saved", 0, len(manifest.files))
+        return read_or_empty_if_damaged(self.disk, self.path / "saved", 0, len(manifest.files))
 
 
-def records_in(folder: Path, disk: Disk = LOCAL) -> list[DownloadRecord]:
+def download_records_in_folder(folder: Path, disk: Disk = LOCAL_DISK) -> list[DownloadRecord]:
     """Returns a folder's download records, most recently saved first, and unfinished downloads last."""
     parent, records = folder / STAGING_FOLDER, []
     entry = disk.stat(parent)
-    for name in disk.names(parent) if entry and entry.kind is not EntryKind.FILE else []:
+    for name in disk.list_folder(parent) if entry and entry.kind is not EntryKind.FILE else []:
         # Skip the folders used for repairs and for replaced files, which are not download records.
         if _RECORD_NAME.fullmatch(name):
             saved = disk.stat(parent / name / "saved")

@@ -10,10 +10,10 @@ from pathlib import Path
 
 from lanternfish.manifest import shown
 from lanternfish.manifest.names import collision_key, invalid_name_reason
-from lanternfish.store.disk import Disk, EntryKind, Stat, manifest_names
+from lanternfish.store.disk import Disk, EntryKind, FileStat, to_manifest_names
 from lanternfish.store.source import STAGING_FOLDER, StoreError
 
-Parts = tuple[str, ...]
+PathComponents = tuple[str, ...]
 
 # Files that operating systems and office programs create, and whose names have no leading dot. They are
 # treated as hidden, because they often contain a user's name.
@@ -21,18 +21,16 @@ SYSTEM_FILE_NAMES = frozenset(
     {"thumbs.db", "ehthumbs.db", "desktop.ini", "$recycle.bin", "system volume information"}
     | {"__macosx", "icon\r", "lost+found"}
 )
-ANCHORED_PREFIX = (
-    "//"  # The prefix of an exclusion pattern that matches only from the top folder of the collection.
-)
+# The prefix of an exclusion pattern that matches only from the top folder of the collection.
+ROOT_ANCHORED_PATTERN_PREFIX = "//"
 # Only this many `**/` in a pattern may match zero folders. Any further one must match at least one.
-MAX_DOUBLE_STARS = 4
-MAX_NAMES_IN_ERROR = (
-    1000  # An error message lists at most this many unacceptable file names, and counts the rest.
-)
+MAX_DOUBLE_STARS_PER_GLOB = 4
+# An error message lists at most this many unacceptable file names, and counts the rest.
+MAX_NAMES_IN_ERROR = 1000
 
 
 @dataclass(frozen=True, slots=True)
-class SelectionRules:
+class FileSelectionRules:
     """The user's settings for which files of a shared folder are left out.
 
     A field that is None keeps its previous value, so omitting a flag next time does not publish private
@@ -44,27 +42,29 @@ class SelectionRules:
     skip_bad_names: bool | None = None
 
     @property
-    def lifts_exclusions(self) -> bool:
+    def clears_exclusions(self) -> bool:
         """Whether the patterns include the empty one, which clears all earlier exclusions.
 
         Every other pattern is added to the earlier exclusions.
         """
         return "" in (self.exclude or ())
 
-    def over(self, earlier: "SelectionRules") -> "SelectionRules":
+    def applied_on_top_of(self, earlier: "FileSelectionRules") -> "FileSelectionRules":
         """Applies these rules on top of the rules that were stored earlier, and returns the result."""
         exclude = self.exclude
-        if not self.lifts_exclusions:
+        if not self.clears_exclusions:
             exclude = tuple(dict.fromkeys((*(earlier.exclude or ()), *(exclude or ())))) or None
         hidden = earlier.hidden if self.hidden is None else self.hidden
         skip_bad_names = earlier.skip_bad_names if self.skip_bad_names is None else self.skip_bad_names
-        return SelectionRules(hidden, exclude, skip_bad_names)
+        return FileSelectionRules(hidden, exclude, skip_bad_names)
 
-    def beside(self, general: "SelectionRules") -> "SelectionRules":
+    def combined_with_general(self, general: "FileSelectionRules") -> "FileSelectionRules":
         """Combines a request's rules for one path with its rules for all paths, keeping both's exclusions."""
-        return replace(self.over(general), exclude=(*(general.exclude or ()), *(self.exclude or ())) or None)
+        return replace(
+            self.applied_on_top_of(general), exclude=(*(general.exclude or ()), *(self.exclude or ())) or None
+        )
 
-    def excludes(self, parts: Parts) -> bool:
+    def excludes(self, parts: PathComponents) -> bool:
         """Whether an exclusion pattern matches the path, one of its ancestors or one of its components.
 
         Case is ignored.
@@ -75,18 +75,18 @@ class SelectionRules:
         for_paths, for_names = _compiled(self.exclude)
         return any(map(for_paths.match, paths)) or any(map(for_names.match, map(collision_key, parts)))
 
-    def leaves_out(self, parts: Parts) -> bool:
+    def omits_path(self, parts: PathComponents) -> bool:
         bad = self.skip_bad_names and any(map(invalid_name_reason, parts))
-        return bool(bad or self.excludes(parts) or (is_hidden(parts) and not self.hidden))
+        return bool(bad or self.excludes(parts) or (is_hidden_file(parts) and not self.hidden))
 
 
-UNCHANGED_RULES = SelectionRules()
-INCLUDE_EVERYTHING = SelectionRules(hidden=True)
+KEEP_STORED_RULES = FileSelectionRules()
+INCLUDE_ALL_FILES_RULES = FileSelectionRules(hidden=True)
 
 
 @lru_cache(maxsize=4096)
 def _compiled(patterns: tuple[str, ...]) -> tuple[re.Pattern[str], re.Pattern[str]]:
-    """Returns one expression for the paths that any of the patterns matches, and one for the single names."""
+    """Compiles glob patterns into two regular expressions: one for whole paths, and one for single names."""
 
     def any_of(typed: Iterable[str]) -> re.Pattern[str]:
         variants = (
@@ -95,34 +95,34 @@ def _compiled(patterns: tuple[str, ...]) -> tuple[re.Pattern[str], re.Pattern[st
         # A pattern also matches literally, since a file's own name may contain brackets.
         return re.compile("|".join(rf"{translate(one)}|{re.escape(one)}\Z" for one in variants) or "(?!)")
 
-    unanchored = (one for one in patterns if one and not one.startswith(ANCHORED_PREFIX))
+    unanchored = (one for one in patterns if one and not one.startswith(ROOT_ANCHORED_PATTERN_PREFIX))
     return any_of(filter(None, patterns)), any_of(unanchored)
 
 
 def _variants(pattern: str) -> tuple[str, ...]:
     """Expands a pattern into variants in which `**/` may also match zero folders, as in git and rsync."""
-    first, *rest = pattern.split("**/", MAX_DOUBLE_STARS)
+    first, *rest = pattern.split("**/", MAX_DOUBLE_STARS_PER_GLOB)
     return tuple(first + "".join(tail) for tail in product(*((f"**/{part}", part) for part in rest)))
 
 
-def is_hidden(parts: Parts) -> bool:
+def is_hidden_file(parts: PathComponents) -> bool:
     return any(name.startswith((".", "~$")) or name.lower() in SYSTEM_FILE_NAMES for name in parts)
 
 
 @dataclass(slots=True)
-class Selection:
+class FileSelection:
     """The files of a folder that will be shared, and those left out, grouped by reason.
 
     A folder that is left out is listed once, without its contents.
     """
 
-    files: dict[Parts, Stat] = field(default_factory=dict)
-    hidden: list[Parts] = field(default_factory=list)
-    excluded: list[Parts] = field(default_factory=list)
+    files: dict[PathComponents, FileStat] = field(default_factory=dict)
+    hidden: list[PathComponents] = field(default_factory=list)
+    excluded: list[PathComponents] = field(default_factory=list)
     # Entries that cannot be shared, each with the reason.
-    unacceptable: dict[Parts, str] = field(default_factory=dict)
+    unacceptable: dict[PathComponents, str] = field(default_factory=dict)
 
-    def require_usable(self, root: Path, rules: SelectionRules) -> None:
+    def require_shareable(self, root: Path, rules: FileSelectionRules) -> None:
         """Raises StoreError if there is nothing to share, or if there are unacceptable names."""
         if self.unacceptable and not rules.skip_bad_names:
             faults = [
@@ -140,12 +140,12 @@ class Selection:
             )
 
 
-def select(disk: Disk, root: Path, rules: SelectionRules) -> Selection:
+def select_files_to_share(disk: Disk, root: Path, rules: FileSelectionRules) -> FileSelection:
     """Walks a folder, and sorts its entries into those to share and those to leave out."""
     if not (top := disk.stat(root)):
         raise StoreError(f"{shown(root)} does not exist; give the path of a file or folder")
-    selection = Selection()
-    waiting: list[tuple[Parts, Path, Stat]] = [((), root, top)]
+    selection = FileSelection()
+    waiting: list[tuple[PathComponents, Path, FileStat]] = [((), root, top)]
     while waiting:
         parts, path, entry = waiting.pop()
         if entry.kind is EntryKind.FILE:
@@ -156,13 +156,13 @@ def select(disk: Disk, root: Path, rules: SelectionRules) -> Selection:
             selection.unacceptable[parts] = "is a link or a device"
         else:
             taken: dict[str, str] = {}
-            for listed in disk.names(path):
-                inner = parts + manifest_names([listed])
+            for listed in disk.list_folder(path):
+                inner = parts + to_manifest_names([listed])
                 if listed == STAGING_FOLDER:
                     continue
                 if rules.excludes(inner):
                     selection.excluded.append(inner)
-                elif is_hidden(inner[-1:]) and not rules.hidden:
+                elif is_hidden_file(inner[-1:]) and not rules.hidden:
                     selection.hidden.append(inner)
                 elif why := invalid_name_reason(inner[-1]):
                     selection.unacceptable[inner] = why

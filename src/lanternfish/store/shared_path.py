@@ -8,16 +8,21 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, merkle, shown
-from lanternfish.store.disk import LOCAL, Disk, EntryKind, below
+from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.hashes import HashedFile, HashesByPath, hash_files
-from lanternfish.store.selection import INCLUDE_EVERYTHING, Selection, SelectionRules, select
+from lanternfish.store.selection import (
+    INCLUDE_ALL_FILES_RULES,
+    FileSelection,
+    FileSelectionRules,
+    select_files_to_share,
+)
 from lanternfish.store.source import (
     FILE_DAMAGE_ERRORS,
-    DamagedPieces,
+    DamagedPiecesError,
     StoreError,
     hash_pieces,
-    read_or_nothing,
-    read_parcel,
+    read_or_empty_if_damaged,
+    read_piece_with_proof,
     require_disk_present,
 )
 
@@ -32,7 +37,7 @@ class ChangedFiles:
     damaged: tuple[int, ...] = ()
 
     @property
-    def files(self) -> tuple[int, ...]:
+    def file_indexes(self) -> tuple[int, ...]:
         return self.missing + self.edited + self.damaged
 
 
@@ -42,7 +47,7 @@ class SharedPath:
     def __init__(self, disk: Disk, root: Path, name: str, hashes: HashesByPath) -> None:
         """Builds the manifest from hashes that are already known, without reading any file."""
         self.path = root
-        self.left_out = Selection()
+        self.left_out = FileSelection()
         self.corrupted: list[tuple[str, ...]] = []  # The files that `open` found to be corrupted.
         self._disk = disk
         # The Merkle trees of files larger than one piece, keyed by root hash.
@@ -63,17 +68,22 @@ class SharedPath:
 
     @classmethod
     def open(
-        cls, path: Path, cache: Path | None = None, *, disk: Disk = LOCAL, rules: SelectionRules | None = None
+        cls,
+        path: Path,
+        cache: Path | None = None,
+        *,
+        disk: Disk = LOCAL_DISK,
+        rules: FileSelectionRules | None = None,
     ) -> "SharedPath":
         """Hashes the files under `path`, using the hashes in the `cache` folder for unchanged files.
 
         An edited file gets new hashes, and so produces a new collection. A corrupted file keeps its old
         hashes, and is reported as damaged. Without `rules`, every file is included.
         """
-        root, name = disk.resolve(path), system.from_disk(os.path.basename(os.path.abspath(path)))
-        rules = rules or INCLUDE_EVERYTHING
-        selection = select(disk, root, rules)
-        selection.require_usable(root, rules)
+        root, name = disk.resolve(path), system.from_disk_file_name(os.path.basename(os.path.abspath(path)))
+        rules = rules or INCLUDE_ALL_FILES_RULES
+        selection = select_files_to_share(disk, root, rules)
+        selection.require_shareable(root, rules)
         entries, selection.files = selection.files, {}
         # Build a manifest without hashes first, so that invalid names are refused now rather than after hours
         # of hashing.
@@ -85,7 +95,7 @@ class SharedPath:
         shared_path.corrupted = [parts or (name,) for parts in corrupted]
         return shared_path
 
-    def hashes(self) -> HashesByPath:
+    def file_hashes(self) -> HashesByPath:
         """Returns the file hashes from which this object can be rebuilt without reading the files."""
         return {
             self._key(file): HashedFile(
@@ -97,27 +107,27 @@ class SharedPath:
     def pieces(self) -> set[int]:
         return set(range(self.manifest.piece_count))
 
-    def read(self, piece: int) -> bytes:
+    def read_piece(self, piece: int) -> bytes:
         first = self.manifest.spans(piece)[0]
         file = self.manifest.files[first.file]
         proof = self._trees[file.root].proof(first.offset // PIECE) if file.size > PIECE else b""
-        parcel = read_parcel(self._disk, self.manifest, piece, proof, self._path_of)
+        parcel = read_piece_with_proof(self._disk, self.manifest, piece, proof, self._path_of)
         if parcel is None:
             self._require_disk()
             files = [span.file for span in self.manifest.spans(piece)]
             self._failing[piece] = files if len(files) == 1 else [f for f in files if not self._is_intact(f)]
-            raise DamagedPieces([piece])
+            raise DamagedPiecesError([piece])
         self._failing.pop(piece, None)
         return parcel
 
-    def content_of(self, name: str, most: int) -> bytes:
+    def read_verified_file(self, name: str, most: int) -> bytes:
         """Returns the verified content of one file of the collection.
 
         Returns empty bytes if the file is larger than `most` bytes, is damaged, or is not in the manifest.
         """
         for index, file in enumerate(self.manifest.files):
             if "/".join(file.path) == name and file.size <= most:
-                content = read_or_nothing(self._disk, self._path_of(index), 0, file.size)
+                content = read_or_empty_if_damaged(self._disk, self._path_of(index), 0, file.size)
                 pieces = (content[at : at + PIECE] for at in range(0, len(content), PIECE))
                 piece_hashes = b"".join(
                     merkle.piece_hash(merkle.leaves(piece), file.size) for piece in pieces
@@ -125,7 +135,7 @@ class SharedPath:
                 return content if len(content) == file.size and Tree(piece_hashes).root == file.root else b""
         return b""
 
-    def changes(self) -> ChangedFiles:
+    def find_changed_files(self) -> ChangedFiles:
         """Finds files that no longer match the manifest, reading only those with a new modification time.
 
         Corruption that leaves the time unchanged is noticed only when a downloader requests the affected
@@ -165,7 +175,7 @@ class SharedPath:
         require_disk_present(self._disk, self.path)
         entry = self._disk.stat(self.path)
         # An unmounted disk leaves its mount point behind as an empty folder.
-        if entry and entry.kind is EntryKind.FOLDER and not self._disk.names(self.path):
+        if entry and entry.kind is EntryKind.FOLDER and not self._disk.list_folder(self.path):
             raise OSError(
                 errno.ENODEV, "the folder is empty, which may mean that its disk has gone", str(self.path)
             )
@@ -174,7 +184,11 @@ class SharedPath:
         return "/".join(file.path) if self.manifest.is_folder else ""
 
     def _path_of(self, file: int) -> Path:
-        return below(self.path, *self.manifest.files[file].path) if self.manifest.is_folder else self.path
+        return (
+            join_manifest_path(self.path, *self.manifest.files[file].path)
+            if self.manifest.is_folder
+            else self.path
+        )
 
 
 def _build_manifest(root: Path, name: str, files: list[File], is_folder: bool) -> Manifest:

@@ -12,7 +12,7 @@ from lanternfish.store.retrying_reader import RetryingReader
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
 STAGING_FOLDER = ".lanternfish"
 # The subfolder of the staging folder that keeps the old versions of files that were repaired or replaced.
-REPLACED_FOLDER = "replaced"
+REPLACED_FILES_FOLDER = "replaced"
 
 # These errors mean that one file is missing or unreadable. Any other error concerns the whole machine, and
 # may be temporary.
@@ -25,7 +25,7 @@ class StoreError(Exception):
     """A storage operation was refused. The message is one line that tells the user what to do."""
 
 
-class DamagedPieces(Exception):
+class DamagedPiecesError(Exception):
     """Raised when pieces on disk no longer match the manifest's hashes."""
 
     def __init__(self, pieces: Iterable[int]) -> None:
@@ -42,11 +42,11 @@ class PieceSource(Protocol):
     def pieces(self) -> Set[int]:
         """Returns the numbers of the pieces that are available on disk."""
 
-    def read(self, piece: int) -> bytes:
+    def read_piece(self, piece: int) -> bytes:
         """Returns a verified piece with its Merkle proof, or raises DamagedPieces. Thread-safe."""
 
 
-def read_parcel(
+def read_piece_with_proof(
     disk: Disk | RetryingReader, manifest: Manifest, piece: int, proof: bytes, path_of: Callable[[int], Path]
 ) -> bytes | None:
     """Reads a piece from its files, and returns it with its proof, or None if it fails verification."""
@@ -54,11 +54,11 @@ def read_parcel(
     for file, offset, size in manifest.spans(piece):
         # Asking for a byte past the end detects a file that has grown.
         past_end = offset + size == manifest.files[file].size
-        contents.append(read_or_nothing(disk, path_of(file), offset, size + past_end))
+        contents.append(read_or_empty_if_damaged(disk, path_of(file), offset, size + past_end))
     return verified_parcel(manifest, piece, proof, contents)
 
 
-def read_or_nothing(disk: Disk | RetryingReader, path: Path, offset: int, size: int) -> bytes:
+def read_or_empty_if_damaged(disk: Disk | RetryingReader, path: Path, offset: int, size: int) -> bytes:
     """Reads from a file, and returns empty bytes if the file is missing or has a bad sector."""
     try:
         return disk.read(path, offset, size)

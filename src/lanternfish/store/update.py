@@ -17,32 +17,45 @@ from collections.abc import Collection
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store.disk import Disk, EntryKind, below, walk
-from lanternfish.store.removal import DuplicateFile, discard, displace, make_folders, remove_if_empty
+from lanternfish.store.disk import Disk, EntryKind, join_manifest_path, walk_folder_tree
+from lanternfish.store.removal import (
+    DuplicateFileEvidence,
+    delete_if_copy_exists,
+    delete_working_files,
+    make_folders,
+    remove_if_empty,
+)
 from lanternfish.store.saved import (
     LocalCollection,
-    check_format,
-    records_in,
-    saved_at,
-    saved_in,
-    staging_name,
+    download_records_in_folder,
+    download_saved_at_path,
+    downloads_saved_in_folder,
+    require_supported_staging_format,
+    staging_folder_name,
 )
-from lanternfish.store.source import REPLACED_FOLDER, STAGING_FOLDER, StoreError, read_or_nothing
+from lanternfish.store.source import (
+    REPLACED_FILES_FOLDER,
+    STAGING_FOLDER,
+    StoreError,
+    read_or_empty_if_damaged,
+)
 
 _MARKER = "updating-"
 
 # The lock file, in a download's staging folder, that is held while a repair or an update exchanges files. The
 # download's main lock cannot be used for this, because a `get` may hold it for days.
-SWAP_LOCK_FILE = "swapping"
+EDITION_SWAP_LOCK_FILE = "swapping"
 
 
-def only_download_in(folder: Path, disk: Disk) -> str | None:
+def sole_collection_saved_in(folder: Path, disk: Disk) -> str | None:
     """Returns the name of the only collection saved in a folder, or None if there is none.
 
     Raises StoreError if there are several. The user must then say which to replace, because otherwise the
     author of the link could choose by naming the new collection.
     """
-    names = sorted({one.manifest.name for one in saved_in(folder, disk) if disk.stat(one.path)})
+    names = sorted(
+        {one.manifest.name for one in downloads_saved_in_folder(folder, disk) if disk.stat(one.path)}
+    )
     if len(names) > 1:
         raise StoreError(
             f"{shown(folder)} holds several downloads; say which one this is a new edition of,"
@@ -58,9 +71,11 @@ class EditionUpdate:
         self._disk = disk
         self._manifest = manifest
         self._marker = staging / f"{_MARKER}{number}"
-        self._final = below(staging.parent.parent, manifest.name)
+        self._final = join_manifest_path(staging.parent.parent, manifest.name)
         self._aside = (
-            staging.with_name(REPLACED_FOLDER) / f"{staging.name[:8]}-earlier-{number}" / self._final.name
+            staging.with_name(REPLACED_FILES_FOLDER)
+            / f"{staging.name[:8]}-earlier-{number}"
+            / self._final.name
         )
 
     @classmethod
@@ -70,13 +85,13 @@ class EditionUpdate:
         If the update is no longer `wanted`, it continues only if the earlier edition has already been moved
         aside.
         """
-        for name in disk.names(staging):
+        for name in disk.list_folder(staging):
             if marker := re.fullmatch(f"{_MARKER}([0-9]+)", name):
                 update = cls(disk, manifest, staging, int(marker[1]))
                 other_edition = update._other_edition()
                 if update._may_replace(other_edition) and (wanted or not other_edition):
                     return update
-                discard(disk, update._marker)
+                delete_working_files(disk, update._marker)
         return None
 
     @classmethod
@@ -91,7 +106,7 @@ class EditionUpdate:
         disk.sync(update._marker)
         return update
 
-    def earlier(self) -> LocalCollection | None:
+    def earlier_edition(self) -> LocalCollection | None:
         """Returns the edition that is being replaced, or None once it has been moved aside."""
         other_edition = self._other_edition()
         if not self._may_replace(other_edition):
@@ -103,14 +118,14 @@ class EditionUpdate:
 
     def _other_edition(self) -> LocalCollection | None:
         """Returns the other edition that is currently saved at this collection's path, if there is one."""
-        latest = saved_at(self._final, self._disk) if self._disk.stat(self._final) else None
+        latest = download_saved_at_path(self._final, self._disk) if self._disk.stat(self._final) else None
         return latest if latest and latest.manifest.uri != self._manifest.uri else None
 
     def _may_replace(self, other_edition: LocalCollection | None) -> bool:
         if not other_edition:
             return True
         name = _name_of(other_edition)
-        return read_or_nothing(self._disk, self._marker, 0, len(name)) == name
+        return read_or_empty_if_damaged(self._disk, self._marker, 0, len(name)) == name
 
     def move_earlier_aside(self) -> None:
         """Moves the earlier edition and its download records into the `replaced` folder."""
@@ -119,26 +134,26 @@ class EditionUpdate:
         # old manifest.
         records = [
             record.path
-            for record in records_in(self._final.parent, disk)
+            for record in download_records_in_folder(self._final.parent, disk)
             if record.saved and record.path != staging
             if (manifest := record.manifest()) and manifest.name == self._manifest.name
         ]
         make_folders(disk, root / STAGING_FOLDER, inside=staging.parent)
         with contextlib.ExitStack() as locks:
             for record in records:
-                check_format(disk, record)
+                require_supported_staging_format(disk, record)
                 try:
-                    for name in "lock", SWAP_LOCK_FILE:
+                    for name in "lock", EDITION_SWAP_LOCK_FILE:
                         locks.callback(disk.lock(record / name))
                 except BlockingIOError:
                     raise OSError(errno.EBUSY, "another command is using the earlier edition") from None
-            if self.earlier():
+            if self.earlier_edition():
                 if disk.stat(self._aside):
                     raise StoreError(
                         f"the earlier edition cannot be moved aside, because {shown(self._aside)} is in"
                         " the way; move that elsewhere, and try again"
                     )
-                displace(disk, self._final, aside=self._aside)
+                delete_if_copy_exists(disk, self._final, aside=self._aside)
         for folder in root, self._final.parent:
             disk.sync(folder)
         for record in records:
@@ -152,16 +167,16 @@ class EditionUpdate:
         Returns the folder that keeps the earlier edition's remaining files, or None if no files remain.
         """
         disk, root = self._disk, self._aside.parent
-        if earlier := saved_at(self._aside, disk):
+        if earlier := download_saved_at_path(self._aside, disk):
             self._merge_earlier_edition(earlier, saved_files)
         disk.sync(root)
         if not (kept := disk.stat(self._aside)):
-            for record in records_in(root, disk):
-                discard(disk, record.path)
+            for record in download_records_in_folder(root, disk):
+                delete_working_files(disk, record.path)
             remove_if_empty(disk, root / STAGING_FOLDER)
             remove_if_empty(disk, root)
             disk.sync(root.parent)
-        discard(disk, self._marker)
+        delete_working_files(disk, self._marker)
         disk.sync(self._marker.parent)
         return self._aside if kept else None
 
@@ -175,7 +190,7 @@ class EditionUpdate:
         folders = {
             folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)
         }
-        for parts, entry in reversed(list(walk(disk, self._aside))):
+        for parts, entry in reversed(list(walk_folder_tree(disk, self._aside))):
             path, new_path = self._aside.joinpath(*parts), self._final.joinpath(*parts)
             counterpart = disk.stat(new_path)
             if (
@@ -187,7 +202,7 @@ class EditionUpdate:
                 disk.copy_permissions(path, new_path)
             if entry.kind is EntryKind.FOLDER:
                 disk.sync(path)
-                if not disk.names(path):
+                if not disk.list_folder(path):
                     if counterpart and counterpart.kind is EntryKind.FOLDER:
                         # Sync the new folder before deleting the old one, so that a power cut cannot lose the
                         # moved files.
@@ -195,7 +210,9 @@ class EditionUpdate:
                     remove_if_empty(disk, path)
             elif file := listed.get(path):
                 if duplicate := duplicates.get((file.size, file.root)):
-                    displace(disk, path, proof=DuplicateFile(file.size, file.root, duplicate))
+                    delete_if_copy_exists(
+                        disk, path, proof=DuplicateFileEvidence(file.size, file.root, duplicate)
+                    )
             elif new_path not in folders and files.isdisjoint([new_path, *new_path.parents]):
                 self._move_added_file_back(path, parts)
 
@@ -212,4 +229,4 @@ class EditionUpdate:
 
 
 def _name_of(edition: LocalCollection) -> bytes:
-    return staging_name(edition.manifest.uri).encode()
+    return staging_folder_name(edition.manifest.uri).encode()

@@ -18,42 +18,42 @@ if sys.platform == "win32":
 else:
     from lanternfish.system import posix as _this
 
-to_disk = _this.to_disk
-from_disk = _this.from_disk
-native = _this.native
-is_link = _this.is_link
-read = _this.read
-write = _this.write
-sync = _this.sync
-rename = _this.rename
-replace = _this.replace
-link = _this.link
-remove = _this.remove
-lock = _this.lock
-drives = _this.drives
-database_uri = _this.database_uri
+to_disk_file_name = _this.to_disk_file_name
+from_disk_file_name = _this.from_disk_file_name
+to_long_path_form = _this.to_long_path_form
+is_symlink = _this.is_symlink
+read_file_at_offset = _this.read_file_at_offset
+write_file_at_offset = _this.write_file_at_offset
+fsync_path = _this.fsync_path
+rename_without_replacing = _this.rename_without_replacing
+rename_replacing = _this.rename_replacing
+rename_exclusively = _this.rename_exclusively
+remove_file_or_empty_folder = _this.remove_file_or_empty_folder
+lock_file = _this.lock_file
+list_drive_roots = _this.list_drive_roots
+sqlite_uri = _this.sqlite_uri
 
-create_private = _this.create_private
-make_private_folder = _this.make_private_folder
-make_private = _this.make_private
-is_private = _this.is_private
-how_to_make_private = _this.how_to_make_private
+create_owner_only_file = _this.create_owner_only_file
+make_owner_only_folder = _this.make_owner_only_folder
+restrict_to_owner = _this.restrict_to_owner
+is_owner_only = _this.is_owner_only
+command_to_restrict_to_owner = _this.command_to_restrict_to_owner
 
 STOP_SIGNALS = _this.STOP_SIGNALS
-DETACHED = _this.DETACHED
-alert = _this.alert
-prepare_process = _this.prepare_process
-resident_bytes = _this.resident_bytes
+DETACHED_PROCESS_OPTIONS = _this.DETACHED_PROCESS_OPTIONS
+show_error_dialog = _this.show_error_dialog
+configure_encoding_and_limits = _this.configure_encoding_and_limits
+resident_memory_bytes = _this.resident_memory_bytes
 major_page_faults = _this.major_page_faults
 
 
-def touch_private(path: Path) -> None:
+def ensure_owner_only_file(path: Path) -> None:
     with contextlib.suppress(FileExistsError):
-        create_private(path)
+        create_owner_only_file(path)
 
 
-def open_database(path: Path, **options: Any) -> sqlite3.Connection:
-    database: sqlite3.Connection = sqlite3.connect(database_uri(path), uri=True, **options)
+def open_sqlite_database(path: Path, **options: Any) -> sqlite3.Connection:
+    database: sqlite3.Connection = sqlite3.connect(sqlite_uri(path), uri=True, **options)
     # This makes commits durable on macOS. Other systems ignore the setting.
     database.execute("PRAGMA fullfsync = ON")
     return database

@@ -17,12 +17,12 @@ from pathlib import Path
 
 from lanternfish import system
 
-SCHEME = "lanternfish"
+SHARE_URI_SCHEME = "lanternfish"
 
-Command = list[str] | None
+OptionalCommandLine = list[str] | None
 
 
-def browse(url: str, private_folder: Path) -> bool:
+def open_in_browser(url: str, private_folder: Path) -> bool:
     """Opens a URL in the browser without exposing its token to other local users.
 
     Returns False if no browser could be started.
@@ -32,7 +32,7 @@ def browse(url: str, private_folder: Path) -> bool:
     # On Linux any user can read a process's arguments, so the browser is given a private file that redirects
     # to the URL.
     redirect_page = private_folder / "open.html"
-    system.touch_private(redirect_page)
+    system.ensure_owner_only_file(redirect_page)
     redirect_page.write_text(f'<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n', "utf-8")
     return webbrowser.open(redirect_page.as_uri())
 
@@ -40,10 +40,10 @@ def browse(url: str, private_folder: Path) -> bool:
 if sys.platform == "win32":
     import winreg
 
-    _CLASS = rf"Software\Classes\{SCHEME}"
+    _CLASS = rf"Software\Classes\{SHARE_URI_SCHEME}"
     _RUN = r"Software\Microsoft\Windows\CurrentVersion\Run"
 
-    def handle_links(command: Command) -> None:
+    def handle_links(command: OptionalCommandLine) -> None:
         if command:
             _set(_CLASS, "", "URL:Lanternfish link")
             _set(_CLASS, "URL Protocol", "")
@@ -53,7 +53,7 @@ if sys.platform == "win32":
             with contextlib.suppress(FileNotFoundError):
                 winreg.DeleteKey(winreg.HKEY_CURRENT_USER, _CLASS + below)
 
-    def start_at_login(command: Command) -> None:
+    def start_at_login(command: OptionalCommandLine) -> None:
         if command:
             _set(_RUN, "Lanternfish", _line(command))
             return
@@ -72,7 +72,7 @@ elif sys.platform == "darwin":
     _LSREGISTER = "/System/Library/Frameworks/CoreServices.framework/Frameworks/LaunchServices.framework"
     _LSREGISTER += "/Support/lsregister"
 
-    def handle_links(command: Command) -> None:
+    def handle_links(command: OptionalCommandLine) -> None:
         """Registers a minimal application, because macOS delivers clicked links only to applications."""
         application = Path.home() / "Applications/Lanternfish Links.app"
         shutil.rmtree(application, ignore_errors=True)
@@ -85,26 +85,31 @@ elif sys.platform == "darwin":
         application.parent.mkdir(exist_ok=True)
         _run("osacompile", "-o", application, "-e", script)
         about = application / "Contents/Info.plist"
-        kinds = [{"CFBundleURLName": "Lanternfish link", "CFBundleURLSchemes": [SCHEME]}]
+        kinds = [{"CFBundleURLName": "Lanternfish link", "CFBundleURLSchemes": [SHARE_URI_SCHEME]}]
         added = {"CFBundleIdentifier": "lanternfish.links", "CFBundleURLTypes": kinds, "LSUIElement": True}
         about.write_bytes(plistlib.dumps(plistlib.loads(about.read_bytes()) | added))
         _run("codesign", "--force", "--sign", "-", application)
         _run(_LSREGISTER, "-f", application)
 
-    def start_at_login(command: Command) -> None:
-        job = {"Label": SCHEME, "ProgramArguments": command, "RunAtLoad": True, "AbandonProcessGroup": True}
+    def start_at_login(command: OptionalCommandLine) -> None:
+        job = {
+            "Label": SHARE_URI_SCHEME,
+            "ProgramArguments": command,
+            "RunAtLoad": True,
+            "AbandonProcessGroup": True,
+        }
         _put(Path.home() / "Library/LaunchAgents/lanternfish.plist", plistlib.dumps(job) if command else None)
 
 else:
 
-    def handle_links(command: Command) -> None:
-        kind = f"x-scheme-handler/{SCHEME}"
+    def handle_links(command: OptionalCommandLine) -> None:
+        kind = f"x-scheme-handler/{SHARE_URI_SCHEME}"
         entry = _folder("XDG_DATA_HOME", ".local/share") / "applications/lanternfish.desktop"
         _put(entry, _entry(f"{_line(command)} %u", f"MimeType={kind};") if command else None)
         if command:
             _run("xdg-mime", "default", entry.name, kind)
 
-    def start_at_login(command: Command) -> None:
+    def start_at_login(command: OptionalCommandLine) -> None:
         entry = _folder("XDG_CONFIG_HOME", ".config") / "autostart/lanternfish.desktop"
         _put(entry, _entry(_line(command)) if command else None)
 

@@ -23,11 +23,11 @@ _FORBIDDEN_ANYWHERE, _FORBIDDEN_AT_END = _with_substitutes('<>:"|?*'), _with_sub
 _NEEDS_ESCAPING = re.compile(rf"({_QUOTE_MARK}*)([{_FORBIDDEN_ANYWHERE}]|[{_FORBIDDEN_AT_END}]\Z)")
 
 
-def escape(name: str) -> str:
+def escape_windows_file_name(name: str) -> str:
     return _NEEDS_ESCAPING.sub(_escaped, name)
 
 
-def unescape(name: str) -> str:
+def unescape_windows_file_name(name: str) -> str:
     return _NEEDS_ESCAPING.sub(_unescaped, name)
 
 

@@ -28,7 +28,7 @@ _NO_IMPERSONATION = 0x00100000
 _BUSY_RETRY_AFTER_S = 0.01
 
 
-class Channel:
+class ControlChannel:
     """One connection over a Windows named pipe, which sends and receives lines with a timeout."""
 
     def __init__(self, handle: int, timeout: float) -> None:
@@ -61,17 +61,17 @@ class Channel:
         operation.GetOverlappedResult(True)
 
 
-class Listener:
+class ControlChannelListener:
     """Accepts connections on a private named pipe, whose name it writes to a file."""
 
     def __init__(self, path: Path) -> None:
         self._name = _PREFIX + os.urandom(16).hex()
         self._lock = threading.Lock()
         self._waiting: int | None = self._instance(_winapi.FILE_FLAG_FIRST_PIPE_INSTANCE)
-        windows.create_private(path)
-        windows.native(path).write_text(self._name, "ascii")
+        windows.create_owner_only_file(path)
+        windows.to_long_path_form(path).write_text(self._name, "ascii")
 
-    def accept(self, timeout: float) -> Channel:
+    def accept(self, timeout: float) -> ControlChannel:
         with self._lock:
             if (handle := self._waiting) is None:
                 raise ConnectionAbortedError("the control pipe has been closed")
@@ -87,7 +87,7 @@ class Listener:
             # A pipe's name exists only while an instance is open, so the next instance is created before this
             # one can be closed.
             self._waiting = self._instance()
-        return Channel(handle, timeout)
+        return ControlChannel(handle, timeout)
 
     def close(self) -> None:
         with self._lock:
@@ -107,19 +107,19 @@ class Listener:
             _BUFFER,
             _BUFFER,
             0,
-            ctypes.addressof(win32.owner_only_attributes()),
+            ctypes.addressof(win32.owner_only_security_attributes()),
         )
 
 
-def connect(path: Path, timeout: float) -> Channel:
-    name = windows.read(path, 0, 256).decode(errors="replace")
+def connect_control_channel(path: Path, timeout: float) -> ControlChannel:
+    name = windows.read_file_at_offset(path, 0, 256).decode(errors="replace")
     if not (name.startswith(_PREFIX) and name.removeprefix(_PREFIX).isalnum()):
         raise ConnectionRefusedError(f"{path} does not contain the name of a Lanternfish pipe")
     handle = _open(name, time.monotonic() + timeout)
-    if not win32.is_ours(handle):
+    if not win32.is_owned_by_current_user(handle):
         _winapi.CloseHandle(handle)
         raise ConnectionRefusedError("the control pipe's name has been taken by another user")
-    return Channel(handle, timeout)
+    return ControlChannel(handle, timeout)
 
 
 def _open(name: str, deadline: float) -> int:

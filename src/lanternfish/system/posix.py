@@ -24,38 +24,38 @@ _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on
 _SYNC_FILE_RANGE_WRITE = 2
 
 # The limit on open files is raised to this, which is Linux's default. The default on macOS is only 256.
-MIN_DESCRIPTORS = 1024
+MIN_OPEN_FILE_LIMIT = 1024
 
 STOP_SIGNALS = signal.SIGINT, signal.SIGTERM
 # The arguments to `subprocess.Popen` for a child process that must outlive its terminal.
-DETACHED: dict[str, Any] = {"start_new_session": True}
+DETACHED_PROCESS_OPTIONS: dict[str, Any] = {"start_new_session": True}
 
 
-def to_disk(name: str) -> str:
+def to_disk_file_name(name: str) -> str:
     """Returns the name under which a collection's file or folder is stored on this operating system."""
     return name
 
 
-def from_disk(name: str) -> str:
-    """Returns the collection's own name for a stored file or folder. This is the inverse of `to_disk`."""
+def from_disk_file_name(name: str) -> str:
+    """Returns the collection's own name for a stored file or folder. This undoes `to_disk_file_name`."""
     return name
 
 
-def native(path: Path) -> Path:
+def to_long_path_form(path: Path) -> Path:
     """Returns a path in the form that Python's file functions need if the path may be very long."""
     return path
 
 
-def is_link(path: Path, found: os.stat_result) -> bool:
+def is_symlink(path: Path, found: os.stat_result) -> bool:
     return stat.S_ISLNK(found.st_mode)
 
 
-def read(path: Path, offset: int, size: int) -> bytes:
+def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
     with _opened(path, os.O_RDONLY) as file:
         return os.pread(file, size, offset)
 
 
-def write(path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
+def write_file_at_offset(path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
     """Writes to a file, creating it if necessary.
 
     A write that ends at `length` also truncates the file there.
@@ -73,7 +73,7 @@ def write(path: Path, offset: int, content: bytes | memoryview, length: int) -> 
             _LIBC.sync_file_range(file, start, size, _SYNC_FILE_RANGE_WRITE)
 
 
-def sync(path: Path) -> None:
+def fsync_path(path: Path) -> None:
     """Blocks until a file's contents, or a folder's entries, would survive a power cut."""
     with _opened(path, os.O_RDONLY) as file:
         # On macOS, `fsync` does not flush the drive's own cache, so F_FULLFSYNC is tried first. Some network
@@ -88,7 +88,7 @@ def sync(path: Path) -> None:
         os.fsync(file)
 
 
-def rename(old: Path, new: Path) -> None:
+def rename_without_replacing(old: Path, new: Path) -> None:
     """Renames a file atomically. Raises FileExistsError instead of replacing an existing file."""
     if hasattr(_LIBC, "renameat2"):
         if not _LIBC.renameat2(_AT_FDCWD, bytes(old), _AT_FDCWD, bytes(new), _RENAME_NOREPLACE):
@@ -102,25 +102,25 @@ def rename(old: Path, new: Path) -> None:
     os.rename(old, new)
 
 
-def replace(old: Path, new: Path) -> None:
+def rename_replacing(old: Path, new: Path) -> None:
     """Renames atomically, replacing any file of that name."""
     os.replace(old, new)
 
 
-def link(draft: Path, path: Path) -> None:
-    """Like `rename`, but on any file system only one of several racing processes succeeds.
+def rename_exclusively(draft: Path, path: Path) -> None:
+    """Like `rename_without_replacing`, but on any file system only one of several racing processes succeeds.
 
     The file `draft` may continue to exist too.
     """
     os.link(draft, path)
 
 
-def remove(path: Path) -> None:
+def remove_file_or_empty_folder(path: Path) -> None:
     """Removes a file or an empty folder."""
     (os.rmdir if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink)(path)
 
 
-def lock(path: Path) -> Callable[[], None]:
+def lock_file(path: Path) -> Callable[[], None]:
     """Locks a file until the returned function is called or the process ends.
 
     Raises BlockingIOError if another process holds the lock.
@@ -133,54 +133,58 @@ def lock(path: Path) -> Callable[[], None]:
         return held.pop_all().close
 
 
-def drives() -> list[str]:
+def list_drive_roots() -> list[str]:
     """Returns the root folder of each drive on Windows. Other systems have one root, and return no drives."""
     return []
 
 
-def database_uri(path: Path) -> str:
+def sqlite_uri(path: Path) -> str:
     """Returns the SQLite URI for a database file. The caller may append more parameters after an `&`."""
     return f"{path.absolute().as_uri()}?vfs=unix"
 
 
-def create_private(path: Path) -> None:
+def create_owner_only_file(path: Path) -> None:
     """Creates an empty file that only its owner can open. Raises FileExistsError if the file exists."""
     os.close(os.open(path, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600))
 
 
-def make_private_folder(path: Path) -> None:
+def make_owner_only_folder(path: Path) -> None:
     """Creates a folder that only its owner can access. An existing folder is left unchanged."""
     path.mkdir(0o700, parents=True, exist_ok=True)
 
 
-def make_private(file: Path) -> None:
+def restrict_to_owner(file: Path) -> None:
     file.chmod(0o600)
 
 
-def is_private(path: Path) -> bool:
+def is_owner_only(path: Path) -> bool:
     return not path.stat().st_mode & 0o077
 
 
-def how_to_make_private(folder: Path) -> str:
+def command_to_restrict_to_owner(folder: Path) -> str:
     return f"chmod 700 {folder}"
 
 
-def alert(message: str) -> None:
+def show_error_dialog(message: str) -> None:
     """Shows an error in a dialog if the process has no standard error. Only Windows needs this."""
 
 
-def prepare_process() -> None:
-    """Configures the process's encoding and limits. Every command calls this first."""
+def configure_encoding_and_limits() -> None:
+    """Makes Python decode file names as UTF-8, and raises the limit on open files on macOS.
+
+    If the locale gives file names another encoding, this restarts the process with the same arguments and
+    does not return. Every command therefore calls it before doing anything else.
+    """
     if sys.getfilesystemencoding() != "utf-8":
-        # The process restarts in UTF-8 mode. Otherwise the same files would get a different share link in a
-        # different locale.
+        # A share link depends on the file names, so the same files would get a different link in a locale
+        # that decodes their names differently. The encoding can only be chosen when Python starts.
         os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
     if sys.platform == "darwin":
         soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(MIN_DESCRIPTORS, hard)), hard))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(MIN_OPEN_FILE_LIMIT, hard)), hard))
 
 
-def resident_bytes() -> int:
+def resident_memory_bytes() -> int:
     """Returns the process's resident memory, or its peak resident memory where only that is available."""
     try:
         return int(Path("/proc/self/statm").read_bytes().split()[1]) * resource.getpagesize()

@@ -9,17 +9,18 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-MAX_SOCKET_PATH = 100  # A Unix socket's path is limited to 108 bytes on Linux, and to 104 on macOS.
+# A Unix socket's path is limited to 108 bytes on Linux, and to 104 on macOS.
+MAX_UNIX_SOCKET_PATH_BYTES = 100
 
 # Whether the kernel can split one buffer into many datagrams (UDP segmentation offload).
-CAN_SEGMENT = sys.platform == "linux"
+SUPPORTS_UDP_SEGMENTATION = sys.platform == "linux"
 
 # Before Python 3.13, `time.monotonic` on Windows has a resolution of 16 ms, which is too coarse to measure
 # queueing delay.
 monotonic = time.perf_counter if sys.platform == "win32" else time.monotonic
 
 
-def make_poller(descriptors: Sequence[int]) -> Callable[[int], list[tuple[int, int]]]:
+def make_socket_poller(descriptors: Sequence[int]) -> Callable[[int], list[tuple[int, int]]]:
     """Returns a function that waits up to a number of milliseconds for a readable socket, like `poll`."""
     if sys.platform != "linux":
         return lambda wait_ms: [(one, 0) for one in select.select(descriptors, (), (), wait_ms / 1000)[0]]
@@ -29,7 +30,7 @@ def make_poller(descriptors: Sequence[int]) -> Callable[[int], list[tuple[int, i
     return poller.poll
 
 
-def enlarge_buffers(sock: socket.socket, size: int) -> None:
+def enlarge_socket_buffers(sock: socket.socket, size: int) -> None:
     """Requests socket buffers of `size` bytes.
 
     Linux caps a size that is too large but macOS rejects it, so the request is halved until it succeeds.
@@ -42,12 +43,12 @@ def enlarge_buffers(sock: socket.socket, size: int) -> None:
 
 
 if sys.platform == "win32":
-    from lanternfish.system.pipes import Channel as Channel
-    from lanternfish.system.pipes import Listener as Listener
-    from lanternfish.system.pipes import connect as connect
+    from lanternfish.system.pipes import ControlChannel as ControlChannel
+    from lanternfish.system.pipes import ControlChannelListener as ControlChannelListener
+    from lanternfish.system.pipes import connect_control_channel as connect_control_channel
 else:
 
-    class Channel:
+    class ControlChannel:
         """One connection over a Unix socket, which sends and receives lines with a timeout."""
 
         def __init__(self, sock: socket.socket, timeout: float) -> None:
@@ -65,7 +66,7 @@ else:
             self._lines.close()
             self._socket.close()
 
-    class Listener:
+    class ControlChannelListener:
         """Accepts connections on a Unix socket that only its owner can use.
 
         The socket file may be renamed.
@@ -78,8 +79,8 @@ else:
             path.chmod(0o600)
             self._socket.listen()
 
-        def accept(self, timeout: float) -> Channel:
-            return Channel(self._socket.accept()[0], timeout)
+        def accept(self, timeout: float) -> ControlChannel:
+            return ControlChannel(self._socket.accept()[0], timeout)
 
         def close(self) -> None:
             with contextlib.suppress(OSError):
@@ -87,11 +88,11 @@ else:
                 self._socket.shutdown(socket.SHUT_RDWR)
             self._socket.close()
 
-    def connect(path: Path, timeout: float) -> Channel:
+    def connect_control_channel(path: Path, timeout: float) -> ControlChannel:
         """Connects to a control socket. Raises ConnectionRefusedError if its process has exited."""
         with contextlib.ExitStack() as undo, _short_socket_path(path) as address:
             sock = undo.enter_context(socket.socket(socket.AF_UNIX))
-            channel = undo.enter_context(contextlib.closing(Channel(sock, timeout)))
+            channel = undo.enter_context(contextlib.closing(ControlChannel(sock, timeout)))
             sock.connect(address)
             undo.pop_all()
         return channel
@@ -99,7 +100,7 @@ else:
     @contextlib.contextmanager
     def _short_socket_path(path: Path) -> Iterator[str]:
         """Yields a path to the socket that fits in a socket address, using a symbolic link if necessary."""
-        if len(os.fsencode(path)) <= MAX_SOCKET_PATH:
+        if len(os.fsencode(path)) <= MAX_UNIX_SOCKET_PATH_BYTES:
             yield str(path)
             return
         import tempfile

@@ -79,25 +79,25 @@ class _MemoryCounters(ctypes.Structure):
 
 
 @contextlib.contextmanager
-def closing(handle: Any) -> Iterator[Any]:
+def closing_handle(handle: Any) -> Iterator[Any]:
     try:
         yield handle
     finally:
         CloseHandle(handle)
 
 
-def working_set() -> int:
+def working_set_bytes() -> int:
     counters = _MemoryCounters()
     _GetProcessMemoryInfo(_THIS_PROCESS, byref(counters), ctypes.sizeof(counters))
     return int(counters.working_set)
 
 
 @functools.cache
-def owner_only_attributes() -> SecurityAttributes:
+def owner_only_security_attributes() -> SecurityAttributes:
     """Returns permissions that give only the current user access, and that a folder's contents inherit."""
     token, user, sid, descriptor = HANDLE(), (LPVOID * 32)(), LPWSTR(), LPVOID()
     _OpenProcessToken(_THIS_PROCESS, _TOKEN_QUERY, byref(token))
-    with closing(token):
+    with closing_handle(token):
         _GetTokenInformation(token, _TOKEN_USER, user, ctypes.sizeof(user), byref(DWORD()))
     _SidToText(user[0], byref(sid))
     us = _take(sid)
@@ -105,11 +105,11 @@ def owner_only_attributes() -> SecurityAttributes:
     return SecurityAttributes(ctypes.sizeof(SecurityAttributes), descriptor, False)
 
 
-def close_to_others(path: str) -> None:
-    _SetFileSecurity(path, _DACL | _PROTECTED_DACL, owner_only_attributes().descriptor)
+def restrict_to_current_user(path: str) -> None:
+    _SetFileSecurity(path, _DACL | _PROTECTED_DACL, owner_only_security_attributes().descriptor)
 
 
-def is_closed_to_others(path: str) -> bool:
+def is_restricted_to_current_user(path: str) -> bool:
     """Whether only the current user can access a path.
 
     The system account and administrators are not counted, because they can access anything.
@@ -117,15 +117,15 @@ def is_closed_to_others(path: str) -> bool:
     descriptor = ctypes.create_string_buffer(_MAX_DESCRIPTOR)
     _GetFileSecurity(path, _DACL, descriptor, len(descriptor), byref(DWORD()))
     admitted = set(re.findall(r"\(A;[^)]*;([^;)]+)\)", _text(descriptor, _DACL)))
-    us = _text(owner_only_attributes().descriptor, _OWNER).removeprefix("O:")
+    us = _text(owner_only_security_attributes().descriptor, _OWNER).removeprefix("O:")
     # An empty list of users means that the file system has no permissions, so everybody has access.
     return bool(admitted) and admitted <= {us, "SY", "BA", "CO", "OW"}
 
 
-def is_ours(handle: int) -> bool:
+def is_owned_by_current_user(handle: int) -> bool:
     descriptor = ctypes.create_string_buffer(_MAX_DESCRIPTOR)
     _GetObjectSecurity(handle, _OWNER, descriptor, len(descriptor), byref(DWORD()))
-    return _text(descriptor, _OWNER) == _text(owner_only_attributes().descriptor, _OWNER)
+    return _text(descriptor, _OWNER) == _text(owner_only_security_attributes().descriptor, _OWNER)
 
 
 def _text(descriptor: object, part: int) -> str:

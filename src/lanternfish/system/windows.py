@@ -25,7 +25,7 @@ from lanternfish.system import names, win32
 
 assert sys.platform == "win32"
 
-T = TypeVar("T")
+ResultT = TypeVar("ResultT")
 
 # Virus scanners and indexers briefly lock each new file, so an operation is retried after each of these
 # delays. A file that is still locked is reported as an error.
@@ -57,14 +57,14 @@ _ERRNOS = {
 STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGBREAK
 # The process creation flags CREATE_NO_WINDOW and CREATE_NEW_PROCESS_GROUP, for a child that must outlive its
 # terminal.
-DETACHED: dict[str, Any] = {"creationflags": 0x08000200}
+DETACHED_PROCESS_OPTIONS: dict[str, Any] = {"creationflags": 0x08000200}
 
-to_disk = names.escape
-from_disk = names.unescape
-resident_bytes = win32.working_set
+to_disk_file_name = names.escape_windows_file_name
+from_disk_file_name = names.unescape_windows_file_name
+resident_memory_bytes = win32.working_set_bytes
 
 
-def native(path: Path) -> Path:
+def to_long_path_form(path: Path) -> Path:
     """Adds the long-path prefix, without which Windows limits a path to 260 characters."""
     whole = os.path.abspath(path)
     if whole.startswith(("\\\\?\\", "\\\\.\\")):
@@ -72,20 +72,22 @@ def native(path: Path) -> Path:
     return Path("\\\\?\\UNC" + whole[1:] if whole.startswith("\\\\") else "\\\\?\\" + whole)
 
 
-def is_link(path: Path, found: os.stat_result) -> bool:
+def is_symlink(path: Path, found: os.stat_result) -> bool:
     """Whether a path is a symbolic link or a junction.
 
     A disk's mount point has the same reparse tag as a junction, but is treated as a folder.
     """
     is_junction = found.st_reparse_tag == stat.IO_REPARSE_TAG_MOUNT_POINT
-    return stat.S_ISLNK(found.st_mode) or (is_junction and "\\Volume{" not in os.readlink(native(path)))
+    return stat.S_ISLNK(found.st_mode) or (
+        is_junction and "\\Volume{" not in os.readlink(to_long_path_form(path))
+    )
 
 
-def read(path: Path, offset: int, size: int) -> bytes:
+def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
     def attempt() -> bytes:
         wanted = max(0, min(size, _plain_size(path) - offset))
         buffer, count = ctypes.create_string_buffer(wanted), DWORD()
-        with win32.closing(_open(path, _READ)) as file:
+        with win32.closing_handle(_open(path, _READ)) as file:
             win32.SetFilePointerEx(file, offset, None, os.SEEK_SET)
             win32.ReadFile(file, buffer, wanted, byref(count), None)
         return ctypes.string_at(buffer, count.value)
@@ -93,14 +95,14 @@ def read(path: Path, offset: int, size: int) -> bytes:
     return _retry_while_in_use(path, attempt)
 
 
-def write(path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
+def write_file_at_offset(path: Path, offset: int, content: bytes | memoryview, length: int) -> None:
     def attempt() -> None:
         try:
             size = _plain_size(path)
         except FileNotFoundError:
             size = 0
         written, count = 0, DWORD()
-        with win32.closing(_open(path, _WRITE, _OPEN_ALWAYS)) as file:
+        with win32.closing_handle(_open(path, _WRITE, _OPEN_ALWAYS)) as file:
             # A write beyond the end makes the file sparse. Otherwise NTFS would first fill the gap with
             # zeros, which may take gigabytes.
             if offset > size:
@@ -116,14 +118,14 @@ def write(path: Path, offset: int, content: bytes | memoryview, length: int) -> 
     _retry_while_in_use(path, attempt)
 
 
-def sync(path: Path) -> None:
+def fsync_path(path: Path) -> None:
     def attempt() -> None:
-        mode = os.lstat(native(path)).st_mode
+        mode = os.lstat(to_long_path_form(path)).st_mode
         if stat.S_ISREG(mode) and not mode & stat.S_IWRITE:
             # A read-only file is skipped. Flushing needs write access, and Lanternfish never writes to such a
             # file.
             return
-        with win32.closing(_open(path, _APPEND, flags=_MAY_BE_A_FOLDER)) as file:
+        with win32.closing_handle(_open(path, _APPEND, flags=_MAY_BE_A_FOLDER)) as file:
             try:
                 win32.FlushFileBuffers(file)
             except OSError as error:
@@ -135,14 +137,14 @@ def sync(path: Path) -> None:
     _retry_while_in_use(path, attempt)
 
 
-def rename(old: Path, new: Path) -> None:
+def rename_without_replacing(old: Path, new: Path) -> None:
     _move(old, new, _WRITE_THROUGH)
 
 
-link = rename
+rename_exclusively = rename_without_replacing
 
 
-def replace(old: Path, new: Path) -> None:
+def rename_replacing(old: Path, new: Path) -> None:
     _move(old, new, _WRITE_THROUGH | _REPLACE_EXISTING)
 
 
@@ -150,12 +152,14 @@ def _move(old: Path, new: Path, flags: int) -> None:
     # "Access denied" is retried too, because Windows also returns it for moving a folder that contains an
     # open file, and for replacing an open file.
     busy = (*_IN_USE, _ACCESS_DENIED)
-    _retry_while_in_use(old, lambda: win32.MoveFileEx(str(native(old)), str(native(new)), flags), busy)
+    _retry_while_in_use(
+        old, lambda: win32.MoveFileEx(str(to_long_path_form(old)), str(to_long_path_form(new)), flags), busy
+    )
 
 
-def remove(path: Path) -> None:
+def remove_file_or_empty_folder(path: Path) -> None:
     def attempt() -> None:
-        mode = os.lstat(long := native(path)).st_mode
+        mode = os.lstat(long := to_long_path_form(path)).st_mode
         if not mode & stat.S_IWRITE:
             os.chmod(long, stat.S_IWRITE)
         (os.rmdir if stat.S_ISDIR(mode) else os.unlink)(long)
@@ -163,10 +167,10 @@ def remove(path: Path) -> None:
     _retry_while_in_use(path, attempt)
 
 
-def lock(path: Path) -> Callable[[], None]:
+def lock_file(path: Path) -> Callable[[], None]:
     with contextlib.ExitStack() as held:
         file = held.enter_context(
-            win32.closing(_retry_while_in_use(path, lambda: _open(path, _WRITE, _OPEN_ALWAYS)))
+            win32.closing_handle(_retry_while_in_use(path, lambda: _open(path, _WRITE, _OPEN_ALWAYS)))
         )
         try:
             # The locked byte is beyond the end of the file, because a Windows lock would otherwise block a
@@ -178,46 +182,49 @@ def lock(path: Path) -> Callable[[], None]:
                     errno.EAGAIN, "the file is locked by another process", str(path)
                 ) from None
             raise
-        if not native(path).exists():
+        if not to_long_path_form(path).exists():
             raise BlockingIOError(errno.EAGAIN, "the lock file has just been removed by its last owner")
         return held.pop_all().close
 
 
-def drives() -> list[str]:
+def list_drive_roots() -> list[str]:
     present = ctypes.windll.kernel32.GetLogicalDrives()
     return [f"{chr(ord('A') + number)}:\\" for number in range(26) if present >> number & 1]
 
 
-def database_uri(path: Path) -> str:
-    return f"file:{urllib.parse.quote(str(native(path)))}?vfs=win32-longpath"
+def sqlite_uri(path: Path) -> str:
+    return f"file:{urllib.parse.quote(str(to_long_path_form(path)))}?vfs=win32-longpath"
 
 
-def create_private(path: Path) -> None:
-    owner = byref(win32.owner_only_attributes())
+def create_owner_only_file(path: Path) -> None:
+    owner = byref(win32.owner_only_security_attributes())
     win32.CloseHandle(_retry_while_in_use(path, lambda: _open(path, _WRITE, _CREATE_NEW, security=owner)))
 
 
-def make_private_folder(path: Path) -> None:
-    if not native(path).is_dir():
-        native(path.parent).mkdir(parents=True, exist_ok=True)
+def make_owner_only_folder(path: Path) -> None:
+    if not to_long_path_form(path).is_dir():
+        to_long_path_form(path.parent).mkdir(parents=True, exist_ok=True)
         try:
             _retry_while_in_use(
-                path, lambda: win32.CreateDirectory(str(native(path)), byref(win32.owner_only_attributes()))
+                path,
+                lambda: win32.CreateDirectory(
+                    str(to_long_path_form(path)), byref(win32.owner_only_security_attributes())
+                ),
             )
         except FileExistsError:
-            if not native(path).is_dir():
+            if not to_long_path_form(path).is_dir():
                 raise
 
 
-def make_private(file: Path) -> None:
-    win32.close_to_others(str(native(file)))
+def restrict_to_owner(file: Path) -> None:
+    win32.restrict_to_current_user(str(to_long_path_form(file)))
 
 
-def is_private(path: Path) -> bool:
-    return win32.is_closed_to_others(str(native(path)))
+def is_owner_only(path: Path) -> bool:
+    return win32.is_restricted_to_current_user(str(to_long_path_form(path)))
 
 
-def how_to_make_private(folder: Path) -> str:
+def command_to_restrict_to_owner(folder: Path) -> str:
     return f'icacls "{folder}" /inheritance:r /grant:r "{os.getlogin()}:(OI)(CI)F"'
 
 
@@ -225,14 +232,14 @@ def major_page_faults() -> int:
     return 0  # Windows does not count major page faults separately from the faults that need no disk access.
 
 
-def alert(message: str) -> None:
+def show_error_dialog(message: str) -> None:
     # There is no standard error when the program is started from the Start menu or by clicking a link.
     if sys.__stderr__ is None:
         # The flag 0x10 is MB_ICONERROR, which shows the error icon.
         ctypes.windll.user32.MessageBoxW(None, message, "Lanternfish", 0x10)
 
 
-def prepare_process() -> None:
+def configure_encoding_and_limits() -> None:
     for name in "stdout", "stderr":
         stream = getattr(sys, name)
         if stream is None:  # The stream is None if the program was started without a console.
@@ -246,7 +253,7 @@ def prepare_process() -> None:
 
 
 def _open(path: Path, access: int, how: int = _OPEN_EXISTING, flags: int = 0, security: object = None) -> int:
-    return int(win32.CreateFile(str(native(path)), access, _SHARE_ALL, security, how, flags, None))
+    return int(win32.CreateFile(str(to_long_path_form(path)), access, _SHARE_ALL, security, how, flags, None))
 
 
 def _plain_size(path: Path) -> int:
@@ -255,15 +262,17 @@ def _plain_size(path: Path) -> int:
     The Windows flag for not following links is not used, because it also bypasses cloud and deduplicated
     files.
     """
-    found = os.lstat(native(path))
-    if is_link(path, found):
+    found = os.lstat(to_long_path_form(path))
+    if is_symlink(path, found):
         raise OSError(errno.ELOOP, "it is a link", str(path))
     if stat.S_ISDIR(found.st_mode):
         raise OSError(errno.EISDIR, "it is a folder", str(path))
     return found.st_size
 
 
-def _retry_while_in_use(path: Path, attempt: Callable[[], T], busy: tuple[int, ...] = _IN_USE) -> T:
+def _retry_while_in_use(
+    path: Path, attempt: Callable[[], ResultT], busy: tuple[int, ...] = _IN_USE
+) -> ResultT:
     """Retries an operation while another program has the file open.
 
     Windows errors are mapped to the errno values that other systems use.

@@ -30,7 +30,7 @@ from lanternfish.node.relay import RelayNode
 from lanternfish.onion import Circuit, CloseReason
 from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
 from lanternfish.rendezvous.service.join import INITIAL_GREETING_RETRANSMIT_S
-from lanternfish.store import Destination, SharedPath
+from lanternfish.store import DownloadDestination, SharedPath
 from tests.attackers.hostile_peer import Stalker
 
 BEST = 3  # the candidates that an attacker names
@@ -262,5 +262,5 @@ def sharing(net: Net, name: str, size: int = 12_000_000) -> tuple[SimulatedUser,
 
 def get(actor: SimulatedUser, original: Original):
     return actor.node.get(
-        original.uri, Destination(original.uri, Path("/out"), disk=MemoryDisk()), actor.sim.now
+        original.uri, DownloadDestination(original.uri, Path("/out"), disk=MemoryDisk()), actor.sim.now
     )

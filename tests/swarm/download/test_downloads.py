@@ -8,7 +8,7 @@ from lab import MBIT, Weather
 from lab.weather import HEAVY_REORDERING, REORDERING, ROUGH
 from lab.world import OUT, Original, User, World
 from lanternfish.rendezvous.client.lookup import FAST_POLL_INTERVAL_S
-from lanternfish.store.disk import EntryKind, walk
+from lanternfish.store.disk import EntryKind, walk_folder_tree
 from lanternfish.swarm.download import piece_writer
 from lanternfish.wire.sizes import CHUNK
 
@@ -70,7 +70,11 @@ def test_pieces_damaged_on_disk_are_fetched_again(restart):
     piece = min(reader.download.held)
     if restart:
         reader.machine.kill()
-    files = [(entry.size, parts) for parts, entry in walk(reader.disk, OUT) if entry.kind is EntryKind.FILE]
+    files = [
+        (entry.size, parts)
+        for parts, entry in walk_folder_tree(reader.disk, OUT)
+        if entry.kind is EntryKind.FILE
+    ]
     reader.disk.rot(OUT.joinpath(*max(files)[1]), piece * 262_144 + 5)
     if restart:
         reader.machine.restart()
@@ -84,11 +88,15 @@ def test_rot_during_a_long_wait_for_the_last_pieces_is_found(monkeypatch):
         piece_writer, "SLOW_DISK_PIECES_PER_S", 1
     )  # so that reading back begins well before the end
     world, _, reader = halfway(2)
-    world.sim.run_until(lambda: not reader.download.store.unaudited(), step=0.01)
+    world.sim.run_until(lambda: not reader.download.store.pieces_awaiting_audit(), step=0.01)
     piece = min(reader.download.held)
     reader.machine.cut()
     world.sim.after(60, reader.machine.heal)
-    files = [(entry.size, parts) for parts, entry in walk(reader.disk, OUT) if entry.kind is EntryKind.FILE]
+    files = [
+        (entry.size, parts)
+        for parts, entry in walk_folder_tree(reader.disk, OUT)
+        if entry.kind is EntryKind.FILE
+    ]
     reader.disk.rot(OUT.joinpath(*max(files)[1]), piece * 262_144 + 5)
     world.sim.listeners.insert(0, lambda machine, event: setattr(reader, "verified", 0))
     assert not reader.saved_at

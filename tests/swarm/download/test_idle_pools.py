@@ -4,7 +4,7 @@ import pytest
 
 from lab import Weather
 from lab.world import OUT, Original, World
-from lanternfish.store import Destination
+from lanternfish.store import DownloadDestination
 from lanternfish.swarm.download.idle_pools import IDLE_POOL_LIFETIME_S
 from lanternfish.wire import parity
 
@@ -25,7 +25,7 @@ class Daemon:
         self.sim.run(3)
 
     def begin(self, *files: int):
-        destination = Destination(ALBUM.uri, OUT / str(files), disk=self.user.disk)
+        destination = DownloadDestination(ALBUM.uri, OUT / str(files), disk=self.user.disk)
         return self.node.get(ALBUM.uri, destination, self.sim.now, files=files)
 
     def get(self, *files: int):
@@ -60,7 +60,7 @@ def test_a_photo_comes_in_little_more_than_a_round_trip_after_the_list_of_files(
     for photo in range(3):
         pieces = manifest.pieces_of(photo)
         viewer.want(pieces, daemon.sim.now)
-        daemon.sim.run_until(lambda pieces=pieces: all(map(viewer.parcel, pieces)), 3.5)
+        daemon.sim.run_until(lambda pieces=pieces: all(map(viewer.fetch_piece, pieces)), 3.5)
         daemon.sim.run(20)
         assert not viewer._fetch.pool._finder.alarmed
 

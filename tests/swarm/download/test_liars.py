@@ -32,8 +32,8 @@ class Forgery:
         self.manifest: Manifest = self._shared_path.manifest
         self.pieces = self._shared_path.pieces
 
-    def read(self, piece: int) -> bytes:
-        return self._forge(piece, self._shared_path.read(piece))
+    def read_piece(self, piece: int) -> bytes:
+        return self._forge(piece, self._shared_path.read_piece(piece))
 
 
 def flip(parcel: bytes, at: int) -> bytes:
@@ -50,7 +50,7 @@ def wrong_manifest() -> Forgery:
 FORGERIES = {
     "wrong blocks": lambda: Forgery(lambda piece, parcel: flip(parcel, len(parcel) // 2)),
     "wrong proofs": lambda: Forgery(lambda piece, parcel: flip(parcel, 0)),
-    "another collection": lambda: Forgery(lambda piece, parcel: shared_path_of(OTHER).read(piece)),
+    "another collection": lambda: Forgery(lambda piece, parcel: shared_path_of(OTHER).read_piece(piece)),
     "wrong manifest": wrong_manifest,
 }
 

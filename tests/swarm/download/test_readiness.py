@@ -3,7 +3,7 @@
 from lab import MBIT
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import OUT, Original, World
-from lanternfish.store import Destination
+from lanternfish.store import DownloadDestination
 
 
 def test_a_download_takes_over_the_reserve_which_is_then_made_good():
@@ -18,7 +18,7 @@ def test_a_download_takes_over_the_reserve_which_is_then_made_good():
 
     node.keep_circuits_ready(True, sim.now)
     sim.run_until(lambda: ready() == 4)
-    download = node.get(tape.uri, Destination(tape.uri, OUT, disk=user.disk), sim.now, files=())
+    download = node.get(tape.uri, DownloadDestination(tape.uri, OUT, disk=user.disk), sim.now, files=())
     assert ready() == 0
     sim.run_until(lambda: download.manifest and ready() == 4)
     assert not download.held

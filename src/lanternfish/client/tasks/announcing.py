@@ -6,7 +6,7 @@ The catalogue's publisher and any of its mirrors may announce the pointer on the
 from collections.abc import Callable
 from functools import partial
 
-from lanternfish.archive.pointer import CatalogueUri, Pointer
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.crypto import derive
 from lanternfish.directory import Side
 from lanternfish.node.user import UserNode
@@ -21,21 +21,27 @@ ANNOUNCER_SECRET_NAME = "herald secret"
 POINTER_LOOKUP_GRACE_S = 4.0
 
 
-def look_up_pointer(
-    user: UserNode, uri: CatalogueUri, side: Side, on_pointer: Callable[[Pointer, float], None]
-) -> Lookup[Pointer]:
-    host, decode = user.host, partial(Pointer.decode, uri)
-    return Lookup(host, user.circuits(side), user.directory_client, uri.topic, host.now, decode, on_pointer)
+def look_up_catalogue_pointer(
+    user: UserNode, uri: CatalogueUri, side: Side, on_pointer: Callable[[SignedEditionPointer, float], None]
+) -> Lookup[SignedEditionPointer]:
+    host, decode = user.host, partial(SignedEditionPointer.decode, uri)
+    return Lookup(
+        host, user.circuits(side), user.directory_client, uri.announcement_uri, host.now, decode, on_pointer
+    )
 
 
-class PointerAnnouncer:
+class CataloguePointerAnnouncer:
     """Keeps a catalogue's pointer announced on the ring, bidding with proofs of work if slots are scarce.
 
     The announcements go through guards on the seeding side.
     """
 
     def __init__(
-        self, user: UserNode, pointer: Pointer, now: float, on_findable: Callable[[float], object]
+        self,
+        user: UserNode,
+        pointer: SignedEditionPointer,
+        now: float,
+        on_findable: Callable[[float], object],
     ) -> None:
         self.findable = False
         self._directory_client = user.directory_client
@@ -43,7 +49,7 @@ class PointerAnnouncer:
         announcer = Announcer(user.host, user.circuits(Side.SEED), user.directory_client, public=False)
         secret, topic = (
             derive(user.host.secret(ANNOUNCER_SECRET_NAME), pointer.key),
-            CatalogueUri(pointer.key).topic,
+            CatalogueUri(pointer.key).announcement_uri,
         )
         self._published = PublishedDescriptor(
             announcer, topic, secret, True, self._on_stored, bids_without_alarm=True

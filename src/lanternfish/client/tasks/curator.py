@@ -15,10 +15,16 @@ from functools import partial
 from typing import Protocol
 
 from lanternfish.archive.catalogue import CatalogueEntry
-from lanternfish.archive.copies import MirroredCopy, MirrorFolder, disk_usage_bytes
+from lanternfish.archive.copies import MirroredCopy, MirrorFolder, estimate_disk_usage_bytes
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
-from lanternfish.client.events import Event, Holdings, Kept, Released, Waiting
-from lanternfish.client.task import error_message
+from lanternfish.client.events import (
+    Event,
+    MirrorCopyDeleted,
+    MirrorCopyDeletionSkipped,
+    MirrorHoldingsReport,
+    WaitingEvent,
+)
+from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
 from lanternfish.host import ignore
@@ -40,7 +46,7 @@ EVICTION_RETRY_PERIODS = 6
 _SAVED_ESTIMATE_FORMAT = struct.Struct(">8sff")
 
 
-class CopyKeeper(Protocol):
+class MirrorDownloadControl(Protocol):
     """The interface through which a curator tells its mirror which collections to download and seed."""
 
     public: bool
@@ -48,7 +54,7 @@ class CopyKeeper(Protocol):
     @property
     def started(self) -> Collection[ShareUri]: ...
 
-    def hold(self, uris: Iterable[ShareUri]) -> None:
+    def set_wanted_collections(self, uris: Iterable[ShareUri]) -> None:
         """Downloads and seeds these collections, in this order, and stops all others."""
 
 
@@ -59,7 +65,7 @@ class MirrorCurator:
         self,
         user: UserNode,
         link: str,
-        keeper: CopyKeeper,
+        keeper: MirrorDownloadControl,
         copies: MirrorFolder,
         disk: int,
         report: Callable[[Event], object],
@@ -82,14 +88,16 @@ class MirrorCurator:
         self._withdrawn: ShareUri | None = None
         self._kept_until: dict[ShareUri, float] = {}
 
-    def offer(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
+    def set_candidate_collections(self, items: dict[ShareUri, CatalogueEntry], reserved: int) -> None:
         """Sets the collections that may be mirrored to those that the catalogue's newest edition lists.
 
         `reserved` is the size in bytes of the edition itself, which counts against the disk limit.
         """
         self._reserved = reserved
         self._policy.disk = max(0, self._disk - reserved)
-        self._offered = {uri: disk_usage_bytes(uri, item.files, item.bytes) for uri, item in items.items()}
+        self._offered = {
+            uri: estimate_disk_usage_bytes(uri, item.files, item.bytes) for uri, item in items.items()
+        }
         self._update_keeper()
 
     async def run(self) -> None:
@@ -103,9 +111,9 @@ class MirrorCurator:
     async def _run_period(self) -> bool:
         """Makes one period's choice of copies. Returns False if the disk or the ring could not be read."""
         try:
-            found = await self._host.job(MIRROR_JOB_QUEUE, partial(self._copies.scan, self._offered))
+            found = await self._host.job(MIRROR_JOB_QUEUE, partial(self._copies.list_copies, self._offered))
         except (OSError, StoreError) as error:
-            self._report(Waiting("disk", error_message(error), CURATOR_RETRY_S, self._link))
+            self._report(WaitingEvent("disk", user_message_for_error(error), CURATOR_RETRY_S, self._link))
             return False
         # A download that has started but has stored nothing yet keeps its reserved space for one more period.
         begun = [uri for uri in self._to_fetch if uri in self._keeper.started and uri in self._offered]
@@ -117,7 +125,7 @@ class MirrorCurator:
             return False
         self._update_estimates(tallies)
         self._kept_until = {uri: until for uri, until in self._kept_until.items() if until > self._host.now}
-        plan = self._policy.plan(
+        plan = self._policy.plan_downloads_and_deletions(
             offered={uri: size for uri, size in self._offered.items() if uri in tallies},
             held={uri: copy.size for uri, copy in self._held.items()},
             kept={uri for uri, copy in self._held.items() if uri in self._kept_until or not copy.ours},
@@ -133,30 +141,31 @@ class MirrorCurator:
 
     async def _evict(self, uri: ShareUri) -> None:
         """Deletes a copy if another seeder proves to have all of it, and otherwise resumes seeding it."""
-        host, place = self._host, self._copies.place(uri)
+        host, place = self._host, self._copies.folder_of_copy(uri)
         # Use the download's own job queue, so that the copy is moved only after the download has closed its
         # files.
         queue = store_queue(uri)
         self._withdrawn = uri
         self._update_keeper()
         try:
-            manifest = await host.job(queue, partial(self._copies.withdraw, uri))
+            manifest = await host.job(queue, partial(self._copies.mark_for_deletion, uri))
             if not await host.called_back(partial(self._user.check_availability, manifest, host.now)):
                 raise StoreError("no other seeder proved to have a complete copy")
-            await host.job(queue, partial(self._copies.erase, uri))
+            await host.job(queue, partial(self._copies.delete_marked_copy, uri))
             del self._held[uri]
-            event: Event = Released(
+            event: Event = MirrorCopyDeleted(
                 str(uri), f"Deleted the copy in {place} to make room. Other users seed it."
             )
         except (OSError, StoreError) as error:
             self._kept_until[uri] = host.now + EVICTION_RETRY_PERIODS * self._period
-            event = Kept(
-                str(uri), f"Kept the copy in {place}, although its space is needed: {error_message(error)}."
+            event = MirrorCopyDeletionSkipped(
+                str(uri),
+                f"Kept the copy in {place}, although its space is needed: {user_message_for_error(error)}.",
             )
         finally:
             # If the copy cannot be restored now, it is restored when it is next locked or the folder is next
             # scanned.
-            host.run(queue, partial(self._copies.put_back, uri), ignore, ignore)
+            host.run(queue, partial(self._copies.cancel_deletion, uri), ignore, ignore)
         await host.job(queue, ignore)  # Wait for the job that restores the copy.
         self._withdrawn = None
         self._report(event)
@@ -190,7 +199,7 @@ class MirrorCurator:
         """
         wanted = sorted(self._held, key=lambda uri: not self._held[uri].whole)
         wanted = [uri for uri in wanted if uri in self._offered and uri != self._withdrawn]
-        self._keeper.hold([*wanted, *self._new_copies_that_fit()])
+        self._keeper.set_wanted_collections([*wanted, *self._new_copies_that_fit()])
 
     def _new_copies_that_fit(self) -> dict[ShareUri, int]:
         """Returns the newly chosen collections that fit in the space already free, with their sizes."""
@@ -211,4 +220,4 @@ class MirrorCurator:
             message += (
                 f" That includes the space used by {unlisted} more, which the catalogue no longer lists."
             )
-        self._report(Holdings(self._link, len(sizes), used, message))
+        self._report(MirrorHoldingsReport(self._link, len(sizes), used, message))

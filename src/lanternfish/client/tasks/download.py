@@ -11,28 +11,28 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from lanternfish import system
 from lanternfish.client import events
 from lanternfish.client.events import Event
-from lanternfish.client.task import TransferTask, closing
+from lanternfish.client.task import TransferTask, close_on_exit
 from lanternfish.host import ignore
 from lanternfish.library.choices import ResumeData, Transfer
-from lanternfish.library.library import is_staged
-from lanternfish.library.requests import Get, visibility_of
-from lanternfish.library.roles import roles_of
+from lanternfish.library.library import has_staging_folder
+from lanternfish.library.requests import DownloadRequest, seeder_visibility_of
+from lanternfish.library.roles import seeding_roles_of
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.runtime.disks import missing_disk_message, remember_disk
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
-    LOCAL,
+    LOCAL_DISK,
     STAGING_FOLDER,
-    Destination,
+    DownloadDestination,
     PartialCopySize,
     PieceSet,
     PieceStore,
     StoreError,
-    below,
+    download_saved_at_path,
+    join_manifest_path,
     mount_point,
     partial_copy_size,
-    saved_at,
-    staging_name,
+    staging_folder_name,
 )
 from lanternfish.store.saved import DownloadRecord
 from lanternfish.swarm.download import Download, store_queue
@@ -56,31 +56,31 @@ CHECK_DELAY_PER_TRANSFER_S = 0.02
 class _Claim(NamedTuple):
     """A locked download destination, with its disk's mount point and whether it already held data."""
 
-    destination: Destination
+    destination: DownloadDestination
     mount: str
     was_staged: bool
 
 
 class DownloadTask(TransferTask):
-    """Downloads one collection, as requested by a `Get`, and then seeds it if that was requested too."""
+    """Downloads the collection that a `DownloadRequest` names, and then seeds it if that was requested."""
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
         self._uri = ShareUri.parse(self.request.link)
-        self.staging = Path(self.path, STAGING_FOLDER, staging_name(self._uri))
+        self.staging = Path(self.path, STAGING_FOLDER, staging_folder_name(self._uri))
         # This is the same job queue that the download uses, so this task's disk jobs run after the
         # download's.
         self._queue = store_queue(self._uri)
         self._download: Download | None = None
         # The event that reports a missing disk or folder, while the task is waiting for it.
-        self._missing_disk_wait: events.Waiting | None = None
+        self._missing_disk_wait: events.WaitingEvent | None = None
         self._manifest: Manifest | None = None
         # The pieces on disk, as last known. This is used only while the download is not running.
         self._held: Collection[int] = ()
         self._contents_requested = False
         # The collection's resolved path, followed by its new path if it has moved since.
         self._real_paths: list[str] = []
-        # A cache for `excluded_file`: the hash of the exclusion rules, and the result for those rules.
+        # A cache for `find_excluded_file`: the hash of the exclusion rules, and the result for those rules.
         self._excluded: tuple[int, str | None] = 0, None
         self._saved_files_missing = False  # Whether the saved files were missing when they were last checked.
         self._next_check_at = 0.0
@@ -89,11 +89,11 @@ class DownloadTask(TransferTask):
         self._look_for_replaced_editions()
 
     async def run(self) -> None:
-        with await self.client.claim(*roles_of(self.request)):
+        with await self.client.lock_seeding_roles(*seeding_roles_of(self.request)):
             destination = await self._claim_destination()
             request, host = self.request, self.host
             files = [] if request.only else request.files
-            self._download = download = self.client.user.get(
+            self._download = download = self.client.user_node.get(
                 self._uri,
                 destination,
                 host.now,
@@ -102,23 +102,23 @@ class DownloadTask(TransferTask):
                 files=files,
                 task=self.id,
             )
-            with closing(host, download):
+            with close_on_exit(host, download):
                 manifest = await self.news.until(lambda: download.manifest)
                 assert manifest
                 self._manifest = manifest
-                self._real_paths = [str(below(destination.directory, manifest.name))]
+                self._real_paths = [str(join_manifest_path(destination.directory, manifest.name))]
                 self._excluded = 0, None
                 self.update_resume_data(name=manifest.name)
                 if files == []:
                     download.choose(await self._chosen_files(manifest), host.now)
-                self.client.changed()
+                self.client.schedule_reconcile()
                 await self._until_saved(download)
                 # If seeding finds damaged pieces, the download fetches them again and is saved once more.
                 while request.seed:
                     await self.news.until(lambda: not download.saved)
                     await self._until_saved(download)
 
-    async def _claim_destination(self) -> Destination:
+    async def _claim_destination(self) -> DownloadDestination:
         """Locks the download's destination, waiting for as long as its disk or folder is missing."""
         self._close_playback_store(self.host.now)
         while True:
@@ -130,17 +130,19 @@ class DownloadTask(TransferTask):
             if isinstance(found, _Claim):
                 break
             if (
-                absence := events.Waiting("disk", found, MISSING_DISK_RETRY_S, self.link)
+                absence := events.WaitingEvent("disk", found, MISSING_DISK_RETRY_S, self.link)
             ) != self._missing_disk_wait:
                 self._missing_disk_wait = absence
-                self.report(absence)
-                self.client.changed()
+                self.emit_event(absence)
+                self.client.schedule_reconcile()
             await self.host.sleep(MISSING_DISK_RETRY_S)
-            if self.goal_reached and await self.host.job(self._queue, partial(is_staged, self.request)):
+            if self.goal_reached and await self.host.job(
+                self._queue, partial(has_staging_folder, self.request)
+            ):
                 self._missing_disk_wait = None
                 # Rejoin the queue for re-verification, because the reconnected disk may hold thousands of
                 # downloads.
-                self.client.reconcile(self.host.now)
+                self.client.reconcile_tasks(self.host.now)
         self._missing_disk_wait, self._saved_files_missing = None, False
         if asked_again:
             self.update_resume_data(round=self.transfer.round, saved=None, notice=None)
@@ -149,10 +151,12 @@ class DownloadTask(TransferTask):
         self.update_resume_data(mount=found.mount)
         return found.destination
 
-    def _claim_or_explain(self, request: Get, known: ResumeData, asked_again: bool) -> _Claim | str:
+    def _claim_or_explain(
+        self, request: DownloadRequest, known: ResumeData, asked_again: bool
+    ) -> _Claim | str:
         """Locks the destination, or returns a message that says what is missing. It runs as a job."""
         folder, home = Path(request.to), self.client.library.home
-        mount, staged = mount_point(folder), is_staged(request)
+        mount, staged = mount_point(folder), has_staging_folder(request)
         if not staged:
             if known.mount not in (None, mount):
                 return (
@@ -162,19 +166,23 @@ class DownloadTask(TransferTask):
             if cause := missing_disk_message(home, folder):
                 return cause
             if known.verified_bytes and not asked_again:
-                latest = saved_at(below(folder, known.name)) if known.name else None
+                latest = (
+                    download_saved_at_path(join_manifest_path(folder, known.name)) if known.name else None
+                )
                 if latest and latest.manifest.uri != self._uri:
                     return (
                         "another edition has taken its place. "
                         f"To remove this download from the list: lanternfish remove {self.id}"
                     )
-                if not (known.name and system.native(below(folder, known.name)).exists()):
+                if not (
+                    known.name and system.to_long_path_form(join_manifest_path(folder, known.name)).exists()
+                ):
                     return (
                         f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
                         f"To begin again there: lanternfish resume {self.id}"
                     )
         remember_disk(home, folder)
-        destination = Destination(
+        destination = DownloadDestination(
             self._uri,
             folder,
             begin=not staged,
@@ -194,14 +202,14 @@ class DownloadTask(TransferTask):
                 [file for files in matches.values() for file in files],
                 _unmatched_pattern_message(manifest, matches),
             )
-            await self.client.commit(
+            await self.client.run_library_transaction(
                 partial(self.client.library.replace_patterns_with_files, self.id, patterns, files, refusal)
             )
             if refusal and self.request.files == []:
                 raise Refused(refusal)
         if self.request.files == []:
             self.update_resume_data(total_bytes=manifest.total_bytes)
-            self.client.changed()
+            self.client.schedule_reconcile()
             await self.news.until(lambda: self.request.files != [])
         return self.request.files
 
@@ -209,7 +217,7 @@ class DownloadTask(TransferTask):
         path = str(await self.news.until(lambda: download.saved))
         assert download.store
         download.store.fetch_missing = False
-        library, request, chosen = self.client.library, self.request, download.store.chosen
+        library, request, chosen = self.client.library, self.request, download.store.selected_files
         # Mark any earlier download at this path as missing at once, because its removal is committed only
         # later.
         for other in self.client.transfers.values():
@@ -218,18 +226,22 @@ class DownloadTask(TransferTask):
         # An update also fetches the files that were saved from the earlier edition, so record those as
         # chosen.
         if request.files and not set(chosen) <= set(request.files):
-            await self.client.commit(partial(library.replace_patterns_with_files, self.id, [], list(chosen)))
+            await self.client.run_library_transaction(
+                partial(library.replace_patterns_with_files, self.id, [], list(chosen))
+            )
         if (superseded := self._superseded(path)) or request.replace:
             if not request.seed and any(
-                visibility_of(self.client.transfers[id].transfer.request) for id in superseded
+                seeder_visibility_of(self.client.transfers[id].transfer.request) for id in superseded
             ):
                 notice = "The earlier edition is no longer seeded. To seed this one, get it with --seed."
                 self.update_resume_data(notice=" ".join(filter(None, [self.resume_data.notice, notice])))
-                self.report(events.Changed(request.link, notice))
-            await self.client.commit(partial(library.finish_update, self.id, self.transfer.round, superseded))
+                self.emit_event(events.TransferChangedNotice(request.link, notice))
+            await self.client.run_library_transaction(
+                partial(library.record_edition_update, self.id, self.transfer.round, superseded)
+            )
         if download.saved:
             self.update_resume_data(saved=path, part=download.store.part)
-        self.client.changed()
+        self.client.schedule_reconcile()
 
     def _superseded(self, path: str) -> list[str]:
         """Returns the ids of the downloads that this one replaces.
@@ -237,7 +249,7 @@ class DownloadTask(TransferTask):
         Those are the edition that was saved at `path`, and any earlier updates that would overwrite this one.
         """
         others = [task for task in self.client.transfers.values() if isinstance(task, DownloadTask)]
-        overtaken = [task.id for task in others[: others.index(self)] if self.replaces(task)]
+        overtaken = [task.id for task in others[: others.index(self)] if self.is_update_of(task)]
         return overtaken + [task.id for task in others if task is not self and task.resume_data.saved == path]
 
     def stop(self, now: float) -> None:
@@ -255,25 +267,33 @@ class DownloadTask(TransferTask):
         """
 
         def find() -> list[DownloadTask]:
-            return [task for task in earlier if is_staged(self.request) and not is_staged(task.request)]
+            return [
+                task
+                for task in earlier
+                if has_staging_folder(self.request) and not has_staging_folder(task.request)
+            ]
 
         def found(replaced: list[DownloadTask], now: float) -> None:
             for task in replaced:
                 if self.client.transfers.get(task.id) is task:
                     task.update_resume_data(saved=None)
-                    self.client.reconcile(now)
+                    self.client.reconcile_tasks(now)
 
         others = self.client.transfers.values() if self.request.replace else ()
         downloads = (task for task in others if isinstance(task, DownloadTask) and task is not self)
-        if earlier := [task for task in downloads if task.resume_data.saved and self.replaces(task)]:
+        if earlier := [task for task in downloads if task.resume_data.saved and self.is_update_of(task)]:
             self.host.run(self._queue, find, found, ignore)
 
     def check_saved_files(self, now: float) -> None:
         """Checks in the background whether the saved files are still present, and whether they have moved."""
 
         def look() -> tuple[bool, list[str]]:
-            missing = bool(saved) and not (LOCAL.stat(self.staging / "saved") and LOCAL.stat(Path(saved)))
-            return missing, list(dict.fromkeys([*first, *(str(LOCAL.resolve(Path(one))) for one in first)]))
+            missing = bool(saved) and not (
+                LOCAL_DISK.stat(self.staging / "saved") and LOCAL_DISK.stat(Path(saved))
+            )
+            return missing, list(
+                dict.fromkeys([*first, *(str(LOCAL_DISK.resolve(Path(one))) for one in first)])
+            )
 
         def found(result: tuple[bool, list[str]], now: float) -> None:
             self._saved_files_missing = result[0] and self.goal_reached
@@ -282,7 +302,7 @@ class DownloadTask(TransferTask):
             )
             if result[1][1:] and result[1] != self._real_paths:
                 self._real_paths, self._excluded = result[1], (0, None)
-                self.client.changed()
+                self.client.schedule_reconcile()
 
         if (self.goal_reached or (self.request.seed and self._real_paths)) and now >= self._next_check_at:
             saved = (self.goal_reached and self.resume_data.saved) or ""
@@ -292,7 +312,7 @@ class DownloadTask(TransferTask):
             )
 
     @property
-    def missing_files_wait(self) -> events.Waiting | None:
+    def missing_files_event(self) -> events.WaitingEvent | None:
         """An event saying that a finished download's files are missing, or None if they are present."""
         if not (self._saved_files_missing and self.goal_reached):
             return None
@@ -300,23 +320,24 @@ class DownloadTask(TransferTask):
             f"it is no longer at {self.resume_data.saved}, or another edition has taken its place."
             f" Reconnect its disk, get it again, or forget it: lanternfish remove {self.id}"
         )
-        return events.Waiting("disk", cause, None, self.link)
+        return events.WaitingEvent("disk", cause, None, self.link)
 
-    async def require_matches(self, patterns: list[str]) -> None:
+    async def require_patterns_match_files(self, patterns: list[str]) -> None:
         """Raises `Refused` if a pattern matches no file, provided that the list of files is already known."""
 
         def unmatched() -> str | None:
-            manifest = self._manifest or DownloadRecord(LOCAL, self.staging, None).manifest()
+            manifest = self._manifest or DownloadRecord(LOCAL_DISK, self.staging, None).manifest()
             return _unmatched_pattern_message(manifest, _match(manifest, patterns)) if manifest else None
 
         if refusal := await self.host.job(self._queue, unmatched):
             raise Refused(refusal)
 
-    async def discard(self) -> None:
+    async def discard_partial_data(self) -> None:
         """Deletes the download's unfinished data. Call this only after the transfer has been removed."""
         with contextlib.suppress(StoreError, OSError):  # The download may have no data on disk.
             await self.host.job(
-                self._queue, lambda: Destination(self._uri, Path(self.path), begin=False).discard()
+                self._queue,
+                lambda: DownloadDestination(self._uri, Path(self.path), begin=False).discard_partial_data(),
             )
 
     def handle_event(self, event: Event) -> None:
@@ -325,60 +346,62 @@ class DownloadTask(TransferTask):
             self.update_resume_data(verified_bytes=event.verified_bytes, total_bytes=event.total_bytes)
             if event.verified_bytes < event.total_bytes:
                 self.update_resume_data(saved=None)
-        elif isinstance(event, events.SetAside):
+        elif isinstance(event, events.FileMovedAside):
             self.update_resume_data(notice=event.message)
-            self.client.changed()
+            self.client.schedule_reconcile()
 
     # The state that the client's reconciler reads.
 
     @property
-    def request(self) -> Get:
-        assert isinstance(self.transfer.request, Get)
+    def request(self) -> DownloadRequest:
+        assert isinstance(self.transfer.request, DownloadRequest)
         return self.transfer.request
 
     @property
-    def outcome(self) -> events.Saved | None:
+    def success_event(self) -> events.DownloadSaved | None:
         """The `Saved` event for the user's latest request. A save from before that request does not count."""
         known = self.resume_data
         if known.saved and known.round == self.transfer.round:
-            return events.Saved(self.request.link, known.saved, known.part)
+            return events.DownloadSaved(self.request.link, known.saved, known.part)
         return None
 
     @property
-    def refusal(self) -> str | None:
+    def refusal_reason(self) -> str | None:
         return self.error or self.transfer.refusal
 
-    def is_outcome(self, event: Event) -> bool:
-        return isinstance(event, events.Saved)
+    def is_success_event(self, event: Event) -> bool:
+        return isinstance(event, events.DownloadSaved)
 
     @property
-    def finished(self) -> bool:
-        return not self.request.seed and self.outcome is not None
+    def is_finished(self) -> bool:
+        return not self.request.seed and self.success_event is not None
 
     @property
-    def uses_download_relays(self) -> bool:
-        return not (self.outcome or self._is_choosing)
+    def needs_download_guards(self) -> bool:
+        return not (self.success_event or self._is_choosing)
 
     @property
-    def needs_checking(self) -> bool:
+    def needs_reverification(self) -> bool:
         """Whether the download is saved, but has not been re-verified since the task started.
 
         This is False while its disk is missing, so that the download does not hold a place in the queue.
         """
         return bool(
-            self.outcome and not self._missing_disk_wait and not (self._download and self._download.saved)
+            self.success_event
+            and not self._missing_disk_wait
+            and not (self._download and self._download.saved)
         )
 
     @property
     def _is_choosing(self) -> bool:
         return bool(self._manifest and self.request.files == [] and not self.request.only)
 
-    def is_stuck(self, now: float) -> bool:
+    def is_stalled(self, now: float) -> bool:
         """Returns whether the download is stalled, waiting for a seeder or for its disk."""
-        waiting = self.activity(now).get("waiting")
+        waiting = self.activity_status(now).get("waiting")
         return waiting is not None and waiting["stage"] != "checking"
 
-    def replaces(self, other: "DownloadTask") -> bool:
+    def is_update_of(self, other: "DownloadTask") -> bool:
         """Returns whether this download is an unfinished update of the folder in which `other` is saved."""
         ours, theirs = self.request, other.request
         return bool(ours.replace) and (theirs.to, theirs.replace or other.resume_data.name) == (
@@ -386,28 +409,30 @@ class DownloadTask(TransferTask):
             ours.replace,
         )
 
-    def excluded_file(self) -> str | None:
+    def find_excluded_file(self) -> str | None:
         """Returns the name of a file that this download would seed although the user excluded it, or None."""
         choices = self.client.choices
-        if not (self.request.seed and self._manifest and choices.exclusions):
+        if not (self.request.seed and self._manifest and choices.exclusion_rules_by_path):
             return None
-        if self._excluded[0] != hash(choices.exclusions):
+        if self._excluded[0] != hash(choices.exclusion_rules_by_path):
             # Check the location again now, because the files may have just been moved.
             if self._next_check_at < math.inf:
                 self._next_check_at = 0
                 self.check_saved_files(self.host.now)
-            names = (choices.excluded_from_copy(place, self._manifest) for place in self._real_paths)
-            self._excluded = hash(choices.exclusions), next(filter(None, names), None)
+            names = (
+                choices.find_excluded_file_in_download(place, self._manifest) for place in self._real_paths
+            )
+            self._excluded = hash(choices.exclusion_rules_by_path), next(filter(None, names), None)
         return self._excluded[1]
 
-    def writes_to(self, link: str) -> bool:
+    def may_write_to_collection(self, link: str) -> bool:
         return link == self.request.link
 
-    def owns_event(self, event: Event, link: str) -> bool:
+    def is_subject_of_event(self, event: Event, link: str) -> bool:
         if link != self.request.link or not (self._download and self._download.seeding):
             return False
-        announcing = isinstance(event, events.Waiting) and event.stage == "announcing"
-        return announcing or isinstance(event, events.Sharing | events.Damaged)
+        announcing = isinstance(event, events.WaitingEvent) and event.stage == "announcing"
+        return announcing or isinstance(event, events.ShareAnnounced | events.SeededPiecesDamaged)
 
     # The state that the daemon displays.
 
@@ -423,11 +448,11 @@ class DownloadTask(TransferTask):
     def seeded_links(self) -> Collection[str]:
         return [self.request.link] if self.request.seed and self.goal_reached else []
 
-    def activity(self, now: float) -> dict[str, Any]:
+    def activity_status(self, now: float) -> dict[str, Any]:
         if (download := self._download) is None:
             return {
                 "state": "looking",
-                "waiting": self._missing_disk_wait and self._missing_disk_wait.described(),
+                "waiting": self._missing_disk_wait and self._missing_disk_wait.summary_fields(),
             }
         if self.goal_reached and download.seeding:
             return {"state": "seeding"} | download.seeding.status(now)
@@ -438,10 +463,10 @@ class DownloadTask(TransferTask):
     def manifest(self) -> Manifest | None:
         return self._manifest
 
-    def held_pieces(self) -> Collection[int]:
+    def stored_pieces(self) -> Collection[int]:
         return self._download.held if self._download and self._download.store else self._held
 
-    def load_contents(self, now: float) -> None:
+    def load_manifest_and_pieces(self, now: float) -> None:
         """Loads the list of files and pieces for a download that has not run since the daemon started."""
 
         def found(contents: tuple[Manifest, PieceSet, PartialCopySize | None], now: float) -> None:
@@ -453,35 +478,40 @@ class DownloadTask(TransferTask):
 
         if self._may_open_for_playback and not (self._contents_requested or self._manifest):
             self._contents_requested = True
-            self.host.run(self._queue, partial(self._playback_store.contents, self.request), found, ignore)
+            self.host.run(
+                self._queue,
+                partial(self._playback_store.load_manifest_and_pieces, self.request),
+                found,
+                ignore,
+            )
             self._close_playback_store(now)
 
     def can_supply_piece(self, file: int, piece: int) -> bool:
         """Returns whether the download has this piece of a chosen file, or is running and will fetch it."""
         chosen = self.request.files
-        is_held = piece in self.held_pieces() and not self.missing_files_wait
-        return (chosen is None or file in chosen) and (self.running or is_held)
+        is_held = piece in self.stored_pieces() and not self.missing_files_event
+        return (chosen is None or file in chosen) and (self.is_running or is_held)
 
-    async def parcel(self, coming: list[int]) -> bytes | None:
+    async def read_piece_for_playback(self, coming: list[int]) -> bytes | None:
         """Reads the first of the `coming` pieces for playback, or returns None if it has not arrived yet.
 
         Any of the pieces that are missing are moved to the front of the download.
         """
-        held, download = self.held_pieces(), self._download
+        held, download = self.stored_pieces(), self._download
         if download and (missing := [piece for piece in coming if piece not in held]):
             download.prefer(missing, self.host.now)
         if coming[0] in held and download and download.store:
-            return await self.host.job(self._queue, partial(download.store.read, coming[0]))
+            return await self.host.job(self._queue, partial(download.store.read_piece, coming[0]))
         if coming[0] in held and self._may_open_for_playback:
             self._playback_timer.set(self.host.now + PLAYBACK_STORE_IDLE_S)
             return await self.host.job(
-                self._queue, partial(self._playback_store.read, self.request, coming[0])
+                self._queue, partial(self._playback_store.read_piece, self.request, coming[0])
             )
         return None
 
     @property
     def _may_open_for_playback(self) -> bool:
-        return not self.running and self.client.repairing != self.request.link
+        return not self.is_running and self.client.repairing != self.request.link
 
     def _close_playback_store(self, now: float) -> None:
         if self._contents_requested or self._playback_timer.armed or self._playback_store.is_open:
@@ -494,39 +524,43 @@ class _PlaybackStore:
 
     def __init__(self, uri: ShareUri) -> None:
         self._uri = uri
-        self._destination: Destination | None = None
+        self._destination: DownloadDestination | None = None
         self._store: PieceStore | None = None
 
     @property
     def is_open(self) -> bool:
         return self._destination is not None
 
-    def contents(self, request: Get) -> tuple[Manifest, PieceSet, PartialCopySize | None]:
+    def load_manifest_and_pieces(
+        self, request: DownloadRequest
+    ) -> tuple[Manifest, PieceSet, PartialCopySize | None]:
         """Returns the manifest, the stored pieces, and the size of the copy if it is partial.
 
         The saved files are read from the record on disk, because an earlier request may have saved more files
         than the current one chose.
         """
         store = self._open(request)
-        saved = saved_at(store.path)
-        files = saved.files if saved and saved.manifest.uri == self._uri else store.chosen
+        saved = download_saved_at_path(store.path)
+        files = saved.files if saved and saved.manifest.uri == self._uri else store.selected_files
         return store.manifest, store.pieces(), partial_copy_size(store.manifest, files)
 
-    def read(self, request: Get, piece: int) -> bytes:
-        return self._open(request).read(piece)
+    def read_piece(self, request: DownloadRequest, piece: int) -> bytes:
+        return self._open(request).read_piece(piece)
 
     def close(self) -> None:
         destination, self._destination, self._store = self._destination, None, None
         if destination:
             destination.close()
 
-    def _open(self, request: Get) -> PieceStore:
+    def _open(self, request: DownloadRequest) -> PieceStore:
         if self._store is None:
             self.close()
-            self._destination = Destination(self._uri, Path(request.to), begin=False, replace=request.replace)
+            self._destination = DownloadDestination(
+                self._uri, Path(request.to), begin=False, replace=request.replace
+            )
             if (manifest := self._destination.stored_manifest()) is None:
                 raise StoreError("no part of this collection is stored on disk")
-            self._store = self._destination.open(manifest, request.files)
+            self._store = self._destination.open_piece_store(manifest, request.files)
         return self._store
 
 

@@ -8,7 +8,7 @@ from typing import Any, Self
 from lanternfish.host import Host, Signal
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
-from lanternfish.store import Destination, StoreError
+from lanternfish.store import DownloadDestination, StoreError
 from lanternfish.swarm.download import Download, store_queue
 
 
@@ -22,14 +22,19 @@ class AwaitableDownload:
         download.news_timer = host.timer(self.news.notify)
 
     @classmethod
-    async def begin(
-        cls, user: UserNode, uri: ShareUri, claim: Callable[[], Destination], queue: str = "", **options: Any
+    async def open_destination_and_start(
+        cls,
+        user: UserNode,
+        uri: ShareUri,
+        claim: Callable[[], DownloadDestination],
+        queue: str = "",
+        **options: Any,
     ) -> Self:
         """Runs `claim` as a job to lock a destination, and starts downloading to it.
 
         `options` are passed to `UserNode.get`.
         """
-        destination = await user.host.job(queue or store_queue(uri), claim, undo=Destination.close)
+        destination = await user.host.job(queue or store_queue(uri), claim, undo=DownloadDestination.close)
         return cls(user.host, user.get(uri, destination, user.host.now, **options))
 
     def __enter__(self) -> Self:
@@ -42,7 +47,7 @@ class AwaitableDownload:
         """Returns the time since any seeder sent data, not counting waits for our own disk or rate limit."""
         return self._host.now - self.download.active_at
 
-    async def until_saved(
+    async def wait_until_saved(
         self, give_up: Callable[[], object] = bool, interval: float = 1.0, max_bytes: float = math.inf
     ) -> Path | None:
         """Waits for the download, and returns the saved path, or None if it failed or was given up.

@@ -14,23 +14,30 @@ from typing import TYPE_CHECKING, Any
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import MirrorFolder
-from lanternfish.archive.editions import MirrorEditions
+from lanternfish.archive.editions import MirrorEditionDeduplicator
 from lanternfish.archive.mirror_policy import DownloadTimeSlice
-from lanternfish.archive.pointer import CatalogueUri, time_of
-from lanternfish.client.events import Event, Failed, Holdings, Mirrored, NewEdition, Waiting
-from lanternfish.client.task import TransferTask, error_message
+from lanternfish.archive.pointer import CatalogueUri, unix_time_of_version
+from lanternfish.client.events import (
+    Event,
+    MirrorFollowsNewEdition,
+    MirrorHoldingsReport,
+    MirrorUpToDate,
+    TaskFailed,
+    WaitingEvent,
+)
+from lanternfish.client.task import TransferTask, user_message_for_error
 from lanternfish.client.tasks.curator import MIRROR_JOB_QUEUE, MirrorCurator
 from lanternfish.client.tasks.fetching import AwaitableDownload
-from lanternfish.client.tasks.subscriber import Subscriber
+from lanternfish.client.tasks.subscriber import CatalogueSubscriber
 from lanternfish.host import Semaphore, TaskGroup, ignore
 from lanternfish.library import requests
 from lanternfish.library.choices import ResumeData, Transfer
-from lanternfish.library.roles import roles_of
-from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.roles import seeding_roles_of
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_disk
-from lanternfish.store import Destination, Disk, StoreError, saved_in
+from lanternfish.store import Disk, DownloadDestination, StoreError, downloads_saved_in_folder
 from lanternfish.store.selection import join_truncated
 
 if TYPE_CHECKING:
@@ -52,7 +59,7 @@ class CatalogueMirror:
         self,
         user: UserNode,
         uri: CatalogueUri,
-        subscriptions: Subscriptions,
+        subscriptions: SubscriptionTable,
         folder: Path,
         report: Callable[[Event], object],
         *,
@@ -78,18 +85,18 @@ class CatalogueMirror:
         self._items: dict[ShareUri, CatalogueEntry] = {}
         self._wanted: dict[ShareUri, None] = {}
         self._copies = MirrorFolder(disk, folder, uri, limit=limit)
-        self._editions = MirrorEditions(disk, folder, uri)
+        self._editions = MirrorEditionDeduplicator(disk, folder, uri)
         self._curator = (
             None if limit is None else MirrorCurator(user, self._link, self, self._copies, limit, report)
         )
-        self._subscriber = Subscriber(
+        self._subscriber = CatalogueSubscriber(
             user, uri, subscriptions, folder, report, disk=disk, seed=True, public=public
         )
         self._news = self._subscriber.news
         self._slots = Semaphore(user.host, MAX_CONCURRENT_MIRROR_DOWNLOADS)
 
     @property
-    def progress(self) -> tuple[int, int]:
+    def saved_and_wanted_bytes(self) -> tuple[int, int]:
         """The total bytes of the complete collections, and of all the collections that are wanted."""
         sizes = {
             uri: self._sizes.get(uri, self._items[uri].bytes) for uri in self._wanted if uri in self._items
@@ -103,14 +110,14 @@ class CatalogueMirror:
             if self._curator:
                 parts.spawn("pruning", subscriber.prune_editions())
             while not await self._news.until(self._edition, MIRROR_REVIEW_INTERVAL_S):
-                self._report(subscriber.waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+                self._report(subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
             while edition := self._edition():
                 await self._follow(*edition)
             raise StoreError("the home's record of this catalogue has gone")
 
-    def hold(self, uris: Iterable[ShareUri]) -> None:
+    def set_wanted_collections(self, uris: Iterable[ShareUri]) -> None:
         """Downloads and seeds these collections, in this order, and stops all others."""
         self._wanted = dict.fromkeys(uris)
         self._keepers.keep_only(self._wanted)
@@ -148,15 +155,19 @@ class CatalogueMirror:
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         self.links = frozenset(map(str, self._items))
         if self._curator:
-            self._curator.offer(self._items, reserved=len(catalogue.encode()))
+            self._curator.set_candidate_collections(self._items, reserved=len(catalogue.encode()))
         else:
-            self.hold(self._items)
+            self.set_wanted_collections(self._items)
         message = f"Following {self.title}, which lists {len(self._items)} in all."
-        self._report(NewEdition(self._link, time_of(version), message))
+        self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
         await self._news.until(lambda: is_replaced() or is_complete())
         if not is_replaced():
             what = "All that is chosen for now" if self._curator else "Everything in this edition"
-            self._report(Mirrored(self._link, time_of(version), f"{what} is saved, and is being seeded."))
+            self._report(
+                MirrorUpToDate(
+                    self._link, unix_time_of_version(version), f"{what} is saved, and is being seeded."
+                )
+            )
         await self._news.until(is_replaced)
 
     async def _keep_copy(self, uri: ShareUri) -> None:
@@ -164,7 +175,7 @@ class CatalogueMirror:
             try:
                 has_failed = await self._fetch_and_seed(uri)
             except (StoreError, OSError) as error:
-                self._report(Failed(str(uri), error_message(error)))
+                self._report(TaskFailed(str(uri), user_message_for_error(error)))
                 has_failed = True
             finally:
                 self.started.discard(uri)
@@ -179,13 +190,17 @@ class CatalogueMirror:
         """
 
         def must_yield_slot() -> bool:
-            too_slow = turn.is_over(fetching.download.verified_bytes, host.now)
+            too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
             return self._slots.contended and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
 
-        def claim() -> Destination:
-            destination = self._copies.claim(uri, self._editions.latest, keep=not self._curator)
+        def claim() -> DownloadDestination:
+            destination = self._copies.open_copy(
+                uri, self._editions.latest_saved_edition, keep=not self._curator
+            )
             with contextlib.suppress(OSError):
-                held.extend(holding.path for holding in saved_in(destination.directory, self._disk))
+                held.extend(
+                    holding.path for holding in downloads_saved_in_folder(destination.directory, self._disk)
+                )
             return destination
 
         host = self._host
@@ -196,14 +211,14 @@ class CatalogueMirror:
                 # The curator has reserved only the size that the catalogue states, so a larger collection is
                 # refused.
                 largest = self._items[uri].bytes if self._curator else math.inf
-                fetching = await AwaitableDownload.begin(
+                fetching = await AwaitableDownload.open_destination_and_start(
                     self._user, uri, claim, MIRROR_JOB_QUEUE, seed=True, public=self.public
                 )
                 seeding.enter_context(fetching)
                 if held:
                     self.places[uri] = held[0]
                 turn = DownloadTimeSlice(uri.manifest_size, host.now)
-                path = await fetching.until_saved(must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest)
+                path = await fetching.wait_until_saved(must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest)
             download = fetching.download
             # If seeding finds damaged pieces, the download fetches them again and the loop repeats.
             while path and not download.closed:
@@ -213,7 +228,7 @@ class CatalogueMirror:
                 self._news.notify()
                 # Record the copy as the latest edition, and hard-link its unchanged files. A failure wastes
                 # only disk space, and the next start tries again.
-                host.run("editions", partial(self._editions.add, path), ignore, ignore)
+                host.run("editions", partial(self._editions.record_and_deduplicate, path), ignore, ignore)
                 while not await fetching.news.until(
                     lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
                 ):
@@ -232,7 +247,7 @@ class MirrorTask(TransferTask):
         self._uri = CatalogueUri.parse(self.request.link)
         # Kept after the task stops, because it knows which collections the task writes to.
         self._mirror: CatalogueMirror | None = None
-        self._outcome: Mirrored | None = None
+        self._outcome: MirrorUpToDate | None = None
         self._places: dict[ShareUri, Path] = {}  # The copies' paths when the summary was last refreshed.
         self._holdings: str | None = None
 
@@ -245,15 +260,15 @@ class MirrorTask(TransferTask):
                 folder.mkdir(parents=True, exist_ok=True)
                 remember_disk(home, folder)
 
-        folder, subscriptions = Path(request.to), Subscriptions(client.library.database)
-        with await client.claim(*roles_of(request)):
+        folder, subscriptions = Path(request.to), SubscriptionTable(client.library.database)
+        with await client.lock_seeding_roles(*seeding_roles_of(request)):
             await self.host.job(MIRROR_JOB_QUEUE, make_folder)
             self._mirror = CatalogueMirror(
-                client.user,
+                client.user_node,
                 self._uri,
                 subscriptions,
                 folder,
-                self.report,
+                self.emit_event,
                 disk=MountCheckingDisk(home),
                 public=request.public,
                 limit=request.disk,
@@ -278,21 +293,21 @@ class MirrorTask(TransferTask):
 
     def handle_event(self, event: Event) -> None:
         super().handle_event(event)
-        if isinstance(event, NewEdition | Mirrored):
-            self._outcome = event if isinstance(event, Mirrored) else None
-            self.client.changed()
-        elif isinstance(event, Holdings):
+        if isinstance(event, MirrorFollowsNewEdition | MirrorUpToDate):
+            self._outcome = event if isinstance(event, MirrorUpToDate) else None
+            self.client.schedule_reconcile()
+        elif isinstance(event, MirrorHoldingsReport):
             self._holdings = event.message
-        if isinstance(event, NewEdition | Mirrored | Holdings):
+        if isinstance(event, MirrorFollowsNewEdition | MirrorUpToDate | MirrorHoldingsReport):
             self._refresh_summary()
 
     def _refresh_summary(self) -> None:
-        if not (self.running and (mirror := self._mirror) and mirror.title is not None):
+        if not (self.is_running and (mirror := self._mirror) and mirror.title is not None):
             return
         self._places = dict(mirror.places)
         names = [shown(path.name) for uri, path in mirror.places.items() if uri not in mirror.saved]
         repair_notice = f"Being checked, or in need of repair: {join_truncated(names, 3)}." if names else None
-        verified, total = mirror.progress
+        verified, total = mirror.saved_and_wanted_bytes
         self.update_resume_data(
             name=shown(mirror.title)[:MAX_TITLE_CHARS] or None,
             verified_bytes=verified,
@@ -302,12 +317,16 @@ class MirrorTask(TransferTask):
 
     def latest_events(self) -> list[Event]:
         """Returns only the events about the catalogue as a whole, and none about individual collections."""
-        kept = NewEdition | Holdings | (Mirrored if self._outcome else Waiting)
+        kept = (
+            MirrorFollowsNewEdition
+            | MirrorHoldingsReport
+            | (MirrorUpToDate if self._outcome else WaitingEvent)
+        )
         return [event for event in super().latest_events() if self.error or isinstance(event, kept)]
 
     @property
-    def request(self) -> requests.Mirror:
-        assert isinstance(self.transfer.request, requests.Mirror)
+    def request(self) -> requests.MirrorCatalogueRequest:
+        assert isinstance(self.transfer.request, requests.MirrorCatalogueRequest)
         return self.transfer.request
 
     @property
@@ -315,11 +334,11 @@ class MirrorTask(TransferTask):
         return self.client.library.resume_data.get(self.id) or ResumeData(name=self._uri.fingerprint)
 
     @property
-    def outcome(self) -> Mirrored | None:
+    def success_event(self) -> MirrorUpToDate | None:
         return self._outcome
 
     @property
-    def uses_download_relays(self) -> bool:
+    def needs_download_guards(self) -> bool:
         return True
 
     @property
@@ -334,18 +353,20 @@ class MirrorTask(TransferTask):
     def seeded_links(self) -> Collection[str]:
         return [*map(str, self._places)] if self._outcome else []
 
-    def writes_to(self, link: str) -> bool:
+    def may_write_to_collection(self, link: str) -> bool:
         return bool(self._mirror and link in self._mirror.links)
 
-    def owns_event(self, event: Event, link: str) -> bool:
-        return self.running and self.writes_to(link)
+    def is_subject_of_event(self, event: Event, link: str) -> bool:
+        return self.is_running and self.may_write_to_collection(link)
 
-    def activity(self, now: float) -> dict[str, Any]:
+    def activity_status(self, now: float) -> dict[str, Any]:
         following = self._mirror and self._mirror.title is not None
-        wait = self._latest.get(Waiting)
+        wait = self._latest.get(WaitingEvent)
         return {
             "state": "seeding" if self._outcome else "downloading" if following else "looking",
             # Only a wait that blocks the whole node is shown. Any other may concern a single collection while
             # the rest are downloading.
-            "waiting": wait.described() if isinstance(wait, Waiting) and wait.stage == "blocked" else None,
+            "waiting": wait.summary_fields()
+            if isinstance(wait, WaitingEvent) and wait.stage == "blocked"
+            else None,
         }

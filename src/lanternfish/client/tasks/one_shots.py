@@ -6,31 +6,31 @@ from pathlib import Path
 from statistics import median_high
 
 from lanternfish.client.client import Client
-from lanternfish.client.events import Listed
-from lanternfish.client.task import OneShotTask, closing
+from lanternfish.client.events import FileListReceived
+from lanternfish.client.task import OneShotTask, close_on_exit
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.library import requests
-from lanternfish.library.validation import absolute_path, catalogue_link, share_link
+from lanternfish.library.validation import absolute_path, normalise_catalogue_link, normalise_share_link
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import TallyQuery
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import Destination
+from lanternfish.store import DownloadDestination
 from lanternfish.swarm.download import OnDemandFetcher, store_queue
 from lanternfish.swarm.wait import WaitReason
 
-OneShotWork = Callable[[OneShotTask], Awaitable[object]]
+OneShotCoroutineFunction = Callable[[OneShotTask], Awaitable[object]]
 
 
-def work_for(request: requests.OneShotRequest) -> OneShotWork:
+def coroutine_for_request(request: requests.OneShotRequest) -> OneShotCoroutineFunction:
     """Returns the coroutine function that carries out a request. Raises `Refused` if it is malformed."""
     match request:
         case requests.ListFiles():
             return partial(list_files, _uri(request.link))
-        case requests.FetchCopies():
+        case requests.FetchReplacementFiles():
             folder = Path(absolute_path(request.folder))
             return partial(fetch_copies, _uri(request.link), folder, request.files, request.patience)
         case requests.UpdateCatalogues():
@@ -38,27 +38,33 @@ def work_for(request: requests.OneShotRequest) -> OneShotWork:
                 update_catalogues,  # Imported lazily, to keep listing files fast.
             )
 
-            return partial(update_catalogues, [*map(catalogue_link, request.links)], request.patience)
+            return partial(
+                update_catalogues, [*map(normalise_catalogue_link, request.links)], request.patience
+            )
 
 
 async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
     client = one_shot.client
-    claim = partial(Destination, uri, client.library.home.path)
-    with await AwaitableDownload.begin(client.user, uri, claim, files=[], task=one_shot.id) as fetching:
+    claim = partial(DownloadDestination, uri, client.library.home.path)
+    with await AwaitableDownload.open_destination_and_start(
+        client.user_node, uri, claim, files=[], task=one_shot.id
+    ) as fetching:
         manifest = await fetching.news.until(lambda: fetching.download.manifest)
     assert manifest
     await one_shot.host.job(store_queue(uri), ignore)  # Wait until the download has removed its empty folder.
-    one_shot.report(Listed(manifest.name, [("/".join(file.path), file.size) for file in manifest.files]))
+    one_shot.emit_event(
+        FileListReceived(manifest.name, [("/".join(file.path), file.size) for file in manifest.files])
+    )
 
 
 async def fetch_copies(
     uri: ShareUri, folder: Path, files: Sequence[int], patience: float, one_shot: OneShotTask
 ) -> None:
-    claim = partial(Destination, uri, folder)
-    with await AwaitableDownload.begin(
-        one_shot.client.user, uri, claim, files=files, task=one_shot.id
+    claim = partial(DownloadDestination, uri, folder)
+    with await AwaitableDownload.open_destination_and_start(
+        one_shot.client.user_node, uri, claim, files=files, task=one_shot.id
     ) as fetching:
-        if not await fetching.until_saved(lambda: fetching.idle_s() > patience):
+        if not await fetching.wait_until_saved(lambda: fetching.idle_s() > patience):
             raise Refused(
                 "the files were not repaired, because no intact copy could be reached; try again later"
             )
@@ -68,7 +74,7 @@ async def fetch_copies(
 
 async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:
     """Pings a seeder until the process exits. Because it never ends, this task is not run in a daemon."""
-    one_shot.client.user.ping(uri, interval, one_shot.host.now)
+    one_shot.client.user_node.ping(uri, interval, one_shot.host.now)
     await one_shot.host.forever()
 
 
@@ -86,13 +92,13 @@ async def count_seeders(links: Sequence[str], counts: dict[str, int], one_shot: 
     """Stores each collection's number of seeders in `counts`, unless no ring relay answered for it."""
     assert one_shot.side
     for uri, tallies in (
-        await query_tallies(one_shot.client.user, one_shot.side, [*map(ShareUri.parse, links)])
+        await query_tallies(one_shot.client.user_node, one_shot.side, [*map(ShareUri.parse, links)])
     ).items():
         if tallies:
             counts[str(uri)] = median_high(tally.seeders for tally in tallies)
 
 
-class OnDemandViewer:
+class OnDemandPieceFetcher:
     """Fetches pieces as they are needed for viewing or playback, without storing or downloading the file."""
 
     def __init__(self, client: Client, link: str, manifest: Manifest | None = None) -> None:
@@ -106,11 +112,11 @@ class OnDemandViewer:
         self._client.release_one_shot(self._task, now)
 
     @property
-    def waiting(self) -> WaitReason | None:
+    def wait_reason(self) -> WaitReason | None:
         """The reason that no data is arriving, or None if nothing is known to be wrong."""
         return self._pieces.waiting(self._client.host.now) if self._pieces else None
 
-    async def manifest(self, patience: float) -> Manifest:
+    async def fetch_manifest(self, patience: float) -> Manifest:
         """Waits for the collection's manifest.
 
         Raises `TimeoutError` after `patience` seconds, or `Refused` if the viewer has stopped.
@@ -122,10 +128,10 @@ class OnDemandViewer:
         assert self._pieces and self._pieces.manifest
         return self._pieces.manifest
 
-    async def parcel(self, coming: Sequence[int], patience: float) -> bytes:
+    async def fetch_piece(self, coming: Sequence[int], patience: float) -> bytes:
         """Waits for the first of the `coming` pieces and returns it. The others are prefetched.
 
-        Raises the same exceptions as `manifest`.
+        Raises the same exceptions as `fetch_manifest`.
         """
 
         def arrived() -> bytes | None:
@@ -134,7 +140,7 @@ class OnDemandViewer:
             pieces.want(coming, self._client.host.now)
             return pieces.parcel(coming[0])
 
-        await self.manifest(patience)
+        await self.fetch_manifest(patience)
         try:
             await self._client.news.until(lambda: arrived() is not None, patience)
         finally:
@@ -148,10 +154,10 @@ class OnDemandViewer:
         return parcel
 
     async def _run(self, one_shot: OneShotTask) -> None:
-        pieces = self._client.user.on_demand(
+        pieces = self._client.user_node.on_demand(
             self._uri, one_shot.host.now, self._client.news.notify, self._known_manifest
         )
-        with closing(one_shot.host, pieces) as self._pieces:
+        with close_on_exit(one_shot.host, pieces) as self._pieces:
             await one_shot.host.forever()
 
     def _source(self) -> OnDemandFetcher | None:
@@ -162,8 +168,8 @@ class OnDemandViewer:
         return self._pieces
 
     def _timeout(self) -> TimeoutError:
-        return TimeoutError(wait.cause if (wait := self.waiting) else "nothing has arrived")
+        return TimeoutError(wait.cause if (wait := self.wait_reason) else "nothing has arrived")
 
 
 def _uri(link: str) -> ShareUri:
-    return ShareUri.parse(share_link(link))
+    return ShareUri.parse(normalise_share_link(link))

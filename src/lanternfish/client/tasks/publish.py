@@ -5,17 +5,26 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from lanternfish.archive.catalogue import Catalogue
-from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of, time_of
-from lanternfish.client.events import Event, Published
-from lanternfish.client.task import closing
-from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, PointerAnnouncer, look_up_pointer
+from lanternfish.archive.pointer import (
+    CatalogueUri,
+    SignedEditionPointer,
+    format_version_date,
+    unix_time_of_version,
+)
+from lanternfish.client.events import EditionPublished, Event
+from lanternfish.client.task import close_on_exit
+from lanternfish.client.tasks.announcing import (
+    POINTER_LOOKUP_GRACE_S,
+    CataloguePointerAnnouncer,
+    look_up_catalogue_pointer,
+)
 from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup
 from lanternfish.library import editions, links, requests
 from lanternfish.library.choices import PublishedEdition, ResumeData, Transfer
-from lanternfish.library.roles import roles_of
-from lanternfish.library.subscriptions import Subscriptions
+from lanternfish.library.roles import seeding_roles_of
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store.selection import join_truncated
@@ -33,21 +42,21 @@ class PublishTask(SeedingTask):
 
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id, transfer)
-        self._announced: tuple[Pointer, PointerAnnouncer, Seeding] | None = None
+        self._announced: tuple[SignedEditionPointer, CataloguePointerAnnouncer, Seeding] | None = None
         self._opened: tuple[PublishedEdition, Catalogue] | None = None
 
     async def run(self) -> None:
         client = self.client
         with (
-            await client.claim(*roles_of(self.request)),
+            await client.lock_seeding_roles(*seeding_roles_of(self.request)),
             self._watching_seeds(),
             TaskGroup(self.host) as group,
         ):
-            await client.commit(client.library.database.read)
-            while self.transfer.unanswered and self._is_superseded:
+            await client.run_library_transaction(client.library.database.read_snapshot)
+            while self.transfer.has_pending_request and self._is_superseded:
                 await self._record_refusal("another edition was signed before it could be carried out")
             # Keep announcing the previous edition, because hashing the files for the next one may take hours.
-            if self.transfer.unanswered and self._edition:
+            if self.transfer.has_pending_request and self._edition:
                 group.spawn("announcing", self._announce_previous_edition(self._edition))
             await self._prepare()
             if not (edition := self._edition):
@@ -57,10 +66,13 @@ class PublishTask(SeedingTask):
             newer = await self._announce(edition)
             # Record the newer pointer, so that the next edition published here will supersede it. Whether to
             # publish one is left to the user.
-            await self.host.job("catalogues", partial(Subscriptions(client.library.database).see, newer))
+            await self.host.job(
+                "catalogues", partial(SubscriptionTable(client.library.database).store_if_newer, newer)
+            )
             raise Refused(
-                f"Readers are offered a newer edition, of {date_of(newer.version)}, that this home did"
-                " not know. If you made it, publish again. If not, first run `lanternfish catalogue rekey`."
+                f"Readers are offered a newer edition, of {format_version_date(newer.version)}, that this"
+                " home did not know. If you made it, publish again. If not, first run"
+                " `lanternfish catalogue rekey`."
             )
 
     async def _announce_previous_edition(self, edition: PublishedEdition) -> None:
@@ -68,7 +80,7 @@ class PublishTask(SeedingTask):
         with contextlib.suppress(Refused, OSError):
             await self._announce(edition)
 
-    async def _announce(self, edition: PublishedEdition) -> Pointer:
+    async def _announce(self, edition: PublishedEdition) -> SignedEditionPointer:
         """Seeds an edition and announces its pointer indefinitely, or returns a newer pointer if one exists.
 
         A home that was restored from a backup may hold a revoked key or an outdated edition. Readers would
@@ -78,17 +90,21 @@ class PublishTask(SeedingTask):
         # The edition was published anonymously, so seeding it publicly would reveal the publisher's address.
         if self.request.public and not edition.public:
             raise Refused("The last edition was hidden, so it is not seeded publicly. Publish it again.")
-        host, user, uri = self.host, self.client.user, CatalogueUri.parse(edition.link)
-        own = Pointer.decode(uri, edition.pointer)
+        host, user, uri = self.host, self.client.user_node, CatalogueUri.parse(edition.link)
+        own = SignedEditionPointer.decode(uri, edition.pointer)
         followed = self.client.choices.catalogues.get(edition.link)
-        heard = [own, *([Pointer.decode(uri, followed.newest)] if followed and followed.newest else [])]
-        opening = partial(editions.open_edition, self.client.library, edition)
+        heard = [
+            own,
+            *([SignedEditionPointer.decode(uri, followed.newest)] if followed and followed.newest else []),
+        ]
+        opening = partial(editions.open_published_edition, self.client.library, edition)
         document, catalogue = await host.job("library", opening)
         self._opened = edition, catalogue
         self.news.notify()
-        with closing(host, user.share(document, host.now, public=self.request.public)) as seeding:
-            with closing(
-                host, look_up_pointer(user, uri, Side.SEED, lambda pointer, _: heard.append(pointer))
+        with close_on_exit(host, user.share(document, host.now, public=self.request.public)) as seeding:
+            with close_on_exit(
+                host,
+                look_up_catalogue_pointer(user, uri, Side.SEED, lambda pointer, _: heard.append(pointer)),
             ) as lookup:
                 while not lookup.answered:
                     await host.sleep(PUBLISH_POLL_INTERVAL_S)
@@ -96,7 +112,9 @@ class PublishTask(SeedingTask):
             if (newest := max(heard, key=lambda pointer: pointer.version)) is not own:
                 return newest
             try:
-                with closing(host, PointerAnnouncer(user, own, host.now, self.news.notify)) as announcer:
+                with close_on_exit(
+                    host, CataloguePointerAnnouncer(user, own, host.now, self.news.notify)
+                ) as announcer:
                     self._announced = own, announcer, seeding
                     while not seeding.findable:
                         await host.sleep(PUBLISH_POLL_INTERVAL_S)
@@ -107,13 +125,19 @@ class PublishTask(SeedingTask):
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
         host, library = self.host, self.client.library
-        before = edition.listings if (edition := self.client.choices.edition) else ()
+        before = edition.listings if (edition := self.client.choices.published_edition) else ()
         roots = {*transfer.roots, *transfer.roots.values()}
         dropped = [shown(one.path) for one in before if roots.isdisjoint((one.path, one.root))]
         draft = await host.job("covers", partial(editions.draft_edition, library, self.request, readings))
-        await self.client.commit(
+        await self.client.run_library_transaction(
             partial(
-                editions.commit_publish, library, self.id, transfer, readings, draft, host.unix_time(host.now)
+                editions.commit_published_edition,
+                library,
+                self.id,
+                transfer,
+                readings,
+                draft,
+                host.unix_time(host.now),
             )
         )
         return f"No longer listed: {join_truncated(dropped, MAX_UNLISTED_NAMES_SHOWN)}." if dropped else None
@@ -122,7 +146,7 @@ class PublishTask(SeedingTask):
     def error(self) -> str | None:
         if (
             self.failure
-            or self.transfer.unanswered
+            or self.transfer.has_pending_request
             or not (quoted := self.client.choices.excluded_file_in_edition)
         ):
             return self.failure
@@ -138,19 +162,19 @@ class PublishTask(SeedingTask):
         if (
             announcer.findable
             and seeding.findable
-            and all(one.findable or one.refusal for one in self._seeds())
+            and all(one.is_announced or one.refusal for one in self._seeds())
         ):
             uri = CatalogueUri(pointer.key)
-            return Published(str(uri), time_of(pointer.version), uri.fingerprint)
+            return EditionPublished(str(uri), unix_time_of_version(pointer.version), uri.fingerprint)
         return None
 
-    def is_outcome(self, event: Event) -> bool:
-        return isinstance(event, Published)
+    def is_success_event(self, event: Event) -> bool:
+        return isinstance(event, EditionPublished)
 
     def _unserved_notice(self) -> str | None:
         if (
-            not (self._opened and self._opened[0] == self._edition and self.running)
-            or self.transfer.unanswered
+            not (self._opened and self._opened[0] == self._edition and self.is_running)
+            or self.transfer.has_pending_request
         ):
             return None
         causes = {link: self._why_not_served(root, link) for root, link in self._main_links()}
@@ -168,22 +192,22 @@ class PublishTask(SeedingTask):
         )
 
     @property
-    def request(self) -> requests.Publish:
-        assert isinstance(self.transfer.request, requests.Publish)
+    def request(self) -> requests.PublishCatalogueRequest:
+        assert isinstance(self.transfer.request, requests.PublishCatalogueRequest)
         return self.transfer.request
 
     @property
     def _is_superseded(self) -> bool:
         """Whether another command has published an edition since this request was made."""
-        edition = self.client.choices.edition
+        edition = self.client.choices.published_edition
         return edition is not None and edition.number != self.transfer.follows
 
     @property
     def _edition(self) -> PublishedEdition | None:
-        return self.client.choices.edition if self.transfer.answered else None
+        return self.client.choices.published_edition if self.transfer.answered else None
 
     @property
-    def collections(self) -> list[tuple[str, str | None]]:
+    def collection_paths_and_links(self) -> list[tuple[str, str | None]]:
         """The path and link of each collection in the current edition.
 
         Before the first edition has been signed, these are the requested paths, with no links.
@@ -198,7 +222,7 @@ class PublishTask(SeedingTask):
 
     @property
     def collection_paths(self) -> list[str]:
-        return [path for path, _ in self.collections]
+        return [path for path, _ in self.collection_paths_and_links]
 
     @property
     def resume_data(self) -> ResumeData:
@@ -212,6 +236,6 @@ class PublishTask(SeedingTask):
             name=edition.title, verified_bytes=intact, total_bytes=edition.size, notice=self._notice()
         )
 
-    def activity(self, now: float) -> dict[str, Any]:
+    def activity_status(self, now: float) -> dict[str, Any]:
         seedings = filter(None, (seed.seeding for seed in self._seeds()))
         return {"state": self._state(), "sent_bytes": sum(one.status(now)["sent_bytes"] for one in seedings)}

@@ -10,12 +10,20 @@ from functools import partial
 from pathlib import PurePath
 from typing import TYPE_CHECKING, Any
 
-from lanternfish.client.events import Changed, Damaged, Event, Failed, Reading, Sharing, Waiting
+from lanternfish.client.events import (
+    Event,
+    HashingStarted,
+    SeededPiecesDamaged,
+    ShareAnnounced,
+    TaskFailed,
+    TransferChangedNotice,
+    WaitingEvent,
+)
 from lanternfish.client.seeds import Seed
-from lanternfish.client.task import TransferTask, error_message
+from lanternfish.client.task import TransferTask, user_message_for_error
 from lanternfish.library import links
 from lanternfish.library.choices import ResumeData, Transfer
-from lanternfish.library.roles import roles_of
+from lanternfish.library.roles import seeding_roles_of
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store.selection import join_truncated
 
@@ -51,35 +59,35 @@ class SeedingTask(TransferTask):
 
         Only an explicit request gives a path a new link. After a restart, the links already issued are kept.
         """
-        while self.transfer.unanswered:
+        while self.transfer.has_pending_request:
             try:
                 await self._read_and_issue()
                 return
-            except links.Superseded:
-                await self.client.commit(self.client.library.database.read)
+            except links.ScanSupersededError:
+                await self.client.run_library_transaction(self.client.library.database.read_snapshot)
             except Exception as error:
                 if not self.transfer.answered:
                     raise
-                await self._record_refusal(error_message(error))
+                await self._record_refusal(user_message_for_error(error))
         warnings = []
         for root, link in self._main_links():
             await self.news.until(partial(self._is_opened, root, link))
             if (seed := self.client.seeds.get(root, link)) and seed.shared_path:
-                work = partial(links.warnings_for, seed.shared_path, self.client.choices)
+                work = partial(links.unshared_file_warnings, seed.shared_path, self.client.choices)
                 warnings.append(await self.host.job("file checks", work))
         self._warnings = _joined(warnings)
 
     async def _read_and_issue(self) -> None:
         host, transfer, readings = self.host, self.transfer, {}
         for path in transfer.roots:
-            self.report(Reading(f"Reading {path}"))
+            self.emit_event(HashingStarted(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
             # All hashing shares one job queue, because a disk is fastest when it is read sequentially.
             readings[path] = await host.job("hashing", reading)
         warning = await self._issue(transfer, readings)
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
         for root, link in self._main_links():
-            self.client.seeds.retry(root, link, host.now)
+            self.client.seeds.retry_link(root, link, host.now)
         self._warnings = _joined([warning, *(reading.notice for reading in readings.values())])
 
     async def _record_refusal(self, refusal: str) -> None:
@@ -89,11 +97,13 @@ class SeedingTask(TransferTask):
         """
         library = self.client.library
         try:
-            await self.client.commit(partial(links.commit_refusal, library, self.id, self.transfer, refusal))
-        except links.Superseded:
-            await self.client.commit(library.database.read)
+            await self.client.run_library_transaction(
+                partial(links.record_request_refusal, library, self.id, self.transfer, refusal)
+            )
+        except links.ScanSupersededError:
+            await self.client.run_library_transaction(library.database.read_snapshot)
         except OSError as error:
-            self.report(Waiting("disk", error_message(error), DISK_RETRY_S, self.link))
+            self.emit_event(WaitingEvent("disk", user_message_for_error(error), DISK_RETRY_S, self.link))
             await self.host.sleep(DISK_RETRY_S)
 
     async def _report_seed_changes(self) -> None:
@@ -102,18 +112,18 @@ class SeedingTask(TransferTask):
         reported_notice = reported_error = None
         while True:
             if (notice := self._notice()) != reported_notice and notice:
-                self.report(Changed(self.link or "", notice))
+                self.emit_event(TransferChangedNotice(self.link or "", notice))
             if (error := self.error) != reported_error and error:
-                self.report(Failed(self.link, error))
+                self.emit_event(TaskFailed(self.link, error))
             reported_notice, reported_error = notice, error
             for seed in self._seeds():
-                if seed.shared_path and seed.findable and seed.offer.link not in findable:
+                if seed.shared_path and seed.is_announced and seed.offer.link not in findable:
                     findable.add(seed.offer.link)
-                    self.report(Sharing(seed.shared_path.manifest.name, seed.offer.link))
+                    self.emit_event(ShareAnnounced(seed.shared_path.manifest.name, seed.offer.link))
             if (outcome := self._current_outcome()) != self._outcome:
                 self._outcome = outcome
-                if outcome and not isinstance(outcome, Sharing):
-                    self.report(outcome)
+                if outcome and not isinstance(outcome, ShareAnnounced):
+                    self.emit_event(outcome)
                 self.client.news.notify()
             await self.news.wait()
 
@@ -133,7 +143,7 @@ class SeedingTask(TransferTask):
                     del watchers[root]
 
     def _main_links(self) -> list[tuple[str, str]]:
-        return self.client.choices.main_links(self.transfer)
+        return self.client.choices.current_paths_and_links(self.transfer)
 
     def _seeds(self) -> list[Seed]:
         return list(filter(None, (self.client.seeds.get(*key) for key in self._main_links())))
@@ -145,10 +155,12 @@ class SeedingTask(TransferTask):
     def _why_not_served(self, root: str, link: str) -> str | None:
         if seed := self.client.seeds.get(root, link):
             return seed.refusal
-        return self.client.choices.why_not_served(root, link) if self.running else None
+        return self.client.choices.why_not_served(root, link) if self.is_running else None
 
     def _earlier_links_notice(self) -> str | None:
-        if self.transfer.unanswered:  # The pending request will report what happens to the earlier links.
+        if (
+            self.transfer.has_pending_request
+        ):  # The pending request will report what happens to the earlier links.
             return None
         others = (seed for key in self._main_links() for seed in self.client.seeds.other_links_of_path(*key))
         if not (refused := [seed for seed in others if seed.refusal]):
@@ -168,59 +180,68 @@ class SeedingTask(TransferTask):
         )
 
     @property
-    def outcome(self) -> Event | None:
+    def success_event(self) -> Event | None:
         return self._outcome
 
     @property
-    def refusal(self) -> str | None:
+    def refusal_reason(self) -> str | None:
         return self.error or self.transfer.refusal
 
     @property
-    def uses_download_relays(self) -> bool:
+    def needs_download_guards(self) -> bool:
         return False
 
     @property
     def seeded_links(self) -> Collection[str]:
         return [link for _, link in self._main_links()] if self.goal_reached else []
 
-    def owns_event(self, event: Event, link: str) -> bool:
-        announcing = isinstance(event, Waiting) and event.stage == "announcing"
-        return (announcing or isinstance(event, Damaged)) and any(
+    def is_subject_of_event(self, event: Event, link: str) -> bool:
+        announcing = isinstance(event, WaitingEvent) and event.stage == "announcing"
+        return (announcing or isinstance(event, SeededPiecesDamaged)) and any(
             link == own for _, own in self._main_links()
         )
 
     def _state(self) -> str:
-        return "reading" if self.transfer.unanswered else "seeding" if self.goal_reached else "announcing"
+        return (
+            "reading"
+            if self.transfer.has_pending_request
+            else "seeding"
+            if self.goal_reached
+            else "announcing"
+        )
 
 
 class ShareTask(SeedingTask):
     """Shares one file or folder, and reports on the state of its link."""
 
     async def run(self) -> None:
-        with await self.client.claim(*roles_of(self.transfer.request)), self._watching_seeds():
+        with (
+            await self.client.lock_seeding_roles(*seeding_roles_of(self.transfer.request)),
+            self._watching_seeds(),
+        ):
             await self._prepare()
             await self._report_seed_changes()
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> None:
-        await self.client.commit(
+        await self.client.run_library_transaction(
             partial(links.commit_share, self.client.library, self.id, transfer, *readings.values())
         )
 
     def _current_outcome(self) -> Event | None:
         seed = self._seed()
-        if seed and seed.shared_path and seed.findable:
-            return Sharing(seed.shared_path.manifest.name, seed.offer.link)
+        if seed and seed.shared_path and seed.is_announced:
+            return ShareAnnounced(seed.shared_path.manifest.name, seed.offer.link)
         return None
 
-    def is_outcome(self, event: Event) -> bool:
-        return isinstance(event, Sharing)
+    def is_success_event(self, event: Event) -> bool:
+        return isinstance(event, ShareAnnounced)
 
     def _seed(self) -> Seed | None:
         return next(iter(self._seeds()), None)
 
     @property
     def error(self) -> str | None:
-        if self.failure or self.transfer.unanswered or not self.running:
+        if self.failure or self.transfer.has_pending_request or not self.is_running:
             return self.failure
         [root] = self.transfer.roots.values()
         if why := self._why_not_served(root, self.link or ""):
@@ -239,7 +260,9 @@ class ShareTask(SeedingTask):
     def resume_data(self) -> ResumeData:
         """Progress figures derived from the issued link, because a share stores no resume data."""
         [root], seed, link = self.transfer.roots.values(), self._seed(), self.link
-        issued = next((one for one in self.client.choices.links_of(root) if one.link == link), None)
+        issued = next(
+            (one for one in self.client.choices.issued_links_of_path(root) if one.link == link), None
+        )
         if issued is None:
             return ResumeData(name=shown(PurePath(self.path).name))
         intact = issued.size if seed is None or seed.intact_bytes is None else seed.intact_bytes
@@ -247,7 +270,7 @@ class ShareTask(SeedingTask):
             name=issued.name, verified_bytes=intact, total_bytes=issued.size, notice=self._notice()
         )
 
-    def activity(self, now: float) -> dict[str, Any]:
+    def activity_status(self, now: float) -> dict[str, Any]:
         seed = self._seed()
         return {"state": self._state()} | (seed.seeding.status(now) if seed and seed.seeding else {})
 
@@ -256,7 +279,7 @@ class ShareTask(SeedingTask):
         seed = self._seed()
         return seed.shared_path.manifest if seed and seed.shared_path else None
 
-    def held_pieces(self) -> Collection[int]:
+    def stored_pieces(self) -> Collection[int]:
         return range(self.manifest.piece_count if self.manifest else 0)
 
 

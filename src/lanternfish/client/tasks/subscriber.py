@@ -11,19 +11,23 @@ from functools import partial
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.archive.catalogue import FILE_NAME, MAX_CATALOGUE_BYTES, Catalogue
+from lanternfish.archive.catalogue import CATALOGUE_FILE_NAME, MAX_CATALOGUE_BYTES, Catalogue
 from lanternfish.archive.edition_cache import EditionCache
-from lanternfish.archive.pointer import CatalogueUri, Pointer, date_of
-from lanternfish.client.events import Event, Failed, Outdated, Waiting
-from lanternfish.client.task import OneShotTask, closing, error_message
-from lanternfish.client.tasks.announcing import POINTER_LOOKUP_GRACE_S, PointerAnnouncer, look_up_pointer
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, format_version_date
+from lanternfish.client.events import Event, OutdatedEditionOffered, TaskFailed, WaitingEvent
+from lanternfish.client.task import OneShotTask, close_on_exit, user_message_for_error
+from lanternfish.client.tasks.announcing import (
+    POINTER_LOOKUP_GRACE_S,
+    CataloguePointerAnnouncer,
+    look_up_catalogue_pointer,
+)
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import Signal, TaskGroup, ignore
-from lanternfish.library.subscriptions import Subscription, Subscriptions
+from lanternfish.library.subscriptions import Subscription, SubscriptionTable
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import LOCAL, Disk, EntryKind, StoreError
+from lanternfish.store import LOCAL_DISK, Disk, EntryKind, StoreError
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S
 from lanternfish.wire import Malformed
 
@@ -34,18 +38,18 @@ UPDATE_POLL_INTERVAL_S = 0.25
 WAIT_REPORT_INTERVAL_S = 6
 
 
-class Subscriber:
+class CatalogueSubscriber:
     """Keeps the stored copy of one catalogue up to date, for as long as `run` is running."""
 
     def __init__(
         self,
         user: UserNode,
         uri: CatalogueUri,
-        subscriptions: Subscriptions,
+        subscriptions: SubscriptionTable,
         folder: Path,
         report: Callable[[Event], object] = ignore,
         *,
-        disk: Disk = LOCAL,
+        disk: Disk = LOCAL_DISK,
         seed: bool = False,
         public: bool = False,
     ) -> None:
@@ -56,7 +60,7 @@ class Subscriber:
         self.uri = uri
         self.subscription: Subscription | None = None
         # The newest pointer found on the ring, which may be older than the stored one.
-        self.newest_on_ring: Pointer | None = None
+        self.newest_on_ring: SignedEditionPointer | None = None
         self.refusal: str | None = None  # The reason that the newest edition cannot be used, if there is one.
         self.news = Signal(user.host)
         self._user = user
@@ -69,10 +73,10 @@ class Subscriber:
         self._public = public
         self._first_pointer_at = math.inf
         self._storage_error: str | None = None
-        self._requested: Pointer | None = None
-        self._seeded: Pointer | None = None
+        self._requested: SignedEditionPointer | None = None
+        self._seeded: SignedEditionPointer | None = None
 
-    def is_settled(self, now: float) -> bool:
+    def has_finished_updating(self, now: float) -> bool:
         """Returns whether the ring has had time to answer, and no newer edition remains to be downloaded."""
         if (
             not self.newest_on_ring
@@ -80,42 +84,42 @@ class Subscriber:
             or now < self._first_pointer_at + POINTER_LOOKUP_GRACE_S
         ):
             return False
-        done = self.subscription.up_to_date or self.refusal is not None
+        done = self.subscription.has_newest_edition or self.refusal is not None
         return done and self.subscription.newest.version >= self.newest_on_ring.version
 
     @property
-    def waiting(self) -> str:
+    def wait_reason(self) -> str:
         if self._storage_error:
             return self._storage_error
         if self.newest_on_ring:
             return "the newest edition has not arrived"
         return self._user.directory_client.waiting or "neither its publisher nor a mirror has been found"
 
-    def waiting_event(self, retry_s: float, link: str | None = None) -> Waiting:
+    def make_waiting_event(self, retry_s: float, link: str | None = None) -> WaitingEvent:
         """Returns an event that explains why the newest edition has not arrived.
 
         The event gives no retry time if the node is cut off from the whole network.
         """
         directory_client = self._user.directory_client
         if directory_client.cut_off and directory_client.waiting:
-            return Waiting("blocked", directory_client.waiting, None, link)
-        return Waiting("catalogue", self.refusal or self.waiting, retry_s, link)
+            return WaitingEvent("blocked", directory_client.waiting, None, link)
+        return WaitingEvent("catalogue", self.refusal or self.wait_reason, retry_s, link)
 
     async def run(self) -> None:
-        def on_pointer(pointer: Pointer, now: float) -> None:
+        def on_pointer(pointer: SignedEditionPointer, now: float) -> None:
             self.newest_on_ring = pointer
             unsaved_pointers.append(pointer)
             self._first_pointer_at = min(self._first_pointer_at, now)
             lookup.wants_more_seeders = not self._seed
             self.news.notify()
 
-        unsaved_pointers: list[Pointer] = []
-        lookup = look_up_pointer(self._user, self.uri, Side.DOWNLOAD, on_pointer)
-        with closing(self._host, lookup), TaskGroup(self._host) as editions:
+        unsaved_pointers: list[SignedEditionPointer] = []
+        lookup = look_up_catalogue_pointer(self._user, self.uri, Side.DOWNLOAD, on_pointer)
+        with close_on_exit(self._host, lookup), TaskGroup(self._host) as editions:
             while True:
                 unsaved_pointers.clear()
                 known = await self._remember(self.newest_on_ring)
-                if known and known.newest != self._requested and (self._seed or not known.up_to_date):
+                if known and known.newest != self._requested and (self._seed or not known.has_newest_edition):
                     self._requested, self.refusal = known.newest, None
                     # The current edition continues to be seeded until the next one has been downloaded.
                     editions.keep_only([self._seeded])
@@ -129,17 +133,17 @@ class Subscriber:
             if in_use := [pointer.edition for pointer in (self._seeded, self._requested) if pointer]:
                 # A failed deletion is retried at the next interval.
                 with contextlib.suppress(OSError, StoreError):
-                    await self._host.job(CATALOGUE_JOB_QUEUE, partial(self._cache.keep_only, in_use))
+                    await self._host.job(CATALOGUE_JOB_QUEUE, partial(self._cache.delete_all_except, in_use))
 
-    async def _fetch(self, pointer: Pointer, editions: TaskGroup) -> None:
+    async def _fetch(self, pointer: SignedEditionPointer, editions: TaskGroup) -> None:
         host, uri = self._host, pointer.edition
-        claim = partial(self._cache.claim, uri)
+        claim = partial(self._cache.open_destination, uri)
         while True:
             try:
-                with await AwaitableDownload.begin(
+                with await AwaitableDownload.open_destination_and_start(
                     self._user, uri, claim, CATALOGUE_JOB_QUEUE, seed=self._seed, public=self._public
                 ) as fetching:
-                    if path := await fetching.until_saved(max_bytes=MAX_CATALOGUE_BYTES):
+                    if path := await fetching.wait_until_saved(max_bytes=MAX_CATALOGUE_BYTES):
                         await self._remember(
                             pointer, await host.job(CATALOGUE_JOB_QUEUE, partial(self._decode, path))
                         )
@@ -147,30 +151,32 @@ class Subscriber:
                             return
                         self._seeded = pointer
                         editions.keep_only([pointer])
-                        with closing(host, PointerAnnouncer(self._user, pointer, host.now, ignore)):
+                        with close_on_exit(
+                            host, CataloguePointerAnnouncer(self._user, pointer, host.now, ignore)
+                        ):
                             await fetching.news.until(lambda: fetching.download.closed)
             except Malformed:
                 self.refusal = "its newest edition is not a catalogue; tell its publisher"
-                self._report(Failed(str(self.uri), self.refusal))
+                self._report(TaskFailed(str(self.uri), self.refusal))
                 return
             except (StoreError, OSError) as error:
-                self._report(Failed(str(uri), error_message(error)))
+                self._report(TaskFailed(str(uri), user_message_for_error(error)))
             await host.sleep(EDITION_RETRY_S)
 
     def _decode(self, path: Path) -> Catalogue:
         entry = self._disk.stat(path)
-        if path.name != FILE_NAME or not entry or entry.kind is not EntryKind.FILE:
+        if path.name != CATALOGUE_FILE_NAME or not entry or entry.kind is not EntryKind.FILE:
             raise Malformed("the downloaded edition is not a catalogue file")
         return Catalogue.decode(self._disk.read(path, 0, MAX_CATALOGUE_BYTES))
 
     async def _remember(
-        self, pointer: Pointer | None, catalogue: Catalogue | None = None
+        self, pointer: SignedEditionPointer | None, catalogue: Catalogue | None = None
     ) -> Subscription | None:
         """Stores a pointer and optionally its catalogue, retrying until the write to disk succeeds."""
 
         def commit() -> Subscription | None:
             if pointer:
-                self._subscriptions.see(pointer, catalogue)
+                self._subscriptions.store_if_newer(pointer, catalogue)
             return self._subscriptions.get(self.uri)
 
         while True:
@@ -182,34 +188,36 @@ class Subscriber:
                 self.news.notify()
                 return self.subscription
             except (OSError, Refused) as error:
-                self._storage_error = error_message(error)
+                self._storage_error = user_message_for_error(error)
             await self._host.sleep(DISK_RETRY_INTERVAL_S)
 
 
 async def update_catalogues(links: Sequence[str], patience: float | None, one_shot: OneShotTask) -> None:
     """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder."""
-    host, user, library = one_shot.host, one_shot.client.user, one_shot.client.library
+    host, user, library = one_shot.host, one_shot.client.user_node, one_shot.client.library
     scratch = (
         await host.job(CATALOGUE_JOB_QUEUE, partial(library.home.folder, "edition")) / f"update-{one_shot.id}"
     )
-    subscriptions = Subscriptions(library.database)
-    subscribers = [Subscriber(user, CatalogueUri.parse(link), subscriptions, scratch) for link in links]
+    subscriptions = SubscriptionTable(library.database)
+    subscribers = [
+        CatalogueSubscriber(user, CatalogueUri.parse(link), subscriptions, scratch) for link in links
+    ]
     deadline = host.now + (math.inf if patience is None else patience)
     explain_at = host.now + WAIT_REPORT_INTERVAL_S
     try:
         with TaskGroup(host) as group:
             for subscriber in subscribers:
                 group.spawn(subscriber, subscriber.run())
-            while host.now < deadline and not all(one.is_settled(host.now) for one in subscribers):
+            while host.now < deadline and not all(one.has_finished_updating(host.now) for one in subscribers):
                 await host.sleep(UPDATE_POLL_INTERVAL_S)
                 if host.now >= explain_at:
                     explain_at += WAIT_REPORT_INTERVAL_S
                     for subscriber in filter(_is_behind, subscribers):
-                        one_shot.report(subscriber.waiting_event(WAIT_REPORT_INTERVAL_S))
+                        one_shot.emit_event(subscriber.make_waiting_event(WAIT_REPORT_INTERVAL_S))
     finally:
         host.run(
             CATALOGUE_JOB_QUEUE,
-            partial(shutil.rmtree, system.native(scratch), ignore_errors=True),
+            partial(shutil.rmtree, system.to_long_path_form(scratch), ignore_errors=True),
             ignore,
             ignore,
         )
@@ -218,15 +226,16 @@ async def update_catalogues(links: Sequence[str], patience: float | None, one_sh
     for subscriber in subscribers:
         known, newest_on_ring = subscriber.subscription, subscriber.newest_on_ring
         if subscriber.refusal or _is_behind(subscriber):
-            failures.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.waiting}")
+            failures.append(f"{subscriber.uri.fingerprint}: {subscriber.refusal or subscriber.wait_reason}")
         elif known and newest_on_ring and newest_on_ring.version < known.newest.version:
-            message = (
-                f"Only an older edition, of {date_of(newest_on_ring.version)}, was on offer. It was ignored."
-            )
-            one_shot.report(Outdated(str(known.uri), message))
+            date = format_version_date(newest_on_ring.version)
+            message = f"Only an older edition, of {date}, was on offer. It was ignored."
+            one_shot.emit_event(OutdatedEditionOffered(str(known.uri), message))
     if failures:
         raise Refused(f"Not brought up to date. {'; '.join(failures)}. Try again later.")
 
 
-def _is_behind(subscriber: Subscriber) -> bool:
-    return not (subscriber.newest_on_ring and subscriber.subscription and subscriber.subscription.up_to_date)
+def _is_behind(subscriber: CatalogueSubscriber) -> bool:
+    return not (
+        subscriber.newest_on_ring and subscriber.subscription and subscriber.subscription.has_newest_edition
+    )

@@ -13,66 +13,66 @@ from lanternfish import system
 from lanternfish.archive.downloads import as_spelled_on_disk
 from lanternfish.archive.fixity import (
     FixityLog,
-    check,
-    expected_collection,
+    check_fixity,
+    files_differing_from_latest_link,
     has_fixity_record,
-    superseded_files,
+    load_expected_collection,
 )
-from lanternfish.archive.repair import Repair, deliberate_changes
-from lanternfish.client.events import Fixity, Waiting
-from lanternfish.client.task import OneShotTask, error_message
+from lanternfish.archive.repair import CollectionRepair, files_possibly_edited_by_user
+from lanternfish.client.events import FixityCheckLogged, WaitingEvent
+from lanternfish.client.task import OneShotTask, user_message_for_error
 from lanternfish.client.tasks.one_shots import fetch_copies
 from lanternfish.directory import Side
 from lanternfish.host import ignore
 from lanternfish.library.library import Library
-from lanternfish.library.links import earlier_manifests, last_shared
-from lanternfish.library.requests import VerifyOptions
-from lanternfish.library.validation import with_absolute_log
+from lanternfish.library.links import earlier_manifests, last_shared_manifest_and_rules
+from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.library.validation import with_absolute_log_path
 from lanternfish.manifest import Manifest, shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
-    LOCAL,
+    LOCAL_DISK,
+    FileSelectionRules,
     LocalCollection,
     PartialCopySize,
-    SelectionRules,
     StoreError,
+    download_saved_at_path,
     partial_copy_size,
-    saved_at,
-    staging_name,
+    staging_folder_name,
 )
-from lanternfish.store.hashes import refresh_cached_dates
+from lanternfish.store.hashes import refresh_cached_mtimes
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import store_queue
 
 FIXITY_LOG_NAME = "fixity.log"
 FIXITY_JOB_QUEUE = "checking"
 # These errors end a check, and are written to the log as its result.
-CHECK_ERRORS = StoreError, Refused, OSError
-LOG_START = b'{"event": '  # Every entry begins with these bytes.
+FIXITY_CHECK_EXCEPTIONS = StoreError, Refused, OSError
+FIXITY_LOG_ENTRY_PREFIX = b'{"event": '  # Every entry begins with these bytes.
 
 FixityLogEntry = dict[str, Any]  # One line of the fixity log, which is a JSON object.
 
 
-async def inspect(path: Path, options: VerifyOptions, one_shot: OneShotTask) -> None:
+async def inspect(path: Path, options: FixityCheckOptions, one_shot: OneShotTask) -> None:
     job = partial(one_shot.host.job, FIXITY_JOB_QUEUE)
     if one_shot.client.fixity_lock.full:
-        one_shot.report(Waiting("queue", "another check is running", None))
+        one_shot.emit_event(WaitingEvent("queue", "another check is running", None))
     with await one_shot.client.fixity_lock.acquire():
         one_shot.finishes_if_abandoned = True
         inspection = await job(
-            partial(FixityCheck, one_shot.client.library, path, with_absolute_log(options))
+            partial(FixityCheck, one_shot.client.library, path, with_absolute_log_path(options))
         )
         try:
-            one_shot.report(Fixity(await job(inspection.check)))
+            one_shot.emit_event(FixityCheckLogged(await job(inspection.verify_and_log)))
             if inspection.to_repair:
                 await repair(inspection, one_shot)
-            entry = await job(inspection.conclude)
-        except CHECK_ERRORS as error:
+            entry = await job(inspection.log_unrepaired_files)
+        except FIXITY_CHECK_EXCEPTIONS as error:
             one_shot.side = None
-            entry = await job(partial(inspection.fail, error))
+            entry = await job(partial(inspection.log_failure, error))
         if entry:
-            one_shot.report(Fixity(entry))
+            one_shot.emit_event(FixityCheckLogged(entry))
 
 
 async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
@@ -85,34 +85,37 @@ async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
             if one_shot.abandoned:
                 raise Refused("the files were not repaired, because the repair was stopped")
             one_shot.side = Side.DOWNLOAD
-            one_shot.client.reconcile(host.now)
+            one_shot.client.reconcile_tasks(host.now)
             await fetch_copies(
                 uri, file_repair.scratch, file_repair.files, inspection.options.patience, one_shot
             )
             one_shot.side = None
-        one_shot.report(
-            Fixity(await host.job(FIXITY_JOB_QUEUE, partial(inspection.finish_repair, file_repair)))
+        one_shot.emit_event(
+            FixityCheckLogged(
+                await host.job(FIXITY_JOB_QUEUE, partial(inspection.finish_repair, file_repair))
+            )
         )
 
 
-def open_log(home: Home, options: VerifyOptions) -> FixityLog:
+def open_fixity_log(home: Home, options: FixityCheckOptions) -> FixityLog:
     path = Path(options.log) if options.log else home.folder() / FIXITY_LOG_NAME
     if (
         options.log
         and path.is_file()
-        and LOCAL.read(LOCAL.resolve(path), 0, len(LOG_START)) not in (b"", LOG_START)
+        and LOCAL_DISK.read(LOCAL_DISK.resolve(path), 0, len(FIXITY_LOG_ENTRY_PREFIX))
+        not in (b"", FIXITY_LOG_ENTRY_PREFIX)
     ):
         raise Refused(f"{shown(path)} exists and is not a log of checks. Name another file with --log.")
-    system.touch_private(path)
+    system.ensure_owner_only_file(path)
     path.touch()  # Fail now if the log cannot be written, and not after hours of reading.
     return FixityLog(path)
 
 
-def has_passed(last: FixityLogEntry) -> bool:
+def fixity_check_passed(last: FixityLogEntry) -> bool:
     return last["event"] != "failed" and last.get("intact") is not False
 
 
-def due_at(last_check: str | None, every: float, unix_time: float) -> float:
+def next_check_due_time(last_check: str | None, every: float, unix_time: float) -> float:
     """Returns the Unix time at which the next scheduled check is due, or 0 if there has been no check.
 
     The time is computed from the log, so a restart neither skips a check nor runs one early.
@@ -130,26 +133,26 @@ class FixityCheck:
     # The files to repair, described by the manifest of the link from which they will be downloaded.
     source: LocalCollection
 
-    def __init__(self, library: Library, path: Path, options: VerifyOptions) -> None:
+    def __init__(self, library: Library, path: Path, options: FixityCheckOptions) -> None:
         self.options = options
         self.to_repair: list[int] = []
         self._library = library
         self._path = path
-        self._log = open_log(library.home, options)
+        self._log = open_fixity_log(library.home, options)
         self._cache = library.home.folder("hashes")
-        self._rules: SelectionRules | None = None
+        self._rules: FileSelectionRules | None = None
         self._left_alone: list[int] = []
         # Damaged files that cannot be downloaded, because the latest link does not include them.
         self._unlinked: list[int] = []
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
-        self._subject = {} if (root := LOCAL.resolve(path)) == path else {"root": str(root)}
+        self._subject = {} if (root := LOCAL_DISK.resolve(path)) == path else {"root": str(root)}
 
-    def check(self) -> FixityLogEntry:
+    def verify_and_log(self) -> FixityLogEntry:
         path, options, baselines = self._path, self.options, self._library.home.folder("fixity")
         first = not (options.accept or has_fixity_record(path, baselines))
-        shared, rules = last_shared(self._library, as_spelled_on_disk(path))
+        shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        self.holding = expected_collection(
+        self.holding = load_expected_collection(
             path,
             baselines,
             self._cache,
@@ -161,25 +164,25 @@ class FixityCheck:
         # Record which download was checked, so that the result is not shown for another edition at the same
         # path.
         if self.holding.downloaded:
-            self._subject["download"] = staging_name(self.holding.manifest.uri)
-        findings, saved = check(self.holding), saved_at(self.holding.path)
-        issued = self._library.database.choices.links_of(str(self.holding.path))
+            self._subject["download"] = staging_folder_name(self.holding.manifest.uri)
+        findings, saved = check_fixity(self.holding), download_saved_at_path(self.holding.path)
+        issued = self._library.database.choices.issued_links_of_path(str(self.holding.path))
         if saved and issued and issued[0].download not in (None, str(saved.manifest.uri)):
             shared = None  # The link was issued before an update, so it says nothing about the present files.
-        superseded = superseded_files(path, baselines, self.holding, shared)
-        self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing))
+        superseded = files_differing_from_latest_link(path, baselines, self.holding, shared)
+        self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing_files))
         if options.accept:
-            self._left_alone = findings.damaged_or_missing
-        elif options.repair and findings.damaged_or_missing:
-            self._plan_repair(findings.damaged_or_missing, shared, saved)
-        own = [name for name in findings.added if not (rules and rules.leaves_out(tuple(name.split("/"))))]
+            self._left_alone = findings.damaged_or_missing_files
+        elif options.repair and findings.damaged_or_missing_files:
+            self._plan_repair(findings.damaged_or_missing_files, shared, saved)
+        own = [name for name in findings.added if not (rules and rules.omits_path(tuple(name.split("/"))))]
         # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
         # call them intact.
         compared = not first or shared is not None
         manifest, files = self.holding.manifest, self.holding.files
         return self._record(
             "checked",
-            intact=False if findings.damaged_or_missing or self._superseded else compared or None,
+            intact=False if findings.damaged_or_missing_files or self._superseded else compared or None,
             first=first,
             file_count=len(files),
             bytes=sum(manifest.files[file].size for file in files),
@@ -196,16 +199,16 @@ class FixityCheck:
         """Decides which damaged files to repair, and from which link to download them."""
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
-        self._left_alone = deliberate_changes(holding, damaged, self._cache)
+        self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache)
         # Even when the user insists on a repair, a change that the user has since shared is not undone.
         if self.options.insist:
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
             self._left_alone = [
-                file for file in changed if not (rules and rules.leaves_out(files[file].path))
+                file for file in changed if not (rules and rules.omits_path(files[file].path))
             ]
         self.to_repair = sorted(set(damaged) - set(self._left_alone))
         self.source = replace(holding, files=self.to_repair)
-        issued = self._library.database.choices.links_of(str(holding.path))
+        issued = self._library.database.choices.issued_links_of_path(str(holding.path))
         linked = [file for file in self.to_repair if files[file] in latest]
         downloaded = {saved.manifest.files[index]: index for index in saved.files} if saved else {}
         if holding.downloaded:
@@ -217,16 +220,18 @@ class FixityCheck:
             self._unlinked, self.to_repair = sorted(set(self.to_repair) - set(linked)), linked
             self.source = LocalCollection(holding.path, shared, [latest[files[file]] for file in linked])
 
-    def prepare_repair(self) -> Repair | None:
+    def prepare_repair(self) -> CollectionRepair | None:
         """Prepares the repair, or returns None if the collection's download has already fixed the files."""
-        if not (files := check(self.source).damaged_or_missing):
+        if not (files := check_fixity(self.source).damaged_or_missing_files):
             return None
-        file_repair = Repair(self.source, files, self._cache, self._rules)
-        file_repair.prepare()
+        file_repair = CollectionRepair(self.source, files, self._cache, self._rules)
+        file_repair.salvage_intact_pieces()
         return file_repair
 
-    def finish_repair(self, file_repair: Repair | None) -> FixityLogEntry:
-        kept = file_repair and file_repair.finish(datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ"))
+    def finish_repair(self, file_repair: CollectionRepair | None) -> FixityLogEntry:
+        kept = file_repair and file_repair.swap_in_repaired_files(
+            datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ")
+        )
         return self._record(
             "repaired",
             files=self._names(self.to_repair),
@@ -234,9 +239,9 @@ class FixityCheck:
             part=self._part(),
         )
 
-    def conclude(self) -> FixityLogEntry | None:
+    def log_unrepaired_files(self) -> FixityLogEntry | None:
         """Logs a failure that names any changed or damaged files that were not repaired."""
-        refresh_cached_dates(LOCAL, self.holding.path, self._cache)
+        refresh_cached_mtimes(LOCAL_DISK, self.holding.path, self._cache)
         if names := self._names(self._superseded):
             message = (
                 f"you have shared another version of {join_truncated(names, 3)}, and the earlier one is back;"
@@ -267,8 +272,8 @@ class FixityCheck:
             )
         return self._record("failed", message=message, changed=names)
 
-    def fail(self, error: Exception) -> FixityLogEntry:
-        return self._record("failed", message=error_message(error))
+    def log_failure(self, error: Exception) -> FixityLogEntry:
+        return self._record("failed", message=user_message_for_error(error))
 
     def _part(self) -> PartialCopySize | None:
         """Returns the size of the copy if it holds only some of the collection's files, or None.
@@ -276,7 +281,11 @@ class FixityCheck:
         A partial download is still partial after the user has accepted edits to it, although it is then
         checked against its own recorded hashes.
         """
-        holding = self.holding if self.holding.downloaded else saved_at(self.holding.path) or self.holding
+        holding = (
+            self.holding
+            if self.holding.downloaded
+            else download_saved_at_path(self.holding.path) or self.holding
+        )
         return partial_copy_size(holding.manifest, holding.files)
 
     def _names(self, files: list[int]) -> list[str]:
@@ -288,5 +297,5 @@ class FixityCheck:
             "time": datetime.now(UTC).isoformat(timespec="seconds"),
             "path": str(self._path),
         } | self._subject
-        self._log.add(entry | fields)
+        self._log.append_entry(entry | fields)
         return entry | fields

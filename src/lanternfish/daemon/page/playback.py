@@ -11,12 +11,12 @@ from urllib.parse import quote
 
 from aiohttp import web
 
-from lanternfish.daemon.player import PreviewReader
-from lanternfish.daemon.views import media_kind, media_type
+from lanternfish.daemon.player import PlaybackPieceReader
+from lanternfish.daemon.views import media_kind_of_file, mime_type_of_file
 from lanternfish.manifest import PIECE, Manifest, ShareUri
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import DamagedPieces, StoreError
+from lanternfish.store import DamagedPiecesError, StoreError
 
 # The most pieces to request ahead of playback. A piece takes several seconds from request to disk, so a short
 # read-ahead would limit the bit rate.
@@ -27,19 +27,19 @@ INITIAL_READ_AHEAD_PIECES = 8
 
 # The content security policy for a collection's files. Even in a tab of its own, such a file runs no scripts
 # and does not share the web page's origin.
-SANDBOX_POLICY = "sandbox; default-src 'none'; frame-ancestors 'none'"
+SANDBOX_CONTENT_SECURITY_POLICY = "sandbox; default-src 'none'; frame-ancestors 'none'"
 
 
-class Playback:
+class MediaRequestHandler:
     """Answers HTTP requests for the content of a collection's files."""
 
-    def __init__(self, bridge: ThreadBridge, player: PreviewReader) -> None:
+    def __init__(self, bridge: ThreadBridge, player: PlaybackPieceReader) -> None:
         self._bridge = bridge
         self._player = player
         self._responding: list[ShareUri] = []  # The collection of each response that is in progress.
 
-    async def manifest(self, id: str) -> Manifest:
-        return await asyncio.wrap_future(self._bridge.submit(self._player.manifest(id)))
+    async def fetch_manifest(self, id: str) -> Manifest:
+        return await asyncio.wrap_future(self._bridge.submit(self._player.fetch_manifest(id)))
 
     async def respond(
         self, request: web.Request, id: str, manifest: Manifest, file: int
@@ -48,7 +48,7 @@ class Playback:
             raise Refused("There is no file with that index. Choose from what `files` lists.")
         path, size, _ = manifest.files[file]
         start, stop = _range(request, size)
-        kind = media_type(path[-1])
+        kind = mime_type_of_file(path[-1])
         disposition = "inline" if kind else "attachment"
         response = web.StreamResponse(
             headers={
@@ -56,7 +56,7 @@ class Playback:
                 "Content-Type": kind or "application/octet-stream",
                 "Content-Disposition": f"{disposition}; filename*=UTF-8''{quote(path[-1])}",
                 "Content-Length": str(stop - start),
-                "Content-Security-Policy": SANDBOX_POLICY,
+                "Content-Security-Policy": SANDBOX_CONTENT_SECURITY_POLICY,
             }
         )
         if "Range" in request.headers:
@@ -64,18 +64,21 @@ class Playback:
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         await response.prepare(request)
         pieces = manifest.pieces_of(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
-        with contextlib.suppress(Refused, DamagedPieces, StoreError, OSError), self._counted(manifest.uri):
+        with (
+            contextlib.suppress(Refused, DamagedPiecesError, StoreError, OSError),
+            self._counted(manifest.uri),
+        ):
             for at, piece in enumerate(pieces):
                 # Concurrent responses for one collection share a piece cache, so they divide the read-ahead
                 # to avoid overflowing it.
                 share = max(1, MAX_READ_AHEAD_PIECES // self._responding.count(manifest.uri))
-                coming = [*pieces[at : at + min(share, read_ahead_pieces(path[-1], at))]]
+                coming = [*pieces[at : at + min(share, read_ahead_piece_count(path[-1], at))]]
                 if kind and start == at == 0:
                     # Fetch the file's last piece early, because many media formats keep an index there that
                     # the player needs.
                     coming.insert(2, pieces[-1])
                 parcel = await asyncio.wrap_future(
-                    self._bridge.submit(self._player.parcel(id, manifest, file, coming))
+                    self._bridge.submit(self._player.fetch_piece(id, manifest, file, coming))
                 )
                 for span, content in manifest.unpack(piece, parcel):
                     if span.file == file:
@@ -96,9 +99,9 @@ class Playback:
             self._responding.remove(uri)
 
 
-def read_ahead_pieces(name: str, pieces_read: int) -> int:
+def read_ahead_piece_count(name: str, pieces_read: int) -> int:
     """Returns how many pieces of a file to request ahead of the piece that is being sent."""
-    is_recording = media_kind(name) in ("audio", "video")
+    is_recording = media_kind_of_file(name) in ("audio", "video")
     return (
         min(MAX_READ_AHEAD_PIECES, INITIAL_READ_AHEAD_PIECES + pieces_read)
         if is_recording

@@ -23,14 +23,14 @@ from aiohttp.http import HttpProcessingError
 
 from lanternfish.daemon.api import Api
 from lanternfish.daemon.page.connection_limiter import ConnectionLimiter
-from lanternfish.daemon.page.playback import Playback
+from lanternfish.daemon.page.playback import MediaRequestHandler
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.control_socket import MAX_REQUEST_BYTES
 from lanternfish.runtime.errors import Refused, describe_os_error
 
-Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+HttpHandler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
-STATIC_TYPES = {
+STATIC_FILE_MIME_TYPES = {
     "html": "text/html",
     "css": "text/css",
     "js": "text/javascript",
@@ -54,8 +54,8 @@ SECURITY_HEADERS = {
 
 # PDFs are rendered in a sandboxed frame that has its own origin and may not load any URL. The page passes the
 # PDF to the frame with postMessage.
-PDF_FRAME = "pdf.html"
-PDF_POLICY = (
+PDF_VIEWER_PAGE = "pdf.html"
+PDF_CONTENT_SECURITY_POLICY = (
     "sandbox allow-scripts; default-src 'none'; script-src 'sha256-{script}' blob: 'wasm-unsafe-eval'; "
     "style-src 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'self'"
 )
@@ -66,7 +66,7 @@ _QUIET = logging.getLogger(__name__)
 _QUIET.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
-def serve(api: Api, bridge: ThreadBridge, port: int) -> str:
+def start_web_page_server(api: Api, bridge: ThreadBridge, port: int) -> str:
     """Serves the web page on a background thread until the process ends. Returns its URL, with the token."""
     try:
         listener = socket.create_server(("127.0.0.1", port))
@@ -74,12 +74,12 @@ def serve(api: Api, bridge: ThreadBridge, port: int) -> str:
         raise Refused(
             f"Cannot serve the page on port {port}: {describe_os_error(error)}. Change --page-port."
         ) from None
-    site = PageServer(api, bridge, listener.getsockname()[1])
+    site = WebPageServer(api, bridge, listener.getsockname()[1])
     threading.Thread(target=asyncio.run, args=(site.run(listener),), daemon=True).start()
     return f"http://127.0.0.1:{site.port}/#{site.token}"
 
 
-class PageServer:
+class WebPageServer:
     """Routes and authenticates the web page's HTTP requests: static files, API calls and file content."""
 
     def __init__(self, api: Api, bridge: ThreadBridge, port: int) -> None:
@@ -90,12 +90,12 @@ class PageServer:
         self._daemon = api
         self._bridge = bridge
         self._limiter = ConnectionLimiter()
-        self._playback = Playback(bridge, api.player)
+        self._playback = MediaRequestHandler(bridge, api.player)
         self._static = dict(_read_static(resources.files(__package__) / "static"))
 
     async def run(self, listener: socket.socket) -> None:
         @web.middleware
-        async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+        async def guard(request: web.Request, handler: HttpHandler) -> web.StreamResponse:
             return self._refusal(request) or await handler(request)
 
         app = web.Application(middlewares=[guard], client_max_size=MAX_REQUEST_BYTES)
@@ -121,8 +121,10 @@ class PageServer:
         if name not in self._static:
             return _error(404, "There is no such file.")
         body = self._static[name]
-        headers = {"Content-Security-Policy": _pdf_policy(body)} if name == PDF_FRAME else None
-        return web.Response(body=body, content_type=STATIC_TYPES[name.rpartition(".")[2]], headers=headers)
+        headers = {"Content-Security-Policy": _pdf_policy(body)} if name == PDF_VIEWER_PAGE else None
+        return web.Response(
+            body=body, content_type=STATIC_FILE_MIME_TYPES[name.rpartition(".")[2]], headers=headers
+        )
 
     async def _api(self, request: web.Request) -> web.Response:
         if not _same(request.headers.get("Authorization", ""), f"Bearer {self.token}"):
@@ -138,7 +140,7 @@ class PageServer:
         try:
             # Shield the call from cancellation, so that it completes even if the browser disconnects.
             result = await asyncio.shield(
-                asyncio.wrap_future(self._bridge.submit(self._daemon.answer(method, params)))
+                asyncio.wrap_future(self._bridge.submit(self._daemon.handle_request(method, params)))
             )
         except Refused as refusal:
             return _error(400, str(refusal))
@@ -153,7 +155,7 @@ class PageServer:
         if _same(ticket.partition("-")[0], self._mac(id)):
             self._limiter.mark_authenticated(request.transport)
             try:
-                manifest = await self._playback.manifest(id)
+                manifest = await self._playback.fetch_manifest(id)
                 if _same(ticket, self._ticket(id, str(manifest.uri))):
                     return await self._playback.respond(request, id, manifest, int(file))
             except Refused as refusal:
@@ -176,7 +178,7 @@ def _read_static(folder: Traversable, prefix: str = "") -> Iterator[tuple[str, b
     for entry in folder.iterdir():
         if entry.is_dir():
             yield from _read_static(entry, f"{prefix}{entry.name}/")
-        elif entry.name.rpartition(".")[2] in STATIC_TYPES:
+        elif entry.name.rpartition(".")[2] in STATIC_FILE_MIME_TYPES:
             yield prefix + entry.name, entry.read_bytes()
 
 
@@ -186,7 +188,9 @@ def _pdf_policy(frame: bytes) -> str:
     Browsers remove carriage returns before hashing a script, so this function does too.
     """
     script = frame.partition(b'<script type="module">')[2].partition(b"</script>")[0].replace(b"\r", b"")
-    return PDF_POLICY.format(script=base64.b64encode(hashlib.sha256(script).digest()).decode())
+    return PDF_CONTENT_SECURITY_POLICY.format(
+        script=base64.b64encode(hashlib.sha256(script).digest()).decode()
+    )
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:

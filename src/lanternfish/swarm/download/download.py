@@ -8,8 +8,8 @@ from typing import Any
 
 from lanternfish.host import Host, Timer
 from lanternfish.manifest import BadManifest, Manifest, ShareUri
-from lanternfish.store import Destination, PieceSet, PieceStore, StoreError
-from lanternfish.store.reuse import ReuseBatch
+from lanternfish.store import DownloadDestination, PieceSet, PieceStore, StoreError
+from lanternfish.store.reuse import PieceReuseBatchResult
 from lanternfish.swarm import bits
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S, DiskQueue
 from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
@@ -40,7 +40,7 @@ class Download:
         self,
         host: Host,
         uri: ShareUri,
-        destination: Destination,
+        destination: DownloadDestination,
         now: float,
         *,
         new_pool: Callable[[PoolOwner, float], ConnectionPool],
@@ -167,8 +167,8 @@ class Download:
             self._disk_queue.run(partial(self._open, manifest), self._on_open)
 
     def _open(self, manifest: Manifest) -> tuple[PieceStore, PieceSet, PieceSet]:
-        store = self._destination.open(manifest, self._files)
-        return store, store.pieces(), store.wanted()
+        store = self._destination.open_piece_store(manifest, self._files)
+        return store, store.pieces(), store.wanted_pieces()
 
     def _on_open(self, opened: tuple[PieceStore, PieceSet, PieceSet], now: float) -> None:
         self.store, self.held, self._wanted = opened
@@ -211,7 +211,7 @@ class Download:
             self.fetch.table.finish(len(pieces))
         self._gain(pieces, now)
 
-    def on_reused(self, step: ReuseBatch, now: float) -> None:
+    def on_reused(self, step: PieceReuseBatchResult, now: float) -> None:
         """Handles the results of searching an earlier edition: pieces copied from it, and pieces to fetch."""
         assert self.manifest and self._piece_writer
         self.fetch = self.fetch or self._new_fetch(now)
@@ -237,7 +237,7 @@ class Download:
         message = f"{len(pieces)} stored pieces were damaged, and will be fetched again."
         self._report("repairing", pieces=len(pieces), message=message)
         self._progress(-self._size(pieces))
-        self._want(self._wanted.among(pieces), now)
+        self._want(self._wanted.filter_members(pieces), now)
         if self.seeding:
             self.seeding.lose(bits.of(pieces))
 

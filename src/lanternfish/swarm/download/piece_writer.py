@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import Protocol
 
 from lanternfish.host import Host
-from lanternfish.store import DamagedPieces, Destination, PieceSet, PieceStore
-from lanternfish.store.reuse import ReuseBatch
+from lanternfish.store import DamagedPiecesError, DownloadDestination, PieceSet, PieceStore
+from lanternfish.store.reuse import PieceReuseBatchResult
 from lanternfish.swarm.disk_queue import DiskQueue
 
 # Verified pieces are committed in batches at this interval, because syncing fifty pieces costs the same as
@@ -39,7 +39,7 @@ class PieceWriterOwner(Protocol):
 
     def on_durable(self, pieces: list[int], now: float) -> None: ...
 
-    def on_reused(self, step: ReuseBatch, now: float) -> None: ...
+    def on_reused(self, step: PieceReuseBatchResult, now: float) -> None: ...
 
     def on_damaged(self, pieces: list[int], now: float) -> None: ...
 
@@ -55,7 +55,7 @@ class PieceWriter:
         self,
         host: Host,
         disk_queue: DiskQueue,
-        destination: Destination,
+        destination: DownloadDestination,
         store: PieceStore,
         held: PieceSet,
         wanted: PieceSet,
@@ -88,7 +88,7 @@ class PieceWriter:
 
     def hear_head(self, piece: int, head: bytes, now: float) -> None:
         assert self._reuse
-        self._reuse.add_head(piece, head)
+        self._reuse.queue_piece_head(piece, head)
         self._timer.set_by(now)
 
     def forget(self, piece: int, now: float) -> None:
@@ -107,13 +107,13 @@ class PieceWriter:
             }
             self._committed_at = now
             self._disk_queue.run(
-                partial(self._store.commit, parcels), partial(self._on_committed, list(parcels))
+                partial(self._store.write_pieces, parcels), partial(self._on_committed, list(parcels))
             )
         elif self._suspected:
             pieces, self._suspected = self._suspected, []
             self._disk_queue.run(partial(self._forget, pieces), self._on_forgotten)
         elif self._reuse and self._reuse.has_work:
-            self._disk_queue.run(self._reuse.step, self._on_reused)
+            self._disk_queue.run(self._reuse.copy_next_batch, self._on_reused)
         elif now > self._fresh_until and self._is_ending(now):
             # Every stored piece is audited again near the end, because a download can take days and the disk
             # may corrupt data meanwhile.
@@ -146,18 +146,18 @@ class PieceWriter:
         self._owner.on_durable(pieces, now)
         self.proceed(now)
 
-    def _on_reused(self, step: ReuseBatch, now: float) -> None:
+    def _on_reused(self, step: PieceReuseBatchResult, now: float) -> None:
         self._lacking.difference_update(step.stored)
         self._owner.on_reused(step, now)
         self.proceed(now)
 
     def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:
         suspects = list(dict.fromkeys(suspects))
-        self._destination.reacquire()
-        damaged = self._store.forget(*suspects)
+        self._destination.reacquire_lock()
+        damaged = self._store.drop_damaged_pieces(*suspects)
         if self._saved and not damaged:
-            self._destination.release()
-        return damaged, self._store.pieces().among(suspects)
+            self._destination.release_lock_and_files()
+        return damaged, self._store.pieces().filter_members(suspects)
 
     def _on_forgotten(self, result: tuple[list[int], list[int]], now: float) -> None:
         damaged, sound = result
@@ -166,8 +166,8 @@ class PieceWriter:
         self._on_damaged(damaged, now)
 
     def _audit(self) -> tuple[list[int], bool]:
-        pieces = self._store.unaudited(AUDIT_BATCH_PIECES + 1)
-        return self._store.audit(pieces[:AUDIT_BATCH_PIECES]), len(pieces) <= AUDIT_BATCH_PIECES
+        pieces = self._store.pieces_awaiting_audit(AUDIT_BATCH_PIECES + 1)
+        return self._store.reverify_pieces(pieces[:AUDIT_BATCH_PIECES]), len(pieces) <= AUDIT_BATCH_PIECES
 
     def _on_audited(self, result: tuple[list[int], bool], now: float) -> None:
         damaged, self._audited = result
@@ -178,16 +178,16 @@ class PieceWriter:
     def _on_damaged(self, pieces: list[int], now: float) -> None:
         if pieces:
             self._saved = False
-            self._lacking.update(self._wanted.among(pieces))
+            self._lacking.update(self._wanted.filter_members(pieces))
             self._owner.on_damaged(pieces, now)
         self.proceed(now)
 
     def _publish(self) -> list[int]:
         try:
-            self._store.publish()
-        except DamagedPieces as damage:
+            self._store.verify_and_move_into_place()
+        except DamagedPiecesError as damage:
             return damage.pieces
-        self._destination.release()
+        self._destination.release_lock_and_files()
         return []
 
     def _on_published(self, damaged: list[int], now: float) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from lanternfish.host import Host
-from lanternfish.store import DamagedPieces, PieceSource
+from lanternfish.store import DamagedPiecesError, PieceSource
 from lanternfish.swarm import bits
 from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, manifest_parts
 from lanternfish.wire import parity
@@ -108,7 +108,7 @@ class PieceReader:
         if number >= PARITY_PARCEL_OFFSET:
             return b"".join(parity.encode(self._read(number - PARITY_PARCEL_OFFSET)))
         if number >= self.parts:
-            return self._source.read(number - self.parts)
+            return self._source.read_piece(number - self.parts)
         return self._source.manifest.encoded[number * MAX_PARCEL : (number + 1) * MAX_PARCEL]
 
     def _loaded(self, number: int, parcel: bytes, now: float) -> None:
@@ -120,13 +120,13 @@ class PieceReader:
 
     def _failed(self, asked: int, error: Exception, now: float) -> None:
         number = asked % PARITY_PARCEL_OFFSET
-        if not isinstance(error, DamagedPieces | OSError):
+        if not isinstance(error, DamagedPiecesError | OSError):
             # An unexpected exception is only counted, so that a bug here does not stop the seeding of other
             # collections.
             self._host.drops["unexpected read error"] += 1
         if not self._closed and self.held >> number & 1:
             self.held &= ~(1 << number)
-            if isinstance(error, DamagedPieces):
+            if isinstance(error, DamagedPiecesError):
                 self._damaged |= 1 << number
                 self._recheck_timer.set_by(now + UNREADABLE_RETRY_S)
                 self._on_damage(number - self.parts, now)
