@@ -26,8 +26,8 @@ MAX_INCOMING_LINKS = budget.INCOMING_LINKS.entries
 # The limit is generous because many users may share one address behind NAT.
 MAX_INCOMING_LINKS_PER_NETBLOCK = 128
 MAX_EVICTION_CANDIDATES = 128
-# The standing links of listed outbound-only relays are protected from eviction, up to this fraction of the
-# link table. The rest of the table stays available to other nodes, such as other authorities.
+# The links of listed relays are protected from eviction, up to this fraction of the link table. The rest of
+# the table stays available to other nodes, such as users and authorities.
 MAX_PROTECTED_LINKS_FRACTION = 0.75
 
 # The rate limit on HELLO retransmissions, across all links that are opening. Retransmissions beyond it are
@@ -68,6 +68,10 @@ class Links:
         self.message_handlers: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
         self.is_outbound_relay: Callable[[bytes], bool] = lambda key: False
+        # Whether each reachable relay's newest link to this node is protected from eviction, as standing
+        # links always are. Otherwise an attacker could fill a middle relay's link table, and identify a
+        # seeder's guard as the only relay whose link had survived.
+        self.protects_relay_links = False
         # A callback that says whether the node is overloaded. While it is, only relays may open new links.
         self.is_busy: Callable[[], bool] = lambda: False
         # A callback that receives each outgoing link as it opens, with the neighbour's public key.
@@ -82,10 +86,11 @@ class Links:
         self.by_token: dict[bytes, OutgoingLink] = {}
         self.held = 0  # The number of cells that are waiting for their links to open.
         self._outgoing: dict[tuple[Address, bytes] | DummyLink, OutgoingLink] = {}
-        # The incoming links, oldest first. Dictionaries serve as ordered sets here.
-        self._incoming: dict[SealedLink, None] = {}
-        self._by_netblock: dict[str, dict[SealedLink, None]] = {}
-        # The standing links that are protected from eviction when the link table is full.
+        # The incoming links, oldest first, each with the address from which it was opened.
+        self._incoming: dict[SealedLink, Address] = {}
+        self._by_netblock: dict[str, dict[SealedLink, Address]] = {}
+        self._newest_by_address: dict[Address, SealedLink] = {}
+        # The relays' links that are protected from eviction when the link table is full.
         self._protected: set[SealedLink] = set()
         self._max_outgoing = max_outgoing
         self._hello_retries = TokenBucket(HELLO_RETRY_BURST)
@@ -239,7 +244,10 @@ class Links:
         if self.standing.get(link.neighbour_key) is link:
             del self.standing[link.neighbour_key]
         self._protected.discard(link)
-        del self._incoming[link], self._by_netblock[link.netblock][link]
+        opened_from = self._incoming.pop(link)
+        if self._newest_by_address.get(opened_from) is link:
+            del self._newest_by_address[opened_from]
+        del self._by_netblock[link.netblock][link]
         if not self._by_netblock[link.netblock]:
             del self._by_netblock[link.netblock]
 
@@ -258,7 +266,8 @@ class Links:
             self.host.drops["too many links"] += 1
             return
         link = IncomingLink(self, acceptor, opened, now)
-        self._incoming[link] = self._by_netblock.setdefault(link.netblock, {})[link] = None
+        self._incoming[link] = self._by_netblock.setdefault(link.netblock, {})[link] = opened.address
+        self._newest_by_address[opened.address] = link
         link.receive(opened.session, cell, source, now)
 
     def _is_idle(self, link: SealedLink) -> bool:
@@ -266,14 +275,16 @@ class Links:
         return not (link.circuits or link.standing or self._protect_from_eviction(link))
 
     def _protect_from_eviction(self, link: SealedLink) -> bool:
-        """Protects a listed relay's standing link from eviction, if the quota allows.
+        """Protects a listed relay's link from eviction, if the quota allows.
 
         Returns whether the link is protected.
         """
         self._protected.discard(link)
         key = link.neighbour_key
         has_place = len(self._protected) < MAX_PROTECTED_LINKS_FRACTION * MAX_INCOMING_LINKS * self.host.room
-        if has_place and self.standing.get(key) is link and self.is_outbound_relay(key):
+        is_standing = self.standing.get(key) is link and self.is_outbound_relay(key)
+        is_newest = self.protects_relay_links and self._newest_by_address.get(link.address) is link
+        if has_place and (is_standing or (is_newest and self.is_relay(link.address))):
             self._protected.add(link)
         return link in self._protected
 
@@ -283,7 +294,7 @@ class Links:
         for link in list(itertools.islice(idle, math.ceil(max(0, len(links) - limit)))):
             link.close(now)
 
-    def _make_room(self, links: dict[SealedLink, None], limit: int, now: float) -> bool:
+    def _make_room(self, links: dict[SealedLink, Address], limit: int, now: float) -> bool:
         if len(links) < limit:
             return True
         for link in list(itertools.islice(links, MAX_EVICTION_CANDIDATES)):

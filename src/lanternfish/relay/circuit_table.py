@@ -62,6 +62,7 @@ class CircuitTable:
         self._sweeper = host.timer(self._sweep)
         self._drainer = host.timer(self._close_some)
         self._drained_by = math.inf
+        links.protects_relay_links = True
         links.on_unknown_circuit = self._on_unknown_circuit
 
     @property
