@@ -7,7 +7,7 @@ import pytest
 from lab import Weather
 from lab.rigs.onion import ECHO, SAY, CircuitTestbed
 from lanternfish.host import ignore
-from lanternfish.link import Kind, Link
+from lanternfish.link import Kind, Link, links
 from lanternfish.link.outgoing import DummyLink
 from lanternfish.onion import CloseReason, lane_delay
 from lanternfish.onion.outbound import OutboundCircuit
@@ -238,3 +238,36 @@ def test_a_handshake_that_failed_is_made_again():
     bed.sim.run(6)
     bed.machines[1].heal()
     assert bed.build().reply is not None
+
+
+def test_a_flood_of_links_at_a_middle_does_not_close_a_guards_idle_link(monkeypatch):
+    """Otherwise the only guard whose link survived would be the one that carries the victim's circuit."""
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 4)
+    bed = CircuitTestbed()
+    for user in bed.user, bed.add_user("other"):  # The second user causes a dummy handshake.
+        bed.build(user=user).circuit.close(bed.sim.now)
+    bed.sim.run(1)
+    middle = bed.machines[1].node.links
+    [from_guard] = middle._incoming
+    for number in range(10):
+        attempt = bed.build(path=(1,), user=bed.add_user(f"flooder{number}"))
+        assert attempt.circuit.is_open
+        attempt.circuit.close(bed.sim.now)
+        bed.sim.run(1)
+    assert from_guard.is_open and len(middle._incoming) == len(middle._newest_by_address) == 4
+
+
+def test_creates_that_cross_a_middles_answer_do_not_use_its_shared_rate_limit():
+    """Anybody can read that limit, and would learn from it how long the guard kept retransmitting."""
+    bed = CircuitTestbed()
+    bed.build()
+    bed.sim.run(1)
+    bed.build()  # The links are open by now, so this CREATE is not retransmitted.
+    table, charged = bed.machines[1].node.circuit_table, []
+    table.allows_repeat = lambda now: charged.append(now) or True
+    _, hop = table._admission.hops
+    for _ in range(2):
+        hop.on_cell(Kind.CREATE, b"", bed.sim.now)
+    assert not charged
+    hop.on_cell(Kind.CREATE, b"", bed.sim.now)
+    assert charged

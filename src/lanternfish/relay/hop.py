@@ -19,6 +19,11 @@ from lanternfish.relay.closed_hops import ClosedHops
 CREATED_RETENTION_S = 12.0
 CIRCUIT_IDLE_TIMEOUT_S = 3 * CIRCUIT_KEEPALIVE_S
 
+# This many retransmitted CREATEs that arrive after the relay has answered are exempt from the shared rate
+# limit. Anybody can observe that limit, and whether such a CREATE still arrives shows the round trip to the
+# previous hop. A last hop could otherwise time the link between a seeder's guard and its middle.
+FREE_REPEATS_AFTER_ANSWER = 2
+
 
 class HopTable(Protocol):
     """The parts of a relay's circuit table that a hop uses."""
@@ -44,10 +49,10 @@ class Hop:
         "_answer",
         "_circuit_id",
         "_flow_queue",
+        "_free_repeats",
         "_link",
         "_opener",
         "_proposed",
-        "_repeated",
         "_sealer",
         "_size",
         "_table",
@@ -66,7 +71,9 @@ class Hop:
         self._link = link
         self._circuit_id = circuit_id
         self._flow_queue = link.flow_queue(circuit_id)
-        self._repeated = False
+        # The number of duplicate CREATEs that are still exempt from the rate limit. It starts at one, because
+        # every originator sends its CREATE twice.
+        self._free_repeats = 1
         self._size = layer_size(proposed.depth)
         # The decrypted CREATE request, kept until this relay has answered it.
         self._proposed: HopHandshake | None = proposed
@@ -87,9 +94,8 @@ class Hop:
             self._answer = None
             self._forward(inner, now)
         elif kind is Kind.CREATE:
-            # Every originator sends its CREATE twice, so the first duplicate is exempt from the rate limit.
-            if not self._repeated or self._table.allows_repeat(now):
-                self._repeated = True
+            if self._free_repeats or self._table.allows_repeat(now):
+                self._free_repeats = max(0, self._free_repeats - 1)
                 self._repeat(now)
             else:
                 self._table.host.drops["CREATE repeated too often"] += 1
@@ -133,6 +139,7 @@ class Hop:
         assert self._proposed is not None
         keys, self._answer = self._proposed.answer(verdict, rtt, inner, self._table.host.random)
         self._proposed = None
+        self._free_repeats = FREE_REPEATS_AFTER_ANSWER
         if verdict is HopVerdict.ACCEPTED:
             self._opener, self._sealer = Opener(keys.receive), Sealer(keys.send)
         self._flow_queue.push(Kind.CREATED, self._answer, now)
