@@ -205,6 +205,16 @@ def test_a_circuit_with_keepalive_pings_detects_a_dead_hop():
     assert bed.user.paths.lost_guards == []
 
 
+def test_a_circuit_that_only_receives_still_pings_so_that_relays_do_not_take_it_for_idle():
+    bed = CircuitTestbed()
+    bed.build().circuit.set_ping_interval(5, bed.sim.now)
+    [last_hop] = bed.machines[2].node.circuit_table._admission.hops
+    for _ in range(40):
+        last_hop.end.send(SAY, b"an introduction", bed.sim.now)
+        bed.sim.run(1)
+        assert bed.sim.now - last_hop.heard_at < 7
+
+
 def test_a_circuit_still_closes_when_a_destroy_cell_is_lost():
     bed = CircuitTestbed()
     attempt = bed.build()

@@ -179,7 +179,7 @@ class Circuit:
         self._ping(now)
 
     def set_ping_interval(self, interval: float, now: float) -> None:
-        """Pings the last hop after `interval` seconds of silence, and closes the circuit if pings fail."""
+        """Pings the last hop whenever either end is silent for `interval` seconds. Failed pings close it."""
         self._ping_after_s = interval
         if self.is_open:
             self._timer.set_by(max(now, self._heard_at + interval))
@@ -283,7 +283,10 @@ class Circuit:
             on_confirmed(body[1:], now)
 
     def _check_alive(self, now: float) -> None:
-        due = min(self._heard_at + self._ping_after_s, self._sent_at + CIRCUIT_KEEPALIVE_S)
+        # Relays count only the originator's cells as activity, and may evict an idle circuit. Incoming cells
+        # therefore postpone a ping only if they could be answers to something that we sent.
+        active_at = min(self._heard_at, self._sent_at + self.rtt)
+        due = min(active_at + self._ping_after_s, self._sent_at + CIRCUIT_KEEPALIVE_S)
         if self._unanswered_pings:
             due = (
                 self._pinged_at
