@@ -112,6 +112,16 @@ stranger can both change and read, still names the guard behind one middle, beca
 
 That run was at 15b7a45. With 3,000 relays behind NAT and half the time, the attack won neither of two runs.
 
+A third review got round two of those remedies, each time through another table that a stranger can both change and read.
+
+| attack | its cause | the remedy, and its price |
+|---|---|---|
+| A full table of links | A middle closed every idle link to make room, but never the lane's. Renewing a link had stopped only its timeout | Protect each listed relay's newest link. With 3,000 relays, those can take 3,000 of a relay's 4,704 places |
+| The limit on repeated CREATEs | A guard's copy reaches the middle only if it left before the answer arrived, and it then spent a limit that anybody can count | The first two copies after the answer are free, so a flood gets up to two more cells for each handshake |
+
+Among 680 candidates, four rounds of the first attack had left about 25. They now left 677 on one seed, and 382 on a seed with a slow middle, where
+536 were left with no flood of links at all. The second had measured the link to within 12 ms, and was now wrong by over 100 ms on three seeds of three.
+
 ### Idle circuits in a full table
 
 Once a full table treated all relays alike, it refused them all alike. An attacker could fill a relay's 6,144 places through four neighbours, and
@@ -123,6 +133,9 @@ came from, or the leak returns.
 | Evict the newest circuit, or a random one | A flood of new circuits ends honest downloads. Not built |
 | Evict the circuit that has been idle for longest, however briefly | New circuits always get in, but a flood can turn a fast relay's table over in five seconds, and so end introduction circuits. Not built |
 | **The same, but only if it has been idle for 12 s** | Keeping the table closed takes 512 cells a second, or 5 Mbit/s |
+
+We had assumed that introduction circuits were never idle for so long. But one that kept receiving introductions never pinged, and was evicted. A circuit
+now pings when either end has been silent.
 
 Twelve seconds is just above a connection's keepalive. The figures are calculations. A higher price would gain little, because exceeding a relay's
 common limit on handshakes also shuts out new circuits, and takes 9% of its uplink. That is the cheaper attack on any relay under 57 Mbit/s.
