@@ -14,8 +14,8 @@ import hashlib
 from lanternfish.directory.relays import Relay, RelayList, Side
 from lanternfish.directory.versions import OUTBOUND_PROTOCOL
 
-# The average number of guards to which one outbound-only relay keeps a link open. Each link costs the relay
-# one cell per keepalive interval.
+# This value sets how many guards are assigned to each outbound-only relay as its anchors, on average. The
+# relay keeps a link open to each of them, at the cost of one cell per link and keepalive interval.
 MEAN_ANCHORS_PER_RELAY = 44
 
 # An outbound-only relay keeps this many times the links that downloaders expect it to have, because a

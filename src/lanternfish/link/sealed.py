@@ -37,8 +37,9 @@ MAX_PING_TIMEOUT_S = 32.0
 # A neighbour that has sent this many cells since the last false alarm counts as sending steadily.
 STEADY_TRAFFIC_CELLS = 128
 
-# The number of pings in each round before a silent link is declared dead. Many are needed because loss comes
-# in bursts: with a mean burst of three packets, one burst in 10,000 loses 24 in a row.
+# A silent link is declared dead after eight rounds of pings go unanswered. Each entry is the number of pings
+# in one round, which makes 24 pings in all. That many are needed because loss comes in bursts: with a mean
+# burst of three packets, one burst in 10,000 loses 24 in a row.
 PING_ROUNDS = (1, 2, 2, 3, 3, 4, 4, 5)
 PING_ROUND_S = 0.25
 
