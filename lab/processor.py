@@ -105,13 +105,13 @@ class CpuLimitedMachine(Machine):
     def _work(self, now: float) -> None:
         host, socket, pacer = self.host, self._socket, self._pacer
         if now >= pacer.review_at:
-            pacer.review(0, now)
+            pacer.update_load_estimate(0, now)
         _Meter.seconds = 0.0
         batch = min(len(socket), MAX_RECEIVE_BATCH)
         for _ in range(batch):
             datagram, source, _destination = socket.popleft()
             self.node.receive(datagram, source, now)
-        host.timers.expire(now)
+        host.timers.fire_due_timers(now)
         took = (_Meter.seconds + DATAGRAM_COST_S * (batch + len(host.outbox))) / self.cores
         self._free_at = now + took
         self.busy_s += took

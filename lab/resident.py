@@ -53,7 +53,7 @@ class Resident:
         self._udp = EmulatedUdp(address, member, site.weather, site.seed)
         memory = SavedState(self._home / MEMORY_FILE)
         if member.role == "idler" and not memory.load():
-            memory.note(_borrowed_list(site.homes))
+            memory.queue_for_saving(_borrowed_list(site.homes))
             memory.save()
         self._driver = Driver(self._udp, memory)
         self._driver.listeners.append(self._hear)
@@ -85,14 +85,14 @@ class Resident:
         if user.directory_client.current:
             note_first_list(now)
         if member.role == "idler":
-            user.circuits(Side.DOWNLOAD)  # gives it guards, through which it follows the list
+            user.circuit_manager(Side.DOWNLOAD)  # gives it guards, through which it follows the list
         for name in member.collections:
             if member.role == "seeder":
                 shared_path = SharedPath.open(site.originals / name, site.originals / ".hashes")
-                user.share(shared_path, self._driver.now(), public=member.public)
+                user.start_seeding(shared_path, self._driver.now(), public=member.public)
             else:
                 uri = site.links[name]
-                user.get(uri, DownloadDestination(uri, self._home / "out"), now, seed=member.stay)
+                user.start_download(uri, DownloadDestination(uri, self._home / "out"), now, seed=member.stay)
         return user
 
     def _hear(self, event: Event, now: float) -> None:

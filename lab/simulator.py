@@ -351,10 +351,10 @@ class Machine:
     def _end_turn(self) -> None:
         simulator, host = self._simulator, self.host
         now, timers = simulator.now, host.timers
-        deadline = timers.deadline()
+        deadline = timers.next_deadline()
         if deadline <= now:
-            timers.expire(now)
-            deadline = timers.deadline()
+            timers.fire_due_timers(now)
+            deadline = timers.next_deadline()
         deadline += simulator.timer_slack
         if deadline < self._wake_at:
             self._wake_at = deadline

@@ -168,11 +168,13 @@ class World:
             node = UserNode(host, self.network, now)
             if not shared:
                 # This gives the idle user guards, through which it keeps its consensus up to date.
-                node.circuits(Side.DOWNLOAD)
+                node.circuit_manager(Side.DOWNLOAD)
             shared_paths = [
                 SharedPath.open(SHARED / original.name, HASHES, disk=user.disk) for original in shared
             ]
-            user.seedings = [node.share(shared_path, now, public=public) for shared_path in shared_paths]
+            user.seedings = [
+                node.start_seeding(shared_path, now, public=public) for shared_path in shared_paths
+            ]
             return node
 
         user.machine.start(make)
@@ -187,13 +189,13 @@ class World:
         buffer: float = 0.25,
         **options: Any,
     ) -> User:
-        """Adds a user who downloads `wanted`. `options` are passed to `UserNode.get`."""
+        """Adds a user who downloads `wanted`. `options` are passed to `UserNode.start_download`."""
         user = self._user("downloader", up, down, buffer, wanted)
 
         def make(host: Host, now: float) -> Node:
             user.disk.kill()
             node = UserNode(host, self.network, now)
-            user.download = node.get(
+            user.download = node.start_download(
                 wanted.uri, DownloadDestination(wanted.uri, OUT, disk=user.disk), now, **options
             )
             return node

@@ -35,8 +35,8 @@ def attack(network: Network, ports: int, requests: int) -> None:
     while True:
         now = time.monotonic()
         for _ in range(round(requests * TURN_TIME)):
-            circuits = random.choice(nodes)[0].circuits(Side.DOWNLOAD)
-            if path := circuits.paths.choose(now):
+            circuits = random.choice(nodes)[0].circuit_manager(Side.DOWNLOAD)
+            if path := circuits.paths.choose_path(now):
                 request = bytes([ServiceRequest.WAIT]) + random.randbytes(COOKIE_SIZE)
                 circuits.build(path, request, now, on_open=ignore, on_cell=ignore, on_close=ignore)
         for node, sock in nodes:
@@ -44,7 +44,7 @@ def attack(network: Network, ports: int, requests: int) -> None:
                 while True:
                     node.receive(*sock.recvfrom(2000), now)
             except BlockingIOError:
-                node.host.timers.expire(now)
+                node.host.timers.fire_due_timers(now)
             for datagram, address in node.host.outbox:
                 sock.sendto(datagram, address)
             node.host.outbox.clear()

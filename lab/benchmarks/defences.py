@@ -21,7 +21,7 @@ from lanternfish.relay import admission, padding
 @contextmanager
 def without_lasting_guards() -> Iterator[None]:
     """Makes users choose any guard candidate for each circuit, which also removes seeders' lanes."""
-    guards = PathSelector.guards
+    guards = PathSelector.refresh_guards
 
     def every_guard(self, now):
         guards(self, now)
@@ -29,14 +29,14 @@ def without_lasting_guards() -> Iterator[None]:
 
     def freely(method):
         def chosen(self, *arguments, **options):
-            with patch.object(PathSelector, "guards", every_guard):
+            with patch.object(PathSelector, "refresh_guards", every_guard):
                 return method(self, *arguments, **options)
 
         return chosen
 
     with (
         mesh(),
-        patch.object(PathSelector, "choose", freely(PathSelector.choose)),
+        patch.object(PathSelector, "choose_path", freely(PathSelector.choose_path)),
         patch.object(PathSelector, "path_to_rendezvous", freely(PathSelector.path_to_rendezvous)),
     ):
         yield

@@ -45,7 +45,7 @@ def measure(root: Path, total: int, files: int, seed: int) -> str:
     world = World(seed, ROUGH_WITHOUT_JITTER, relays=12)
     sim, uri = world.sim, new.manifest.uri
     seeder, reader = (sim.machine(name, up=20 * MBIT, down=50 * MBIT) for name in ("seeder", "reader"))
-    seeder.start(lambda host, now: UserNode(host, world.network, now)).share(new, sim.now)
+    seeder.start(lambda host, now: UserNode(host, world.network, now)).start_seeding(new, sim.now)
     sim.run_until(lambda: seeder.reported("sharing"), 120)
     moved = {"down": 0, "up": 0}
 
@@ -55,7 +55,7 @@ def measure(root: Path, total: int, files: int, seed: int) -> str:
 
     sim.taps.append(count)
     began, node = sim.now, reader.start(lambda host, now: UserNode(host, world.network, now))
-    node.get(uri, DownloadDestination(uri, out, replace="tapes"), began)
+    node.start_download(uri, DownloadDestination(uri, out, replace="tapes"), began)
     sim.run_until(lambda: reader.reported("saved"), 3600)
     assert SharedPath.open(out / "tapes").manifest.uri == uri
     return (

@@ -30,7 +30,7 @@ def note_arrivals() -> None:
 
 
 def flood() -> None:
-    poll = Sender.poll
+    poll = Sender.next_payload
 
     def flooding(sender, now):
         due = max(getattr(sender, "flood_at", now), now - 0.1)
@@ -41,7 +41,7 @@ def flood() -> None:
         sender._timer.set(sender.flood_at)
         return payload
 
-    Sender.poll = flooding
+    Sender.next_payload = flooding
 
 
 if __name__ == "__main__":

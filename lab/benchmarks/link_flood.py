@@ -65,7 +65,7 @@ def open_links(victim, key):
                 while True:
                     links.receive(*sock.recvfrom(2000), now)
             except BlockingIOError:
-                links.host.timers.expire(now)
+                links.host.timers.fire_due_timers(now)
             for datagram, address in links.host.outbox:
                 sock.sendto(datagram, address)
             links.host.outbox.clear()

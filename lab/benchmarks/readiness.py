@@ -39,7 +39,7 @@ def trial(seed: int, of_each_kind: int | None) -> tuple[float, float, float]:
         before = machine.up.bytes + machine.down.bytes
         sim.run(IDLE_TIMEOUT)
         idle = (machine.up.bytes + machine.down.bytes - before) / IDLE_TIMEOUT
-        machine.node.get(TAPE.uri, DownloadDestination(TAPE.uri, OUT, disk=user.disk), sim.now)
+        machine.node.start_download(TAPE.uri, DownloadDestination(TAPE.uri, OUT, disk=user.disk), sim.now)
     began = sim.now
     sim.run_until(lambda: user.saved_at, 120)
     return user.machine.reported("manifest")[0]["at"] - began, user.saved_at - began, idle

@@ -75,7 +75,7 @@ class Rush:
             self.waits.append(now - started)
             if len(self.residents) < RESIDENTS:
                 self.residents.append(machine)
-                node.circuits(Side.DOWNLOAD)
+                node.circuit_manager(Side.DOWNLOAD)
             else:
                 del self.sim.machines[machine.name]
                 self.sim._schedule(now + 1, Machine.kill, machine)

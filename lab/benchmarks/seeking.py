@@ -24,7 +24,7 @@ def trial(tape: Original, seed: int) -> float:
     sim, reader = world.sim, world.downloader(tape)
     sim.run(15)
     began, download = sim.now, reader.download
-    download.prefer(range(POSITION, POSITION + MAX_READ_AHEAD_PIECES), began)
+    download.prioritise_pieces(range(POSITION, POSITION + MAX_READ_AHEAD_PIECES), began)
     sim.run_until(lambda: {POSITION, POSITION + 1} <= download.held, 60, step=0.05)
     return sim.now - began
 

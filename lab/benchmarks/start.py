@@ -49,7 +49,7 @@ def download(sizes: list[int], whole: bool, public: bool, new_seeder: bool, seed
 
 def first_lists(count: int) -> list[float]:
     relays = [fake_relay(n, extensions=Extensions({ONION_KEY_EXTENSION: secret(-n)})) for n in range(3000)]
-    document = consensus_of(relays).document()
+    document = consensus_of(relays).encode_document()
     sim = Simulator(1, WEATHER)
     for name in "abc":
         authority = sim.machine(name, up=100 * MBIT, down=100 * MBIT)

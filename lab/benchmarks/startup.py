@@ -25,7 +25,7 @@ def trial(program: list[str]) -> float:
         authority.settimeout(30)
         member = f"{public_key_text(bytes(32))}@127.0.0.1:{authority.getsockname()[1]}"
         Path(folder, "net").write_text(Network.create([member], testing=True).to_toml())
-        get = ["get", str(ShareUri.of(b"anything")), f"--to={folder}", "--json"]
+        get = ["get", str(ShareUri.for_manifest(b"anything")), f"--to={folder}", "--json"]
         began = time.monotonic()
         with subprocess.Popen(
             [*program, *get, f"--home={folder}/home", f"--network={folder}/net"]

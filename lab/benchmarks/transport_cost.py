@@ -31,11 +31,11 @@ def main() -> None:
     sent = arrived = 0
     for batch in range(5000):
         now = batch * BATCH / RATE
-        host.timers.expire(now)
+        host.timers.fire_due_timers(now)
         start = time.process_time()
         for ack in acks.popleft():
             sender.receive(ack, now)
-        cells = [cell for _ in range(BATCH) if (cell := sender.poll(now))]
+        cells = [cell for _ in range(BATCH) if (cell := sender.next_payload(now))]
         sending += time.process_time() - start
         sent += len(cells)
         cells = [cell for cell in cells if random.random() > LOSS]
@@ -44,7 +44,7 @@ def main() -> None:
         for half in cells[: BATCH // 2], cells[BATCH // 2 :]:
             for cell in half:
                 receiver.receive(cell, now)
-            if ack := receiver.poll(now):
+            if ack := receiver.next_payload(now):
                 acks[-1].append(ack)
         receiving += time.process_time() - start
         arrived += len(cells)

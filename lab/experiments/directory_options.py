@@ -24,14 +24,16 @@ def one_source_at_a_time():
 
 
 def single_asks():
-    ask = request.DirectoryRequest.ask
-    return patch.object(request.DirectoryRequest, "ask", lambda self, now, copies: ask(self, now))
+    ask = request.DirectoryRequest.request_missing_parts
+    return patch.object(
+        request.DirectoryRequest, "request_missing_parts", lambda self, now, copies: ask(self, now)
+    )
 
 
 def fair_trains():
     def send_train(link, circuit_id, cells, now):
-        flow_queue = link.flow_queue(circuit_id)
-        with patch.object(link, "flow_queue", lambda _: flow_queue):
+        flow_queue = link.create_flow_queue(circuit_id)
+        with patch.object(link, "create_flow_queue", lambda _: flow_queue):
             trains.send_train(link, circuit_id, cells, now)
         flow_queue.weight = 1
 

@@ -47,7 +47,9 @@ def seek(pieces: int, seed: int) -> tuple[float, float]:
     for piece in range(POSITION, POSITION + pieces):
         while piece not in download.held:
             coming = [each for each in range(piece, piece + READ_AHEAD) if each not in download.held]
-            download.prefer([each for each in coming if each < download.manifest.piece_count], world.sim.now)
+            download.prioritise_pieces(
+                [each for each in coming if each < download.manifest.piece_count], world.sim.now
+            )
             world.sim.run(0.1)
     return world.sim.now - began, (relayed(world) - before) / (download.verified_bytes - verified)
 
@@ -58,12 +60,16 @@ def click(seed: int) -> tuple[float, float]:
     sim, node = world.sim, world.seeder().machine.node
     node.keep_circuits_ready(True, sim.now)
     sim.run(5)
-    began, before, viewer = sim.now, relayed(world), node.on_demand(original.uri, sim.now, lambda now: None)
+    began, before, viewer = (
+        sim.now,
+        relayed(world),
+        node.open_on_demand_fetcher(original.uri, sim.now, lambda now: None),
+    )
     sim.run_until(lambda: viewer.manifest)
     sim.run(0.1)  # Allow for the time that the web page takes to make its request.
     for piece in 0, 1:
-        viewer.want(range(piece, piece + READ_AHEAD), sim.now)
-        sim.run_until(partial(viewer.fetch_piece, piece))
+        viewer.want_pieces(range(piece, piece + READ_AHEAD), sim.now)
+        sim.run_until(partial(viewer.cached_parcel, piece))
     return sim.now - began, (relayed(world) - before) / sum(map(len, viewer._cache.values()))
 
 

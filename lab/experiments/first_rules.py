@@ -81,7 +81,7 @@ class FirstRules(Multipath):
         self._pieces = 0
         self._downlink_full_until = now
 
-    def update(
+    def update_connection_target(
         self, working: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
     ) -> None:
         # The production controller still runs, to estimate the rate that new connections should expect.
@@ -96,15 +96,15 @@ class FirstRules(Multipath):
             return
         others = sum(not peer.descriptor.complete for peer in self._answering())
         self.size = pool_size(self._pieces, pieces_left, others, self._rivals)
-        if pool._downlink and pool._downlink.is_full:
+        if pool._downlink and pool._downlink.is_bottleneck:
             self._downlink_full_until = now + DOWNLINK_FULL_FOR
         if now < self._downlink_full_until:
             rate = sum(connection.rate for connection in working)
             self.size = min(self.size, MIN_CIRCUITS + int(rate / THICK_CONNECTION))
 
-    def peer_limit(self, peer: PeerState, now: float) -> float:
-        rate = sum(connection.rate for connection in peer.connections if connection.is_measured)
-        return connections_to_one(rate, len(self._answering()), self._rivals, peer.is_full(now))
+    def max_connections_to_peer(self, peer: PeerState, now: float) -> float:
+        rate = sum(connection.rate for connection in peer.connections if connection.has_measured_rate)
+        return connections_to_one(rate, len(self._answering()), self._rivals, peer.is_uplink_full(now))
 
     def _answering(self) -> list[PeerState]:
         return [peer for peer in self._pool._peer_list.peers.values() if not (peer.banned or peer.failures)]

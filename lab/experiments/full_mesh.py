@@ -44,14 +44,14 @@ def download(option: str, seed: int) -> float:
             connect = partial(machine.node.links.connect, relay.address, relay.key)
             machine.host.timer(connect, world.sim.now + 0.02 * number)
     world.sim.run(4)
-    reach = NextHops.reach
+    reach = NextHops.connect_for_user
 
     def reach_in_mesh(next_hops, relay, user, now):
         link, handshake = reach(next_hops, relay, user, now)
         return link, NextHopHandshake(now - 1, RTT) if OPTIONS[option](user) else handshake
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(NextHops, "reach", reach_in_mesh)
+        patch.setattr(NextHops, "connect_for_user", reach_in_mesh)
         reader = world.downloader(original)
         return world.sim.run_until(lambda: reader.saved_at)
 

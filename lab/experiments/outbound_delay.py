@@ -37,7 +37,7 @@ def run(seed: int, max_delay_ms: int) -> list[int]:
 
     # For each candidate, the round trip from that guard to each rendezvous point through each of its middles.
     to_points = links(RENDEZVOUS_POINTS, len(number))
-    middles = [[number[relay.id] for relay in anchors.anchored_at(guard)] for guard in candidates]
+    middles = [[number[relay.id] for relay in anchors.relays_anchored_at(guard)] for guard in candidates]
     routes = [to_points[:, each] + links(len(each)) for each in middles]
     capacities = np.array([guard.capacity for guard in candidates])
     guards = random.choice(len(candidates), 3, replace=False, p=capacities / capacities.sum())

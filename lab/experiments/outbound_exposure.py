@@ -45,7 +45,7 @@ def draw_paths(listed: RelayList, seed: int, circuits: int) -> list[tuple[Relay,
     reader = OfflineDirectoryClient((), seed)
     reader.directory_client.current = listed
     paths = PathSelector(reader.host, reader.directory_client, Side.DOWNLOAD)
-    return [paths.with_outbound_middle(paths.choose(0), 0) for _ in range(circuits)]
+    return [paths.with_outbound_middle(paths.choose_path(0), 0) for _ in range(circuits)]
 
 
 def as_middle(relays: tuple[Relay, ...], readers: list[list[tuple[Relay, ...]]]) -> dict[str, float]:
@@ -71,7 +71,7 @@ def as_last_hop(listed: RelayList, readers: list[list[tuple[Relay, ...]]]) -> di
     # each guard's log-likelihood.
     guards_of = defaultdict(list)
     for guard in listed.relays:
-        anchored = anchors.anchored_at(guard)
+        anchored = anchors.relays_anchored_at(guard)
         for middle in anchored:
             guards_of[middle.id].append((guard, math.log1p(len(listed.outbound) / len(anchored) / 2)))
 

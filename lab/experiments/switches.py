@@ -74,7 +74,9 @@ RULES: dict[str, Switch] = {
     "make-way": edit(
         ENDGAME, "prioritise_playback", "_cancel_other_parcels(table, connection, awaited)", "pass"
     ),
-    "least-overlap": edit(SPARES, "CircuitPool.take", "for circuit in in_use", "for circuit in ()"),
+    "least-overlap": edit(
+        SPARES, "CircuitPool.take_best_spare", "for circuit in in_use", "for circuit in ()"
+    ),
     "slow-start": constant(CONNECTION, "SLOW_START_EXIT_CHUNKS", 0),
     "merits": constant(SEEDING, "DELIVERY_WEIGHT_EXPONENT", 0),
     "missed-acks": constant(SEEDING, "MISSED_ACK_WEIGHT_FACTOR", 1),

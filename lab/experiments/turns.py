@@ -33,11 +33,11 @@ class TakingTurns(Multipath):
     # The number of chunks that will remain when the download's current turn ends.
     _turn_ends_at = float("inf")
 
-    def update(
+    def update_connection_target(
         self, active: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
     ) -> None:
         super().update(active, chunks_left, backing_off, now)
-        is_crawling = len(active) == 1 and active[0].is_measured
+        is_crawling = len(active) == 1 and active[0].has_measured_rate
         if is_crawling and now >= self._probe_until and chunks_left <= self._turn_ends_at:
             if active[0].rate_when_heard >= self.min_turn_rate:
                 self._turn_ends_at = chunks_left - TURN_CHUNKS
@@ -51,9 +51,11 @@ class TakingTurns(Multipath):
 def install(min_turn_rate: float) -> None:
     TakingTurns.min_turn_rate = min_turn_rate
     connection_pool.Multipath = TakingTurns
-    usual_limit = DownloadConnection.max_outstanding.fget
+    usual_limit = DownloadConnection.max_outstanding_chunks.fget
     DownloadConnection.resting = False
-    DownloadConnection.max_outstanding = property(lambda self: 0 if self.resting else usual_limit(self))
+    DownloadConnection.max_outstanding_chunks = property(
+        lambda self: 0 if self.resting else usual_limit(self)
+    )
 
 
 if __name__ == "__main__":

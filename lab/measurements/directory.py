@@ -104,9 +104,9 @@ def filling() -> None:
         downloader, seeder = (PathSelector(reader.host, reader.directory_client, side) for side in Side)
         ours, theirs = Counter(), Counter()
         for _ in range(12):
-            path = downloader.choose(0, busy=ours)
+            path = downloader.choose_path(0, busy=ours)
             ours.update(relay.id for relay in path)
-            theirs.update(relay.id for relay in seeder.choose(0, busy=theirs)[:2])
+            theirs.update(relay.id for relay in seeder.choose_path(0, busy=theirs)[:2])
         load += ours + theirs
     even = load.total() / sum(relay.capacity for relay in relays)
     for name, part in ("all", relays), ("slowest third", relays[:40]), ("fastest tenth", relays[-12:]):
@@ -119,5 +119,5 @@ def choosing() -> None:
     for name, count in ("the first path from a list of 3,000", 1), ("each further one", 10_000):
         started = time.process_time()
         for _ in range(count):
-            paths.choose(0)
+            paths.choose_path(0)
         print(f"{name}: {(time.process_time() - started) / count * 1e6:.0f} us")

@@ -38,13 +38,13 @@ class World:
     def run(self, until):
         events, timers = self._events, self.host.timers
         while True:
-            deadline = timers.deadline()
+            deadline = timers.next_deadline()
             if events and events[0][0] <= deadline and events[0][0] <= until:
                 self.now, _, action, argument = heapq.heappop(events)
                 action(argument, self.now)
             elif deadline <= until:
                 self.now = max(self.now, deadline)
-                timers.expire(self.now)
+                timers.fire_due_timers(self.now)
             else:
                 self.now = until
                 return
@@ -240,8 +240,8 @@ class Connection:
             rtt=rtt,
             downlink=downlink,
         )
-        self.down.source, self.up.source = self.sender.poll, self.receiver.poll
-        self.sender.nudge(now)
+        self.down.source, self.up.source = self.sender.next_payload, self.receiver.next_payload
+        self.sender.notify_data_ready(now)
 
     @staticmethod
     def _chain(stations, wires, deliver, make_flow_queue):
@@ -252,7 +252,7 @@ class Connection:
 
     def restock(self, count, now):
         self.stock += count
-        self.sender.nudge(now)
+        self.sender.notify_data_ready(now)
 
     def _supply(self, now):
         if self.supplied == self.stock:

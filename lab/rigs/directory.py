@@ -59,8 +59,10 @@ def consensus_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK
     commitments = (NO_COMMITMENT,) * len((successor or network).authorities)
     header = ConsensusHeader(serial, network, successor, commitments, digest_records(records_of(relays)))
     signers = [AuthoritySecret(secret(name)) for name in by]
-    signatures = {network.seat(signer.public): signer.sign(header.statement) for signer in signers}
-    return (after or Consensus.blank(network)).followed_by(
+    signatures = {
+        network.authority_index(signer.public): signer.sign(header.bytes_to_sign) for signer in signers
+    }
+    return (after or Consensus.empty(network)).build_successor(
         SignedHeader(header, signatures), records_of(relays)
     )
 
@@ -127,7 +129,7 @@ class Federation:
         def make(host: Host, now: float) -> UserNode:
             host.has_ipv4 = has_ipv4
             node = UserNode(host, self.network, now)
-            node.circuits(side)
+            node.circuit_manager(side)
             return node
 
         machine = self.sim.machine(f"user{len(self.sim.machines)}", up=5 * MBIT, down=20 * MBIT)
@@ -176,7 +178,7 @@ def key_of(relay: Machine) -> bytes:
 
 def listing(relay: Machine, seen_by: Machine) -> Relay | None:
     current = directory_client(seen_by).current
-    return current and current.get(relay_id(key_of(relay)))
+    return current and current.get_reachable(relay_id(key_of(relay)))
 
 
 def advance_wall_clocks(sim: Simulator, seconds: float) -> None:
@@ -193,6 +195,6 @@ def saturate(federation, relay, towards, flow_queues=200) -> None:
     link = node.links.connect(towards.address, key_of(towards), now)
     towards.node.links.on_unknown_circuit = lambda *_: None
     for circuit_id in range(1, flow_queues + 1):
-        flow_queue = link.flow_queue(circuit_id)
+        flow_queue = link.create_flow_queue(circuit_id)
         flow_queue.source = lambda now: bytes(sizes.BODY)
         flow_queue.wake(now)

@@ -79,11 +79,11 @@ class Attacker:
         self.random = Random(world.sim.seed)
         self.bots = [SimulatedUser(world) for _ in range(ADDRESSES)]
         for bot in self.bots:
-            bot.node.circuits(Side.SEED)
+            bot.node.circuit_manager(Side.SEED)
         self.sim.run_until(lambda: all(bot.node.directory_client.current for bot in self.bots))
         self.listed = self.bots[0].node.directory_client.current
         self.topic = topic_of(world, TALK.uri)
-        self.replicas = self.listed.ring(self.topic.day, self.topic.position, 4)
+        self.replicas = self.listed.ring_successors(self.topic.day, self.topic.position, 4)
         self.sent = 0
 
     def every(self, seconds: float, action: Callable[[], object]) -> None:
@@ -99,7 +99,7 @@ class Attacker:
                 circuit.close(now)
 
         self.sent += 1
-        circuits = self.bots[self.sent % ADDRESSES].node.circuits(Side.SEED)
+        circuits = self.bots[self.sent % ADDRESSES].node.circuit_manager(Side.SEED)
         circuit = circuits.build(
             [relay], bytes([request]) + body, self.sim.now, on_open=answered, on_cell=ignore, on_close=ignore
         )
@@ -123,7 +123,7 @@ class Attacker:
         """Yields descriptors of fake seeders that connect and claim every piece, but send nothing."""
         greeting = messages.write_greeting(messages.FULL_BITSET)
         listeners = [
-            Listener(bot.host, bot.node.circuits(Side.SEED), bot.node.directory_client, b"", False)
+            Listener(bot.host, bot.node.circuit_manager(Side.SEED), bot.node.directory_client, b"", False)
             for bot in self.bots
         ]
         for listener in listeners:
@@ -138,7 +138,9 @@ class Attacker:
                 TALK.uri, True, self.sim.now, admit=lambda *_: greeting, on_open=ignore, on_findable=ignore
             )
             offer._published.publish = ignore
-            yield offer._seeder_keys.sign(self.random.random() < 0.5, True, intro_circuits.current, 0)
+            yield offer._seeder_keys.sign(
+                self.random.random() < 0.5, True, intro_circuits.circuit_addresses, 0
+            )
 
     def announce(
         self,
@@ -150,7 +152,11 @@ class Attacker:
         """Fills every descriptor slot with a different fake, and spreads the proof of work over them."""
         salts = {relay.id: proof_of_work.NO_SALT for relay in relays}
         places = [
-            (relay, self.random.randbytes(16), self.topic.seal(next(fakes).encode(), self.random))
+            (
+                relay,
+                self.random.randbytes(16),
+                self.topic.encrypt_descriptor(next(fakes).encode(), self.random),
+            )
             for _ in range(slots)
             for relay in relays
         ]
@@ -180,7 +186,7 @@ class Attacker:
         def place() -> None:
             for relay in self.replicas:
                 proof = proof_of_work.Proof(proof_of_work.NO_SALT, fake_proof_nonce(16, self.random))
-                sealed = self.topic.seal(next(fakes).encode(), self.random)
+                sealed = self.topic.encrypt_descriptor(next(fakes).encode(), self.random)
                 announcement = Announcement(self.topic.position, self.random.randbytes(16), 90, proof, sealed)
                 self.ask(relay, ServiceRequest.ANNOUNCE, announcement.encode())
 
@@ -210,7 +216,7 @@ class Attacker:
             ).message
             proof = proof_of_work.Proof(salts[intro_circuit], fake_proof_nonce(target, self.random))
             body = intro_circuit.id + proof.encode() + sized(label(TALK.uri, descriptor.key) + message)
-            self.ask(self.listed.get(intro_circuit.relay_id), ServiceRequest.INTRODUCE, body, hear)
+            self.ask(self.listed.get_reachable(intro_circuit.relay_id), ServiceRequest.INTRODUCE, body, hear)
 
         self.every(
             1 / per_second, lambda: [post(intro_circuit) for intro_circuit in descriptor.intro_circuits]
@@ -230,7 +236,8 @@ class Attacker:
         def look_up(circuit_end, request, now):
             def page(size):
                 descriptors = [
-                    self.topic.seal(next(fakes).encode(), self.random) for _ in range(size if fakes else 0)
+                    self.topic.encrypt_descriptor(next(fakes).encode(), self.random)
+                    for _ in range(size if fakes else 0)
                 ]
                 return DescriptorPage(0, 0, 10**6 if fakes else 0, False, tuple(descriptors)).encode()
 

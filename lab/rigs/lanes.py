@@ -40,7 +40,9 @@ def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
     def review_with_mesh(paths: PathSelector, now: float) -> None:
         review(paths, now)
         if paths.side is side:
-            middles = _meshes[paths] = [relay for old in _meshes[paths] if (relay := paths.listed(old.id))]
+            middles = _meshes[paths] = [
+                relay for old in _meshes[paths] if (relay := paths.listed_relay(old.id))
+            ]
             while len(middles) < MESH_MIDDLES and (
                 new := paths._draw_guard(paths._weights.others[None], middles)
             ):
@@ -69,7 +71,7 @@ def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
     ) -> Path | None:
         if paths.side is not side:
             return towards(paths, point, now, busy)
-        for guard in paths._ranked(paths.guards(now), busy, now):
+        for guard in paths._ranked(paths.refresh_guards(now), busy, now):
             if middle := best_middle(paths, [guard], busy, now):
                 return guard, middle, point
         return None

@@ -32,7 +32,7 @@ class LinkCircuitEnd:
     def __init__(self, link, circuit_id=None, acknowledges=False):
         self.id = circuit_id or next(_circuit_ids)
         self.link = link
-        self.flow_queue = link.flow_queue(self.id)
+        self.flow_queue = link.create_flow_queue(self.id)
         self.cells = []  # Each received cell's arrival time, and the first 8 bytes of its body as a number.
         self.lost_at = None
         self._acknowledges = acknowledges

@@ -40,7 +40,7 @@ def without_sides() -> Iterator[None]:
 
     with (
         patch.object(weights.PathWeights, "__init__", weigh_carelessly),
-        patch.object(PathSelector, "_as_guard", lambda self, relay_id: self._listed.get(relay_id)),
+        patch.object(PathSelector, "_as_guard", lambda self, relay_id: self._listed.get_reachable(relay_id)),
     ):
         yield
 
@@ -69,7 +69,7 @@ class TransferScenario:
             disk = MemoryDisk()
             disk.put(SHARED / original.name, original.files)
             shared_path = SharedPath.open(SHARED / original.name, None, disk=disk)
-            user.node.share(shared_path, self.sim.now, public=number % 3 == 0)
+            user.node.start_seeding(shared_path, self.sim.now, public=number % 3 == 0)
 
     def trade(self, transfers: int) -> None:
         self.sim.after(FAULT_INTERVAL_S, self._fault)
@@ -81,7 +81,9 @@ class TransferScenario:
             if (user.machine, str(uri)) not in self.running:
                 destination = DownloadDestination(uri, Path("/out"), disk=MemoryDisk())
                 seed, circuits = self.random.random() < 0.3, self.random.choice([1, 1, 2])
-                download = user.node.get(uri, destination, self.sim.now, seed=seed, circuits=circuits)
+                download = user.node.start_download(
+                    uri, destination, self.sim.now, seed=seed, circuits=circuits
+                )
                 self.running[user.machine, str(uri)] = download
                 started += 1
         self.sim.run_until(lambda: self.saved == transfers, 300, step=0.5)

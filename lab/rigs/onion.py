@@ -81,31 +81,31 @@ class RecordingPathSelector:
     lost_guards: list[Relay] = field(default_factory=list)
     failed_guards: list[Relay] = field(default_factory=list)
 
-    def guards(self, now: float) -> list[Relay]:
+    def refresh_guards(self, now: float) -> list[Relay]:
         return self.in_use
 
-    def delay(self, path: Sequence[Relay]) -> float | None:
+    def secret_delay_s(self, path: Sequence[Relay]) -> float | None:
         return self.lane_delay
 
-    def failed(self, relay: Relay, now: float) -> None:
+    def on_relay_failed(self, relay: Relay, now: float) -> None:
         self.shunned.append(relay)
 
-    def guard_failed(self, relay: Relay, now: float) -> None:
+    def on_guard_failed(self, relay: Relay, now: float) -> None:
         self.lost_guards.append(relay)
 
-    def opened(self, path: Sequence[Relay], now: float) -> None:
+    def on_circuit_opened(self, path: Sequence[Relay], now: float) -> None:
         pass
 
-    def penalise(self, relay: Relay, now: float) -> None:
+    def penalise_relay(self, relay: Relay, now: float) -> None:
         pass
 
-    def cut(self, guard: Relay, life_left: float) -> None:
+    def on_circuit_cut(self, guard: Relay, life_left: float) -> None:
         pass
 
-    def closed(self, part: float) -> None:
+    def on_own_circuits_closed(self, part: float) -> None:
         pass
 
-    def failed_through(self, guard: Relay, now: float, *, opened: bool = False) -> None:
+    def on_failure_beyond_guard(self, guard: Relay, now: float, *, opened: bool = False) -> None:
         self.failed_guards.append(guard)
 
 

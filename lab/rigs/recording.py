@@ -119,7 +119,9 @@ class Auditor:
             self._handshake = None
             honestly(link, kind, circuit_id, body, now)
             if kind is Kind.CREATE and (plain := self._handshake) is not None:
-                onward, request = (plain[16:48], None) if body[0] else (None, Reader(plain).sized())
+                onward, request = (
+                    (plain[16:48], None) if body[0] else (None, Reader(plain).read_length_prefixed())
+                )
                 held = [now, now]
                 self.sightings[body[1:33]] = ObservedCreate(relay, link.address, onward, request, held)
                 if hop := link.circuits.get(circuit_id):

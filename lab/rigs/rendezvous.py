@@ -52,7 +52,7 @@ class Seeder(SimulatedUser):
         self._listen()
 
     def _listen(self) -> None:
-        self.circuits = self.node.circuits(Side.SEED)
+        self.circuits = self.node.circuit_manager(Side.SEED)
         secret = hashlib.sha256(self.machine.name.encode()).digest()
         self.listener = Listener(self.host, self.circuits, self.node.directory_client, secret, self.public)
 
@@ -84,7 +84,7 @@ class Downloader(SimulatedUser):
         self.peers: dict[bytes, SeederDescriptor] = {}
         self.failures: list[str] = []
         self.invited = 0
-        self.circuits = self.node.circuits(Side.DOWNLOAD)
+        self.circuits = self.node.circuit_manager(Side.DOWNLOAD)
 
     def search(self) -> "Downloader":
         def found(descriptor: SeederDescriptor, now: float) -> None:
@@ -142,15 +142,15 @@ class Downloader(SimulatedUser):
 
 
 def machine_of(world: World, relay_id: bytes) -> Machine:
-    listed = next(m for m in world.relays if m.running).node.directory_client.current.get(relay_id)
+    listed = next(m for m in world.relays if m.running).node.directory_client.current.get_reachable(relay_id)
     return next(machine for machine in world.relays if machine.address == listed.address)
 
 
 def topic_of(world: World, uri: ShareUri = URI) -> Topic:
-    return Topic.of(uri, day_of(uri, world.authorities[0].host.unix_time(world.sim.now)))
+    return Topic.for_day(uri, day_of(uri, world.authorities[0].host.unix_time(world.sim.now)))
 
 
 def ring_of(world: World, count: int = 4, uri: ShareUri = URI) -> list[Machine]:
     relays = next(m for m in world.relays if m.running).node.directory_client.current
     topic = topic_of(world, uri)
-    return [machine_of(world, relay.id) for relay in relays.ring(topic.day, topic.position, count)]
+    return [machine_of(world, relay.id) for relay in relays.ring_successors(topic.day, topic.position, count)]

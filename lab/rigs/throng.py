@@ -59,7 +59,7 @@ class SeederCrowd:
 
     def raise_alarm(self, seconds: float) -> None:
         reader = Downloader(self.world).search()
-        reader.finder.alarmed = True
+        reader.finder.flood_alarm_raised = True
         self.world.sim.after(seconds, reader.machine.kill)
 
     def known_to_a_reader(self, waits: tuple[float, ...]) -> list[tuple[int, int]]:

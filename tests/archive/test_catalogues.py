@@ -95,7 +95,7 @@ class Person:
     def announce(self, pointer: SignedEditionPointer, *shared: SharedPath):
         def begin(user, now):
             for shared_path in shared:
-                user.share(shared_path, now)
+                user.start_seeding(shared_path, now)
             return CataloguePointerAnnouncer(user, pointer, now, findable.append)
 
         findable = []
@@ -288,7 +288,7 @@ def test_a_slow_mirror_waits_for_long_manifests(world, monkeypatch, thin):
     if thin == "line":
         mirror.machine.down.rate = rate
     else:
-        mirror.machine.node.limit(None, rate / 4)
+        mirror.machine.node.set_rate_limits(None, rate / 4)
     world.sim.run_until(lambda: mirror.machine.reported("mirrored"), 900)
     assert all(map(mirror.has, boxes))
     assert len(mirror.machine.reported("manifest")) == 1 + len(boxes)

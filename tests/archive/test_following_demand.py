@@ -174,7 +174,7 @@ def test_a_survey_slows_down_while_relays_refuse_and_still_asks_everything(world
     for _ in range(50):
         guards = [relay.id for relay in client.current.relays]
         for guard in guards * 5:
-            circuits.budget.refused(guard, world.sim.now)
+            circuits.budget.on_circuit_refused(guard, world.sim.now)
         circuits.budget.select_best_first_hop(guards, world.sim.now)
         world.sim.run(0.1)
     assert len(built) <= 3  # A client that ignored the refusals would have built twenty circuits.

@@ -78,10 +78,10 @@ def test_seeders_that_each_have_one_rotten_piece_are_no_witnesses(world, keeper)
 def test_the_mirrors_own_node_is_no_witness(keeper):
     keeper.disk.put(SHARED / VOICES.name, VOICES.files)
     source = SharedPath.open(SHARED / VOICES.name, disk=keeper.disk)
-    assert keeps_its_copy(keeper, also=lambda user, now: user.share(source, now, public=True))
+    assert keeps_its_copy(keeper, also=lambda user, now: user.start_seeding(source, now, public=True))
 
 
 def test_another_node_that_serves_the_very_same_files_is_no_witness(world, keeper):
     source = SharedPath.open(COPY, disk=keeper.disk)
-    Person(world).start(lambda user, now: user.share(source, now, public=True))
+    Person(world).start(lambda user, now: user.start_seeding(source, now, public=True))
     assert keeps_its_copy(keeper)

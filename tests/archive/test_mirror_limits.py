@@ -21,7 +21,7 @@ def test_trickling_seeders_do_not_keep_every_slot(world, monkeypatch):
     monkeypatch.setattr(mirror_policy, "DOWNLOAD_TIME_SLICE_S", 60)
     trickled = [Original.make(f"slow {n}", [4_000_000]) for n in range(MAX_CONCURRENT_MIRROR_DOWNLOADS)]
     for original in trickled:
-        world.seeder(original, public=True).machine.node.limit(8000, None)
+        world.seeder(original, public=True).machine.node.set_rate_limits(8000, None)
     world.seeder(MAPS)
     Person(world).announce(*signed(100, listing(*trickled, MAPS)))
     mirror = Person(world).mirror()

@@ -26,13 +26,13 @@ class Stalker(Downloader):
 
     def __init__(self, world: World, rendezvous_point: Relay) -> None:
         super().__init__(world)
-        honestly = self.circuits.paths.choose
+        honestly = self.circuits.paths.choose_path
 
         def choose(now, *, last=None, last_side=None, busy):
             return honestly(now, last=last, busy=busy) if last else (self.rendezvous_point,)
 
         self.rendezvous_point = rendezvous_point
-        self.circuits.paths.choose = choose
+        self.circuits.paths.choose_path = choose
 
     def invite_blindly(self, descriptor: SeederDescriptor) -> None:
         """Without waiting for the rendezvous point to answer."""

@@ -31,7 +31,7 @@ class Scene:
         )
         self.victim = victim
         self.sim.run(4)
-        self.guards = victim.circuits.paths.guards(self.sim.now)
+        self.guards = victim.circuits.paths.refresh_guards(self.sim.now)
 
     def outsider(self):
         """A relay that is not one of the victim's guards."""
@@ -146,4 +146,4 @@ def test_breaking_circuits_does_not_walk_a_downloader_to_new_guards(scene):
         while seeder.connections:
             seeder.connections.pop().circuit.close(scene.sim.now)
     scene.check(ServiceRequest.WAIT, 50)
-    assert downloader.circuits.paths.guards(scene.sim.now) == scene.guards
+    assert downloader.circuits.paths.refresh_guards(scene.sim.now) == scene.guards

@@ -38,7 +38,7 @@ def test_a_seeder_that_cuts_every_connection_through_one_guard_gets_it_neither_b
     user.search()
     sim.run_until(lambda: user.peers)
     (descriptor,) = user.peers.values()
-    guards = user.circuits.paths.guards(sim.now)
+    guards = user.circuits.paths.refresh_guards(sim.now)
     held = []
     for number in range(120):
         held.append(user.meet(descriptor, hello=bytes([number])))
@@ -49,6 +49,6 @@ def test_a_seeder_that_cuts_every_connection_through_one_guard_gets_it_neither_b
         if number >= 20:
             held[number - 20].close(sim.now)
     first_hops = [each.circuit.path[0] for each in held]
-    assert set(first_hops) == set(guards) == set(user.circuits.paths.guards(sim.now))
+    assert set(first_hops) == set(guards) == set(user.circuits.paths.refresh_guards(sim.now))
     assert first_hops[60:].count(guards[0]) / 60 == pytest.approx(1 / 3, abs=0.1)
     assert not user.machine.reported("warning")

@@ -52,7 +52,9 @@ def test_no_nonce_repeats_across_restarts_rekeys_and_repeated_handshakes(encrypt
 
 
 def test_the_check_fails_if_a_sealer_steps_back(encryptions, monkeypatch):
-    monkeypatch.setattr(sealing.Sealer, "skip", lambda sealer: setattr(sealer, "count", sealer.count - 1))
+    monkeypatch.setattr(
+        sealing.Sealer, "skip_cell_number", lambda sealer: setattr(sealer, "count", sealer.count - 1)
+    )
     world = World(1, relays=6)
     world.seeder(TALK)
     world.downloader(TALK)

@@ -53,12 +53,12 @@ def test_the_check_fails_if_a_user_sends_its_address_along(spell):
         world = World(1, ROUGH_WITHOUT_JITTER, relays=8)
         user = SimulatedUser(world)
         auditor.follow(user.machine)
-        circuits = user.node.circuits(Side.DOWNLOAD)
+        circuits = user.node.circuit_manager(Side.DOWNLOAD)
         world.sim.run(3)
         assert not auditor.addresses_were_read()
         for _ in range(10):
             request, ignore = b"\xff" + spell(user.machine.address[0]), lambda *_: None
-            path = circuits.paths.choose(world.sim.now)
+            path = circuits.paths.choose_path(world.sim.now)
             circuits.build(path, request, world.sim.now, on_open=ignore, on_cell=ignore, on_close=ignore)
         world.sim.run(3)
     assert auditor.addresses_were_read()
@@ -79,7 +79,9 @@ def fetch_and_seed(relays: int, seeds_from: float) -> Auditor:
         if seeds_from:
             world.sim.run(seeds_from)
             reader.disk.put(SHARED / "note", {"note": b"note"})
-            reader.machine.node.share(SharedPath.open(SHARED / "note", None, disk=reader.disk), world.sim.now)
+            reader.machine.node.start_seeding(
+                SharedPath.open(SHARED / "note", None, disk=reader.disk), world.sim.now
+            )
         world.sim.run_until(lambda: reader.saved_at, 120)
     return auditor
 
@@ -87,7 +89,7 @@ def fetch_and_seed(relays: int, seeds_from: float) -> Auditor:
 @pytest.mark.parametrize("seeds_from", [0, 8])
 def test_no_guard_of_a_downloader_carries_a_public_seeders_end(seeds_from):
     assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() == 0
-    with patch.object(SeedGuards, "track"):
+    with patch.object(SeedGuards, "follow_path_selector"):
         assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() > 0
 
 

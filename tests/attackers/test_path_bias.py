@@ -20,8 +20,8 @@ def attack(monkeypatch: pytest.MonkeyPatch, seed: int) -> tuple[float, set, list
     """The hostile guard's part of the later attempts, the guards that were used, and the warnings."""
     world = World(seed, ROUGH_WITHOUT_JITTER, relays=24)
     user = Downloader(world)
-    world.sim.run_until(lambda: user.circuits.paths.guards(world.sim.now))
-    hostile = user.circuits.paths.guards(world.sim.now)[0]
+    world.sim.run_until(lambda: user.circuits.paths.refresh_guards(world.sim.now))
+    hostile = user.circuits.paths.refresh_guards(world.sim.now)[0]
     circuit_table = next(
         relay for relay in world.relays if relay.address == hostile.address
     ).node.circuit_table
@@ -29,7 +29,7 @@ def attack(monkeypatch: pytest.MonkeyPatch, seed: int) -> tuple[float, set, list
 
     def picky(self, transit, relay_id, user_address, now):
         if self is circuit_table and user_address and world.sim.random.random() < 0.9:
-            transit.give_up(HopVerdict.NEXT_UNREACHABLE, now)
+            transit.abandon_extension(HopVerdict.NEXT_UNREACHABLE, now)
         else:
             extend(self, transit, relay_id, user_address, now)
 

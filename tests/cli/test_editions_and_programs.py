@@ -97,16 +97,16 @@ def test_a_remote_file_reads_like_a_local_one(archivist, reader, network_file, m
         with pytest.raises(FileNotFoundError):
             node.open(link, "c")
         for folder in "here", "there":
-            assert contents(node.get(link, reader.folder / folder)) == files
+            assert contents(node.start_download(link, reader.folder / folder)) == files
         left_open = node.open(link, "a")
     with pytest.raises(Refused, match="closed"):
         left_open.read()
 
 
 def test_a_program_is_told_why_it_gets_nothing(reader, network_file):
-    nowhere = str(ShareUri.of(b"x" * 100))
+    nowhere = str(ShareUri.for_manifest(b"x" * 100))
     with Lanternfish(reader.home, network_file, patience=1) as node:
-        for call in node.open, lambda link: node.get(link, reader.folder):
+        for call in node.open, lambda link: node.start_download(link, reader.folder):
             with pytest.raises(Refused):
                 call("nonsense")
             with pytest.raises(TimeoutError):
@@ -118,7 +118,7 @@ def test_a_program_is_told_why_it_gets_nothing(reader, network_file):
 def test_getting_again_does_not_end_the_seeding_that_a_program_asked_for(archivist, reader, network_file):
     link = archivist.offer("seeded", {"tape": b"side A, for a program"})
     with Lanternfish(reader.home, network_file) as node:
-        node.get(link, reader.folder, seed=True)
-        node.get(link, reader.folder)
+        node.start_download(link, reader.folder, seed=True)
+        node.start_download(link, reader.folder)
         archivist.close()
         archivist.ask("get", link, "--to", "back")

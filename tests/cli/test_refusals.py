@@ -12,7 +12,7 @@ from lanternfish.cli.output import replace_control_characters
 from lanternfish.directory import Network, public_key_text
 from lanternfish.manifest import ShareUri
 
-LINK = str(ShareUri.of(b"a manifest"))
+LINK = str(ShareUri.for_manifest(b"a manifest"))
 NETWORK = Network.create([f"{public_key_text(bytes(32))}@127.0.0.1:9"], testing=True).to_toml()
 RELAY = "relay --listen 127.0.0.1:9 --upload"
 

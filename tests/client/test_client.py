@@ -91,7 +91,7 @@ def test_an_update_survives_losing_its_seeder_and_rejects_false_piece_hashes(
     shared = SharedPath.open(owner.folder / "tape")
     if lies:
         shared.read_piece = lambda piece, read=shared.read_piece: bytes(32) + read(piece)[32:]
-    owner.client.user_node.share(shared, world.sim.now)
+    owner.client.user_node.start_seeding(shared, world.sim.now)
     world.sim.taps.append(lambda _, to, *rest: received.append(to == reader.machine.address))
     id = reader.call("get", link=str(shared.manifest.uri), to=str(reader.folder), replace="tape")["id"]
     update = reader.client.transfers[id]
@@ -221,7 +221,8 @@ def test_a_share_is_public_only_if_its_owner_asked_for_that(world, owner, reader
 
     # A hidden seeder reaches a rendezvous point through its guards, and so contacts no other relay.
     guards = {
-        guard.address for guard in owner.client.user_node.circuits(Side.SEED).paths.guards(world.sim.now)
+        guard.address
+        for guard in owner.client.user_node.circuit_manager(Side.SEED).paths.refresh_guards(world.sim.now)
     }
     others, contacted = {relay.address for relay in world.relays} - guards, set()
     world.sim.taps.append(lambda sender, to, *_: contacted.add(to) if sender is owner.machine else None)

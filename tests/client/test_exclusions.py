@@ -367,7 +367,7 @@ def test_two_names_of_one_folder_are_one_collection(owner, voices):
 
 def test_another_home_is_never_shared(owner, voices):
     Library(other := Home(Path(voices, "second home")), for_daemon=True)
-    other.secret("catalogue")
+    other.load_or_create_secret("catalogue")
     with pytest.raises(Refused, match="is a Lanternfish home"):
         owner.call("share", path=voices)
     with pytest.raises(Refused, match="secret key"):

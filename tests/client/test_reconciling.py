@@ -132,7 +132,9 @@ def test_viewing_a_file_neither_chooses_nor_stores_it(world, owner, voices, tmp_
     world.sim.run_until(lambda: reader.client.transfers[id].manifest)
     manifest = reader.run(reader.api.player.fetch_manifest(id))
     parcel = reader.run(reader.api.player.fetch_piece(id, manifest, 2, [0]))
-    assert [bytes(content) for span, content in manifest.unpack(0, parcel) if span.file == 2] == [b"public"]
+    assert [bytes(content) for span, content in manifest.unpack_parcel(0, parcel) if span.file == 2] == [
+        b"public"
+    ]
     assert reader.call("summary", id=id)["state"] == "choosing"
     assert not (reader.folder / "room" / "voices").exists()
 

@@ -33,9 +33,9 @@ def read(daemon, link, file):
     player = daemon.api.player
     manifest = daemon.run(player.fetch_manifest(link))
     content = b""
-    for piece in manifest.pieces_of(file):
+    for piece in manifest.pieces_of_file(file):
         parcel = daemon.run(player.fetch_piece(link, manifest, file, [piece]))
-        content += b"".join(part for span, part in manifest.unpack(piece, parcel) if span.file == file)
+        content += b"".join(part for span, part in manifest.unpack_parcel(piece, parcel) if span.file == file)
     return content
 
 
@@ -146,7 +146,7 @@ def test_responses_from_one_collection_share_the_lead():
 
     async def respond_thrice():
         files, pieces = [(("a.pdf",), 200 * PIECE, None)], range(200)
-        manifest = SimpleNamespace(uri="link", files=files, pieces_of=lambda file: pieces)
+        manifest = SimpleNamespace(uri="link", files=files, pieces_of_file=lambda file: pieces)
         playback = MediaRequestHandler(
             Bridge(), SimpleNamespace(fetch_piece=lambda *asked: leads.append(len(asked[-1])))
         )
@@ -212,7 +212,7 @@ def test_readers_who_jump_about_get_the_right_bytes_while_relays_and_the_seeder_
             await host.sleep(dice.uniform(0, 2))
             left.cancel(host.now)
             parcel = await player.fetch_piece(link, manifest, 0, [*range(piece, min(24, piece + 2))])
-            [(span, content)] = manifest.unpack(piece, parcel)
+            [(span, content)] = manifest.unpack_parcel(piece, parcel)
             assert content == film[span.offset : span.offset + PIECE]
 
     for reader in readers * 2:  # Each user has two tabs open.

@@ -90,7 +90,7 @@ def test_a_cheat_can_neither_add_nor_drop_nor_promote_a_relay():
 def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_nothing(subject):
     federation = Federation(weather=Weather(rtt=0.2)).settled()
     cheat = federation.c
-    seat = federation.network.seat(cheat.node.authority.voting._secret.public)
+    seat = federation.network.authority_index(cheat.node.authority.voting._secret.public)
 
     def two_faced(signed_message, now):
         if (signed_message.author, signed_message.subject) == (seat, subject):
@@ -112,7 +112,7 @@ def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_noth
 def test_a_vote_slipped_to_one_authority_at_any_moment_does_not_split_the_other_two(lateness):
     federation = Federation(weather=Weather(rtt=0.2), relays=2).settled()
     cheat = federation.c
-    seat = federation.network.seat(cheat.node.authority.voting._secret.public)
+    seat = federation.network.authority_index(cheat.node.authority.voting._secret.public)
 
     def sly(signed_message, now):
         if (signed_message.author, signed_message.subject) == (seat, SignatureSubject.VOTE):
@@ -124,7 +124,7 @@ def test_a_vote_slipped_to_one_authority_at_any_moment_does_not_split_the_other_
 
 def test_an_old_list_rolls_nobody_back():
     federation = Federation(relays=2).settled()
-    old = directory_client(federation.c).consensus.document()
+    old = directory_client(federation.c).consensus.encode_document()
     newcomer = federation.relay(side=Side.SEED)
     federation.settled()
     warm = federation.user()
@@ -142,7 +142,7 @@ def test_an_old_list_rolls_nobody_back():
 
 def test_a_new_client_never_draws_its_guards_from_a_very_old_list():
     federation = Federation(relays=2).settled()
-    old = directory_client(federation.c).consensus.document()
+    old = directory_client(federation.c).consensus.encode_document()
     for authority in federation.a, federation.b, federation.c:
         authority.clock_error = 24 * HOUR
         authority.restart()
@@ -294,9 +294,11 @@ def test_an_address_can_start_only_a_few_relays_a_day():
 
 @pytest.mark.parametrize("heading", [MessageType.PROBE, MessageType.GAUGE, MessageType.GOSSIP])
 def test_forged_signatures_soon_go_unchecked_and_shut_nobody_out(heading, monkeypatch):
-    federation, checked, signed = Federation().settled(), [], AuthorityKey.signed
+    federation, checked, signed = Federation().settled(), [], AuthorityKey.verify_signature
     forged, relay, member = b"f" * 64, federation.relays[0], federation.network.authorities[0]
-    monkeypatch.setattr(AuthorityKey, "signed", lambda *said: checked.append(said[2]) or signed(*said))
+    monkeypatch.setattr(
+        AuthorityKey, "verify_signature", lambda *said: checked.append(said[2]) or signed(*said)
+    )
     if heading is MessageType.GOSSIP:
         victim, body = (member.address, member.key.link), forged + bytes([1, *bytes(8), 1, 1, 1, *bytes(105)])
     else:

@@ -16,7 +16,7 @@ from tests.directory.test_rush import ConsensusServer, Newcomer
 
 
 def open_kiosks(sim, relays=300, bandwidth=100 * MBIT, **options):
-    document = consensus_of([fake_relay(n) for n in range(relays)]).document()
+    document = consensus_of([fake_relay(n) for n in range(relays)]).encode_document()
     machines = [sim.machine(name, **options) for name in "abc"]
     for machine, name in zip(machines, "abc", strict=True):
         machine._move((f"30.{ord(name)}.0.1", 7000))
@@ -51,7 +51,7 @@ def test_a_shut_gate_costs_two_datagrams_in_and_one_out_and_the_user_is_told():
     node = user.start(partial(Newcomer, NETWORK))
     sim.run(6)
     assert [(kiosk.down.packets, kiosk.up.packets) for kiosk in kiosks] == [(2, 1)] * 3
-    assert "the network is busy" in node.directory_client.waiting
+    assert "the network is busy" in node.directory_client.wait_reason
 
 
 def test_a_crowd_is_mostly_turned_away_before_it_has_cost_a_key_exchange():
@@ -91,7 +91,7 @@ def test_failing_guards_cannot_hurry_a_user_to_silent_authorities():
     sim, asked = Simulator(1), []
     sim.taps.append(lambda sender, to, datagram, now: to != fake_relay(0).address and asked.append(now))
     user = sim.machine("user")
-    user.memory = {SAVED_CONSENSUS_KEY: consensus_of([fake_relay(0)]).document()}
+    user.memory = {SAVED_CONSENSUS_KEY: consensus_of([fake_relay(0)]).encode_document()}
     user.start(Stranded)
     sim.run(300)
     assert 0 < len(asked) <= 5 * 9

@@ -35,8 +35,8 @@ class DualStack(Federation):
         self.settled().sim.run_until(lambda: all(listing(relay, self.a).address6 for relay in relays))
 
     def builds_a_circuit(self, user):
-        circuits, outcome = user.node.circuits(Side.DOWNLOAD), []
-        path = circuits.paths.choose(self.sim.now)
+        circuits, outcome = user.node.circuit_manager(Side.DOWNLOAD), []
+        path = circuits.paths.choose_path(self.sim.now)
         circuits.build(
             path,
             b"\xff",
@@ -125,7 +125,7 @@ def test_a_reader_whose_guards_have_died_is_not_told_that_udp_is_blocked():
     world.settle()
     reader = world.downloader(TALK)
     world.sim.run_until(lambda: reader.verified)
-    guards = reader.machine.node.circuits(Side.DOWNLOAD).paths.guards(world.sim.now)
+    guards = reader.machine.node.circuit_manager(Side.DOWNLOAD).paths.refresh_guards(world.sim.now)
     for relay in world.relays:
         if any(guard.address == relay.address for guard in guards):
             relay.kill()

@@ -15,7 +15,7 @@ from lanternfish.directory.records import apply_difference, decode_relay, encode
 from lanternfish.wire import Malformed, Reader
 
 RELAYS = [fake_relay(number) for number in range(5)]
-BLANK = Consensus.blank(NETWORK)
+BLANK = Consensus.empty(NETWORK)
 WORD = public_key_text(secret("a"))
 
 
@@ -87,7 +87,9 @@ def test_a_difference_costs_only_what_changed():
 
 
 def test_a_list_needs_a_majority_of_our_own_authorities():
-    assert BLANK.read_next(consensus_of(RELAYS, by="ac").document()).records == records_of(RELAYS)
+    assert BLANK.parse_and_verify_next(consensus_of(RELAYS, by="ac").encode_document()).records == records_of(
+        RELAYS
+    )
     lone = consensus_of(RELAYS, by="a")
     [signature] = lone.signed.signatures.values()
     forgeries = [
@@ -99,16 +101,16 @@ def test_a_list_needs_a_majority_of_our_own_authorities():
     ]
     for forgery in forgeries:
         with pytest.raises(Malformed):
-            BLANK.read_next(forgery.document())
+            BLANK.parse_and_verify_next(forgery.encode_document())
 
 
 def test_no_damaged_document_yields_other_relays():
     genuine = consensus_of(RELAYS[:2], by="ab")
-    document = genuine.document()
+    document = genuine.encode_document()
     for at in range(len(document)):
         for damaged in document[:at], document[:at] + bytes([document[at] ^ 1]) + document[at + 1 :]:
             with suppress(Malformed):
-                consensus = BLANK.read_next(damaged)
+                consensus = BLANK.parse_and_verify_next(damaged)
                 decode_records(consensus.records, {})
                 assert consensus == genuine
 
@@ -119,9 +121,9 @@ def test_trust_follows_a_chain_of_handovers():
     consensus = consensus_of(RELAYS, 20, by="ad", network=second, successor=third, after=consensus)
     consensus = consensus_of(RELAYS, 30, by="ed", network=third, after=consensus)
     for file in NETWORK, second, third:
-        assert Consensus.blank(file).read_next(consensus.document()).trusted == third
+        assert Consensus.empty(file).parse_and_verify_next(consensus.encode_document()).next_signers == third
     with pytest.raises(Malformed):
-        consensus.read_next(consensus_of(RELAYS, 40, by="bc").document())
+        consensus.parse_and_verify_next(consensus_of(RELAYS, 40, by="bc").encode_document())
 
 
 @pytest.mark.parametrize("serial", [5, 10])
@@ -131,18 +133,20 @@ def test_successors_cannot_sign_a_consensus_from_before_they_took_over(serial):
     genuine, backdated = (consensus_of(RELAYS, each, by="ad", network=successors) for each in (11, serial))
 
     def with_handover(consensus: Consensus) -> bytes:
-        return b"\1" + handover.signed.encode() + consensus.document()[1:]
+        return b"\1" + handover.signed.encode() + consensus.encode_document()[1:]
 
-    assert BLANK.read_next(with_handover(genuine)).serial == 11
+    assert BLANK.parse_and_verify_next(with_handover(genuine)).serial == 11
     with pytest.raises(Malformed):
-        BLANK.read_next(with_handover(backdated))
+        BLANK.parse_and_verify_next(with_handover(backdated))
 
 
 def test_one_authority_cannot_appoint_successors():
     usurpers = network_of("axy")
     handover = consensus_of(RELAYS, 10, by="a", successor=usurpers)
     with pytest.raises(Malformed):
-        BLANK.read_next(consensus_of(RELAYS, 20, by="axy", network=usurpers, after=handover).document())
+        BLANK.parse_and_verify_next(
+            consensus_of(RELAYS, 20, by="axy", network=usurpers, after=handover).encode_document()
+        )
 
 
 def test_nobody_joins_a_family_without_its_phrase():

@@ -73,17 +73,17 @@ def test_a_wiped_relay_takes_over_its_address_even_on_the_other_side():
     relay.events.clear()
     federation.run_relay(relay, Side.SEED if old.side is Side.DOWNLOAD else Side.DOWNLOAD)
     federation.settled(20)
-    assert listing(relay, federation.a) and not directory_client(federation.a).current.get(old.id)
+    assert listing(relay, federation.a) and not directory_client(federation.a).current.get_reachable(old.id)
 
 
 def test_a_relay_can_withdraw_and_return():
     federation = Federation().settled()
     relay = federation.relays[0]
-    relay.node.publisher.withdraw(federation.sim.now)
+    relay.node.publisher.request_delisting(federation.sim.now)
     assert federation.sim.run_until(lambda: not listing(relay, federation.a)) < 9
     federation.periods(4)
     assert not listing(relay, federation.a)
-    relay.node.publisher.resume(federation.sim.now)
+    relay.node.publisher.request_relisting(federation.sim.now)
     federation.sim.run_until(lambda: len(relay.reported("ready")) == 2)
 
 
@@ -101,7 +101,7 @@ def test_a_user_follows_the_list_through_its_own_guards_alone():
     user = federation.user()
     federation.sim.run(5)
     contacted = contacts(federation, user)
-    guards = user.node.circuits(Side.DOWNLOAD).paths.guards(federation.sim.now)
+    guards = user.node.circuit_manager(Side.DOWNLOAD).paths.refresh_guards(federation.sim.now)
     newcomer = federation.relay()
     federation.sim.run_until(lambda: listing(newcomer, user))
     user.restart()
@@ -117,7 +117,7 @@ def test_a_user_at_rest_asks_half_as_often_and_catches_up_when_it_needs_a_path()
     first = directory_client(user).current.serial
     sim.run(1.5 * directory_client(user).periods.follow)
     assert directory_client(user).current.serial == first
-    user.node.circuits(Side.DOWNLOAD).paths.choose(sim.now)
+    user.node.circuit_manager(Side.DOWNLOAD).paths.choose_path(sim.now)
     sim.run(2)
     assert directory_client(user).current.serial > first
 
@@ -145,7 +145,7 @@ def test_with_every_authority_down_restarted_nodes_work_from_their_copies():
         machine.restart()
         assert len(directory_client(machine).current.relays) == 4
     federation.sim.run(30)
-    assert user.node.circuits(Side.DOWNLOAD).paths.choose(federation.sim.now)
+    assert user.node.circuit_manager(Side.DOWNLOAD).paths.choose_path(federation.sim.now)
     assert all(len(relay.reported("ready")) == 1 for relay in federation.relays)
 
 
@@ -184,7 +184,7 @@ def test_an_authority_that_missed_one_list_signs_again_though_the_others_can_do_
         federation.periods(1)
         assert federation.a.node.status(federation.sim.now)["periods_without_list"] == 0
         assert directory_client(federation.a).consensus.signed.signatures.keys() >= {
-            federation.network.seat(federation.a.node.authority.voting._secret.public)
+            federation.network.authority_index(federation.a.node.authority.voting._secret.public)
         }
 
 
@@ -301,8 +301,8 @@ def test_a_user_without_ipv4_gets_its_lists_and_paths_over_ipv6():
 
     user = federation.user(has_ipv4=False)
     sim.run_until(lambda: directory_client(user).current)
-    circuits, outcome = user.node.circuits(Side.DOWNLOAD), []
-    path = circuits.paths.choose(sim.now)
+    circuits, outcome = user.node.circuit_manager(Side.DOWNLOAD), []
+    path = circuits.paths.choose_path(sim.now)
     circuits.build(
         path, b"\xff", sim.now, on_open=print, on_cell=print, on_close=lambda why, now: outcome.append(why)
     )
@@ -330,7 +330,7 @@ def test_with_every_authority_down_a_download_survives_restarts_and_a_dead_guard
     world.settle()
     reader = world.downloader(talk)
     world.sim.run_until(lambda: reader.verified)
-    guard = reader.machine.node.circuits(Side.DOWNLOAD).paths.guards(world.sim.now)[0]
+    guard = reader.machine.node.circuit_manager(Side.DOWNLOAD).paths.refresh_guards(world.sim.now)[0]
     for authority in world.authorities:
         authority.kill()
     for machine in [*world.relays, seeder.machine, reader.machine]:

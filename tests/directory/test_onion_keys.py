@@ -38,7 +38,7 @@ class Scene:
         self.sim.run(20)
 
     def begin(self, path) -> CircuitAttempt:
-        return CircuitAttempt(self.user.node.circuits(Side.DOWNLOAD), path, b"\xff", self.sim.now)
+        return CircuitAttempt(self.user.node.circuit_manager(Side.DOWNLOAD), path, b"\xff", self.sim.now)
 
     def builds(self, path) -> bool:
         attempt = self.begin(path)
@@ -111,7 +111,9 @@ def test_a_relay_that_lost_its_onion_key_is_not_ready_until_the_list_has_one_tha
     relay.events.clear()
     relay.restart()
     scene.federation.settled()
-    assert scene.builds([directory_client(scene.federation.a).current.get(hop.id) for hop in scene.path])
+    assert scene.builds(
+        [directory_client(scene.federation.a).current.get_reachable(hop.id) for hop in scene.path]
+    )
 
 
 @pytest.mark.parametrize("claimed", [bytes(32), b"short"], ids=["small order", "short"])
@@ -132,7 +134,7 @@ def test_an_unusable_onion_key_is_never_listed(claimed):
 def test_a_secret_that_was_replaced_is_not_left_in_the_file(tmp_path):
     state, old, new = SavedState(tmp_path / "home.db"), b"old secret" * 4, b"new secret" * 4
     for values in {SAVED_ONION_KEYS_KEY: old + new, "after": b"it"}, {SAVED_ONION_KEYS_KEY: new}:
-        state.note(values)
+        state.queue_for_saving(values)
         state.save()
     assert not any(b"old secret" in file.read_bytes() for file in tmp_path.iterdir())
 

@@ -37,7 +37,7 @@ TALK = Original.make("talk", [2_000_000])
 
 def outbound_listing(relay, seen_by):
     listed = directory_client(seen_by).current
-    found = listed and listed.find(relay_id(key_of(relay)))
+    found = listed and listed.get_reachable_or_outbound(relay_id(key_of(relay)))
     return found if found and found.outbound_only else None
 
 
@@ -78,7 +78,7 @@ def test_a_relay_that_nobody_can_call_says_so_and_serves_only_as_a_downloaders_m
     assert not any(map(admitted, hidden))  # although the seeder has announced itself
 
     reader, paths = world.downloader(TALK), []
-    circuits = reader.machine.node.circuits(Side.DOWNLOAD)
+    circuits = reader.machine.node.circuit_manager(Side.DOWNLOAD)
     build = circuits.build
     circuits.build = lambda path, request, *rest, **more: (
         paths.append((path, request[0])) or build(path, request, *rest, **more)
@@ -99,11 +99,11 @@ def test_a_seeder_does_not_know_an_outbound_relay_as_a_rendezvous_point_and_its_
     world, hidden = world_with_outbound_relays()
     world.sim.run(10)  # for the seeder to get the newest list
     [seeder] = world.users
-    paths = seeder.node.circuits(Side.SEED).paths
+    paths = seeder.node.circuit_manager(Side.SEED).paths
     assert all(outbound_listing(relay, seeder) for relay in hidden)
-    assert not any(paths.listed(relay_id(key_of(relay))) for relay in hidden)
+    assert not any(paths.listed_relay(relay_id(key_of(relay))) for relay in hidden)
     anchors = {relay.address for relay in world.relays if relay.node.links.standing}
-    assert anchors and anchors.isdisjoint(guard.address for guard in paths.guards(world.sim.now))
+    assert anchors and anchors.isdisjoint(guard.address for guard in paths.refresh_guards(world.sim.now))
 
 
 def test_an_anchor_extends_to_an_outbound_relay_only_as_a_circuits_first_hop():
@@ -197,7 +197,7 @@ def test_an_outbound_relay_withdraws_and_then_spends_nothing_on_its_links():
     federation = Federation()
     relay = federation.relay(nat="symmetric")
     federation.settled()
-    relay.node.leave(federation.sim.now)
+    relay.node.begin_graceful_shutdown(federation.sim.now)
     federation.sim.run_until(lambda: not outbound_listing(relay, federation.a), 9)
     federation.sim.run(10)
     contacted = set()
@@ -267,17 +267,19 @@ def test_anchors_are_few_and_a_relay_holds_all_that_an_older_list_names():
     reachable = [fake_relay(number, capacity=(5 + number % 40) * MBIT) for number in range(3000)]
     outbound = [as_outbound_only(fake_relay(number)) for number in range(3000, 3050)]
     older, newer = (Anchors(RelayList(0, relays + outbound)) for relays in (reachable[150:], reachable))
-    held = {relay.id: newer.of(relay.id) for relay in outbound}
+    held = {relay.id: newer.guards_for_relay(relay.id) for relay in outbound}
     assert MEAN_ANCHORS_PER_RELAY < sum(map(len, held.values())) / len(held) < 1.2 * MEAN_ANCHORS_PER_RELAY
     assert {guard.side for guards in held.values() for guard in guards} == {Side.DOWNLOAD}
-    assert all(guard in held[relay.id] for guard in reachable[150:] for relay in older.anchored_at(guard))
+    assert all(
+        guard in held[relay.id] for guard in reachable[150:] for relay in older.relays_anchored_at(guard)
+    )
 
 
 def test_a_guard_of_the_first_protocol_is_nobodys_anchor():
     old = fake_relay(0, Side.DOWNLOAD, protocols=Protocols(1, 1))
     outbound = as_outbound_only(fake_relay(1))
     anchors = Anchors(RelayList(0, [old, fake_relay(2, Side.DOWNLOAD), outbound]))
-    assert not anchors.anchored_at(old) and old not in anchors.of(outbound.id)
+    assert not anchors.relays_anchored_at(old) and old not in anchors.guards_for_relay(outbound.id)
 
 
 @pytest.mark.parametrize("trick", ["a broken description", "answers without hearing"])
@@ -399,7 +401,7 @@ def test_standing_links_leave_room_for_an_authoritys_colleagues_and_for_newcomer
     sim = federation.settled(300).sim
     monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 24)
     for authority in federation.a, federation.b, federation.c:
-        authority.node.links.fit(sim.now)
+        authority.node.links.shrink_to_memory_limit(sim.now)
     serial, newcomer = directory_client(federation.a).consensus.serial, federation.user()
     sim.run_until(lambda: directory_client(newcomer).current, 60)
     sim.run_until(lambda: directory_client(federation.a).consensus.serial > serial + 10, 60)
@@ -468,7 +470,7 @@ def test_relays_whose_subnet_is_not_agreed_do_not_swell_the_share_of_the_others(
 def test_each_circuit_through_an_outbound_relay_gets_its_own_secret_delay():
     """Exact round trips would show a seeder which guard's anchored relays are the reader's middles."""
     world, _ = world_with_outbound_relays()
-    circuits = world.downloader(TALK).machine.node.circuits(Side.DOWNLOAD)
+    circuits = world.downloader(TALK).machine.node.circuit_manager(Side.DOWNLOAD)
     build, built = circuits.build, []
     circuits.build = lambda *arguments, **options: built.append(build(*arguments, **options)) or built[-1]
     world.sim.run(30)

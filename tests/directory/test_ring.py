@@ -16,32 +16,33 @@ from lanternfish.rendezvous.topic import MAX_CLOCK_SKEW_S, REPLICAS, RESERVE_REP
 
 TODAY = 20_000
 HONEST = [fake_relay(number) for number in range(100)]
-TOPIC = Topic.of(URI, TODAY)
+TOPIC = Topic.for_day(URI, TODAY)
 
 
 def test_the_ring_wraps_and_a_departure_moves_nothing_else():
-    in_order = RelayList(1, HONEST).ring(TODAY, b"", 200)
+    in_order = RelayList(1, HONEST).ring_successors(TODAY, b"", 200)
     assert len(set(in_order)) == len(in_order) == len(HONEST)
-    assert RelayList(1, HONEST).ring(TODAY, b"\xff" * 32, 200) == in_order
-    first, *rest = RelayList(1, HONEST).ring(TODAY, TOPIC.position, 100)
-    assert RelayList(2, rest).ring(TODAY, TOPIC.position, 100) == rest and first not in rest
-    assert RelayList(3, []).ring(TODAY, TOPIC.position, 4) == []
+    assert RelayList(1, HONEST).ring_successors(TODAY, b"\xff" * 32, 200) == in_order
+    first, *rest = RelayList(1, HONEST).ring_successors(TODAY, TOPIC.position, 100)
+    assert RelayList(2, rest).ring_successors(TODAY, TOPIC.position, 100) == rest and first not in rest
+    assert RelayList(3, []).ring_successors(TODAY, TOPIC.position, 4) == []
 
 
 def test_relays_that_are_not_stable_only_make_up_the_number():
     relays = [replace(relay, stable=number < 3) for number, relay in enumerate(HONEST)]
-    ring = RelayList(1, relays).ring(TODAY, b"", 100)
+    ring = RelayList(1, relays).ring_successors(TODAY, b"", 100)
     assert len(ring) == MIN_RING_RELAYS >= REPLICAS + RESERVE_REPLICAS and set(ring) > set(relays[:3])
 
 
 def replicas_taken(foreseen: SharedRandom, drawn: SharedRandom, stable: bool) -> int:
     """By an attacker who makes 20,000 keys, and lists the four that suit the value which it expects."""
-    candidates = RelayList(1, map(fake_relay, range(100, 20_100)), foreseen).ring(
+    candidates = RelayList(1, map(fake_relay, range(100, 20_100)), foreseen).ring_successors(
         TODAY, TOPIC.position, REPLICAS
     )
     hostile = [replace(relay, stable=stable) for relay in candidates]
     return len(
-        set(hostile) & set(RelayList(1, HONEST + hostile, drawn).ring(TODAY, TOPIC.position, REPLICAS))
+        set(hostile)
+        & set(RelayList(1, HONEST + hostile, drawn).ring_successors(TODAY, TOPIC.position, REPLICAS))
     )
 
 
@@ -61,14 +62,18 @@ def test_lists_hours_apart_agree_on_every_ring_in_use_whenever_the_authorities_r
     for hour in range(500):
         time = start + hour * HOUR
         if not 100 <= hour < 100 + outage:
-            shared = shared.drawn(secret(hour)[:16], time)
+            shared = shared.with_next_value(secret(hour)[:16], time)
             drawn_at.setdefault(shared.values[-1][1], time)
         lists.append(shared)
         older = lists[max(0, hour - (MIN_LEAD_TIME_S - MAX_CLOCK_SKEW_S) // HOUR)]
         for uri in map(uri_for, range(20)):
             for day in day_of(uri, time - MAX_CLOCK_SKEW_S), day_of(uri, time + MAX_CLOCK_SKEW_S):
-                assert older.of(day) == shared.of(day)
-                assert outage or hour < 60 or time - drawn_at[shared.of(day)] < REAL.stable_after - 12 * HOUR
+                assert older.value_for_day(day) == shared.value_for_day(day)
+                assert (
+                    outage
+                    or hour < 60
+                    or time - drawn_at[shared.value_for_day(day)] < REAL.stable_after - 12 * HOUR
+                )
 
 
 @pytest.mark.parametrize("authorities", ["up", "down", "returning"])

@@ -31,7 +31,7 @@ class Glutton:
     def __init__(self, network, host, now):
         self.host, self._network, self._tables = host, network, [Links(host) for _ in range(8)]
         self._ask = ConsensusRequest(
-            0, Consensus.blank(network).header.digest, NO_DOCUMENT_ID, (0,) * MAX_PARTS_ASKED
+            0, Consensus.empty(network).header.digest, NO_DOCUMENT_ID, (0,) * MAX_PARTS_ASKED
         ).encode()
         self._timer = host.timer(self._ask_all, now)
 
@@ -64,7 +64,7 @@ def rush(users, mbit, over_s, seed=1):
     """Returns the time for all over the least possible, the cells sent over those needed, the worst queue."""
     federation = Federation(seed, relays=0)
     sim, network = federation.sim, federation.network
-    document = consensus_of([fake_relay(n) for n in range(1500)], network=network).document()
+    document = consensus_of([fake_relay(n) for n in range(1500)], network=network).encode_document()
     authorities = [federation.machines[name] for name in "abc"]
     for machine in authorities:
         machine.up.rate = machine.down.rate = mbit * MBIT
@@ -121,7 +121,7 @@ def test_a_long_first_list_comes_in_growing_windows_that_a_thin_modem_can_bear(m
     ]
     for name in "abc":
         federation.machines[name].memory = {
-            SAVED_CONSENSUS_KEY: consensus_of(relays, network=network).document()
+            SAVED_CONSENSUS_KEY: consensus_of(relays, network=network).encode_document()
         }
         federation.machines[name].start(partial(ConsensusServer, name, network, 100 * MBIT))
     user = sim.machine("user", up=5 * MBIT, down=mbit * MBIT, buffer=0.25)
@@ -168,7 +168,7 @@ def test_a_first_list_of_3000_relays_with_onion_keys_costs_under_400_kb(more):
         fake_relay(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION: secret(-n)}, **more)
         for n in range(3000)
     ]
-    document = consensus_of(relays, network=network).document()
+    document = consensus_of(relays, network=network).encode_document()
     for machine in federation.a, federation.b, federation.c:
         machine.memory = {SAVED_CONSENSUS_KEY: document}
         machine.start(partial(ConsensusServer, machine.name, network, 100 * MBIT))

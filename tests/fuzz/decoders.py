@@ -50,7 +50,7 @@ HANDOVER = consensus_of(RELAYS[1:], CONSENSUS.serial + 1, successor=network_of("
 LATER = consensus_of(RELAYS[:3], CONSENSUS.serial + 2, by="ad", network=network_of("abd"), after=HANDOVER)
 VOTE = Vote(records_of([*RELAYS[1:], fake_relay(5)]), bytes(16), bytes(16), network_of("abd"))
 PEER = SeederKeys(b"s" * 32, URI).sign(False, True, [IntroCircuitAddress(b"r" * 16, b"m" * 12)], 0)
-TOPIC = Topic.of(URI, 1)
+TOPIC = Topic.for_day(URI, 1)
 ABOUT = DublinCore(title="Canções", date="1920-1935", subject=("Songs", "Harbours"))
 PUBLISHER = CatalogueUri.from_secret_key(b"p" * 32)
 
@@ -92,8 +92,10 @@ def _record(data: bytes) -> None:
 
 
 def _document(data: bytes) -> None:
-    consensus = CONSENSUS.read_next(data)
-    assert consensus.rank in (CONSENSUS.rank, HANDOVER.rank, LATER.rank), "a forged list was believed"
+    consensus = CONSENSUS.parse_and_verify_next(data)
+    assert consensus.recency_key in (CONSENSUS.recency_key, HANDOVER.recency_key, LATER.recency_key), (
+        "a forged list was believed"
+    )
     decode_records(consensus.records, {})
 
 
@@ -145,8 +147,8 @@ directory_formats = _formats(
     (_stable(SignedHeader), HANDOVER.signed.encode()),
     *((_record, encode_relay(relay)) for relay in RELAYS),
     (lambda data: read_description(Reader(data)), encode_description(RELAYS[0], "a family")),
-    (_document, LATER.document(CONSENSUS.serial, CONSENSUS.records)),
-    (lambda data: Consensus.blank(NETWORK).read_next(data), CONSENSUS.document()),
+    (_document, LATER.encode_document(CONSENSUS.serial, CONSENSUS.records)),
+    (lambda data: Consensus.empty(NETWORK).parse_and_verify_next(data), CONSENSUS.encode_document()),
     (_vote, VOTE.encode(CONSENSUS)),
 )
 texts = _formats(
@@ -162,7 +164,7 @@ rendezvous_formats = _formats(
     (_stable(DescriptorPage), DescriptorPage(0, 1, 2, False, (bytes(SEALED_SIZE),)).encode()),
     (_stable(Invitation), Invitation(1, bytes(16), bytes(16), b"hello").encode()),
     (_descriptor, PEER.encode()),
-    (TOPIC.open, TOPIC.seal(PEER.encode(), Random(1))),
+    (TOPIC.decrypt_descriptor, TOPIC.encrypt_descriptor(PEER.encode(), Random(1))),
 )
 transport_formats = _formats(
     (Ack.parse, Ack(True, 1, 5, b"\x1f", ((4, 0.5),), 9, 0, (b"abc",)).encode()[:64])
@@ -205,7 +207,7 @@ def link_formats(script: Script) -> None:
         reading = meter.read(script.number(4, meter.report >> 24 << 12), script.flag(), loop[0])
         assert 0 <= meter.inward_s < 5 and (reading is None or 0 <= (reading[2] or 0) < 5)
 
-    script.play(report, lambda: meter.stamp(1, loop[0]))
+    script.play(report, lambda: meter.write_timestamp(1, loop[0]))
 
 
 def replay_window(script: Script) -> None:
@@ -285,5 +287,5 @@ def manifest(script: Script) -> None:
     if parsed.piece_count:
         piece = script.number(3) % parsed.piece_count
         assert parsed.parcel_size(piece) <= sizes.MAX_PARCEL
-        assert sum(span.size for span in parsed.spans(piece)) == parsed.piece_bytes(piece)
+        assert sum(span.size for span in parsed.file_spans(piece)) == parsed.piece_bytes(piece)
         assert verify_piece(parsed, piece, bytes(parsed.parcel_size(piece))), "a forged parcel passed"

@@ -47,7 +47,7 @@ FOES = {
     UNLISTED.address: KEYS[2],
     ("30.99.0.1", 7000): PrivateKey(SECRETS["c"].link_secret),
 }
-SEAT = NETWORK.seat(SECRETS["c"].public)
+SEAT = NETWORK.authority_index(SECRETS["c"].public)
 
 
 class Siege:
@@ -55,7 +55,7 @@ class Siege:
 
     def __init__(self, script: Script, make, address: Address, key: bytes | None) -> None:
         self.script, self.address, self.key = script, address, key
-        self.host = Host(Random(1), START, {following.SAVED_CONSENSUS_KEY: CONSENSUS.document()})
+        self.host = Host(Random(1), START, {following.SAVED_CONSENSUS_KEY: CONSENSUS.encode_document()})
         self.victim = make(self.host)
         self.random = Random(2)
         self.foes = {at: Links(Host(self.random), identity=own, ceiling=1e7) for at, own in FOES.items()}
@@ -140,13 +140,15 @@ class Siege:
             link._end(self.loop.now)
 
     def ask(self) -> None:
-        held = self.script.pick((CONSENSUS.rank, (0, bytes(32))))
+        held = self.script.pick((CONSENSUS.recency_key, (0, bytes(32))))
         self.say(MessageType.ASK, ConsensusRequest(*held, NO_DOCUMENT_ID, (0, 1, 4)).encode())
 
     def answer_ask(self) -> None:
         script = self.script
         consensus = script.pick((NEXT, CONSENSUS))
-        document = script.spoil(consensus.document(CONSENSUS.serial, script.pick((None, CONSENSUS.records))))
+        document = script.spoil(
+            consensus.encode_document(CONSENSUS.serial, script.pick((None, CONSENSUS.records)))
+        )
         count = script.number(2, 1)
         echo = script.pick((CONSENSUS, NEXT)).header.digest[:8]
         part = ConsensusPart(
@@ -235,14 +237,14 @@ def relay(script: Script) -> None:
         siege.say(heading, badge * (heading is not MessageType.RULING) + script.take(8))
 
     def leave() -> None:
-        script.pick((siege.victim.leave, siege.victim.rejoin))(siege.loop.now)
+        script.pick((siege.victim.begin_graceful_shutdown, siege.victim.cancel_shutdown))(siege.loop.now)
 
     with cheap_work():
         siege.play(create, meet, use, use, siege.answer_cell, siege.ask, as_authority, siege.forget, leave)
 
 
 def authority(script: Script) -> None:
-    ours = NETWORK.authorities[NETWORK.seat(SECRETS["a"].public)]
+    ours = NETWORK.authorities[NETWORK.authority_index(SECRETS["a"].public)]
     siege = Siege(
         script, lambda host: AuthorityNode(host, NETWORK, secret("a"), 0), ours.address, ours.key.link
     )
@@ -264,7 +266,7 @@ def authority(script: Script) -> None:
     def gossip() -> None:
         """Two seats' keys, so that lists get signed too."""
         directory_client, signer = siege.victim.authority.directory_client, SECRETS[script.pick("cb")]
-        network, seat = directory_client.network, NETWORK.seat(signer.public)
+        network, seat = directory_client.network, NETWORK.authority_index(signer.public)
         serial = (START + int(siege.loop.now)) // 3 * 3 + script.pick((0, 0, 3, -3))
         subject = script.pick(list(SignatureSubject))
         body, digest = b"", script.take(1) * 32
@@ -287,7 +289,7 @@ def authority(script: Script) -> None:
 def circuit(script: Script) -> None:
     """A user whose every hop is hostile."""
     siege = Siege(script, lambda host: UserNode(host, NETWORK, 0), ("50.0.0.1", 1), None)
-    circuits = siege.victim.circuits(script.pick(list(Side)))
+    circuits = siege.victim.circuit_manager(script.pick(list(Side)))
     built = []
 
     def build() -> None:

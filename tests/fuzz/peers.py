@@ -44,11 +44,11 @@ from tests.fuzz.services import changed, cheap_work
 
 START = 1_800_000_000
 RELAYS = [fake_relay(number) for number in range(10)]
-LIST = consensus_of(RELAYS, START).document()
+LIST = consensus_of(RELAYS, START).encode_document()
 ORIGINAL = Original.make("talk", [270_000, 20_000, 0, 900])
 URI = ORIGINAL.uri
 DAY = day_of(URI, START)
-TOPIC = Topic.of(URI, DAY)
+TOPIC = Topic.for_day(URI, DAY)
 PERSONAS = [SeederKeys(bytes([number]) * 32, URI) for number in range(3)]
 
 
@@ -117,7 +117,7 @@ def transport(script: Script) -> None:
 
     def carry() -> bool:
         for end, foe in (sender, up), (receiver, down):
-            while payload := end.poll(loop.now):
+            while payload := end.next_payload(loop.now):
                 foe.hear(payload, loop.now)
         assert sender.rate > 0 and sender.rtt >= 0 and 0 <= receiver.loss <= 1
         return False
@@ -145,10 +145,10 @@ def transport(script: Script) -> None:
     def own_move() -> None:
         supply[:] = [b"message"] * script.byte()
         if script.byte() > 200:
-            sender.withdraw(lambda _: True)
-        sender.nudge(loop.now)
+            sender.cancel_messages(lambda _: True)
+        sender.notify_data_ready(loop.now)
         receiver.send(bytes(min(script.byte() * 3, frames.MAX_UPSTREAM)), loop.now, urgent=script.flag())
-        receiver.report_losses(loop.now)
+        receiver.acknowledge_early(loop.now)
 
     script.play(
         acknowledge,
@@ -173,7 +173,7 @@ class Puppet(Circuit):
 
     def open(self, reply: bytes, rtt: float, now: float) -> None:
         self.is_open, self.has_opened, self.rtt = True, True, rtt
-        self._owner.opened(self, now)
+        self._owner.on_circuit_opened(self, now)
         self._on_open(reply, now)
 
     def deliver(self, command: int, payload: bytes, now: float) -> None:
@@ -183,10 +183,10 @@ class Puppet(Circuit):
     def send(self, command: int, payload: bytes, now: float) -> None:
         assert len(payload) <= sizes.PAYLOAD
 
-    def wake(self, now: float) -> None:
+    def notify_data_ready(self, now: float) -> None:
         self.woken = True
 
-    def confirm(self, now: float, on_confirmed=lambda *_: None) -> None:
+    def confirm_to_last_hop(self, now: float, on_confirmed=lambda *_: None) -> None:
         on_confirmed(bytes(sizes.PAYLOAD), now)
 
     def set_ping_interval(self, interval: float, now: float) -> None: ...
@@ -197,7 +197,7 @@ class Puppet(Circuit):
     def _end(self, why: CloseReason | None, now: float) -> None:
         if not self.closed:
             self.closed, self.is_open = True, False
-            self._owner.ended(self, why, now)
+            self._owner.on_circuit_ended(self, why, now)
             if why is not None:
                 self.on_close(why, now)
 
@@ -274,7 +274,7 @@ def _staged(target):
 @_staged
 def downloader(script: Script, stage: Stage) -> None:
     loop, disk = stage.loop, MemoryDisk()
-    download = stage.node.get(
+    download = stage.node.start_download(
         URI,
         DownloadDestination(URI, OUT, disk=disk),
         0,
@@ -293,7 +293,7 @@ def downloader(script: Script, stage: Stage) -> None:
         ]
         record = seeder_keys.sign(script.flag(), script.flag(), intro_circuits, 0).encode()
         page = DescriptorPage(
-            0, 1, script.number(4, 1), script.byte() > 230, (TOPIC.seal(record, stage.random),)
+            0, 1, script.number(4, 1), script.byte() > 230, (TOPIC.encrypt_descriptor(record, stage.random),)
         )
         encoded = script.spoil(page.encode())
         for puppet in stage.built(ServiceRequest.LOOK_UP):
@@ -305,7 +305,7 @@ def downloader(script: Script, stage: Stage) -> None:
     def greet() -> None:
         greeting = script.spoil(messages.write_greeting(script.pick((messages.FULL_BITSET, 0, 5))), 600)
         for introducer in stage.built(ServiceRequest.INTRODUCE):
-            message = Reader(introducer.request[29:]).sized()[LABEL_SIZE:]
+            message = Reader(introducer.request[29:]).read_length_prefixed()[LABEL_SIZE:]
             for seeder_keys in PERSONAS:
                 with suppress(Malformed):
                     meet(
@@ -354,7 +354,7 @@ def downloader(script: Script, stage: Stage) -> None:
 @_staged
 def seeder(script: Script, stage: Stage) -> None:
     loop = stage.loop
-    offer = stage.node.share(SOURCE, 0, public=script.flag())._offer
+    offer = stage.node.start_seeding(SOURCE, 0, public=script.flag())._offer
     latest: list[Initiator] = []
 
     def introduction() -> bytes:
@@ -378,7 +378,9 @@ def seeder(script: Script, stage: Stage) -> None:
         for puppet in stage.built(ServiceRequest.JOIN):
             for initiator in latest if not puppet.foe else ():
                 with suppress(Malformed):
-                    puppet.foe = Foe(script, initiator.finish(Reader(puppet.request[17:]).sized())[0])
+                    puppet.foe = Foe(
+                        script, initiator.finish(Reader(puppet.request[17:]).read_length_prefixed())[0]
+                    )
                     break
         stage.open(ServiceRequest.JOIN)
 

@@ -75,10 +75,10 @@ class Loop:
             self._turns += 1
             assert self._turns < MAX_TURNS, "the node spins"
             for host in self._hosts:
-                host.timers.expire(self.now)
+                host.timers.fire_due_timers(self.now)
             if any([self._work(host) for host in self._hosts]) | self._carry():  # noqa: C419
                 continue
-            due = min(host.timers.deadline() for host in self._hosts) + TIMER_SLACK
+            due = min(host.timers.next_deadline() for host in self._hosts) + TIMER_SLACK
             self.now = min(due, end)
             if due > end:
                 return

@@ -22,8 +22,8 @@ def test_a_coroutine_sleeps_and_gets_the_results_and_errors_of_its_jobs(sim, hos
     async def steps():
         await host.sleep(5)
         with pytest.raises(ZeroDivisionError):
-            await host.job("disk", lambda: 1 / 0)
-        return await host.job("disk", lambda: "read"), round(host.now)
+            await host.await_blocking_job("disk", lambda: 1 / 0)
+        return await host.await_blocking_job("disk", lambda: "read"), round(host.now)
 
     endings = []
     host.spawn(steps(), lambda *ending: endings.append(ending))
@@ -37,7 +37,7 @@ def test_what_a_cancelled_coroutine_was_acquiring_is_released_before_any_later_j
 ):
     async def acquire():
         try:
-            await host.job("disk", work, undo=lambda _: steps.append("released"))
+            await host.await_blocking_job("disk", work, undo=lambda _: steps.append("released"))
             steps.append("resumed")
         finally:
             steps.append("cleaned up")
@@ -59,8 +59,8 @@ def test_what_a_cancelled_coroutine_was_acquiring_is_released_before_any_later_j
 
 def test_a_signal_ends_a_wait_only_once_its_condition_holds_or_its_time_is_up(sim, host):
     async def wait():
-        found.append((await signal.until(lambda: box and box[0], 10), round(host.now)))
-        found.append((await signal.until(lambda: None, 10), round(host.now)))
+        found.append((await signal.wait_until(lambda: box and box[0], 10), round(host.now)))
+        found.append((await signal.wait_until(lambda: None, 10), round(host.now)))
 
     signal, box, found = Signal(host), [], []
     host.spawn(wait())

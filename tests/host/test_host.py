@@ -6,8 +6,8 @@ from lanternfish.host import Host
 def test_what_is_remembered_is_recalled_at_once_but_saved_only_by_the_driver():
     disk = {"old": b"1"}
     host = Host(Random(0), memory=disk)
-    host.remember("new", b"2")
-    assert [host.recall(key) for key in ("old", "new", "other")] == [b"1", b"2", None]
+    host.save_value("new", b"2")
+    assert [host.load_saved_value(key) for key in ("old", "new", "other")] == [b"1", b"2", None]
     assert host.unsaved == {"new": b"2"}
     assert disk == {"old": b"1"}
 

@@ -21,19 +21,19 @@ def test_timers_behave_like_a_table_of_deadlines(steps):
             timers[n].set(now + seconds)
             model[n] = now + seconds
         elif step == "set_by":
-            timers[n].set_by(now + seconds)
+            timers[n].set_no_later_than(now + seconds)
             model[n] = min(now + seconds, model.get(n, math.inf))
         elif step == "cancel":
             timers[n].cancel()
             model.pop(n, None)
         else:
             now += seconds
-            host.timers.expire(now)
+            host.timers.fire_due_timers(now)
             assert sorted(fired) == sorted(n for n, due in model.items() if due <= now)
             model = {n: due for n, due in model.items() if due > now}
             fired.clear()
         assert [timer.armed for timer in timers] == [n in model for n in range(5)]
-        assert host.timers.deadline() <= min(model.values(), default=math.inf)
+        assert host.timers.next_deadline() <= min(model.values(), default=math.inf)
 
 
 def test_ties_fire_in_the_order_set_and_a_callback_may_set_another_for_now():
@@ -41,7 +41,7 @@ def test_ties_fire_in_the_order_set_and_a_callback_may_set_another_for_now():
     host.timer(lambda now: host.timer(lambda _: fired.append("last"), now), 1)
     for n in range(5):
         host.timer(lambda _, n=n: fired.append(n), 1)
-    host.timers.expire(1)
+    host.timers.fire_due_timers(1)
     assert fired == [0, 1, 2, 3, 4, "last"]
 
 
@@ -57,7 +57,7 @@ def test_cancelled_timers_do_not_keep_their_owners_alive():
         host.timer(owner.expire, 1000).cancel()
     gc.collect()
     assert len(owners) < 2 * STALE_ENTRIES_ALLOWED
-    host.timers.expire(2000)
+    host.timers.fire_due_timers(2000)
     assert fired == [2000]
 
 
@@ -72,4 +72,4 @@ def test_a_closed_timer_lets_go_of_its_owner_though_it_is_still_in_the_heap():
     timer.close()
     del owner
     assert alive() is None
-    timers.expire(2)
+    timers.fire_due_timers(2)

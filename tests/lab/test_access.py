@@ -38,7 +38,7 @@ def test_datagrams_to_a_stranger_leave_after_the_uplink_and_the_route_have_held_
         other.settimeout(10)
         udp.send([(bytes(972), other.getsockname())] * 100, node.host.drops)
         for now, sent in (0.057, 0), (0.061, 1), (0.101, 6), (1, 13):
-            node.host.timers.expire(now)
+            node.host.timers.fire_due_timers(now)
             assert udp.sent == sent
         assert other.recv(2000) == bytes(972)
 
@@ -65,7 +65,7 @@ def test_the_downlink_paces_datagrams_after_their_routes_delay(link, port, stamp
     for _ in range(100):
         outside.receive(bytes(972) + stamp, ("127.0.0.1", port), 0)
     for millisecond in range(300):
-        node.host.timers.expire(millisecond / 1000)
+        node.host.timers.fire_due_timers(millisecond / 1000)
     # The route and the downlink each release a datagram at the end of a tick.
     expected = [delay + access.TICK + 0.008 * n for n in range(13)]
     assert node.heard == pytest.approx(expected, abs=0.0035)

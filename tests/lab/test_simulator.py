@@ -147,14 +147,14 @@ def test_a_cut_machine_neither_sends_nor_hears():
 
 def test_a_restart_keeps_memory_but_not_jobs_or_timers():
     sim, a, _ = pair()
-    a.host.remember("key", b"value")
+    a.host.save_value("key", b"value")
     a.host.run("disk", pytest.fail, pytest.fail)
     a.host.timer(pytest.fail, 0.5)
     sim.run(0)
-    assert a.restart().host.recall("key") == b"value"
+    assert a.restart().host.load_saved_value("key") == b"value"
     sim.run(1)
     a.wipe()
-    assert a.restart().host.recall("key") is None
+    assert a.restart().host.load_saved_value("key") is None
 
 
 def test_jobs_of_one_queue_run_in_order_and_failures_are_handed_over():

@@ -44,7 +44,7 @@ def transfers_in(home):
 
 def remembered(path):
     memory = SavedState(path)
-    memory.note(VALUES)
+    memory.queue_for_saving(VALUES)
     assert memory.save()
     return memory
 
@@ -72,7 +72,7 @@ def test_a_home_of_the_first_release_keeps_all_that_it_had(tmp_path, caplog):
         database.executemany("INSERT INTO memory VALUES (?, ?)", VALUES.items())
     memory = SavedState(tmp_path / "user.db")
     assert memory.load() == VALUES
-    memory.note({"list": b"1"})
+    memory.queue_for_saving({"list": b"1"})
     assert memory.save()
     assert memory.load() == VALUES | {"list": b"1"}
     (tmp_path / "library.json").write_text(json.dumps([OLD_GET]))

@@ -43,7 +43,7 @@ def test_a_probe_tells_a_narrow_path_from_a_blocked_one(mtu, cells_pass, too_nar
     user.node.receive = lambda datagram, source, now: path.receive(datagram)
     path.start(rig.now)
     rig.run(10)
-    assert (path.cells_pass, path.too_narrow) == (cells_pass, too_narrow)
+    assert (path.cells_pass, path.is_mtu_too_small) == (cells_pass, too_narrow)
 
 
 def test_a_flood_of_probes_is_not_amplified_and_takes_little_of_the_uplink():

@@ -39,7 +39,7 @@ def batches(turn_times):
     sizes = []
     for milliseconds in turn_times:
         link.reset_mock()
-        host.timers.expire(milliseconds / 1000)
+        host.timers.fire_due_timers(milliseconds / 1000)
         sizes.append(1000 * link.transmit.call_count * shaper.estimator.spacing)
     return sizes
 
@@ -148,4 +148,4 @@ def test_crowded_means_under_ten_kilobits_each(flow_queues, crowded):
     for _ in range(flow_queues):
         rig.bulk(relay, other)
     rig.run(20)
-    assert relay.node.links.uplink.crowded(rig.now) == crowded
+    assert relay.node.links.uplink.is_crowded(rig.now) == crowded

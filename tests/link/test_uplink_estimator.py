@@ -154,7 +154,7 @@ def test_one_liar_among_several_cannot_hide_a_queue():
     relay = rig.relay(8, up=4 * MBIT)
     others = neighbours(rig, relay, 6)
     ends = [rig.bulk(relay, other) for other in others]
-    ends[0].link.meter._outward = type("Liar", (), {"queued_s": lambda *_: 0.0})()
+    ends[0].link.meter._outward = type("Liar", (), {"queue_delay_s": lambda *_: 0.0})()
     rig.run(10)
     assert relay.node.links.uplink.rate < 1.1 * 4 * MBIT
 
@@ -167,7 +167,7 @@ def test_one_neighbour_that_reports_heavy_loss_cannot_deepen_a_cut(count, its_ci
     rig.route(relay, liar).delay = rig.route(liar, relay).delay = 0.02  # so the latest reports are its own
     ends = [rig.bulk(relay, other) for other in [liar] * its_circuits + others]
     rig.run(1)
-    losses = type("Liar", (LossMeter,), {"count": lambda *_: None})()
+    losses = type("Liar", (LossMeter,), {"update_inbound_loss": lambda *_: None})()
     losses.inward = LOSS_MASK
     liar.node.sinks[ends[0].id].link._losses = losses
     rig.run(8)
@@ -179,7 +179,7 @@ def test_the_busiest_neighbour_cannot_deepen_a_cut_by_inventing_a_queue():
     relay = rig.relay(8, up=4 * MBIT)
     liar, *others = neighbours(rig, relay, 3)
     ends = [rig.bulk(relay, other) for other in [liar] * 8 + others]
-    ends[0].link.meter._outward = type("Liar", (), {"queued_s": lambda *_: 0.9})()
+    ends[0].link.meter._outward = type("Liar", (), {"queue_delay_s": lambda *_: 0.9})()
     rig.run(8)
     assert rig.mbit_sent(relay, 20) > 0.96 * 4
 
@@ -194,10 +194,10 @@ def test_a_user_tells_its_own_downlink_from_a_neighbours_uplink():
         rig.feed(other, sink, cells_per_second(2))
     others[0].up.rate = 1.5 * MBIT
     rig.run(1)
-    assert user.node.links.downlink_delay(rig.now) < 0.02
+    assert user.node.links.downlink_queue_delay_s(rig.now) < 0.02
     user.down.rate = 1 * MBIT
     rig.run(0.8)
-    assert user.node.links.downlink_delay(rig.now) == pytest.approx(0.25, abs=0.03)
+    assert user.node.links.downlink_queue_delay_s(rig.now) == pytest.approx(0.25, abs=0.03)
 
 
 @pytest.mark.parametrize("seconds", [3.3, 3.9, 7.5, 15])
@@ -205,11 +205,13 @@ def test_stamps_read_late_after_a_pause_leave_no_phantom_queue(seconds):
     # The clocks wrap every four seconds, so a very late stamp can look early.
     baseline = Baseline()
     for tick in range(100):
-        baseline.queued_s(100, tick / 50)
+        baseline.queue_delay_s(100, tick / 50)
     for waited in range(round(seconds * 1000), 0, -20):
-        baseline.queued_s((100 + waited) % TIMESTAMP_MODULUS, 2 + seconds + (seconds - waited / 1000) / 300)
-    assert [baseline.queued_s(100, 3 + seconds + tick / 50) for tick in range(100)] == [0] * 100
-    assert baseline.queued_s(160, 6 + seconds) == 0.06
+        baseline.queue_delay_s(
+            (100 + waited) % TIMESTAMP_MODULUS, 2 + seconds + (seconds - waited / 1000) / 300
+        )
+    assert [baseline.queue_delay_s(100, 3 + seconds + tick / 50) for tick in range(100)] == [0] * 100
+    assert baseline.queue_delay_s(160, 6 + seconds) == 0.06
 
 
 def test_a_relay_on_a_starved_machine_still_fills_its_uplink():

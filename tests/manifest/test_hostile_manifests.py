@@ -34,7 +34,7 @@ def nested(depth, name="d"):
 
 
 def parse(encoded: bytes) -> Manifest:
-    return Manifest.parse(encoded, ShareUri.of(encoded))
+    return Manifest.parse(encoded, ShareUri.for_manifest(encoded))
 
 
 BAD_NAMES = [
@@ -117,7 +117,7 @@ def test_folders_count_towards_the_limit_on_entries(monkeypatch):
 
 def test_another_collections_manifest_is_refused():
     with pytest.raises(BadManifest):
-        Manifest.parse(info({"a": file()}), ShareUri.of(info({"b": file()})))
+        Manifest.parse(info({"a": file()}), ShareUri.for_manifest(info({"b": file()})))
 
 
 def test_a_folder_that_holds_only_its_namesake_stays_a_folder():

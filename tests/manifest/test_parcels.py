@@ -36,13 +36,25 @@ def test_the_pieces_cover_every_byte_once():
         parcel = shared_path.read_piece(piece)
         assert len(parcel) == manifest.parcel_size(piece)
         assert verify_piece(manifest, piece, parcel) == []
-        assert sum(span.size for span in manifest.spans(piece)) == manifest.piece_bytes(piece)
-        for file, offset, size in manifest.spans(piece):
+        assert sum(span.size for span in manifest.file_spans(piece)) == manifest.piece_bytes(piece)
+        for file, offset, size in manifest.file_spans(piece):
             assert offset == covered[file]
-            assert piece in manifest.pieces_of(file)
+            assert piece in manifest.pieces_of_file(file)
             covered[file] += size
     assert covered == SIZES
-    assert [len(manifest.pieces_of(file)) for file in range(len(SIZES))] == [0, 1, 1, 0, 1, 1, 1, 2, 1, 5, 0]
+    assert [len(manifest.pieces_of_file(file)) for file in range(len(SIZES))] == [
+        0,
+        1,
+        1,
+        0,
+        1,
+        1,
+        1,
+        2,
+        1,
+        5,
+        0,
+    ]
 
 
 def test_any_wrong_byte_is_placed_within_a_block():
@@ -70,7 +82,7 @@ def test_a_tree_that_is_padded_with_anything_but_zeros_is_refused(monkeypatch, p
 
 def test_each_bad_block_is_named():
     shared_path = sample(1)
-    piece = shared_path.manifest.pieces_of(9)[2]
+    piece = shared_path.manifest.pieces_of_file(9)[2]
     start = shared_path.manifest.parcel_size(piece) - PIECE
     wrong = verify_piece(
         shared_path.manifest, piece, flipped(shared_path.read_piece(piece), start, start + 7 * BLOCK)
@@ -106,7 +118,7 @@ def test_the_vectors_in_the_protocol_document():
 
 
 def test_a_link_survives_a_change_of_case_but_no_slip_of_the_hand():
-    uri = ShareUri.of(b"a manifest")
+    uri = ShareUri.for_manifest(b"a manifest")
     text = str(uri)
     assert ShareUri.parse(f" {text.upper()}\n") == uri
     slips = [text[:at] + ("a" if text[at] != "a" else "b") + text[at + 1 :] for at in range(len(text))]
@@ -117,4 +129,4 @@ def test_a_link_survives_a_change_of_case_but_no_slip_of_the_hand():
 
 
 def test_a_link_hides_from_logs():
-    assert repr(ShareUri.of(b"ab")) == "ShareUri(manifest_size=2)"
+    assert repr(ShareUri.for_manifest(b"ab")) == "ShareUri(manifest_size=2)"

@@ -154,7 +154,7 @@ def test_a_hostile_hop_cannot_get_a_guard_blamed(monkeypatch, position, misdeed)
     bed = CircuitTestbed()
     bed.user.paths.in_use = [bed.relays[0], bed.relays[2]]
     culprit = bed.machines[position].node.circuit_table
-    for cls, method in (ForwardingHop, "_repeat"), (LastHop, "_repeat"), (LastHop, "serve"):
+    for cls, method in (ForwardingHop, "_repeat"), (LastHop, "_repeat"), (LastHop, "start_service"):
         honest = getattr(cls, method)
         monkeypatch.setattr(
             cls, method, lambda hop, *args, f=honest: (misdeed if hop._table is culprit else f)(hop, *args)

@@ -7,7 +7,7 @@ def begun(budget: RetryBudget, start: float, seconds: float) -> int:
     """How many circuits somebody who always wants another may begin."""
     count = 0
     for tick in range(int(seconds * 1000)):
-        if not budget.wait(now := start + tick / 1000):
+        if not budget.next_circuit_in_s(now := start + tick / 1000):
             budget.spend(now)
             count += 1
     return count
@@ -16,7 +16,7 @@ def begun(budget: RetryBudget, start: float, seconds: float) -> int:
 def refused_at(*guards: bytes, times: int) -> RetryBudget:
     budget = RetryBudget()
     for guard in guards * times:
-        budget.refused(guard, 0)
+        budget.on_circuit_refused(guard, 0)
     budget.select_best_first_hop(GUARDS, 0)
     return budget
 
@@ -42,10 +42,10 @@ def test_the_full_rate_returns_within_a_minute_even_if_no_circuit_is_tried():
 def test_timeouts_lower_the_rate_of_new_circuits_until_one_succeeds():
     budget = RetryBudget()
     for guard in GUARDS * 10:
-        budget.first_hop_timed_out(guard)
+        budget.on_first_hop_timeout(guard)
     budget.select_best_first_hop(GUARDS, 0)
     assert begun(budget, 0, 2) < 15
-    budget.opened(GUARDS[0], 2)
+    budget.on_circuit_opened(GUARDS[0], 2)
     assert begun(budget, 2, 2) > MAX_CIRCUITS_PER_S
 
 

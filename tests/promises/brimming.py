@@ -38,7 +38,7 @@ VICTIM = Relay(KEY.public, ("20.0.0.1", 7400), Side.SEED, int(UPLOAD))
 LISTED = 3000
 STEP_TIME = 0.02
 ROUND_TIME, FLOOD_TIME = 140, 8  # each round ends in a flood of cells, which fills the queue
-NOBODY = SimpleNamespace(opened=ignore, ended=ignore)
+NOBODY = SimpleNamespace(on_circuit_opened=ignore, on_circuit_ended=ignore)
 
 
 def serve(pipe: Connection, listed: list[Relay]) -> None:
@@ -55,8 +55,8 @@ def serve(pipe: Connection, listed: list[Relay]) -> None:
     for now, batch in iter(pipe.recv, None):
         for datagram, source in batch:
             node.receive(datagram, source, now)
-        while (due := host.timers.deadline()) < now + STEP_TIME:
-            host.timers.expire(max(due, now))
+        while (due := host.timers.next_deadline()) < now + STEP_TIME:
+            host.timers.fire_due_timers(max(due, now))
         fill = {
             "peak_mib": int(re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[0]) // 1024,
             "links": node.links.status(now)["links"],
@@ -134,7 +134,7 @@ def measure(seconds: float) -> dict[str, int]:
     for step in range(int(seconds / STEP_TIME)):
         now = step * STEP_TIME
         attackers.step(now, flooding=now % ROUND_TIME > ROUND_TIME - FLOOD_TIME)
-        attackers.host.timers.expire(now)
+        attackers.host.timers.fire_due_timers(now)
         pipe.send((now, attackers.sent))
         attackers.sent.clear()
         outbox, fill = pipe.recv()

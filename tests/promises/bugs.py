@@ -77,7 +77,7 @@ def never_replaces_a_connection() -> Patch:
             now
         )
 
-    return around(ConnectionPool, "drop", drop)
+    return around(ConnectionPool, "drop_connection", drop)
 
 
 def gives_up() -> Patch:
@@ -88,7 +88,7 @@ def gives_up() -> Patch:
 
 
 def says_nothing() -> Patch:
-    return patch.object(ConnectionPool, "waiting", lambda pool: None)
+    return patch.object(ConnectionPool, "wait_reason", lambda pool: None)
 
 
 def gives_another_link() -> Patch:

@@ -37,7 +37,7 @@ class Flooder(UserNode):
 
     def _build(self, path: list[Relay], now: float) -> Circuit:
         request = bytes([ServiceRequest.WAIT]) + os.urandom(COOKIE_SIZE)
-        circuits = self.circuits(Side.DOWNLOAD)
+        circuits = self.circuit_manager(Side.DOWNLOAD)
         return circuits.build(path, request, now, on_open=ignore, on_cell=ignore, on_close=ignore)
 
     def _flood(self, victim: Relay, newest: Circuit, now: float) -> None:

@@ -83,7 +83,7 @@ class Victim:
         self.relay = Relay(PrivateKey(secret).public, ADDRESS, Side.SEED, 10**6)
         self.document = self._sign(Network.parse(network), [self.relay, *others])
         memory = SavedState(home / "relay.db")
-        memory.note({"relay-list": self.document})
+        memory.queue_for_saving({"relay-list": self.document})
         memory.save()
         terms = "--listen", "{}:{}".format(*ADDRESS), "--upload", "50Mbit", "--side", "seed", "--json"
         command = self._command("relay", "--network", str(home / "network.toml"), *terms)
@@ -112,8 +112,8 @@ class Victim:
         )
         signer = keys.AuthoritySecret(bytes.fromhex((self._home / "directory.key").read_text()))
         return consensus.Consensus(
-            consensus.SignedHeader(header, {0: signer.sign(header.statement)}), rows
-        ).document()
+            consensus.SignedHeader(header, {0: signer.sign(header.bytes_to_sign)}), rows
+        ).encode_document()
 
     def _command(self, *words: str) -> dict:
         env = {name: value for name, value in os.environ.items() if not name.startswith("LANTERNFISH")}
@@ -227,7 +227,7 @@ class Siege:
                     self.honest = (ip := info[8:12]) in self._fellows
                     if links := (self._fellows if self.honest else self._bots).get(ip):
                         links.receive(datagram, source, time.monotonic())
-            self._host.timers.expire(now := time.monotonic())
+            self._host.timers.fire_due_timers(now := time.monotonic())
             if now >= end:
                 return
             select.select([self._socket], [], [], min(0.005, end - now))

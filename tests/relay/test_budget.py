@@ -64,7 +64,10 @@ def test_room_is_whole_until_the_tables_are_full_and_least_before_the_ceiling():
 
 def test_stamps_that_are_never_echoed_weigh_little():
     gauge = DelayMeter(Random(1))
-    assert left_behind(lambda: [gauge.stamp(1000 + n, n / 10) for n in range(500)].clear()) < 1.25 * KIB
+    assert (
+        left_behind(lambda: [gauge.write_timestamp(1000 + n, n / 10) for n in range(500)].clear())
+        < 1.25 * KIB
+    )
 
 
 def test_a_flow_queue_keeps_nothing_of_a_burst():
@@ -83,7 +86,7 @@ def test_only_an_authentic_cell_makes_a_cipher():
     cell = sealer.seal(b"word")
     assert opener.open(cell[:-1]) is None and not holds_cipher(opener)
     assert opener.open(cell) == b"word" and holds_cipher(opener)
-    opener.rest()
+    opener.release_cipher()
     assert opener.open(cell) is None
 
 
@@ -134,7 +137,7 @@ def test_with_less_room_the_largest_holder_gives_way_and_cannot_grow_back(monkey
     relay = bed.machines[0].node
     hog, modest = many(bed, 30), many(bed, 5, bed.add_user("modest"))
     relay.host.room = 0.5
-    relay.circuit_table.fit(bed.sim.now)
+    relay.circuit_table.shrink_to_memory_limit(bed.sim.now)
     assert not still_open(many(bed, 5))
     assert (still_open(hog[:15]), still_open(hog[15:]), still_open(modest)) == (15, 0, 5)
     relay.host.room = 1

@@ -227,7 +227,7 @@ def test_a_replayed_create_is_not_acted_on_again():
     create, link = attempt.circuit._handshake.create, attempt.circuit._link
     bed.sim.run(2)
     attempt.circuit.close(bed.sim.now)
-    link.flow_queue(77).push(Kind.CREATE, create, bed.sim.now)
+    link.create_flow_queue(77).push(Kind.CREATE, create, bed.sim.now)
     bed.sim.run(1)
     assert bed.held == [0, 0, 0]
     assert bed.machines[0].node.circuit_table.status()["circuits_admitted"] == 1
@@ -248,7 +248,7 @@ def test_junk_for_unknown_circuits_gets_few_answers():
     bed.sim.run(1)
     before = bed.machines[0].up.packets
     for circuit_id in range(1, 2001):
-        flow_queue = link.flow_queue(circuit_id)
+        flow_queue = link.create_flow_queue(circuit_id)
         flow_queue.push(Kind.DATA, b"", bed.sim.now)
         flow_queue.close()
         bed.sim.run(0.001)
@@ -290,9 +290,9 @@ def neighbours(count: int) -> tuple[admission.AdmissionControl, list[SimpleNames
 def test_a_refusal_does_not_show_which_neighbour_has_just_sent_a_circuit():
     table, (guard, *crowd) = neighbours(200)
     for link in [*crowd[:1] * 40, *crowd[1:8] * 20, *crowd]:
-        table.consider(link, 0)
-    table.sweep(0)
-    assert all(isinstance(table.consider(guard, 0), admission.CircuitSource) for _ in range(10))
+        table.admit_or_refuse(link, 0)
+    table.forget_idle_sources(0)
+    assert all(isinstance(table.admit_or_refuse(guard, 0), admission.CircuitSource) for _ in range(10))
 
 
 def full_table(monkeypatch, holdings: list[int]) -> tuple[admission.AdmissionControl, list[SimpleNamespace]]:
@@ -301,14 +301,14 @@ def full_table(monkeypatch, holdings: list[int]) -> tuple[admission.AdmissionCon
     table, links = neighbours(len(holdings) + 1)
     for link, held in zip(links, holdings, strict=False):
         for _ in range(held):
-            table.add(hop := Mock(), table.consider(link, 0), 0)
+            table.add(hop := Mock(), table.admit_or_refuse(link, 0), 0)
             hop.destroy = lambda now, hop=hop: table.remove(hop)
     return table, links
 
 
 def test_a_full_table_does_not_show_which_neighbour_holds_many_circuits(monkeypatch):
     table, links = full_table(monkeypatch, [40, *[5] * 40])
-    assert {table.consider(link, 10) for link in links} == {admission.CircuitRefusal.MEMORY}
+    assert {table.admit_or_refuse(link, 10) for link in links} == {admission.CircuitRefusal.MEMORY}
 
 
 def test_idle_circuits_spread_over_many_relays_give_way_to_new_circuits_from_any_relay(monkeypatch):
@@ -318,20 +318,20 @@ def test_idle_circuits_spread_over_many_relays_give_way_to_new_circuits_from_any
         hop.heard_at = 29
     revived, idlest, idle = hops[70], hops[100], hops[3]
     revived.heard_at, idlest.heard_at, idle.heard_at = 0, 1, 2
-    table.sweep(30)
+    table.forget_idle_sources(30)
     revived.heard_at = 30
-    assert all(isinstance(table.consider(link, 30), admission.CircuitSource) for link in links)
+    assert all(isinstance(table.admit_or_refuse(link, 30), admission.CircuitSource) for link in links)
     for link, evicted in (links[0], idlest), (links[-1], idle):
         assert evicted in table.hops
-        table.add(Mock(), table.consider(link, 30), 30)
+        table.add(Mock(), table.admit_or_refuse(link, 30), 30)
         assert evicted not in table.hops and len(table.hops) == len(hops)
-    assert {table.consider(link, 30) for link in links} == {admission.CircuitRefusal.MEMORY}
+    assert {table.admit_or_refuse(link, 30) for link in links} == {admission.CircuitRefusal.MEMORY}
 
 
 def test_a_relay_that_holds_a_large_part_of_a_full_table_gives_way_to_other_relays(monkeypatch):
     table, (hoarder, *_, newcomer) = full_table(monkeypatch, [100, *[5] * 20])
-    assert table.consider(hoarder, 10) is admission.CircuitRefusal.MEMORY
-    table.add(Mock(), table.consider(newcomer, 10), 10)
+    assert table.admit_or_refuse(hoarder, 10) is admission.CircuitRefusal.MEMORY
+    table.add(Mock(), table.admit_or_refuse(newcomer, 10), 10)
     assert sorted(Counter(table.hops.values()).values()) == [1, *[5] * 20, 99]
 
 
@@ -340,14 +340,14 @@ def test_a_user_gets_the_newest_place_in_a_table_that_relays_have_filled(monkeyp
     *older, _newest = table.hops
     table._links.is_relay = lambda address: False
     user = SimpleNamespace(address=("10.8.0.1", 7000), neighbour_key=b"")
-    table.add(hop := Mock(), table.consider(user, 10), 10)
+    table.add(hop := Mock(), table.admit_or_refuse(user, 10), 10)
     assert list(table.hops) == [*older, hop]
 
 
 @pytest.mark.parametrize(("flooders", "room_left"), [(1, True), (100, False)])
 def test_relays_together_get_a_bounded_number_of_handshakes(flooders, room_left):
     table, (honest, *crowd) = neighbours(flooders + 1)
-    answers = [table.consider(crowd[step % flooders], step / 200) for step in range(12_000)]
+    answers = [table.admit_or_refuse(crowd[step % flooders], step / 200) for step in range(12_000)]
     admitted = sum(isinstance(answer, admission.CircuitSource) for answer in answers)
     assert (
         admitted
@@ -355,5 +355,6 @@ def test_relays_together_get_a_bounded_number_of_handshakes(flooders, room_left)
         + 60 * admission.ALL_RELAYS_HANDSHAKES_PER_CELL * admission.MIN_UPLINK_CELLS_PER_S
     )
     assert (
-        all(isinstance(table.consider(honest, 60), admission.CircuitSource) for _ in range(10)) is room_left
+        all(isinstance(table.admit_or_refuse(honest, 60), admission.CircuitSource) for _ in range(10))
+        is room_left
     )

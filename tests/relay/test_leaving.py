@@ -16,7 +16,7 @@ def test_a_download_carries_on_while_its_busiest_relay_leaves():
     reader = world.downloader(original)
     world.sim.run_until(lambda: reader.verified)
     leaver = max(world.relays[1:], key=lambda machine: machine.node.circuit_table.circuit_count)
-    leaver.node.leave(world.sim.now)
+    leaver.node.begin_graceful_shutdown(world.sim.now)
     world.sim.run(DRAIN_TIME_S + 0.5)
     assert leaver.node.circuit_table.circuit_count == 0
     assert (listed(world, leaver), reader.saved_at) == (False, None)
@@ -27,11 +27,11 @@ def test_a_download_carries_on_while_its_busiest_relay_leaves():
 def test_a_relay_is_listed_again_after_a_rest_and_after_a_move():
     world = World(1, relays=4)
     machine = world.relays[1]
-    machine.node.leave(world.sim.now)
+    machine.node.begin_graceful_shutdown(world.sim.now)
     world.sim.run_until(lambda: not listed(world, machine))
-    machine.node.rejoin(world.sim.now)
+    machine.node.cancel_shutdown(world.sim.now)
     world.sim.run_until(lambda: listed(world, machine))
     assert not machine.node.status(world.sim.now)["draining"]
     machine.change_address()
-    machine.node.publisher.move(machine.address, world.sim.now)
+    machine.node.publisher.change_address(machine.address, world.sim.now)
     world.sim.run_until(lambda: listed(world, machine))

@@ -155,7 +155,7 @@ def test_a_link_outlasts_a_handshake_whose_circuit_sent_nothing_on_it():
     bed.build().circuit.close(bed.sim.now)
     bed.sim.run(200)
     guard, middle = bed.machines[0].node, bed.relays[1]
-    link, _ = guard.circuit_table._next_hops.reach(middle, ("10.9.9.9", 1), bed.sim.now)
+    link, _ = guard.circuit_table._next_hops.connect_for_user(middle, ("10.9.9.9", 1), bed.sim.now)
     bed.sim.run(next_hops.HANDSHAKE_LIFETIME_S)
     assert link.is_open
     link.ping(bed.sim.now)

@@ -53,9 +53,9 @@ class ServicesRig:
 
     def wait(self, seconds):
         until = self.now + seconds
-        while self.host.timers.deadline() <= until:
-            self.now = max(self.now, self.host.timers.deadline())
-            self.host.timers.expire(self.now)
+        while self.host.timers.next_deadline() <= until:
+            self.now = max(self.now, self.host.timers.next_deadline())
+            self.host.timers.fire_due_timers(self.now)
         self.now = until
 
     def announce(

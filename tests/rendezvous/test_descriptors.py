@@ -17,7 +17,7 @@ def test_the_vectors_of_the_protocol_document():
     assert (DESCRIPTOR_SIZE, SEALED_SIZE) == (225, 253)
     assert day_of(URI, 1_800_000_000) == 20833
     position = "b931ca8107f5e4d7a1283e60cb66b9d280fdfa6a96a942397d322c15b1dae260"
-    assert Topic.of(URI, 20833).position.hex() == position
+    assert Topic.for_day(URI, 20833).position.hex() == position
     assert proof_of_work.score(b"subject", b"saltsalt", (0x74).to_bytes(8)) == 1698
 
 
@@ -45,9 +45,9 @@ def test_versions_rise_within_a_second_and_across_restarts_without_showing_the_c
 
 
 def test_an_announcement_decrypts_only_with_its_own_link_and_day():
-    sealed = Topic.of(URI, 5).seal(b"record", Random(1))
-    assert Topic.of(URI, 5).open(sealed) == b"record"
-    for topic in Topic.of(URI, 6), Topic.of(OTHER, 5):
-        assert topic.position != Topic.of(URI, 5).position
+    sealed = Topic.for_day(URI, 5).encrypt_descriptor(b"record", Random(1))
+    assert Topic.for_day(URI, 5).decrypt_descriptor(sealed) == b"record"
+    for topic in Topic.for_day(URI, 6), Topic.for_day(OTHER, 5):
+        assert topic.position != Topic.for_day(URI, 5).position
         with pytest.raises(Malformed):
-            topic.open(sealed)
+            topic.decrypt_descriptor(sealed)

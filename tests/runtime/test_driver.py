@@ -43,7 +43,7 @@ def running(driver):
     try:
         yield node
     finally:
-        driver.post(driver.stop)
+        driver.call_soon_threadsafe(driver.stop)
         thread.join()
 
 
@@ -88,7 +88,7 @@ def test_a_refused_send_is_counted_and_the_rest_leave(driver):
         other.settimeout(TIMEOUT)
         other.bind(("127.0.0.1", 0))
         outbox = [(b"lost", ("127.0.0.1", 0)), (b"next", other.getsockname())]
-        driver.call(lambda now: driver.host.outbox.extend(outbox))
+        driver.call_and_wait(lambda now: driver.host.outbox.extend(outbox))
         assert other.recv(10) == b"next"
     assert sum(driver.host.drops.values()) == 1
 
@@ -178,16 +178,16 @@ def test_a_failure_goes_to_its_handler_or_else_ends_the_node(driver):
 def test_a_call_from_another_thread_brings_back_its_exception_and_spares_the_loop(driver):
     with running(driver):
         with pytest.raises(ZeroDivisionError):
-            driver.call(lambda now: 1 / 0)
-        assert driver.call(lambda now: threading.current_thread()) is not threading.current_thread()
+            driver.call_and_wait(lambda now: 1 / 0)
+        assert driver.call_and_wait(lambda now: threading.current_thread()) is not threading.current_thread()
 
 
 def test_what_was_remembered_in_the_last_turn_is_recalled_after_a_restart(driver, tmp_path):
     def last_words(now):
-        driver.host.remember("entries", b"abc")
+        driver.host.save_value("entries", b"abc")
         driver.stop(now)
 
-    driver.post(last_words)
+    driver.call_soon_threadsafe(last_words)
     driver.run(Echo(driver.host))
     assert SavedState(tmp_path / "memory.db").load() == {"entries": b"abc"}
     assert system.is_owner_only(tmp_path / "memory.db")

@@ -13,7 +13,7 @@ from tests.store.rig import posix_only
 
 def test_racing_processes_agree_on_one_private_key(tmp_path):
     with ThreadPoolExecutor(8) as pool:
-        secrets = set(pool.map(lambda _: Home(tmp_path / "home").secret("relay"), range(8)))
+        secrets = set(pool.map(lambda _: Home(tmp_path / "home").load_or_create_secret("relay"), range(8)))
     assert len(secrets) == 1
     assert [path.name for path in (tmp_path / "home").iterdir()] == ["relay.key"]
     assert system.is_owner_only(tmp_path / "home")
@@ -23,14 +23,14 @@ def test_racing_processes_agree_on_one_private_key(tmp_path):
 def test_a_damaged_key_is_never_replaced(tmp_path):
     (tmp_path / "relay.key").write_text("abc")
     with pytest.raises(Refused, match="damaged"):
-        Home(tmp_path).secret("relay")
+        Home(tmp_path).load_or_create_secret("relay")
     assert (tmp_path / "relay.key").read_text() == "abc"
 
 
 def test_a_role_is_played_once_in_a_home(tmp_path):
-    with Home(tmp_path).exclusive("relay"), pytest.raises(Refused), Home(tmp_path).exclusive("relay"):
+    with Home(tmp_path).lock_role("relay"), pytest.raises(Refused), Home(tmp_path).lock_role("relay"):
         pass
-    with Home(tmp_path).exclusive("relay"):
+    with Home(tmp_path).lock_role("relay"):
         pass
 
 
@@ -38,16 +38,16 @@ def test_damaged_memory_is_set_aside(tmp_path):
     (tmp_path / "user.db").write_bytes(b"not a database" * 100)
     memory = SavedState(tmp_path / "user.db")
     assert memory.load() == {}
-    memory.note({"list": b"1"})
+    memory.queue_for_saving({"list": b"1"})
     assert memory.save()
     assert memory.load() == {"list": b"1"}
 
 
 def test_values_outlast_a_failing_disk_and_newer_ones_win(tmp_path):
     memory = SavedState(tmp_path / "away" / "user.db")
-    memory.note({"list": b"1", "entries": b"a"})
+    memory.queue_for_saving({"list": b"1", "entries": b"a"})
     assert not memory.save()
-    memory.note({"list": b"2"})
+    memory.queue_for_saving({"list": b"2"})
     (tmp_path / "away").mkdir()
     assert memory.save()
     assert memory.load() == {"list": b"2", "entries": b"a"}
@@ -62,7 +62,7 @@ def test_control_works_in_a_home_whose_path_is_too_long_for_a_socket_address(tmp
 
 @posix_only
 def test_the_socket_of_a_killed_process_is_swept_away(tmp_path, monkeypatch):
-    monkeypatch.chdir(Home(tmp_path).folder("run"))
+    monkeypatch.chdir(Home(tmp_path).ensure_folder("run"))
     with socket.socket(socket.AF_UNIX) as dead:
         dead.bind("relay-1.sock")
     assert running_commands(Home(tmp_path)) == []
@@ -83,7 +83,7 @@ def test_a_bad_request_gets_an_error_and_the_next_an_answer(tmp_path, line):
 def test_a_key_restored_with_a_loose_mode_is_made_private(tmp_path):
     (tmp_path / "relay.key").write_text("ab" * 32)
     (tmp_path / "relay.key").chmod(0o644)
-    assert Home(tmp_path).secret("relay") == b"\xab" * 32
+    assert Home(tmp_path).load_or_create_secret("relay") == b"\xab" * 32
     assert system.is_owner_only(tmp_path / "relay.key")
 
 

@@ -12,8 +12,8 @@ def settle(cells_per_s, *latenesses):
     pacer = LoopPacer(host, 0)
     for second, late in enumerate(latenesses, 1):
         for _ in range(1000):
-            pacer.woke(late)
-        pacer.review(2 * cells_per_s * second, second)
+            pacer.record_wakeup_lateness(late)
+        pacer.update_load_estimate(2 * cells_per_s * second, second)
     return pytest.approx((pacer.turn, host.lag))
 
 
@@ -35,6 +35,6 @@ def test_turns_shorten_again_when_the_machine_recovers():
 
 def test_one_long_pause_is_not_taken_for_starvation():
     pacer = LoopPacer(host := Host(Random(0)), 0)
-    pacer.woke(60)
-    pacer.review(2000, 1)
+    pacer.record_wakeup_lateness(60)
+    pacer.update_load_estimate(2000, 1)
     assert (pacer.turn, host.lag) == (0.005, 0)

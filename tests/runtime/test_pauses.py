@@ -26,11 +26,11 @@ class Loop:
 
     def turn(self, step=STEP_RECEIVING, *, late=0.0, computing=0.0, waiting=0.0):
         self.now += late
-        self.log.woke(late, self.now)
+        self.log.begin_iteration(late, self.now)
         self.compute(computing)
         self.now += waiting
-        self.log.finished(step)
-        self.log.end_turn(self.now)
+        self.log.end_step(step)
+        self.log.end_iteration(self.now)
 
     def longest(self):
         recorded = self.log.status(self.now)["longest"]
@@ -90,12 +90,12 @@ def test_a_garbage_collection_is_not_blamed_on_the_step_that_set_it_off(loop):
     def take_time(phase, _details):
         loop.compute(0.06 if phase == "start" else 0)
 
-    loop.log.woke(0, loop.now)
+    loop.log.begin_iteration(0, loop.now)
     gc.callbacks.append(take_time)
     gc.collect(0)
     gc.callbacks.remove(take_time)
-    loop.log.finished(STEP_RECEIVING)
-    loop.log.end_turn(loop.now)
+    loop.log.end_step(STEP_RECEIVING)
+    loop.log.end_iteration(loop.now)
     assert loop.longest() == [(0.06, "garbage collector", STEP_RECEIVING)]
 
 

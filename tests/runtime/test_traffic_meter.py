@@ -15,7 +15,7 @@ def metered(tmp_path):
     with contextlib.ExitStack() as stack:
 
         def make(datagrams_allowed):
-            driver = Driver(Udp(), Home(tmp_path).memory("user"))
+            driver = Driver(Udp(), Home(tmp_path).open_saved_state("user"))
             stack.callback(driver.close)
             start = driver.now()
             driver.host.unix_offset = LAST_MINUTE_OF_A_YEAR - start
@@ -25,7 +25,7 @@ def metered(tmp_path):
             )
 
             def turn(seconds):
-                driver.host.timers.expire(start + seconds)
+                driver.host.timers.fire_due_timers(start + seconds)
                 while driver.host.jobs:
                     job = driver.host.jobs.pop()
                     job.done(job.work(), start + seconds)
@@ -43,9 +43,9 @@ def test_both_directions_count_and_the_new_month_starts_afresh(metered):
     udp.received += 1
     turn(16)
     assert meter.spent
-    assert meter.renews_in(changes[0]) == pytest.approx(44)
+    assert meter.quota_renews_in_s(changes[0]) == pytest.approx(44)
     turn(61)
-    assert (meter.spent, meter.used, len(changes)) == (False, 0, 2)
+    assert (meter.spent, meter.bytes_used_this_month, len(changes)) == (False, 0, 2)
 
 
 def test_the_count_outlasts_a_restart_and_is_shared_between_processes(metered):
@@ -60,4 +60,4 @@ def test_the_count_outlasts_a_restart_and_is_shared_between_processes(metered):
     first.close()
     restarted, *_ = metered(100)
     assert restarted.spent
-    assert restarted.used == 125 * DATAGRAM_BYTES
+    assert restarted.bytes_used_this_month == 125 * DATAGRAM_BYTES

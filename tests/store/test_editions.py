@@ -57,7 +57,7 @@ class Edition:
                 asked += step.absent
                 for piece in step.probes:
                     reuse.queue_piece_head(
-                        piece, self.source.read_piece(piece)[: self.manifest.head_size(piece)]
+                        piece, self.source.read_piece(piece)[: self.manifest.piece_hashes_size(piece)]
                     )
                 continue
             attempt(

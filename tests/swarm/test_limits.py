@@ -19,7 +19,7 @@ def seeded():
 
 def test_the_upload_limit_holds_in_every_second_for_all_downloaders_together():
     world, seeder = seeded()
-    seeder.node.limit(upload=LIMIT, download=None)
+    seeder.node.set_rate_limits(upload=LIMIT, download=None)
     world.downloader(ATLAS)
     world.downloader(DIARY)
     sent = []
@@ -35,10 +35,10 @@ def test_the_download_limit_holds_for_all_downloads_together():
     world, _ = seeded()
     reader = world.seeder()  # of nothing: merely online
     node, began = reader.machine.node, world.sim.now
-    node.limit(upload=None, download=LIMIT)
+    node.set_rate_limits(upload=None, download=LIMIT)
     del world.users[reader.machine]  # its check of the promises expects one download
     downloads = [
-        node.get(one.uri, DownloadDestination(one.uri, OUT, disk=reader.disk), began)
+        node.start_download(one.uri, DownloadDestination(one.uri, OUT, disk=reader.disk), began)
         for one in (ATLAS, DIARY)
     ]
     world.sim.run(5)

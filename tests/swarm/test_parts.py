@@ -60,16 +60,16 @@ def filled(senders: list[Any]) -> PartialPiece:
 
 def test_a_wrong_block_from_one_sender_names_it_and_costs_only_that_block():
     partial_piece = filled(["honest", "liar", "liar", "honest"])
-    assert partial_piece.reject([range(CHUNK + 1, 3 * CHUNK)]) == ["liar"]
+    assert partial_piece.discard_corrupt_ranges([range(CHUNK + 1, 3 * CHUNK)]) == ["liar"]
     assert list(bits.members(partial_piece.missing)) == [1, 2]
 
 
 def test_a_wrong_block_from_two_senders_is_settled_by_the_right_one():
     partial_piece = filled(["honest", "liar"])
     partial_piece.chunks[1] = b"wrong"
-    assert partial_piece.reject([range(2 * CHUNK)]) == []
+    assert partial_piece.discard_corrupt_ranges([range(2 * CHUNK)]) == []
     partial_piece.chunks[1] = b"right"
-    assert partial_piece.liars() == ["liar"]
+    assert partial_piece.peers_with_corrupt_chunks() == ["liar"]
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -66,14 +66,14 @@ def test_keys_and_the_control_channel_are_private_even_in_a_home_that_is_not(tmp
     home = Home(tmp_path / "open")
     home.path.mkdir()
     home.path.chmod(0o755)
-    home.secret("relay")
+    home.load_or_create_secret("relay")
     with contextlib.closing(ControlServer(home, "daemon", lambda method, params: params)):
         assert all(system.is_owner_only(home.path / name) for name in ("relay.key", "run", "run/daemon.sock"))
         assert call_method(home.path / "run/daemon.sock", "echo", large := {"a": "b" * 999_999}) == large
 
 
 def test_a_channel_whose_listener_has_gone_is_swept_and_a_silent_one_times_out(tmp_path):
-    run = Home(tmp_path).folder("run")
+    run = Home(tmp_path).ensure_folder("run")
     with contextlib.closing(ControlChannelListener(run / "get-1.sock")), pytest.raises(TimeoutError):
         call_method(run / "get-1.sock", "status", timeout=0.1)
     assert running_commands(Home(tmp_path)) == []

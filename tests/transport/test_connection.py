@@ -62,7 +62,7 @@ def test_every_message_arrives_through_heavy_loss(seed):
     path = Path(loss=0.3, burst=3, seed=seed, stock=1000)
     path.run(60)
     assert len(path.connection.arrivals) == 1000
-    assert path.sender.unacknowledged == 0
+    assert path.sender.unacknowledged_messages == 0
     assert not path.deaths
 
 
@@ -196,7 +196,7 @@ def test_messages_arrive_both_ways_despite_loss_and_reordering_of_data_and_ackno
     path.run(120)
     assert len(path.connection.arrivals) == 2000
     assert path.heard == sent
-    assert path.sender.unacknowledged == path.receiver.backlog == 0
+    assert path.sender.unacknowledged_messages == path.receiver.unconfirmed_upstream_bytes == 0
     assert not path.deaths
 
 
@@ -235,7 +235,7 @@ def test_an_overtaken_acknowledgement_does_not_bring_back_an_old_allowance(lie):
     for allowance in 1, math.inf:
         lie(lambda ack, allowance=allowance: {"max_rate": allowance})
         path.receiver._acknowledge(path.world.now)
-        payloads.append(path.receiver.poll(path.world.now))
+        payloads.append(path.receiver.next_payload(path.world.now))
     for payload in reversed(payloads):
         path.sender.receive(payload, path.world.now)
     assert path.sender.rate > 150
@@ -255,7 +255,7 @@ def test_a_receiver_that_reports_nothing_new_cannot_make_the_flight_grow_without
     lie(lambda ack: {"end": 0, "bitmap": bytes(len(ack.bitmap)), "marks": ()})
     path = Path()
     for _ in range(300):
-        path.sender.withdraw(lambda message: True)
+        path.sender.cancel_messages(lambda message: True)
         path.run(0.1)
     assert len(path.deaths) == 1
     assert path.connection.down.sent < 4 * 50
@@ -281,14 +281,14 @@ def test_withdrawn_messages_are_not_resent_and_do_not_block_new_ones():
     path = Path(stock=1000)
     path.downstream.loss = 1
     path.run(1)
-    path.sender.withdraw(lambda message: True)
+    path.sender.cancel_messages(lambda message: True)
     withdrawn = path.connection.supplied
     path.run(0.8)
     path.downstream.loss = 0
-    path.sender.nudge(path.world.now)
+    path.sender.notify_data_ready(path.world.now)
     path.run(30)
     assert len(path.connection.arrivals) == 1000 - withdrawn
-    assert path.sender.unacknowledged == 0
+    assert path.sender.unacknowledged_messages == 0
 
 
 @pytest.mark.parametrize("stock", [0, 10**6])
@@ -303,7 +303,7 @@ def test_upstream_messages_arrive_once_and_in_order(stock):
         path.run(1)
     path.run(120)
     assert path.heard == sent
-    assert path.receiver.backlog == 0
+    assert path.receiver.unconfirmed_upstream_bytes == 0
 
 
 def test_messages_ride_in_acknowledgements_while_data_flows():

@@ -108,7 +108,7 @@ def test_many_connections_are_held_to_a_thin_line():
     world, members = World(1), [Crawling() for _ in range(50)]
     downlink = Downlink(world.host, lambda now: 1.0)
     for member in members:
-        downlink.join(member)
+        downlink.add_connection(member)
     for tenth in range(1, 50):
         downlink.arrived += 2
         downlink.max_rate(members[0], world.now)

@@ -41,18 +41,18 @@ def test_a_message_too_long_for_any_cell_is_our_own_bug():
 def test_what_was_never_sent_cannot_be_confirmed():
     outbox = Outbox()
     outbox.add(b"first")
-    outbox.runs()
+    outbox.batches_to_send()
     outbox.add(b"second")
-    assert not outbox.confirm(2)
-    assert outbox.confirm(1)
-    assert outbox.runs() == [(1, (b"second",))]
+    assert not outbox.apply_confirmation(2)
+    assert outbox.apply_confirmation(1)
+    assert outbox.batches_to_send() == [(1, (b"second",))]
 
 
 def test_a_seeder_holds_little_behind_a_message_that_never_comes():
     inbox = Inbox()
     for number in range(1, 2 * WINDOW_MESSAGES):
-        assert inbox.accept(number, [bytes(MAX_UPSTREAM)]) == []
-    assert 1 < len(inbox.accept(0, [b""])) <= WINDOW_CELLS + 2
+        assert inbox.insert_and_pop_ready(number, [bytes(MAX_UPSTREAM)]) == []
+    assert 1 < len(inbox.insert_and_pop_ready(0, [b""])) <= WINDOW_CELLS + 2
 
 
 @pytest.mark.parametrize("max_rate", [-1.0, float("-inf")])

@@ -57,7 +57,7 @@ def staging_of(root, link):
 
 
 def guards(path):
-    memory = Home(path).memory("user").load()
+    memory = Home(path).open_saved_state("user").load()
     samples = {name: rows for name, rows in memory.items() if name.startswith(("entries-", "middles"))}
     return {
         name: [rows[at : at + ID_SIZE] for at in range(8, len(rows), ID_SIZE + 8)]
@@ -66,11 +66,11 @@ def guards(path):
 
 
 def test_a_list_in_an_earlier_wire_format_is_dropped(old, tmp_path):
-    memory = Home(tmp_path / "reader").memory("user").load()
+    memory = Home(tmp_path / "reader").open_saved_state("user").load()
     assert memory["relay-list"]
     host, network = Host(Random(1), 0, dict(memory)), Network.parse((tmp_path / "network.toml").read_text())
     assert DirectoryClient(host, Links(host), network, 0, caches=lambda now: []).current is None
-    assert host.recall("entries-download") == memory["entries-download"]
+    assert host.load_saved_value("entries-download") == memory["entries-download"]
 
 
 def test_old_downloads_keep_their_verified_pieces(old, tmp_path):
@@ -105,7 +105,7 @@ def test_a_whole_network_comes_back_from_its_old_homes(old_addresses, old, owner
     users = "seeder", "reader", "daemon"
     before = {name: guards(tmp_path / name) for name in users}
     assert all(sample and all(sample.values()) for sample in before.values())
-    seeder_secret = Home(tmp_path / "seeder").memory("user").load()["seeder secret"]
+    seeder_secret = Home(tmp_path / "seeder").open_saved_state("user").load()["seeder secret"]
 
     founder = owner("directory")
     assert founder.ask("directory", "keygen")["key"] == old["key"]
@@ -134,7 +134,7 @@ def test_a_whole_network_comes_back_from_its_old_homes(old_addresses, old, owner
     assert get.said("progress")[0]["verified_bytes"] >= old["verified"]["alone"]
     assert {name: (tmp_path / "downloads" / name).read_bytes() for name in FILES} == FILES
     assert {path: path.read_bytes() for path in keys} == keys
-    assert Home(tmp_path / "seeder").memory("user").load()["seeder secret"] == seeder_secret
+    assert Home(tmp_path / "seeder").open_saved_state("user").load()["seeder secret"] == seeder_secret
     for name in users:
         after = guards(tmp_path / name)
         assert {sample: after[sample][: len(ids)] for sample, ids in before[name].items()} == before[name]
@@ -163,7 +163,7 @@ def test_a_newer_home_is_refused_untouched(old, owner, tmp_path):
     ):
         assert "newer Lanternfish" in person.refusal(*command)
     with pytest.raises(Refused):
-        Home(newer).write("library.json", "[]")
+        Home(newer).write_file_atomically("library.json", "[]")
     assert snapshot(newer) == before
 
 

@@ -26,12 +26,14 @@ PLAIN = fake_relay(0)
 LATER = replace(
     PLAIN, protocols=Protocols(1, 3), unknown_flags=128, extensions=Extensions({CLAIM: b"a", VERDICT: b"b"})
 )
-BLANK = Consensus.blank(NETWORK)
+BLANK = Consensus.empty(NETWORK)
 
 
 def with_header(consensus, **changes):
     header, signers = replace(consensus.header, **changes), [AuthoritySecret(secret(name)) for name in "abc"]
-    signatures = {NETWORK.seat(signer.public): signer.sign(header.statement) for signer in signers}
+    signatures = {
+        NETWORK.authority_index(signer.public): signer.sign(header.bytes_to_sign) for signer in signers
+    }
     return replace(consensus, signed=SignedHeader(header, signatures))
 
 
@@ -56,9 +58,12 @@ def test_extensions_have_one_encoding():
 def test_unknown_fields_arrive_whole_or_in_a_difference_and_are_passed_on():
     old = consensus_of([PLAIN, fake_relay(1)], 1)
     new = with_header(consensus_of([LATER, fake_relay(1)], 2), extensions=Extensions({99: b"news"}))
-    for heard in BLANK.read_next(new.document()), old.read_next(new.document(1, old.records)):
+    for heard in (
+        BLANK.parse_and_verify_next(new.encode_document()),
+        old.parse_and_verify_next(new.encode_document(1, old.records)),
+    ):
         assert LATER in map(decode_relay, heard.records)
-        assert BLANK.read_next(heard.document()) == new
+        assert BLANK.parse_and_verify_next(heard.encode_document()) == new
 
 
 def test_unknown_fields_cannot_be_changed_or_stripped():
@@ -70,7 +75,7 @@ def test_unknown_fields_cannot_be_changed_or_stripped():
         *(replace(genuine, records=records_of([relay])) for relay in relays),
     ]:
         with pytest.raises(Malformed):
-            BLANK.read_next(forgery.document())
+            BLANK.parse_and_verify_next(forgery.encode_document())
 
 
 def test_a_relay_can_make_claims_but_award_itself_no_verdict():
@@ -117,7 +122,7 @@ def test_different_majorities_cannot_overfill_a_record():
 def test_the_list_stays_small_when_every_relay_claims_all_the_room_that_it_may():
     claims = Extensions({CLAIM: bytes(MAX_CLAIMS_SIZE - 2)})
     relays = [fake_relay(number, extensions=claims) for number in range(3000)]
-    assert len(consensus_of(relays).document()) < 400_000
+    assert len(consensus_of(relays).encode_document()) < 400_000
 
 
 def test_a_descriptor_may_use_its_reserved_bytes_and_flags():

@@ -8,14 +8,19 @@ from lanternfish.wire.reader import sized
 
 def test_fields_are_read_in_order_and_big_endian():
     reader = Reader(bytes.fromhex("0102 0003 616263 ff 7a"))
-    assert (reader.uint(2), reader.sized(), reader.take(1), reader.remaining) == (258, b"abc", b"\xff", 1)
-    assert (reader.rest(), reader.rest()) == (b"z", b"")
+    assert (reader.uint(2), reader.read_length_prefixed(), reader.take(1), reader.remaining) == (
+        258,
+        b"abc",
+        b"\xff",
+        1,
+    )
+    assert (reader.read_remaining(), reader.read_remaining()) == (b"z", b"")
 
 
 @given(st.lists(st.binary(max_size=300)), st.integers(0, 20))
 def test_sized_fields_survive_padding(fields, padding):
     reader = Reader(b"".join(map(sized, fields)) + bytes(padding))
-    assert [reader.sized() for _ in fields] == fields
+    assert [reader.read_length_prefixed() for _ in fields] == fields
     assert reader.remaining == padding
 
 
@@ -23,7 +28,7 @@ def test_sized_fields_survive_padding(fields, padding):
 def test_a_field_cut_anywhere_is_malformed(field, data):
     encoded = sized(field)
     with pytest.raises(Malformed):
-        Reader(encoded[: data.draw(st.integers(0, len(encoded) - 1))]).sized()
+        Reader(encoded[: data.draw(st.integers(0, len(encoded) - 1))]).read_length_prefixed()
 
 
 def test_a_cell_fits_the_promised_mtu_under_ipv6():

@@ -80,7 +80,7 @@ class Population:
             return wrapper
 
         machine.node.receive = timed(machine.node.receive)
-        machine.host.timers.expire = timed(machine.host.timers.expire)
+        machine.host.timers.fire_due_timers = timed(machine.host.timers.fire_due_timers)
 
 
 class User:
@@ -95,13 +95,17 @@ class User:
     def listen(self, public: bool) -> Listener:
         host = self.machine.host
         return Listener(
-            host, self.node.circuits(Side.SEED), self.node.directory_client, host.random.randbytes(32), public
+            host,
+            self.node.circuit_manager(Side.SEED),
+            self.node.directory_client,
+            host.random.randbytes(32),
+            public,
         )
 
     def search(self, uri: ShareUri, on_descriptor, now: float) -> SeederLookup:
         return SeederLookup(
             self.machine.host,
-            self.node.circuits(Side.DOWNLOAD),
+            self.node.circuit_manager(Side.DOWNLOAD),
             self.node.directory_client,
             uri,
             now,
@@ -113,7 +117,7 @@ def offer(listener: Listener, uri: ShareUri, complete: bool, now: float) -> Offe
     """Offers a collection that accepts every downloader, and closes each connection after ten seconds."""
 
     def on_open(connection, now: float) -> None:
-        connection.attach(lambda *_: None, lambda now: None)
+        connection.set_callbacks(lambda *_: None, lambda now: None)
         listener._host.timer(connection.circuit.close, now + 10)
 
     return listener.offer(

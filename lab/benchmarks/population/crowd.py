@@ -39,7 +39,7 @@ class CrowdUser(User):
             self._meet(None, now)
 
     def _meet(self, failed, now: float) -> None:
-        circuits = self.node.circuits(Side.DOWNLOAD)
+        circuits = self.node.circuit_manager(Side.DOWNLOAD)
         RendezvousCircuit(
             self.machine.host, circuits, now, seed_side=False, on_ready=self._invite, on_failed=self._meet
         )

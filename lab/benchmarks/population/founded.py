@@ -66,7 +66,7 @@ class PrelistedNetwork:
             relay = self.relays[machine]
             records.append(seen_outbound(relay))
             missing -= relay.capacity
-        self.document = consensus_of(records, network=self.network).document()
+        self.document = consensus_of(records, network=self.network).encode_document()
         for machine in self.authorities:
             machine.cores = authority_cores
             self.start(machine, 0, self._authority(secret(machine.name), authority_rate))

@@ -85,7 +85,7 @@ class Newcomers:
         for machine, since in self._waiting.items():
             if now - since > BUSY_NOTICE_DEADLINE_S:
                 state["long"] += 1
-                state["told"] += "busy" in machine.node.directory_client.waiting
+                state["told"] += "busy" in machine.node.directory_client.wait_reason
         if self.sim.owns(authority := self.founded.authorities[0]):
             status = authority.node.status(now)
             state.update(vouched_for=status["vouched_for"], age=status["age_s"])

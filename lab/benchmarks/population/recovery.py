@@ -116,7 +116,7 @@ class Peak:
 
     def _seeder(self, shared: SharedPath, public: bool, host, now: float) -> UserNode:
         node = UserNode(host, self.founded.network, now)
-        node.share(shared, now, public=public)
+        node.start_seeding(shared, now, public=public)
         return node
 
     def _reader(self, machine: Machine, host, now: float) -> UserNode:
@@ -127,7 +127,7 @@ class Peak:
         if machine in self._downloads:
             self._downloads[machine].close(now)
         uri = machine.host.random.choice(self._shelf).manifest.uri
-        self._downloads[machine] = machine.node.get(
+        self._downloads[machine] = machine.node.start_download(
             uri, DownloadDestination(uri, OUT, disk=MemoryDisk()), now
         )
         self._tables.append(self._downloads[machine].fetch.table)

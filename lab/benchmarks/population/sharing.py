@@ -30,9 +30,11 @@ def _cached(function: Callable, key: Callable) -> Callable:
 
 
 def share_lists() -> None:
-    Consensus.read_next = _cached(Consensus.read_next, lambda held, document: (held.rank, document))
-    Consensus.document = _cached(
-        Consensus.document, lambda held, since=0, base=None: (id(held), since, id(base))
+    Consensus.parse_and_verify_next = _cached(
+        Consensus.parse_and_verify_next, lambda held, document: (held.recency_key, document)
+    )
+    Consensus.encode_document = _cached(
+        Consensus.encode_document, lambda held, since=0, base=None: (id(held), since, id(base))
     )
     client.decode_records = _cached(client.decode_records, lambda records, known: id(records))
     client.RelayList = _cached(client.RelayList, lambda serial, *_: serial)

@@ -21,14 +21,14 @@ class Paced:
         self.count = 0
         self.max_rate = math.inf
 
-    def sent(self, now):
+    def on_cell_sent(self, now):
         self.count += 1
         return 1 / max(MIN_RATE, min(self.pace, self.max_rate))
 
-    def paused(self):
+    def on_app_limited(self):
         pass
 
-    def allow(self, rate):
+    def set_receiver_rate_limit(self, rate):
         self.max_rate = rate
 
 
@@ -50,8 +50,8 @@ class Ledbat(Paced):
         self.slow_start = True
         self.ordinal = self.received = self.recovery_ends = 0
 
-    def acknowledged(self, samples, rtt, now):
-        self.recent.extend(self.baseline.queue(sample, now) for sample in samples)
+    def on_acknowledged(self, samples, rtt, now):
+        self.recent.extend(self.baseline.update_queue_delay(sample, now) for sample in samples)
         queue, last = min(self.recent), samples[-1]
         acked = last.received - self.received
         lost = last.ordinal - self.ordinal - acked
@@ -90,7 +90,7 @@ class Bbr(Paced):
         self.draining = True
         self.loss = 0.0
 
-    def acknowledged(self, samples, rtt, now):
+    def on_acknowledged(self, samples, rtt, now):
         self.min_rtt = min(self.min_rtt, rtt)
         self.history.extend(samples)
         last = samples[-1]
@@ -146,11 +146,13 @@ class Hybrid(Paced):
         self.starting = True
         self.queued_at = 0.0
 
-    def acknowledged(self, samples, rtt, now):
+    def on_acknowledged(self, samples, rtt, now):
         self.min_rtt = min(self.min_rtt, rtt)
         self.history.extend(samples)
         last = samples[-1]
-        queue = min(self.baseline.queue(s, now) for s in samples if s.arrived > last.arrived - 0.05)
+        queue = min(
+            self.baseline.update_queue_delay(s, now) for s in samples if s.arrived > last.arrived - 0.05
+        )
         span = max(0.2, self.min_rtt / 2)
         behind = (s for s in reversed(self.history) if s.arrived < last.arrived - span)
         if (first := next((s for s in behind if s.ordinal <= last.ordinal - 4), None)) is None:

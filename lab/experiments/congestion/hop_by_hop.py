@@ -83,7 +83,7 @@ class Steady(Paced):
         self.rate = self.pace = fair_rate
         self.window = 20 * fair_rate * rtt
 
-    def acknowledged(self, samples, rtt, now):
+    def on_acknowledged(self, samples, rtt, now):
         pass
 
 

@@ -44,7 +44,7 @@ class Victim:
     def circuits(self, hour: int, spy: Relay) -> Iterator[tuple[float, Path]]:
         """Yields an hour's paths with their times. `spy` is one of the seeder's three introduction points."""
         now, paths = hour * HOUR, self.paths
-        guards = paths.guards(now)
+        guards = paths.refresh_guards(now)
         if middles := lasting_middles(paths, now):
             # With long-lived middle relays, a hostile seeder can keep provoking circuits until it has seen
             # every one, so all of them count at once.
@@ -52,13 +52,15 @@ class Victim:
             yield from ((hour, (*hops, spy)) for hops in pairs)
             return
         points, held = (
-            [spy, *(paths.pick(now, side=None) for _ in range(2))],
+            [spy, *(paths.pick_relay(now, side=None) for _ in range(2))],
             deque[Path](maxlen=OPEN_AT_ONCE),
         )
         count = RENDEZVOUS_CIRCUITS + INTRODUCTIONS
         for number in range(count):
             last = self._random.choice(points) if self._random.random() < INTRODUCTIONS / count else None
-            if path := paths.choose(now, last=last, busy=Counter(hop.id for each in held for hop in each)):
+            if path := paths.choose_path(
+                now, last=last, busy=Counter(hop.id for each in held for hop in each)
+            ):
                 held.extend([path] if last is None else [])
                 yield hour + number / count, path
 
@@ -72,7 +74,9 @@ class OneRelay:
         self._victim, self._own = victim, own
 
     def hunt(self, hour: int, _listed: RelayList) -> float | None:
-        return next((at for at, path in self._victim.circuits(hour, self._own) if path[1] == self._own), None)
+        return next(
+            (at for at, path in self._victim.circuit_manager(hour, self._own) if path[1] == self._own), None
+        )
 
 
 class Orders:
@@ -94,9 +98,9 @@ class Orders:
         due = hour % self._order_hours == 0
         if due and self._ordered:
             self._watched.append(self._ordered)
-        self._watched = [relay for relay in self._watched if listed.get(relay.id)]
-        self._guards = [relay for relay in self._guards if listed.get(relay.id)]
-        if set(self._watched) & set(self._victim.paths.guards(hour * HOUR)):
+        self._watched = [relay for relay in self._watched if listed.get_reachable(relay.id)]
+        self._guards = [relay for relay in self._guards if listed.get_reachable(relay.id)]
+        if set(self._watched) & set(self._victim.paths.refresh_guards(hour * HOUR)):
             return hour
         if self._watched and not self._guards:
             self._watch(hour)
@@ -106,7 +110,7 @@ class Orders:
 
     def _watch(self, hour: int) -> None:
         watched, self._middles = set(self._watched), set()
-        for _, path in self._victim.circuits(hour, self._watched[-1]):
+        for _, path in self._victim.circuit_manager(hour, self._watched[-1]):
             if path[1] in watched:
                 self._guards.append(path[0])
                 return
@@ -114,7 +118,7 @@ class Orders:
                 self._middles.add(path[1])
 
     def _target(self, listed: RelayList) -> Relay:
-        known = self._guards or [relay for relay in self._middles if listed.get(relay.id)]
+        known = self._guards or [relay for relay in self._middles if listed.get_reachable(relay.id)]
         unwatched = (relay for relay in known or listed.relays if relay not in self._watched)
         return max(unwatched, key=lambda relay: (relay.capacity, relay.id))
 

@@ -20,7 +20,7 @@ from lanternfish.rendezvous.service.lane_tester import LaneTester
 @contextmanager
 def no_middle() -> Iterator[None]:
     """Omits the downloader's middle relay on paths to hidden seeders. Other circuits keep three hops."""
-    choose, suits = PathSelector.choose, RendezvousCircuit.is_usable_for
+    choose, suits = PathSelector.choose_path, RendezvousCircuit.is_usable_for
 
     def shortened(self, now, *, last=None, last_side=None, busy=path_selection.NO_OPEN_CIRCUITS):
         path = choose(self, now, last=last, last_side=last_side, busy=busy)
@@ -31,7 +31,7 @@ def no_middle() -> Iterator[None]:
         return suits(self, descriptor) and (not descriptor.public or len(self.circuit.path) == 3)
 
     with (
-        patch.object(PathSelector, "choose", shortened),
+        patch.object(PathSelector, "choose_path", shortened),
         patch.object(RendezvousCircuit, "is_usable_for", long_enough),
         patch.object(weights, "GUARD_TRAFFIC_FRACTION", 1 / 4),
     ):
@@ -45,11 +45,11 @@ def lanes() -> Iterator[None]:
     Lanes are drawn for each collection, so that two downloads share no middles. This serves one download at a
     time, which is all that the workloads ask of a user.
     """
-    get, build = UserNode.get, CircuitManager.build
+    get, build = UserNode.start_download, CircuitManager.build
 
     def get_along_lanes(self, uri, destination, now, **options):
         circuits = self.circuits(Side.DOWNLOAD)
-        name = "lanes-" + derive(self.host.secret("lanes"), uri.info_hash, 8).hex()
+        name = "lanes-" + derive(self.host.persistent_secret("lanes"), uri.info_hash, 8).hex()
         circuits.paths._lanes = Lanes(self.host, name, self.directory_client.periods)
         circuits.paths._review_at = -math.inf
         LaneTester(self.host, circuits).start(now)
@@ -59,7 +59,7 @@ def lanes() -> Iterator[None]:
         return build(self, *arguments, **options | {"padded": False})
 
     with (
-        patch.object(UserNode, "get", get_along_lanes),
+        patch.object(UserNode, "start_download", get_along_lanes),
         patch.object(CircuitManager, "build", build_unpadded),
         patch.object(weights, "LANE_MIDDLE_TRAFFIC_FRACTION", 3 / 10),
     ):

@@ -53,11 +53,11 @@ class Lanternfish:
 
             join_by_invitation(library, open_invitation(invitation), named)
         joined = named or read_network(library.home, None)
-        library.home.stamp()
+        library.home.write_format_version()
         with contextlib.ExitStack() as undo:
             udp = undo.enter_context(contextlib.closing(Udp(None, None)))
             self._driver = driver = undo.enter_context(
-                contextlib.closing(Driver(udp, library.home.memory("user")))
+                contextlib.closing(Driver(udp, library.home.open_saved_state("user")))
             )
             driver.host.has_ipv4 = reaches_by_ipv4(joined)
             self._bridge = undo.enter_context(
@@ -83,7 +83,7 @@ class Lanternfish:
             self._client.stop(now)
             self._driver.stop(now + SHUTDOWN_DELAY_S)
 
-        self._driver.post(stop)
+        self._driver.call_soon_threadsafe(stop)
         self._thread.join()
 
     def share(self, path: StrPath, *, public: bool = False, confirm: str | None = None) -> str:
@@ -162,7 +162,7 @@ class Lanternfish:
             return latest if latest and latest != last_reported else task.success_event
 
         client = self._client
-        if found := await client.news.until(news, self._timeout_s):
+        if found := await client.news.wait_until(news, self._timeout_s):
             return found
         waits = (
             event.cause

@@ -89,9 +89,9 @@ class RemoteFile(io.RawIOBase):
         self._read_ahead = min(MAX_READ_AHEAD_PIECES, 2 * self._read_ahead or 1) if is_sequential else 0
         first = at // PIECE
         count = min(MAX_READ_AHEAD_PIECES, max((stop - 1) // PIECE - first, self._read_ahead)) + 1
-        pieces = self._manifest.pieces_of(self._file)[first : first + count]
+        pieces = self._manifest.pieces_of_file(self._file)[first : first + count]
         parcel = self._bridge.run(self._viewer.fetch_piece(pieces, self._timeout_s))
-        for span, content in self._manifest.unpack(pieces[0], parcel):
+        for span, content in self._manifest.unpack_parcel(pieces[0], parcel):
             if span.file == self._file:
                 self._content, self._content_at = content, span.offset
 

@@ -56,10 +56,10 @@ class ClientRunner:
 
     async def _follow_settings(self, meter: TrafficMeter) -> None:
         while True:
-            await self.client.news.until(lambda: meter.limit != self.client.limits.monthly)
+            await self.client.news.wait_until(lambda: meter.limit != self.client.limits.monthly)
             meter.limit = self.client.limits.monthly
 
     def _follow_meter(self, now: float) -> None:
         assert self.meter
-        wait = self.meter.wait(now)
+        wait = self.meter.quota_wait_status(now)
         self.client.set_network_suspended(WaitingEvent(**wait) if wait else None, now)

@@ -95,8 +95,8 @@ class Invitation:
         """
         if len(encoded) > MAX_INVITATION_BYTES:
             raise Malformed("it is too long")
-        reader = Reader(Reader(encoded).sized())
-        name, network = _read_text(reader), Network.read(Reader(reader.sized()))
+        reader = Reader(Reader(encoded).read_length_prefixed())
+        name, network = _read_text(reader), Network.read(Reader(reader.read_length_prefixed()))
         if (count := reader.uint(1)) > MAX_CATALOGUES_PER_INVITATION:
             raise Malformed("it names too many catalogues")
         catalogues = {CatalogueUri(reader.take(KEY_SIZE)): _read_text(reader) for _ in range(count)}
@@ -120,6 +120,6 @@ class Invitation:
 
 
 def _read_text(reader: Reader) -> str:
-    if len(field := reader.sized()) > MAX_INVITATION_NAME_BYTES:
+    if len(field := reader.read_length_prefixed()) > MAX_INVITATION_NAME_BYTES:
         raise Malformed("a name is too long")
     return " ".join(shown(field.decode(errors="replace")).split())

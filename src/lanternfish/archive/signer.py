@@ -61,7 +61,7 @@ class CatalogueSigner:
         )
         if signer.lowest_edition_version > MAX_EDITION_VERSION:
             raise Malformed("no such generation")
-        signer.sign_pointer(signer.lowest_edition_version, ShareUri.of(b"any edition"))
+        signer.sign_pointer(signer.lowest_edition_version, ShareUri.for_manifest(b"any edition"))
         return signer
 
     def encode(self) -> bytes:

@@ -231,7 +231,7 @@ def rekey(common: CommonOptions, lasting: Path) -> None:
     """
     from lanternfish.library.keys import rotate_working_key
 
-    with common.home.exclusive("catalogue"):
+    with common.home.lock_role("catalogue"):
         link = rotate_working_key(common.home, lasting, _subscriptions(common), datetime.now(UTC).timestamp())
     if common.json:
         print_json({"event": "rekeyed", "link": str(link), "signer": link.fingerprint})

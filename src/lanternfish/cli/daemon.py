@@ -63,7 +63,7 @@ def daemon(
         process.schedule_shutdown(now)
 
     with NodeProcess(common, "daemon") as process:
-        process.enter_context(common.home.exclusive("daemon"))
+        process.enter_context(common.home.lock_role("daemon"))
         driver, network = process.driver, common.network_if_configured
         library = Library(common.home, for_daemon=True)
         runner = ClientRunner(

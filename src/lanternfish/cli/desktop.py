@@ -90,13 +90,13 @@ def open_(
     # terminal or on request.
     elif sys.stdout.isatty() or not browser:
         print_result(url)
-    if browser and not desktop.open_in_browser(url, common.home.folder("run")):
+    if browser and not desktop.open_in_browser(url, common.home.ensure_folder("run")):
         print_notice("No browser could be started. Open the address that `lanternfish page` prints.")
 
 
 def _start_daemon(common: CommonOptions, remote: DaemonClient, command: list[str]) -> None:
     named = ["--network", str(common.network_file.absolute())] if common.network_file else []
-    log = common.home.folder() / DAEMON_LOG_FILE
+    log = common.home.ensure_folder() / DAEMON_LOG_FILE
     system.ensure_owner_only_file(log)
     with open(log, "wb") as errors:
         daemon = subprocess.Popen(
@@ -127,7 +127,7 @@ def _start_daemon(common: CommonOptions, remote: DaemonClient, command: list[str
 
 
 def _daemon_holds_lock(home: Home) -> bool:
-    with contextlib.suppress(Refused), home.exclusive("daemon"):
+    with contextlib.suppress(Refused), home.lock_role("daemon"):
         return False
     return True
 

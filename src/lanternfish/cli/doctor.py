@@ -156,7 +156,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
     if process.signalled:
         raise click.Abort
     if not answered and not circuits:
-        if probe.too_narrow:
+        if probe.is_mtu_too_small:
             found = f"short packets get through, but those of {sizes.MTU:,} bytes do not"
             advice = f"Raise the MTU of your VPN, tunnel or router to {sizes.MTU}, or use another line."
             yield DiagnosticResult("UDP", "problem", found, advice)
@@ -177,7 +177,10 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
     yield buffers
     if (relays := user.directory_client.current) is None:
         yield DiagnosticResult(
-            "relay list", "problem", user.directory_client.waiting or "", "Tell whoever runs your network."
+            "relay list",
+            "problem",
+            user.directory_client.wait_reason or "",
+            "Tell whoever runs your network.",
         )
         return
     yield check_clock_skew(process.host.unix_time(process.driver.now()) - relays.serial)

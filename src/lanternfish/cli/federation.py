@@ -35,7 +35,7 @@ def directory() -> None:
 @common
 def keygen(common: CommonOptions) -> None:
     """Print this home's public directory key, making it if need be."""
-    word = public_key_text(common.home.secret("directory"))
+    word = public_key_text(common.home.load_or_create_secret("directory"))
     if common.json:
         print_json({"key": word})
     else:
@@ -86,7 +86,7 @@ def run(
         raise Refused(
             f"{common.home.path} has no directory key. Name the right home, or run `directory keygen`."
         )
-    secret = common.home.secret("directory")
+    secret = common.home.load_or_create_secret("directory")
     if public_key_text(secret) not in members:
         raise Refused("This home's directory key is not in the network file. Add it with `network create`.")
     with NodeProcess(common, "directory", "directory", listen, listen6) as process:

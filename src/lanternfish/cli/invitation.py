@@ -56,7 +56,7 @@ def join(
         raise Refused("Nothing was joined. To join without being asked, add --yes.")
     daemon = DaemonClient(common.home)
     if leave_network or daemon.get_network_file_text() is None:
-        with common.home.exclusive("daemon") if leave_network else contextlib.nullcontext():
+        with common.home.lock_role("daemon") if leave_network else contextlib.nullcontext():
             joining.join_by_invitation(Library(common.home), invitation, leave=leave_network)
     else:
         daemon.send_request(JoinByInvitation(str(invitation)))

@@ -125,7 +125,7 @@ class CommonOptions:
             self.network_if_configured and self.network_if_configured.to_toml(),
         )
         if text and (not path.exists() or path.read_bytes() != text.encode()):
-            self.home.write(NETWORK_FILE, text)
+            self.home.write_file_atomically(NETWORK_FILE, text)
 
 
 def common(function: CommandFunction) -> CommandFunction:

@@ -93,7 +93,7 @@ def verify(
     if unschedule:
         DaemonClient(common.home).send_request(ScheduleFixityChecks(paths=places, every=0))
         return
-    common.home.stamp()
+    common.home.write_format_version()
     record, checker = open_fixity_log(common.home, options), _FixityCheckRunner(common, options, limits)
     if every and checker.daemon:
         checker.daemon.send_request(ScheduleFixityChecks(paths=places, every=every, **asdict(options)))

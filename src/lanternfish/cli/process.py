@@ -47,8 +47,8 @@ class NodeProcess(contextlib.ExitStack):
             udp = Udp(listen, listen6)
             undo.callback(udp.close)
             if role != "user":
-                undo.enter_context(common.home.exclusive(role))
-            self.driver = Driver(udp, common.home.memory(role))
+                undo.enter_context(common.home.lock_role(role))
+            self.driver = Driver(udp, common.home.open_saved_state(role))
             undo.callback(self.driver.close)
             self.enter_context(undo.pop_all())
         self.host = self.driver.host
@@ -82,20 +82,22 @@ class NodeProcess(contextlib.ExitStack):
 
         def respond(method: str, params: dict[str, Any]) -> Any:
             if method == "status":
-                return self.driver.call(lambda now: self.status(node, now))
+                return self.driver.call_and_wait(lambda now: self.status(node, now))
             # The `stop` method exists for Windows, where another process cannot send a signal.
             if method == "stop":
-                return self.driver.post(interrupt)
+                return self.driver.call_soon_threadsafe(interrupt)
             if answer is None:
                 raise Refused(
                     f"`{self._command}` answers only 'status' and 'stop'. Run `lanternfish daemon` for more."
                 )
             return answer(method, params)
 
-        self._common.home.stamp()
+        self._common.home.write_format_version()
         for number in system.STOP_SIGNALS:
             self.callback(
-                signal.signal, number, signal.signal(number, lambda *_: self.driver.post(interrupt))
+                signal.signal,
+                number,
+                signal.signal(number, lambda *_: self.driver.call_soon_threadsafe(interrupt)),
             )
         name = self._command if answer else f"{self._command}-{os.urandom(4).hex()}"
         self.callback(ControlServer(self._common.home, name, respond).close)

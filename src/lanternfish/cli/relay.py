@@ -87,13 +87,15 @@ def relay(
         if metrics_port:
             from lanternfish.operator.metrics import Metrics
 
-            metrics = Metrics(metrics_port, lambda: driver.call(lambda now: process.status(volunteer, now)))
+            metrics = Metrics(
+                metrics_port, lambda: driver.call_and_wait(lambda now: process.status(volunteer, now))
+            )
             process.callback(metrics.close)
         mapping = PortMapping(listen, allow_private=process.require_network.testing) if upnp else None
         if mapping:
             process.callback(mapping.close)
         address, now = mapping.address if mapping else announce or listen, driver.now()
-        identity = PrivateKey(common.home.secret("relay"))
+        identity = PrivateKey(common.home.load_or_create_secret("relay"))
         node = RelayNode(
             host,
             process.require_network,
@@ -109,7 +111,7 @@ def relay(
         process.callback(volunteer.close)
         monitor_memory(node, now)
         if mapping:
-            volunteer.keep_mapped(mapping, now)
+            volunteer.keep_port_mapped(mapping, now)
         if not common.json:
             print_notice(f"Asking the directories to list this relay, on UDP port {address[1]}.")
         process.run(volunteer, on_signal=lambda now: volunteer.stop(process.schedule_shutdown, now))

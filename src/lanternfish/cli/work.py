@@ -131,10 +131,10 @@ def run_on_in_process_node(
 
     async def note_success() -> None:
         nonlocal done
-        done = bool(await client.news.until(lambda: all(task.goal_reached for task in tasks)))
+        done = bool(await client.news.wait_until(lambda: all(task.goal_reached for task in tasks)))
 
     async def stop_when_over() -> None:
-        await client.news.until(
+        await client.news.wait_until(
             lambda: any(task.refusal_reason for task in tasks) or all(task.is_finished for task in tasks)
         )
         stop(client.host.now)

@@ -123,9 +123,9 @@ class Client:
         """Connects the client to a network. This may be called only once."""
         assert self._user is None
         self.network, self._user = network, UserNode(self.host, network, now)
-        self._user.limit(self.limits.upload, self.limits.download)
+        self._user.set_rate_limits(self.limits.upload, self.limits.download)
         self.receive = self._user.receive
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
     @property
     def user_node(self) -> UserNode:
@@ -164,7 +164,7 @@ class Client:
             case _:
                 queue = f"validating {type(request).__name__}"
         return self._retry_transfers(
-            *await self.host.job(queue, partial(self.library.add_transfers, request, *more))
+            *await self.host.await_blocking_job(queue, partial(self.library.add_transfers, request, *more))
         )
 
     async def change_transfer(self, request: requests.TransferChange) -> TransferTask:
@@ -185,7 +185,7 @@ class Client:
             places.difference_update(
                 *(other.collection_paths for other in self.transfers.values() if other is not task)
             )
-        await self.host.job("library", partial(self.library.change_transfer, request, places))
+        await self.host.await_blocking_job("library", partial(self.library.change_transfer, request, places))
         if not isinstance(request, requests.RemoveTransfer):
             return self._retry_transfers(request.id)[0]
         self.reconcile_tasks(self.host.now)
@@ -201,7 +201,7 @@ class Client:
             self, new_transfer_id(self.one_shot_tasks.keys() | self.transfers.keys()), work, side
         )
         self.one_shot_tasks[one_shot.id] = one_shot
-        self._timer.set_by(0)
+        self._timer.set_no_later_than(0)
         return one_shot
 
     def release_one_shot(self, one_shot: OneShotTask, now: float) -> None:
@@ -212,7 +212,7 @@ class Client:
         else:
             self.one_shot_tasks.pop(one_shot.id, None)
             one_shot.stop(now)
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
     def _retry_transfers(self, *ids: str) -> list[TransferTask]:
         for task in filter(None, map(self.transfers.get, ids)):
@@ -226,9 +226,9 @@ class Client:
 
     async def run_library_transaction(self, change: Callable[[], ResultT], queue: str = "library") -> ResultT:
         """Runs a library transaction as a background job, and reconciles the tasks with its result."""
-        result = await self.host.job(queue, change)
+        result = await self.host.await_blocking_job(queue, change)
         self.reconcile_tasks(self.host.now)
-        await self.host.checkpoint()  # Reconciling may have cancelled the calling task.
+        await self.host.raise_if_cancelled()  # Reconciling may have cancelled the calling task.
         return result
 
     async def save_resume_data(self) -> None:
@@ -240,7 +240,7 @@ class Client:
         if self.library.has_unsaved_resume_data:
             # The transfers must still be shown when the home folder's disk is full.
             with contextlib.suppress(OSError, Refused):
-                await self.host.job("library", self.library.save_resume_data)
+                await self.host.await_blocking_job("library", self.library.save_resume_data)
 
     async def lock_seeding_roles(self, *roles: SeedingRole) -> contextlib.ExitStack:
         """Locks roles, such as hidden seeding, in the home folder until the returned context exits.
@@ -249,7 +249,7 @@ class Client:
         """
         stack = contextlib.ExitStack()
         if roles:
-            release = await self.host.job(
+            release = await self.host.await_blocking_job(
                 "roles", partial(self.library.roles.acquire, *roles), lambda undo: undo()
             )
             stack.callback(self.host.run, "roles", release, ignore, ignore)
@@ -316,7 +316,7 @@ class Client:
         self._suspended_at = now
         if reason:
             self.host.report("waiting", stage=reason.stage, cause=reason.cause, retry_s=reason.retry_s)
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
     @property
     def _suspension(self) -> WaitingEvent | None:
@@ -324,7 +324,9 @@ class Client:
 
     def schedule_reconcile(self) -> None:
         """Schedules a reconciliation, because a task's state has changed and a queued task may now run."""
-        self._timer.set_by(self.host.now + len(self.transfers) // 100 * RECONCILE_DELAY_PER_100_TRANSFERS_S)
+        self._timer.set_no_later_than(
+            self.host.now + len(self.transfers) // 100 * RECONCILE_DELAY_PER_100_TRANSFERS_S
+        )
         self.news.notify()
 
     def reconcile_tasks(self, now: float) -> None:
@@ -445,7 +447,7 @@ class Client:
             ),
         )
         if self._user and self.limits != before:
-            self._user.limit(self.limits.upload, self.limits.download)
+            self._user.set_rate_limits(self.limits.upload, self.limits.download)
 
     def _new_task(self, id: str, transfer: Transfer) -> TransferTask:
         if isinstance(transfer.request, requests.DownloadRequest):
@@ -495,7 +497,9 @@ class Client:
         fetches = standing_by or any(task.is_running and task.needs_download_guards for task in tasks)
         # An idle node keeps links to some guards, because it would otherwise have to fetch each relay list
         # from a directory authority.
-        self.user_node.use_sides([Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now)
+        self.user_node.keep_guards_only_for(
+            [Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now
+        )
 
     def _periodic_reconcile(self, now: float) -> None:
         self._timer.set(now + RECONCILE_INTERVAL_S)
@@ -514,6 +518,6 @@ class Client:
             if any(requests.seeder_visibility_of(one.request) for one in self.choices.transfers.values()):
                 # If the library cannot be read, the choices that were last read stay in force.
                 with contextlib.suppress(OSError, Refused):
-                    await self.host.job("library", self.library.reload_from_database)
+                    await self.host.await_blocking_job("library", self.library.reload_from_database)
                 if self.library.database.choices is not self.choices:
                     self.reconcile_tasks(self.host.now)

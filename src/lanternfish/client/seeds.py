@@ -65,19 +65,21 @@ class Seed:
             return links.share_health(shared_path)
 
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
-        shared_path = await host.job("links", partial(links.open_servable_link, database, self.offer))
+        shared_path = await host.await_blocking_job(
+            "links", partial(links.open_servable_link, database, self.offer)
+        )
         with close_on_exit(
-            host, self._client.user_node.share(shared_path, host.now, public=self.offer.public)
+            host, self._client.user_node.start_seeding(shared_path, host.now, public=self.offer.public)
         ) as seeding:
             self.shared_path = shared_path
             self.seeding = seeding
             self.refusal = None
             seeds.notify_path_watchers(self.offer.root)
             while True:
-                self.intact_bytes, file_warning = await host.job("file checks", check_files)
+                self.intact_bytes, file_warning = await host.await_blocking_job("file checks", check_files)
                 if file_warning != self.file_warning:
                     self.file_warning = file_warning
-                    seeding.recheck(host.now)
+                    seeding.recheck_damaged_pieces(host.now)
                     seeds.notify_path_watchers(self.offer.root)
                 files = len(shared_path.manifest.files)
                 await host.sleep(

@@ -57,7 +57,7 @@ class Initiator:
         re, ekem1 = reader.take(KEY_SIZE), reader.take(KEM_CIPHERTEXT + sizes.TAG)
         state, ciphertext = self._state.mix_ephemeral(re).decrypt(self._e.exchange(re), ekem1)
         state = state.mix_key(decapsulate(self._seed, ciphertext))
-        state, payload = state.decrypt(self._e.exchange(self._rs), reader.rest())
+        state, payload = state.decrypt(self._e.exchange(self._rs), reader.read_remaining())
         send, receive = state.split()
         return Keys(send, receive), payload
 

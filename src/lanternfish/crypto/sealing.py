@@ -4,7 +4,8 @@ A cell's number is its Noise nonce. Only the low 32 bits are transmitted, with a
 an observer cannot correlate the counters of different layers and links. The receiver reconstructs the full
 number, as QUIC does for packet numbers, so a nonce never repeats however long a key is used.
 
-A cipher object takes 1.4 KB of memory, so it is created only when a cell needs it, and `rest` frees it.
+A cipher object takes 1.4 KB of memory, so it is created only when a cell needs it, and `release_cipher` frees
+it.
 """
 
 from collections.abc import Callable
@@ -47,7 +48,7 @@ class Sealer:
         self.count = 0  # The number that the next cell will have.
 
     @property
-    def exhausted(self) -> bool:
+    def is_key_exhausted(self) -> bool:
         """Whether the key is due to be retired. Encryption still works afterwards, and repeats no nonce."""
         return self.count >= CELLS_PER_KEY
 
@@ -57,11 +58,11 @@ class Sealer:
         counter = (number + self._offset & _COUNTER_MASK).to_bytes(COUNTER)
         return counter + (self._encrypt or self._create_cipher)(number.to_bytes(12), plaintext, None)
 
-    def skip(self) -> None:
+    def skip_cell_number(self) -> None:
         """Leaves one cell number unused. The peer cannot tell a skipped number from a lost cell."""
         self.count += 1
 
-    def rest(self) -> None:
+    def release_cipher(self) -> None:
         """Frees the cipher object to save memory while idle. The next cell creates it again."""
         self._encrypt = None
 
@@ -87,7 +88,7 @@ class Opener:
         self.number = -1  # The number of the most recently accepted cell.
 
     @property
-    def was_overtaken(self) -> bool:
+    def last_cell_was_reordered(self) -> bool:
         """Whether the most recently accepted cell arrived after a cell with a higher number."""
         return self.number < self._next - 1
 
@@ -106,7 +107,7 @@ class Opener:
         self._counter += 1
         return plaintext
 
-    def rest(self) -> None:
+    def release_cipher(self) -> None:
         """Frees the cipher object to save memory while idle. The next cell creates it again."""
         self._decrypt = None
 

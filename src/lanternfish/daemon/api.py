@@ -199,21 +199,25 @@ class Api:
         self.register_handler(catalogues.search, SearchCatalogues)
         self.register_handler(lambda query: catalogues.count_seeders(_catalogue(query)), CountSeeders)
         self.register_handler(
-            lambda query: host.job("browsing", partial(folders.complete_folder_path, query.prefix)),
+            lambda query: host.await_blocking_job(
+                "browsing", partial(folders.complete_folder_path, query.prefix)
+            ),
             CompleteFolderPath,
         )
         self.register_handler(
-            lambda query: host.job(
+            lambda query: host.await_blocking_job(
                 "browsing", partial(folders.list_folder_entries, Path(absolute_path(query.path)))
             ),
             BrowseFolder,
         )
         self.register_handler(self._preview, PreviewShare)
         self.register_handler(
-            lambda query: host.job("previews", partial(preview_edition, library, query)), PreviewEdition
+            lambda query: host.await_blocking_job("previews", partial(preview_edition, library, query)),
+            PreviewEdition,
         )
         self.register_handler(
-            lambda _: host.job("library", partial(keys.describe_catalogue_key, library)), DescribeKey
+            lambda _: host.await_blocking_job("library", partial(keys.describe_catalogue_key, library)),
+            DescribeKey,
         )
         self.register_handler(
             lambda query: client.run_library_transaction(
@@ -233,7 +237,9 @@ class Api:
             raise Refused(f"There is no method {method[:40]!r}. The methods are {', '.join(self._methods)}.")
         kind, handler = self._methods[method]
         try:
-            return await handler(await self._host.job("decoding", partial(_decoded, kind, params)))
+            return await handler(
+                await self._host.await_blocking_job("decoding", partial(_decoded, kind, params))
+            )
         except OSError as error:
             raise Refused(f"The request failed: {describe_os_error(error)}.") from None
 
@@ -306,7 +312,9 @@ class Api:
         )
         if request.every != 0:
             try:
-                await self._host.job("validating", partial(open_fixity_log, library.home, request))
+                await self._host.await_blocking_job(
+                    "validating", partial(open_fixity_log, library.home, request)
+                )
             except OSError as error:
                 raise Refused(
                     f"Cannot write the log of checks: {describe_os_error(error)}. Name another file."
@@ -346,7 +354,9 @@ class Api:
         task = self._find(query.id)
         contents = self._views.snapshot_transfer(task, self._host.now)
         shown = self._views.transfer_details(task, contents, self._host.now) | await self._summary(task)
-        return shown | {"pieces": await self._host.job("views", partial(render_piece_map, contents))}
+        return shown | {
+            "pieces": await self._host.await_blocking_job("views", partial(render_piece_map, contents))
+        }
 
     async def _files(self, query: ListTransferFiles) -> dict[str, Any]:
         if query.id.startswith(SCHEME):
@@ -359,13 +369,13 @@ class Api:
             contents = TransferSnapshot(manifest, frozenset(), ())
         if contents is None:
             raise Refused(NO_MANIFEST_MESSAGE)
-        return await self._host.job(
+        return await self._host.await_blocking_job(
             "views", partial(list_files, contents, query.indices, query.search, query.offset, query.limit)
         )
 
     async def _preview(self, query: PreviewShare) -> dict[str, Any]:
         library = self._client.library
-        return await self._host.job(
+        return await self._host.await_blocking_job(
             "previews",
             lambda: folders.preview_share(
                 library, Path(require_readable_path(query.path)), query.selection_rules

@@ -20,9 +20,11 @@ def bookmark_file_exists(home: Home) -> bool:
 def write_bookmark_redirect(home: Home, url: str | None) -> Path:
     """Rewrites the bookmark file to redirect to `url`, or to say that the daemon is stopped if it is None."""
     if url:
-        home.write(BOOKMARK_FILE, f'{_HEAD}<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n')
+        home.write_file_atomically(
+            BOOKMARK_FILE, f'{_HEAD}<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n'
+        )
     else:
-        home.write(
+        home.write_file_atomically(
             BOOKMARK_FILE,
             f"{_HEAD}<p>Lanternfish is not running. Start it with <code>lanternfish open</code>.\n",
         )

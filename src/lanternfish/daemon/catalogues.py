@@ -87,7 +87,10 @@ class CatalogueService:
         # Take the list of unfinished updates before reading the database. An update that has already finished
         # has then stored its edition in time for that read.
         updates = {link: one_shot.error for link, one_shot in self._unfinished_updates().items()}
-        known = {str(one.uri): one for one in await self._host.job(SEARCH_INDEX_JOB_QUEUE, self._refresh)}
+        known = {
+            str(one.uri): one
+            for one in await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
+        }
         transfers = self._client.transfers.values()
         own = {task.link for task in transfers if isinstance(task.transfer.request, PublishCatalogueRequest)}
         return [
@@ -134,7 +137,7 @@ class CatalogueService:
     async def search(self, asked: SearchCatalogues) -> dict[str, Any]:
         if asked.filters.keys() - SEARCH_FILTERS:
             raise Refused(f"There is no such filter. The filters are {', '.join(SEARCH_FILTERS)}.")
-        return await self._host.job(SEARCH_INDEX_JOB_QUEUE, partial(self._search, asked))
+        return await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, partial(self._search, asked))
 
     async def count_seeders(self, catalogue: str | None) -> None:
         """Counts the seeders of every collection in a catalogue, or of every collection that this node seeds.
@@ -143,7 +146,7 @@ class CatalogueService:
         relays.
         """
         if catalogue:
-            known = await self._host.job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
+            known = await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
             if not (edition := next((one.catalogue for one in known if str(one.uri) == catalogue), None)):
                 raise Refused(
                     "That catalogue has not arrived yet. Subscribe to it first, and wait for it to be"
@@ -194,8 +197,10 @@ class CatalogueService:
             # Ignore errors here. The next request that lists the catalogues meets the same error, and reports
             # it.
             with contextlib.suppress(Exception):
-                await self._host.job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
-            await self._client.news.until(partial(lambda seen: self._client.choices.catalogues != seen, seen))
+                await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
+            await self._client.news.wait_until(
+                partial(lambda seen: self._client.choices.catalogues != seen, seen)
+            )
 
     # The methods below run on the search index's job queue.
 

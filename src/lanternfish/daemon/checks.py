@@ -66,7 +66,7 @@ class FixityScheduler:
         commit = partial(
             self._client.library.schedule_fixity_checks, stored if is_single else request, holders
         )
-        await self._host.job("library", commit)
+        await self._host.await_blocking_job("library", commit)
         for path in request.paths:
             self._permitted.pop(path, None)
             if is_single and (request.insist or request.accept):
@@ -137,7 +137,9 @@ class FixityScheduler:
         client, host = self._client, self._host
         others = {one.options.log for one in client.choices.schedules.values() if one.options.log}
         logs = [client.library.home.path / FIXITY_LOG_NAME, *map(Path, sorted(others))]
-        self._results = await host.job(FIXITY_JOB_QUEUE, partial(_read_logs, logs)) | self._results
+        self._results = (
+            await host.await_blocking_job(FIXITY_JOB_QUEUE, partial(_read_logs, logs)) | self._results
+        )
         while True:
             stored, schedules, unix_time = (
                 client.choices.schedules,
@@ -147,7 +149,7 @@ class FixityScheduler:
             due = {path: self._due(path, schedule, unix_time) for path, schedule in schedules.items()}
             if (wait := min(due.values(), default=math.inf) - unix_time) > 0:
                 changed = partial(lambda seen: client.choices.schedules != seen, stored)
-                await client.news.until(changed, min(wait, MAX_SLEEP_S))
+                await client.news.wait_until(changed, min(wait, MAX_SLEEP_S))
             else:
                 path = min(due, key=due.__getitem__)
                 await self._check(path, schedules[path])
@@ -155,7 +157,7 @@ class FixityScheduler:
     async def _check(self, path: str, schedule: FixityCheckSchedule) -> None:
         options = self._permitted.pop(path, schedule.at_once) if schedule.at_once else schedule.options
         client, one_shot = self._client, self.start_check(path, options)
-        await client.news.until(lambda: one_shot.is_finished or one_shot.error)
+        await client.news.wait_until(lambda: one_shot.is_finished or one_shot.error)
         client.release_one_shot(one_shot, self._host.now)
         self._checked_at[path] = unix_time = self._host.unix_time(self._host.now)
         # Record an unexpected error, such as an unwritable log, as a failed check, so that other checks

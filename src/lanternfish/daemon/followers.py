@@ -37,7 +37,7 @@ class EventStream:
 
         The final line of a stream has the key `over` or `error`.
         """
-        await self._client.news.until(lambda: self._backlog or self._last_line(), HEARTBEAT_INTERVAL_S)
+        await self._client.news.wait_until(lambda: self._backlog or self._last_line(), HEARTBEAT_INTERVAL_S)
         events, last_line, outcome = list(self._backlog), self._last_line(), self._task.success_event
         self._backlog.clear()
         # Move the outcome to the end, because scripts read the last event, and seeding may have produced

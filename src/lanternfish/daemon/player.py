@@ -74,7 +74,9 @@ class PlaybackPieceReader:
         """Waits for the first piece in `coming`, verifies it and returns it. The rest are read ahead."""
         while self._link_of(id) == str(manifest.uri):
             if (parcel := await self._read(manifest, file, coming)) is not None:
-                if await self._host.job("playback", partial(verify_piece, manifest, coming[0], parcel)):
+                if await self._host.await_blocking_job(
+                    "playback", partial(verify_piece, manifest, coming[0], parcel)
+                ):
                     raise DamagedPiecesError(coming[:1])
                 return parcel
             await self._host.sleep(POLL_INTERVAL_S)
@@ -92,9 +94,9 @@ class PlaybackPieceReader:
             if isinstance(task, DownloadTask) and not (task.manifest or task.is_running):
                 task.load_manifest_and_pieces(self._host.now)
                 # Wait for the job that reads the stored manifest, by queueing an empty job behind it.
-                await self._host.job(store_queue(ShareUri.parse(link)), ignore)
+                await self._host.await_blocking_job(store_queue(ShareUri.parse(link)), ignore)
         if self.manifest_if_known(link) or self._is_own(link) or any(task.is_running for task in tasks):
-            return await self._client.news.until(partial(self.manifest_if_known, link), patience)
+            return await self._client.news.wait_until(partial(self.manifest_if_known, link), patience)
         with contextlib.suppress(TimeoutError), self._viewing(link, None) as viewer:
             self._manifests[link] = await viewer.fetch_manifest(patience)
             if len(self._manifests) > MAX_CACHED_MANIFESTS:
@@ -104,7 +106,7 @@ class PlaybackPieceReader:
     async def _read(self, manifest: Manifest, file: int, coming: list[int]) -> bytes | None:
         link = str(manifest.uri)
         if shared_path := self._client.seeds.served_files(link):
-            return await self._host.job("playback", partial(shared_path.read_piece, coming[0]))
+            return await self._host.await_blocking_job("playback", partial(shared_path.read_piece, coming[0]))
         for task in self.transfers_of_link(link):
             if isinstance(task, DownloadTask) and task.can_supply_piece(file, coming[0]):
                 return await task.read_piece_for_playback(coming)

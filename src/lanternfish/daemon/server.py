@@ -45,9 +45,10 @@ class ApiServer:
         self._starting_page = threading.Lock()
         api.register_handler(network_file, GetNetworkFile)
         api.register_handler(
-            lambda _: driver.host.job("page", lambda: {"url": self.start_page_and_get_url()}), GetPageUrl
+            lambda _: driver.host.await_blocking_job("page", lambda: {"url": self.start_page_and_get_url()}),
+            GetPageUrl,
         )
-        api.register_handler(lambda _: driver.host.job("page", self._bookmark), GetBookmark)
+        api.register_handler(lambda _: driver.host.await_blocking_job("page", self._bookmark), GetBookmark)
 
     def handle_call(self, method: str, params: dict[str, Any]) -> Any:
         """Returns an API method's result, or a generator of its events. Raises Refused on failure."""

@@ -111,8 +111,10 @@ class TransferStatusViews:
         directory_client = client.user_node.directory_client if client.network else None
         relays = directory_client and directory_client.current
         return {
-            "upgrade": directory_client and directory_client.advice.warning,
-            "blocked": directory_client.waiting if directory_client and directory_client.cut_off else None,
+            "upgrade": directory_client and directory_client.upgrade_advice.warning,
+            "blocked": directory_client.wait_reason
+            if directory_client and directory_client.is_offline
+            else None,
             "warnings": [*filter(None, [*self._warnings, client.library.database.warning])],
             "relays": len(relays.relays) if relays else None,
             "download_rate": self._down.mean_bytes_per_s(3),
@@ -120,7 +122,7 @@ class TransferStatusViews:
             "download_limit": client.limits.download,
             "upload_limit": client.limits.upload,
             "month": {
-                "used_bytes": self._meter and self._meter.used,
+                "used_bytes": self._meter and self._meter.bytes_used_this_month,
                 "limit_bytes": client.limits.monthly,
             },
         }
@@ -219,8 +221,8 @@ class TransferStatusViews:
     def _sample(self, now: float) -> None:
         self._timer.set(now + 1)
         if self._meter:
-            self._up.record_total_bytes(self._meter.sent)
-            self._down.record_total_bytes(self._meter.received)
+            self._up.record_total_bytes(self._meter.bytes_sent)
+            self._down.record_total_bytes(self._meter.bytes_received)
         self._rates = {id: self._rates.get(id) or _RateHistory() for id in self._client.transfers}
         for id, transfer in self._client.transfers.items():
             activity = transfer.activity_status(now) if transfer.is_running else {}
@@ -241,7 +243,7 @@ def render_piece_map(contents: TransferSnapshot | None) -> dict[str, Any]:
     count = manifest.piece_count
     wanted: Collection[int] = range(count)
     if contents.chosen is not None:
-        wanted = PieceSet(piece for file in contents.chosen for piece in manifest.pieces_of(file))
+        wanted = PieceSet(piece for file in contents.chosen for piece in manifest.pieces_of_file(file))
     marks = min(count, MAX_PIECE_MAP_CELLS)
     text, total = "", 0
     for mark in range(marks):
@@ -272,7 +274,7 @@ def list_files(
 
 def _file(contents: TransferSnapshot, index: int) -> dict[str, Any]:
     path, size, _ = contents.manifest.files[index]
-    pieces = enumerate(contents.manifest.pieces_of(index))
+    pieces = enumerate(contents.manifest.pieces_of_file(index))
     return {
         "index": index,
         "path": "/".join(path),

@@ -31,11 +31,11 @@ class Anchors:
         self._candidates = [relay for relay in listed.relays if _can_anchor(relay)]
         self._capacity = sum(relay.capacity for relay in self._candidates)
 
-    def of(self, relay_id: bytes) -> list[Relay]:
+    def guards_for_relay(self, relay_id: bytes) -> list[Relay]:
         """Returns the guards to which the given outbound-only relay must keep links open."""
         return [guard for guard in self._candidates if self._is_anchor(guard, relay_id, EXTRA_ANCHORS_FACTOR)]
 
-    def anchored_at(self, guard: Relay) -> list[Relay]:
+    def relays_anchored_at(self, guard: Relay) -> list[Relay]:
         """Returns the outbound-only relays to which the given guard can extend a circuit."""
         if not _can_anchor(guard) or not self._capacity:
             return []

@@ -56,14 +56,14 @@ class CallRateLimiter:
         # The link indexes of recently answered calls.
         self._answered: deque[bytes] = deque(maxlen=REMEMBERED_CALLS)
 
-    def admits(self, datagram: bytes, address: Address, now: float) -> bool:
+    def admit_call(self, datagram: bytes, address: Address, now: float) -> bool:
         """Whether a datagram is a new call from this authority to our address, and within the rate limit."""
         index = datagram[:INDEX_SIZE]
         if not hmac.compare_digest(
             datagram[: INDEX_SIZE + handshake.MAC_SIZE], _call_prefix(self._secret, index, address)
         ):
             return False
-        if self._answered.count(index) >= COPIES_PER_CALL or not self._bucket.take(CALLS_PER_S, now):
+        if self._answered.count(index) >= COPIES_PER_CALL or not self._bucket.try_take(CALLS_PER_S, now):
             return False
         self._answered.append(index)
         return True
@@ -80,7 +80,7 @@ class ReachabilityCalls:
 
     def call(self, address: Address, secret: bytes, on_answer: Callable[[float], object]) -> None:
         """Sends one reachability call to an address. If no answer arrives, no callback is made."""
-        index = self._links.new_index()
+        index = self._links.new_session_index()
         self._unanswered[index] = on_answer
         trim(self._unanswered, MAX_UNANSWERED_CALLS)
         for _ in range(COPIES_PER_CALL):

@@ -102,7 +102,7 @@ class ConsensusHeader:
         return hashlib.sha256(self.encode()).digest()
 
     @property
-    def statement(self) -> bytes:
+    def bytes_to_sign(self) -> bytes:
         return statement_to_sign(SignatureSubject.LIST, self.network, self.serial, self.digest)
 
 
@@ -123,12 +123,12 @@ class SignedHeader:
         signatures = (bytes([seat]) + signature for seat, signature in sorted(self.signatures.items()))
         return self.header.encode() + bytes([len(self.signatures)]) + b"".join(signatures)
 
-    def check(self, trusted: Network) -> None:
-        members, signed = trusted.authorities, self.header.statement
-        if self.header.network != trusted or len(self.signatures) < trusted.majority:
+    def verify_signatures(self, trusted: Network) -> None:
+        members, signed = trusted.authorities, self.header.bytes_to_sign
+        if self.header.network != trusted or len(self.signatures) < trusted.majority_size:
             raise Malformed("consensus is not signed by a majority of the trusted authorities")
         for seat, signature in self.signatures.items():
-            if seat >= len(members) or not members[seat].key.signed(signed, signature):
+            if seat >= len(members) or not members[seat].key.verify_signature(signed, signature):
                 raise Malformed("consensus has an invalid authority signature")
 
 
@@ -142,7 +142,7 @@ class Consensus:
     handovers: tuple[SignedHeader, ...] = ()
 
     @classmethod
-    def blank(cls, network: Network) -> "Consensus":
+    def empty(cls, network: Network) -> "Consensus":
         """Returns the empty consensus that a node starts with, and that a new network's votes build on."""
         header = ConsensusHeader(
             0, network, None, (NO_COMMITMENT,) * len(network.authorities), digest_records(())
@@ -158,7 +158,7 @@ class Consensus:
         return self.header.serial
 
     @property
-    def rank(self) -> tuple[int, bytes]:
+    def recency_key(self) -> tuple[int, bytes]:
         """The key that orders consensuses by age.
 
         The digest breaks the tie if a dishonest authority gets two consensuses signed in one period.
@@ -166,44 +166,44 @@ class Consensus:
         return self.header.serial, self.header.digest
 
     @property
-    def trusted(self) -> Network:
+    def next_signers(self) -> Network:
         """The authorities that must sign the next consensus."""
         return self.header.successor or self.header.network
 
-    def followed_by(
+    def build_successor(
         self, signed: SignedHeader, records: Records, handovers: tuple[SignedHeader, ...] = ()
     ) -> "Consensus":
         own = (signed,) if signed.header.successor else ()
         return Consensus(signed, records, (self.handovers + handovers + own)[-MAX_HANDOVERS:])
 
-    def document(self, since: int = 0, base: Records | None = None) -> bytes:
+    def encode_document(self, since: int = 0, base: Records | None = None) -> bytes:
         """Encodes this consensus for a node that holds the serial `since`, as a diff from `base` if given."""
         handovers = [signed for signed in self.handovers if since < signed.header.serial < self.serial]
         headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
         return headers + bytes([base is not None]) + encode_difference(base or (), self.records)
 
-    def read_next(self, document: bytes) -> "Consensus":
+    def parse_and_verify_next(self, document: bytes) -> "Consensus":
         """Parses and verifies a consensus from an untrusted source.
 
         The result may be older than this consensus.
         """
         reader = Reader(document)
-        trusted, serial, handovers = self.trusted, self.serial, []
+        trusted, serial, handovers = self.next_signers, self.serial, []
         for _ in range(reader.uint(1)):
             signed = SignedHeader.read(reader)
             # Changes of authorities that predate this node's network file are skipped.
             if signed.header.successor and signed.header.network == trusted and signed.header.serial > serial:
-                signed.check(trusted)
+                signed.verify_signatures(trusted)
                 trusted, serial = signed.header.successor, signed.header.serial
                 handovers.append(signed)
         signed = SignedHeader.read(reader)
-        signed.check(trusted)
+        signed.verify_signatures(trusted)
         if handovers and signed.header.serial <= serial:
             raise Malformed("consensus is older than the handover to the authorities that signed it")
         records = apply_difference(self.records if reader.uint(1) else (), reader)
         if digest_records(records) != signed.header.records_digest:
             raise Malformed("relay records do not match the digest in the signed header")
-        return self.followed_by(signed, records, tuple(handovers))
+        return self.build_successor(signed, records, tuple(handovers))
 
 
 def decode_records(records: Records, known: dict[bytes, Relay]) -> dict[bytes, Relay]:

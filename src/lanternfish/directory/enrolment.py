@@ -97,7 +97,7 @@ def encode_description(relay: Relay, family_phrase: str | None) -> bytes:
 
 
 def read_description(reader: Reader) -> Relay:
-    relay = self_declared_fields(decode_relay(reader.sized()))
+    relay = self_declared_fields(decode_relay(reader.read_length_prefixed()))
     if relay.extensions.size > MAX_CLAIMS_SIZE:
         raise Malformed("relay's self-declared extensions exceed the size limit")
     if relay.outbound_only and relay != as_outbound_only(relay):

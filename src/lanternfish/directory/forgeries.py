@@ -25,9 +25,9 @@ class RateLimitedVerifier:
         self, key: AuthorityKey, statement: bytes, signature: bytes, source: Address, now: float
     ) -> bool:
         bucket = self._forgers.get(source) or TokenBucket(FORGERY_BURST)
-        if bucket.left(FORGERIES_PER_S, now) < 1:
+        if bucket.available_tokens(FORGERIES_PER_S, now) < 1:
             return False
-        if key.signed(statement, signature):
+        if key.verify_signature(statement, signature):
             return True
         bucket.spend()
         self._forgers[source] = bucket

@@ -33,7 +33,7 @@ class AuthorityKey:
         raw = self.signing + self.link
         return base64.b32encode(raw + hashlib.sha256(raw).digest()[:CHECKSUM_SIZE]).decode().lower()
 
-    def signed(self, statement: bytes, signature: bytes) -> bool:
+    def verify_signature(self, statement: bytes, signature: bytes) -> bool:
         return verify(self.signing, statement, signature)
 
 

@@ -106,4 +106,4 @@ class ConsensusPart:
         count, number = reader.uint(2), reader.uint(2)
         if count > MAX_PARTS or number >= max(count, 1):
             raise Malformed("PART message has an invalid part number or count")
-        return cls(echo, serial, name, count, number, reader.rest())
+        return cls(echo, serial, name, count, number, reader.read_remaining())

@@ -134,9 +134,9 @@ class Network:
         return hashlib.sha256(self.encode()).digest()
 
     @property
-    def majority(self) -> int:
+    def majority_size(self) -> int:
         return len(self.authorities) // 2 + 1
 
-    def seat(self, key: AuthorityKey) -> int | None:
+    def authority_index(self, key: AuthorityKey) -> int | None:
         """Returns the number by which messages identify an authority, or None if the key is not a member."""
         return next((seat for seat, member in enumerate(self.authorities) if member.key == key), None)

@@ -81,8 +81,9 @@ class Relay:
 class RelayList:
     """The relays of one consensus, sorted by id, with lookups by id, address and hash-ring position.
 
-    Outbound-only relays are kept separately, in `outbound`, and only `find` returns them. An outbound-only
-    relay therefore cannot become a guard, ring relay, introduction point or rendezvous point.
+    Outbound-only relays are kept separately, in `outbound`, and only `get_reachable_or_outbound` returns
+    them. An outbound-only relay therefore cannot become a guard, ring relay, introduction point or rendezvous
+    point.
     """
 
     def __init__(
@@ -98,20 +99,20 @@ class RelayList:
         # A cache of the sorted hash rings, by the shared random value that orders each.
         self._rings: dict[bytes, list[tuple[bytes, Relay]]] = {}
 
-    def get(self, id: bytes) -> Relay | None:
+    def get_reachable(self, id: bytes) -> Relay | None:
         """Returns the relay with the given id, unless it is unknown or outbound-only."""
         return self._by_id.get(id)
 
-    def find(self, id: bytes) -> Relay | None:
+    def get_reachable_or_outbound(self, id: bytes) -> Relay | None:
         """Returns the relay with the given id, whether it is reachable or outbound-only."""
         return self._by_id.get(id) or self._outbound_by_id.get(id)
 
     def has_address(self, address: Address) -> bool:
         return address in self._addresses
 
-    def ring(self, day: int, position: bytes, count: int) -> list[Relay]:
+    def ring_successors(self, day: int, position: bytes, count: int) -> list[Relay]:
         """Returns up to `count` relays that are at or after `position` on the given day's hash ring."""
-        value = self.shared_random.of(day)
+        value = self.shared_random.value_for_day(day)
         if value not in self._rings:
             self._rings[value] = self._arrange(value)
         ring = self._rings[value]

@@ -33,11 +33,11 @@ class SharedRandom:
     def encode(self) -> bytes:
         return bytes([len(self.values)]) + b"".join(day.to_bytes(4) + value for day, value in self.values)
 
-    def of(self, day: int) -> bytes:
+    def value_for_day(self, day: int) -> bytes:
         """Returns the random value for a day. The value is empty during a network's first two days."""
         return next((value for first_day, value in reversed(self.values) if first_day <= day), b"")
 
-    def drawn(self, value: bytes, unix_time: int) -> "SharedRandom":
+    def with_next_value(self, value: bytes, unix_time: int) -> "SharedRandom":
         """Returns these values with `value` appended, if a new day's value is due.
 
         The value is dated two days ahead, because a collection's day starts up to a day before the calendar

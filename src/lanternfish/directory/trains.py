@@ -20,7 +20,7 @@ def train_length(rate: float) -> int:
 def send_train(link: Link, circuit_id: int, cells: int, now: float) -> None:
     """Sends a packet train of `cells` cells from the relay that is being measured."""
     left = iter([bytes(sizes.BODY)] * cells)
-    flow_queue = link.flow_queue(circuit_id)
+    flow_queue = link.create_flow_queue(circuit_id)
     # With this weight the whole train takes one turn in the fair queue, so only low-rate circuits go ahead of
     # it.
     flow_queue.weight = cells

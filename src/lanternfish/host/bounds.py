@@ -16,7 +16,7 @@ class TokenBucket:
         self.burst = self._left = burst
         self._at = -math.inf
 
-    def left(self, per_second: float, now: float) -> float:
+    def available_tokens(self, per_second: float, now: float) -> float:
         if now > self._at:
             self._left = min(self.burst, self._left + (now - self._at) * per_second)
             self._at = now
@@ -26,9 +26,9 @@ class TokenBucket:
         """Removes tokens unconditionally, which may leave the bucket with a negative balance."""
         self._left -= amount
 
-    def take(self, per_second: float, now: float) -> bool:
+    def try_take(self, per_second: float, now: float) -> bool:
         """Removes one token if one is available, and returns whether it did."""
-        if self.left(per_second, now) < 1:
+        if self.available_tokens(per_second, now) < 1:
             return False
         self._left -= 1
         return True

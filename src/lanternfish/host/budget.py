@@ -20,7 +20,7 @@ class Share(NamedTuple):
     entry_size: int  # The worst-case size of one entry, in bytes.
 
     @property
-    def entries(self) -> int:
+    def max_entries(self) -> int:
         return self.size // self.entry_size
 
 

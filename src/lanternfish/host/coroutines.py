@@ -89,7 +89,7 @@ class Task:
             if self.ended:
                 self._coroutine.close()
             else:
-                self._timer.set_by(deadline)
+                self._timer.set_no_later_than(deadline)
         finally:
             host.task = None
 
@@ -118,7 +118,7 @@ class Signal:
         """Waits for the next notification. Spurious wake-ups are possible."""
         await self._wait_until(math.inf)
 
-    async def until(self, condition: Callable[[], T], timeout: float = math.inf) -> T:
+    async def wait_until(self, condition: Callable[[], T], timeout: float = math.inf) -> T:
         """Waits until `condition` returns a true value or the timeout passes, and returns its last value."""
         deadline = self._host.now + timeout
         while not (value := condition()) and self._host.now < deadline:
@@ -149,7 +149,7 @@ class TaskGroup:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.keep_only(())
+        self.cancel_all_except(())
 
     def __contains__(self, key: object) -> bool:
         return key in self._tasks
@@ -165,7 +165,7 @@ class TaskGroup:
         self.cancel(key)
         self._tasks[key] = Task(self._host, coroutine, on_end)
 
-    def keep_only(self, keys: Container[object]) -> None:
+    def cancel_all_except(self, keys: Container[object]) -> None:
         for key in [key for key in self._tasks if key not in keys]:
             self.cancel(key)
 
@@ -183,11 +183,11 @@ class Semaphore:
         self._queue: dict[Task, None] = {}
 
     @property
-    def full(self) -> bool:
+    def is_full(self) -> bool:
         return not self._free
 
     @property
-    def contended(self) -> bool:
+    def has_waiters(self) -> bool:
         return bool(self._queue)
 
     async def acquire(self) -> contextlib.AbstractContextManager[None]:

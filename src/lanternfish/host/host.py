@@ -123,17 +123,17 @@ class Host:
         while self.now < deadline:
             await suspend(deadline)
 
-    async def checkpoint(self) -> None:
+    async def raise_if_cancelled(self) -> None:
         """Stops the calling coroutine at this point if it has cancelled its own task."""
         if self.current_task().ended:
             await suspend()
 
-    async def forever(self) -> NoReturn:
+    async def wait_until_cancelled(self) -> NoReturn:
         """Waits until the coroutine is cancelled."""
         while True:
             await suspend()
 
-    async def called_back(self, start: Callable[[Callable[[T, float], None]], Closable]) -> T:
+    async def await_callback(self, start: Callable[[Callable[[T, float], None]], Closable]) -> T:
         """Starts a callback-based operation, waits for its callback, and returns the result.
 
         The operation is closed if the coroutine is cancelled or interrupted before the callback.
@@ -155,7 +155,9 @@ class Host:
             raise
         return results[0]
 
-    async def job(self, queue: str, work: Callable[[], T], undo: Callable[[T], object] = ignore) -> T:
+    async def await_blocking_job(
+        self, queue: str, work: Callable[[], T], undo: Callable[[T], object] = ignore
+    ) -> T:
         """Runs blocking work outside the event loop, and returns its result or raises its exception.
 
         If the coroutine is cancelled while it waits, work that has not started is skipped. If the work has
@@ -187,17 +189,17 @@ class Host:
         """Queues an event for the program that runs the node. The fields must be serialisable as JSON."""
         self.events.append({"event": event, **fields})
 
-    def recall(self, key: str) -> bytes | None:
+    def load_saved_value(self, key: str) -> bytes | None:
         return self._memory.get(key)
 
-    def remember(self, key: str, value: bytes) -> None:
+    def save_value(self, key: str, value: bytes) -> None:
         """Saves a value across restarts. A crash may lose recent values, but never leaves a partial one."""
         self._memory[key] = self.unsaved[key] = value
 
-    def secret(self, key: str) -> bytes:
+    def persistent_secret(self, key: str) -> bytes:
         """Returns a named secret, which is generated on first use and saved across restarts."""
-        if (secret := self.recall(key)) is None:
-            self.remember(key, secret := self.random.randbytes(SECRET_SIZE))
+        if (secret := self.load_saved_value(key)) is None:
+            self.save_value(key, secret := self.random.randbytes(SECRET_SIZE))
         return secret
 
 

@@ -34,7 +34,7 @@ class Timer:
         if due < self._queued:
             self._timers._enqueue(self)
 
-    def set_by(self, due: float) -> None:
+    def set_no_later_than(self, due: float) -> None:
         """Sets the timer to `due`, unless it is already set to fire sooner."""
         if due < self.due:
             self.set(due)
@@ -56,7 +56,7 @@ def _nothing(now: float) -> None:
 
 
 class Timers:
-    """The priority queue of one node's timers. The driver calls `expire` to fire those that are due."""
+    """The priority queue of one node's timers, which the driver fires with `fire_due_timers`."""
 
     def __init__(self) -> None:
         self._heap: list[tuple[float, int, Timer]] = []
@@ -65,11 +65,11 @@ class Timers:
         self._order = itertools.count()
         self._sweep_above = STALE_ENTRIES_ALLOWED
 
-    def deadline(self) -> float:
-        """Returns the time at which `expire` should next be called, or infinity if the heap is empty."""
+    def next_deadline(self) -> float:
+        """Returns when `fire_due_timers` should next be called, or infinity if the heap is empty."""
         return self._heap[0][0] if self._heap else math.inf
 
-    def expire(self, now: float, after_each: Callable[[object], None] | None = None) -> None:
+    def fire_due_timers(self, now: float, after_each: Callable[[object], None] | None = None) -> None:
         """Fires every timer that is due, including timers that the callbacks set for `now`.
 
         `after_each` is called with each callback after that callback returns, so that the driver can measure

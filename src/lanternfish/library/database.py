@@ -151,7 +151,7 @@ class Database:
         if not was_made:
             # Mark the home with the new format, so that earlier releases, which would not see the exclusions,
             # refuse to use it.
-            self.home.require_format()
+            self.home.upgrade_format_for_library()
         if self.path.exists():
             migration.delete_legacy_files(self.home)
         return True
@@ -221,7 +221,7 @@ class Database:
     @contextlib.contextmanager
     def _new_file(self, choices: LibrarySnapshot, documents: dict[str, bytes]) -> Iterator[Path]:
         """Builds a complete database under a temporary name, so that a crash cannot leave a partial one."""
-        draft = self.home.folder() / f".draft-{os.urandom(8).hex()}"
+        draft = self.home.ensure_folder() / f".draft-{os.urandom(8).hex()}"
         try:
             system.create_owner_only_file(draft)
             with self._connect(draft) as connection:
@@ -264,7 +264,7 @@ class Database:
 
         Safe to repeat after a crash.
         """
-        with self.home.exclusive("salvage"):
+        with self.home.lock_role("salvage"):
             choices, documents, whole = self._read_intact_records()
             # Search the raw file for records that SQLite can no longer reach. Such a record may be out of
             # date, which is harmless only in the daemon's tables.
@@ -281,7 +281,7 @@ class Database:
             if "paths" not in whole:
                 for key, path in choices.paths.items():
                     choices.paths[key] = msgspec.structs.replace(path, doubted=True)
-                self.home.write(
+                self.home.write_file_atomically(
                     EXCLUSIONS_LOST_MARKER_FILE, "Delete this once you have stated your exclusions again.\n"
                 )
             with self._new_file(choices, documents) as draft:

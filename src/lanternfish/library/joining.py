@@ -67,9 +67,11 @@ def join_by_invitation(
                 )
             if current != network or not path.exists():
                 written, before = True, current if path.exists() else None
-                home.write(NETWORK_FILE, network.to_toml())
+                home.write_file_atomically(NETWORK_FILE, network.to_toml())
     except Refused:
         if written:
             with errors_as_refusals():
-                home.write(NETWORK_FILE, before.to_toml()) if before else home.forget(NETWORK_FILE)
+                home.write_file_atomically(NETWORK_FILE, before.to_toml()) if before else home.delete_file(
+                    NETWORK_FILE
+                )
         raise

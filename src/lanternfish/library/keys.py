@@ -43,7 +43,7 @@ def has_catalogue_key(home: Home) -> bool:
 def load_or_create_signer(home: Home) -> CatalogueSigner:
     """Returns the signer of the user's catalogue. If the home has no key, a new one is generated."""
     if not (home.path / WORKING_KEY_FILE).exists():
-        return CatalogueSigner.from_master_key(home.secret(CATALOGUE_KEY_NAME))
+        return CatalogueSigner.from_master_key(home.load_or_create_secret(CATALOGUE_KEY_NAME))
     if signer := _working(home):
         return signer
     raise Refused(
@@ -119,7 +119,7 @@ def back_up_master_key(library: Library, request: BackUpCatalogueKey) -> dict[st
     if not folder.is_dir() or folder.is_relative_to(home.path.resolve()):
         raise Refused("Choose a folder outside Lanternfish's own, ideally on a disk that you can lock away.")
     require_key_of_edition(home, library.database.read_snapshot().published_edition)
-    secret = home.secret(CATALOGUE_KEY_NAME)
+    secret = home.load_or_create_secret(CATALOGUE_KEY_NAME)
     backup = folder / _backup_name(CatalogueUri.from_secret_key(secret))
     with errors_as_refusals(), library.database.transaction() as draft:
         for root in (path.root for path in draft.paths.values()):
@@ -158,13 +158,15 @@ def rotate_working_key(
             raise Refused(f"You have shared {shown(root)}, so a key in it may be fetched. Keep it elsewhere.")
     at_home = home.path / f"{CATALOGUE_KEY_NAME}.key"
     current = _working(home) or (
-        CatalogueSigner.from_master_key(home.secret(CATALOGUE_KEY_NAME)) if at_home.exists() else None
+        CatalogueSigner.from_master_key(home.load_or_create_secret(CATALOGUE_KEY_NAME))
+        if at_home.exists()
+        else None
     )
     if not path.exists():
         if not at_home.exists():
             raise Refused(f"{path} does not exist, and this home has no master key to move there.")
         system.create_owner_only_file(path)
-        path.write_text(home.secret(CATALOGUE_KEY_NAME).hex() + "\n")
+        path.write_text(home.load_or_create_secret(CATALOGUE_KEY_NAME).hex() + "\n")
     master_key = _read_hex(path)
     if len(master_key) != SECRET_BYTES or (
         current and current.uri != CatalogueUri.from_secret_key(master_key)
@@ -175,11 +177,11 @@ def rotate_working_key(
         current.generation if current else 0, key_generation_of_version(known.newest.version) if known else 0
     )
     signer = CatalogueSigner.certify_working_key(master_key, os.urandom(SECRET_BYTES), last, unix_time)
-    leaving = at_home.exists() and home.secret(CATALOGUE_KEY_NAME) == master_key
+    leaving = at_home.exists() and home.load_or_create_secret(CATALOGUE_KEY_NAME) == master_key
     if leaving:
         LOCAL_DISK.sync(path.resolve())
         LOCAL_DISK.sync(path.resolve().parent)
-    home.write(WORKING_KEY_FILE, signer.encode().hex() + "\n")
+    home.write_file_atomically(WORKING_KEY_FILE, signer.encode().hex() + "\n")
     if leaving:
         at_home.unlink()
     return signer.uri

@@ -94,7 +94,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))
     if str(LOCAL_DISK.resolve(Path(path))) != root:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
-    shared_path = open_shared_path_validating_bag(Path(path), library.home.folder("hashes"), rules)
+    shared_path = open_shared_path_validating_bag(Path(path), library.home.ensure_folder("hashes"), rules)
     if root in transfer.approvals:  # Requests stored by earlier releases have no list of approved files.
         require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
     if download := download_saved_at_path(Path(root)):
@@ -291,7 +291,7 @@ def _restore_cache(library: Library, root: str) -> None:
     ):
         _, hashes = msgspec.msgpack.decode(content, type=LinkNameAndFileHashes)
         write_checksummed_cache(
-            LOCAL_DISK, hash_cache_path(library.home.folder("hashes"), Path(root), ".files"), hashes
+            LOCAL_DISK, hash_cache_path(library.home.ensure_folder("hashes"), Path(root), ".files"), hashes
         )
 
 

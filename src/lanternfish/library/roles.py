@@ -79,15 +79,15 @@ class SeedingRoleLocks:
         at the same time therefore cannot both miss each other.
         """
         if role == "catalogue":
-            with self._home.exclusive(role):
+            with self._home.lock_role(role):
                 yield
             return
         other = "hidden" if role == "public" else "public"
-        with self._home.exclusive(f"{role}-{self._name}"):
+        with self._home.lock_role(f"{role}-{self._name}"):
             try:
-                for path in self._home.folder("run").glob(f"{other}-*.lock"):
+                for path in self._home.ensure_folder("run").glob(f"{other}-*.lock"):
                     try:
-                        with self._home.exclusive(path.stem):
+                        with self._home.lock_role(path.stem):
                             # Nobody holds this lock, so its file was left by a process that was killed.
                             self._forget(path.stem)
                     except Refused:

@@ -42,7 +42,7 @@ COOKIE_PERIOD_S = 120
 RESET_TOKEN_PERIOD_S = 86_400
 
 # When the table of half-open links or of netblocks is full, its oldest entry is dropped.
-MAX_HALF_OPEN = budget.HALF_OPEN_LINKS.entries
+MAX_HALF_OPEN = budget.HALF_OPEN_LINKS.max_entries
 MAX_NETBLOCKS = 2 * MAX_HALF_OPEN
 
 
@@ -147,14 +147,14 @@ class LinkAcceptor:
             self._uplink.send_handshake(answer, source, now)
         return bool(answer)
 
-    def respond(self, prologue: bytes, message: bytes, now: float) -> tuple[Session, bytes]:
+    def answer_handshake(self, prologue: bytes, message: bytes, now: float) -> tuple[Session, bytes]:
         """Performs the responder's half of a handshake. Raises `Malformed` if the message is invalid."""
         index = self._new_index()
         payload = index + self._token(index, now)
         keys, reply = hybrid.respond(self.identity, prologue, message, payload, self._host.random)
         return Session(keys, index, message[:INDEX_SIZE]), reply
 
-    def challenge(self, cell: bytes, address: Address, now: float) -> None:
+    def send_path_challenge(self, cell: bytes, address: Address, now: float) -> None:
         """Sends a path challenge to an address that a link's neighbour may have moved to."""
         if self._within_rate_limit(self._proven_replies, REPLY_UPLINK_FRACTION, now):
             self._uplink.send_handshake(cell, address, now)
@@ -165,14 +165,14 @@ class LinkAcceptor:
             self._idle_pongs, IDLE_PONG_UPLINK_FRACTION, now
         )
 
-    def forget(self, index: bytes) -> None:
+    def forget_half_open_link(self, index: bytes) -> None:
         entry = self.half_open.pop(index)
         del self._by_hello[entry.hello_mac, entry.address]
 
     def _open(self, hello: handshake.Hello, source: Address, now: float) -> HalfOpenLink:
-        session, reply = self.respond(handshake.PROLOGUE, hello.message, now)
+        session, reply = self.answer_handshake(handshake.PROLOGUE, hello.message, now)
         if len(self.half_open) >= MAX_HALF_OPEN:
-            self.forget(next(iter(self.half_open)))
+            self.forget_half_open_link(next(iter(self.half_open)))
         entry = HalfOpenLink(session, source, hello.mac, reply, now)
         self.half_open[session.index] = self._by_hello[hello.mac, source] = entry
         return entry
@@ -181,7 +181,7 @@ class LinkAcceptor:
         if not repeat and (
             self._host.load > REQUIRE_COOKIES_ABOVE_CPU_LOAD
             or self._is_busy()
-            or not self._unproven.take(UNPROVEN_HANDSHAKES_PER_S, now)
+            or not self._unproven.try_take(UNPROVEN_HANDSHAKES_PER_S, now)
         ):
             return False
         return self._within_rate_limit(self._unproven_replies, REPLY_UPLINK_FRACTION, now)
@@ -192,14 +192,14 @@ class LinkAcceptor:
             if netblock not in self._netblocks:
                 self._netblocks[netblock] = TokenBucket(NETBLOCK_BURST)
                 trim(self._netblocks, MAX_NETBLOCKS)
-            if self._is_busy() or not self._netblocks[netblock].take(HANDSHAKES_PER_NETBLOCK_PER_S, now):
+            if self._is_busy() or not self._netblocks[netblock].try_take(HANDSHAKES_PER_NETBLOCK_PER_S, now):
                 return False
-        return self._proven.take(PROVEN_HANDSHAKES_PER_S, now) and self._within_rate_limit(
+        return self._proven.try_take(PROVEN_HANDSHAKES_PER_S, now) and self._within_rate_limit(
             self._proven_replies, REPLY_UPLINK_FRACTION, now
         )
 
     def _within_rate_limit(self, bucket: TokenBucket, fraction: float, now: float) -> bool:
-        return bucket.take(fraction * self._uplink.rate / WIRE_BYTES, now)
+        return bucket.try_take(fraction * self._uplink.rate / WIRE_BYTES, now)
 
     def _answer(self, start: bytes, address: Address, now: float) -> None:
         self._uplink.send_handshake(handshake.pad(start, self._host.random), address, now)

@@ -43,7 +43,7 @@ class IncomingLink(SealedLink):
         self._use(opened.session, now)
         self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT_S)
 
-    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
         """Drops the cell, because an incoming link that is not open has been closed for good."""
 
     def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
@@ -56,7 +56,7 @@ class IncomingLink(SealedLink):
             if not self._challenge or self._challenge[0] != source:
                 self._challenge = source, self._host.random.randbytes(handshake.RESET_TOKEN_SIZE)
             self._challenged_at = now
-            self._acceptor.challenge(
+            self._acceptor.send_path_challenge(
                 self._seal(Kind.CHALLENGE << KIND_SHIFT, self._challenge[1]), source, now
             )
 
@@ -86,7 +86,9 @@ class IncomingLink(SealedLink):
         """
         self._rekeyed_at = now
         try:
-            self._pending_session, reply = self._acceptor.respond(handshake.REKEY_PROLOGUE, message, now)
+            self._pending_session, reply = self._acceptor.answer_handshake(
+                handshake.REKEY_PROLOGUE, message, now
+            )
         except Malformed:
             self._host.drops["bad handshake"] += 1
             return

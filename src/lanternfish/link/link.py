@@ -81,10 +81,10 @@ class Link(ABC):
         return False
 
     @property
-    def messages_waiting(self) -> int:
-        return self._common_flow_queue.waiting if self._common_flow_queue else 0
+    def queued_message_count(self) -> int:
+        return self._common_flow_queue.queued_cell_count if self._common_flow_queue else 0
 
-    def flow_queue(self, circuit_id: int, through: Transmitter | None = None) -> FlowQueue:
+    def create_flow_queue(self, circuit_id: int, through: Transmitter | None = None) -> FlowQueue:
         """Creates a circuit's queue in the uplink.
 
         If `through` is given, the queue's cells go to it instead of directly to this link.
@@ -97,7 +97,7 @@ class Link(ABC):
         All such cells on a link share one flow queue, so provoking many of them gains an attacker no extra
         bandwidth.
         """
-        self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
+        self._common_flow_queue = self._common_flow_queue or self.create_flow_queue(0)
         self._common_flow_queue.push(kind, body, now, circuit_id)
 
     def send_message(self, message_type: int, body: bytes, now: float) -> None:
@@ -105,10 +105,10 @@ class Link(ABC):
 
     def set_message_weight(self, weight: float) -> None:
         """Gives this link's messages `weight` times an ordinary flow queue's share of the uplink."""
-        self._common_flow_queue = self._common_flow_queue or self.flow_queue(0)
+        self._common_flow_queue = self._common_flow_queue or self.create_flow_queue(0)
         self._common_flow_queue.weight = weight
 
-    def renew(self, now: float) -> None:  # noqa: B027
+    def postpone_idle_timeout(self, now: float) -> None:  # noqa: B027
         """Postpones the idle timeout of an outgoing link to nearly a whole timeout from now."""
 
     @abstractmethod
@@ -120,7 +120,7 @@ class Link(ABC):
         """Sends a cell immediately. The uplink's scheduler calls this when the cell's turn has come."""
 
     @abstractmethod
-    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
         """Handles a flow queue that receives a cell, or is woken, while the link is not open."""
 
     def _deliver(self, head: int, body: bytes, now: float) -> None:
@@ -135,7 +135,10 @@ class Link(ABC):
     def _deliver_message(self, body: bytes, now: float) -> None:
         reader = Reader(body)
         try:
-            handler, message = self._dispatcher.message_handlers[reader.uint(1)], reader.sized()
+            handler, message = (
+                self._dispatcher.message_handlers[reader.uint(1)],
+                reader.read_length_prefixed(),
+            )
         except (KeyError, Malformed):
             self._host.drops["bad link message"] += 1
         else:
@@ -177,9 +180,9 @@ class LoopbackLink(Link):
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
         self._other._arrived.append((head, body.ljust(sizes.BODY, b"\0")))
-        self._other._timer.set_by(now)
+        self._other._timer.set_no_later_than(now)
 
-    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
         """Drops the cell, because a loopback link that is not open has been closed for good."""
 
     def _deliver_arrived(self, now: float) -> None:

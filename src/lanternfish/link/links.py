@@ -22,7 +22,7 @@ from lanternfish.wire import Address, sizes
 
 # Limits on incoming links. At either limit, an old link without circuits is closed to make room. If there is
 # no such link, the new link is refused.
-MAX_INCOMING_LINKS = budget.INCOMING_LINKS.entries
+MAX_INCOMING_LINKS = budget.INCOMING_LINKS.max_entries
 # The limit is generous because many users may share one address behind NAT.
 MAX_INCOMING_LINKS_PER_NETBLOCK = 128
 MAX_EVICTION_CANDIDATES = 128
@@ -100,7 +100,7 @@ class Links:
             host,
             identity,
             self.uplink,
-            self.new_index,
+            self.new_session_index,
             lambda address: self.is_relay(address),
             lambda: self.is_busy(),
             testing,
@@ -117,12 +117,12 @@ class Links:
             else:
                 self.host.drops["forged or repeated cell"] += 1
         elif dialling := self.dialling.get(datagram[:INDEX_SIZE]):
-            dialling.answered(datagram, now)
+            dialling.on_handshake_reply(datagram, now)
         elif self._acceptor and datagram[:INDEX_SIZE] in self._acceptor.half_open:
             self._admit(self._acceptor, datagram, source, now)
         elif token := handshake.read_reset(datagram):
             if forgotten := self.by_token.get(token):
-                forgotten.reset(now)
+                forgotten.on_reset_received(now)
         elif self._acceptor:
             self._acceptor.receive(datagram, source, now)
         else:
@@ -149,12 +149,12 @@ class Links:
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, low_retry=low_retry)
         return self._outgoing[address, key]
 
-    def expect_calls(self, admits_call: Callable[[bytes, float], bool]) -> None:
+    def accept_reachability_calls(self, admits_call: Callable[[bytes, float], bool]) -> None:
         """Answers the reachability calls that `admits_call` accepts, even beyond the RESET rate limit."""
         assert self._acceptor, "only a node that accepts links can be called"
         self._acceptor.admits_call = admits_call
 
-    def hang_up(self, address: Address, key: bytes, now: float) -> None:
+    def close_if_unused(self, address: Address, key: bytes, now: float) -> None:
         """Closes the link to a neighbour, unless a circuit is using that link."""
         if (link := self._outgoing.get((address, key))) and not link.circuits:
             link.close(now)
@@ -179,7 +179,7 @@ class Links:
             # A relay's link to itself needs no handshake, so it is reported as instantaneous.
             self.host.timer(lambda now: done(0.0, now), now)
 
-    def downlink_delay(self, now: float) -> float:
+    def downlink_queue_delay_s(self, now: float) -> float:
         """Estimates the queueing delay in a user's own downlink, as the least delay on any of its links."""
         links = [link for link in self._outgoing.values() if link.is_open]
         delay = min(
@@ -198,14 +198,15 @@ class Links:
                 delay = min(delay, other.meter.inward_s)
         return max(0.0, delay - LOOP_LAG_CORRECTION_FACTOR * self.host.lag)
 
-    def heard_since(self, then: float) -> bool:
+    def has_received_since(self, then: float) -> bool:
         """Whether any open outgoing link has received a cell since the given time."""
         return any(link.is_open and link.heard_at > then for link in self._outgoing.values())
 
-    def messages_waiting(self, address: Address) -> int:
+    def queued_message_count(self, address: Address) -> int:
         """Counts the messages queued in the uplink for all incoming links from an address's netblock."""
         return sum(
-            link.messages_waiting for link in self._by_netblock.get(netblock_of(address, self.testing), ())
+            link.queued_message_count
+            for link in self._by_netblock.get(netblock_of(address, self.testing), ())
         )
 
     def status(self, now: float) -> dict[str, Any]:
@@ -219,23 +220,23 @@ class Links:
             "sent_bytes": uplink.sent_bytes,
         }
 
-    def fit(self, now: float) -> None:
+    def shrink_to_memory_limit(self, now: float) -> None:
         """Closes idle links until the link tables fit the host's memory `room`."""
         self._close_idle(self._incoming, MAX_INCOMING_LINKS * self.host.room, now)
         self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room, now)
-        self.uplink.fit()
+        self.uplink.shrink_to_memory_limit()
 
-    def is_free(self, index: bytes) -> bool:
+    def is_session_index_free(self, index: bytes) -> bool:
         tables = self.by_index, self.dialling, self._acceptor.half_open if self._acceptor else {}
         return not any(index in table for table in tables)
 
-    def new_index(self) -> bytes:
+    def new_session_index(self) -> bytes:
         while True:
-            if self.is_free(index := self.host.random.randbytes(INDEX_SIZE)):
+            if self.is_session_index_free(index := self.host.random.randbytes(INDEX_SIZE)):
                 return index
 
     def may_retry_hello(self, now: float) -> bool:
-        return self._hello_retries.take(HELLO_RETRY_UPLINK_FRACTION * self.uplink.rate / WIRE_BYTES, now)
+        return self._hello_retries.try_take(HELLO_RETRY_UPLINK_FRACTION * self.uplink.rate / WIRE_BYTES, now)
 
     def remove(self, link: SealedLink) -> None:
         if isinstance(link, OutgoingLink):
@@ -257,7 +258,7 @@ class Links:
         if cell is None:
             self.host.drops["forged or repeated cell"] += 1
             return
-        acceptor.forget(opened.session.index)
+        acceptor.forget_half_open_link(opened.session.index)
         siblings = self._by_netblock.get(netblock_of(opened.address, self.testing), {})
         fits = self.is_relay(opened.address) or self._make_room(
             siblings, MAX_INCOMING_LINKS_PER_NETBLOCK, now

@@ -56,7 +56,7 @@ class Baseline:
         self._held = 0
         self._held_since = self._until = math.inf
 
-    def queued_s(self, delay: int, now: float) -> float | None:
+    def queue_delay_s(self, delay: int, now: float) -> float | None:
         """Returns the seconds by which a delay exceeds the base delay, or None for the first delay."""
         if self._first is None:
             self._first, self._until = delay, now + BASE_DELAY_PERIOD_S
@@ -107,11 +107,11 @@ class DelayMeter:
         self._outward = Baseline()
 
     @property
-    def is_behind(self) -> bool:
+    def has_echo_backlog(self) -> bool:
         """Whether so many timestamps await an echo that new ones could evict them before the echo comes."""
         return len(self._tags) > MAX_UNECHOED_TIMESTAMPS // 2
 
-    def stamp(self, sent_cells: int, now: float) -> None:
+    def write_timestamp(self, sent_cells: int, now: float) -> None:
         """Writes the current time into `report`, for a cell that is about to be sent."""
         self._stamp = self._clock(now)
         self.report = self._stamp << ECHO_BITS | self._echo
@@ -134,7 +134,7 @@ class DelayMeter:
         stamp, echo = divmod(report, 1 << ECHO_BITS)
         if stamped:
             delay = (self._clock(now) - stamp) % TIMESTAMP_MODULUS
-            self.inward_s = self._inward.queued_s(delay, now) or 0.0
+            self.inward_s = self._inward.queue_delay_s(delay, now) or 0.0
             self._echo = stamp // TAG_TICKS * TIMESTAMP_MODULUS + delay
             self.report = self._stamp << ECHO_BITS | self._echo
         if echo == self._their_echo:
@@ -145,7 +145,7 @@ class DelayMeter:
             return None
         sent_at, sent_cells = _MARK.unpack_from(self._marks, at * _MARK.size)
         self._tags, self._marks = self._tags[at + 1 :], self._marks[(at + 1) * _MARK.size :]
-        return sent_at, sent_cells, self._outward.queued_s(delay, now)
+        return sent_at, sent_cells, self._outward.queue_delay_s(delay, now)
 
     def _clock(self, now: float) -> int:
         return (int(now * TICKS_PER_S) + self._zero) % TIMESTAMP_MODULUS
@@ -164,11 +164,11 @@ class LossMeter:
         self._number = self._heard = 0
 
     @property
-    def arriving(self) -> float:
+    def delivery_fraction(self) -> float:
         """The fraction of this node's cells that reach the neighbour, according to the neighbour."""
         return math.pow(2, -self.outward / 2)
 
-    def count(self, number: int, heard: int) -> None:
+    def update_inbound_loss(self, number: int, heard: int) -> None:
         """Updates the inbound loss level from the latest cell's number and the total of cells received.
 
         Cell numbers restart when the link's keys change, and the measurement then restarts too.

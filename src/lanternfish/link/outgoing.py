@@ -31,7 +31,7 @@ LOW_RETRY_PING_ROUNDS, LOW_RETRY_PING_ROUND_S = (0, 1, 1), 1.5
 
 # Limits on the cells that are buffered while their links open. Beyond either limit, new cells are dropped.
 MAX_HELD_CELLS_PER_LINK = 256
-MAX_HELD_CELLS = budget.HELD_CELLS.entries
+MAX_HELD_CELLS = budget.HELD_CELLS.max_entries
 
 INITIAL_RTT_S = 0.3
 # An unused link stays open for this long, because it saves the next circuit a round trip and costs no
@@ -60,7 +60,7 @@ class OutgoingLinkTable(LinkTable, Protocol):
     behind_nat: bool
     on_opened: Callable[[Link, bytes, float], None]
 
-    def is_free(self, index: bytes) -> bool: ...
+    def is_session_index_free(self, index: bytes) -> bool: ...
 
     def may_retry_hello(self, now: float) -> bool: ...
 
@@ -118,7 +118,7 @@ class OutgoingLink(SealedLink):
     def _hello_rounds(self) -> tuple[tuple[int, float], ...]:
         return LOW_RETRY_HELLO_ROUNDS if self._low_retry else HELLO_ROUNDS
 
-    def answered(self, datagram: bytes, now: float) -> None:
+    def on_handshake_reply(self, datagram: bytes, now: float) -> None:
         """Handles a datagram that may be the REPLY or the COOKIE for this link's handshake."""
         assert self._initiator
         if self.is_open:
@@ -137,7 +137,7 @@ class OutgoingLink(SealedLink):
             self._report_handshake(self._first_answer_after, now)
             self._opened(now)
 
-    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
         if self.closed or (cell is None and (flow_queue, None) in self._held):
             return
         if len(self._held) >= MAX_HELD_CELLS_PER_LINK or self._outgoing_table.held >= MAX_HELD_CELLS:
@@ -146,11 +146,11 @@ class OutgoingLink(SealedLink):
         self._held.append((flow_queue, cell))
         self._outgoing_table.held += 1
 
-    def renew(self, now: float) -> None:
+    def postpone_idle_timeout(self, now: float) -> None:
         if self.is_open and now > self._sent_at + IDLE_TIMEOUT_S / 10:
             self.ping(now)  # The ping also resets the idle timeout at the neighbour's end.
 
-    def reset(self, now: float) -> None:
+    def on_reset_received(self, now: float) -> None:
         """Handles a RESET, which means that the neighbour has restarted or dropped the link and its circuits.
 
         A circuit that was still being built has lost only a CREATE, which its originator will retransmit. The
@@ -223,7 +223,7 @@ class OutgoingLink(SealedLink):
         while True:
             initiator = Initiator(self.key, prologue, self._host.random)
             self._index = initiator.message[:INDEX_SIZE]
-            if self._outgoing_table.is_free(self._index):
+            if self._outgoing_table.is_session_index_free(self._index):
                 self._outgoing_table.dialling[self._index] = self
                 return initiator
 

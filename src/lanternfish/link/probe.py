@@ -42,7 +42,7 @@ class PathProbe:
         self._timer = host.timer(self._ask)
 
     @property
-    def too_narrow(self) -> bool:
+    def is_mtu_too_small(self) -> bool:
         return self._short_answers >= ANSWERS_TO_PROVE_SMALL_MTU and not self.cells_pass
 
     def start(self, at: float) -> None:
@@ -56,7 +56,7 @@ class PathProbe:
         self.cells_pass |= datagram.startswith(self._index) and bool(handshake.read_reset(datagram))
 
     def _ask(self, now: float) -> None:
-        if self.cells_pass or self.too_narrow:
+        if self.cells_pass or self.is_mtu_too_small:
             return
         for address, key in self._responders:
             self._host.outbox.append((handshake.pad(self._index, self._host.random), address))

@@ -124,7 +124,7 @@ class SealedLink(Link):
         self._table = table
         # The sessions whose cells are accepted: the current one, and at most one other during a rekey.
         self._sessions: list[Session] = []
-        self._control = self.flow_queue(0)
+        self._control = self.create_flow_queue(0)
         self._control.weight = CONTROL_QUEUE_WEIGHT
         self._control.head_start = MAX_CREDIT_CELLS
         self._pongs = TokenBucket(sum(PING_ROUNDS))
@@ -157,7 +157,7 @@ class SealedLink(Link):
         if head >= TIMESTAMP_FLAG or report != self._their_report:
             # Queues keep cells in order, so an overtaken cell's delay is no evidence of a queue. Its number
             # would also make the loss meter count the cells that overtook it as lost.
-            if not session.opener.was_overtaken:
+            if not session.opener.last_cell_was_reordered:
                 self._read_report(report, head, now)
             head &= KIND_AND_CIRCUIT_MASK
         kind = head >> KIND_SHIFT
@@ -208,7 +208,7 @@ class SealedLink(Link):
         self._ping_timeout = MIN_PING_TIMEOUT_S
 
     def _answer_ping(self, now: float) -> None:
-        if self._pongs.take(PONGS_PER_S, now):
+        if self._pongs.try_take(PONGS_PER_S, now):
             self._control.push(Kind.PONG, b"", now)
 
     def _seal(self, head: int, body: bytes) -> bytes:
@@ -226,7 +226,7 @@ class SealedLink(Link):
         if head < _CREATED:
             self._creating(head & CIRCUIT_MASK, now)
         if not self._round:
-            self._liveness_timer.set_by(now + self._ping_timeout + self.rtt)
+            self._liveness_timer.set_no_later_than(now + self._ping_timeout + self.rtt)
         if (
             self._unanswered >= PING_AFTER_UNANSWERED_CELLS
             and now - self.heard_at >= PING_AFTER_SILENCE_S
@@ -238,18 +238,18 @@ class SealedLink(Link):
         if age < HOUSEKEEPING_INTERVAL_S:
             return 0
         if age < MAX_TIMESTAMP_INTERVAL_S and (
-            self.meter.is_behind or not self._uplink.estimator.wants_stamp(now)
+            self.meter.has_echo_backlog or not self._uplink.estimator.claim_delay_sample(now)
         ):
             return 0
         self._stamped_at = now
-        self.meter.stamp(self._uplink.sent_cells, now)
+        self.meter.write_timestamp(self._uplink.sent_cells, now)
         return TIMESTAMP_FLAG | self._losses.inward << LOSS_SHIFT
 
     def _read_report(self, report: int, head: int, now: float) -> None:
         self._their_report = report
         if stamped := head >= TIMESTAMP_FLAG:
             self._losses.outward = head >> LOSS_SHIFT & LOSS_MASK
-            self._losses.count(self._session.opener.number, self._heard)
+            self._losses.update_inbound_loss(self._session.opener.number, self._heard)
         if echo := self.meter.read(report, stamped, now):
             sent_at, sent_cells, queued_s = echo
             # The echoed timestamp had to wait for a cell to carry it, so the sample is only an upper bound on
@@ -258,8 +258,10 @@ class SealedLink(Link):
             if queued_s is not None:
                 own_delay_s = self._host.send_delay_s(sent_at) + LOOP_LAG_CORRECTION_FACTOR * self._host.lag
                 queued_s = max(0.0, queued_s - own_delay_s)
-                sample = DelaySample(sent_at, sent_cells, queued_s, self.netblock, self._losses.arriving)
-                self._uplink.estimator.observe(sample, now)
+                sample = DelaySample(
+                    sent_at, sent_cells, queued_s, self.netblock, self._losses.delivery_fraction
+                )
+                self._uplink.estimator.on_delay_sample(sample, now)
                 if queued_s < DEEP_QUEUE_DELAY_S and sample.arriving > HEAVY_LOSS:
                     self.healthy_at = now
 
@@ -299,7 +301,7 @@ class SealedLink(Link):
 
     def _use(self, session: Session, now: float) -> None:
         if self.is_open:
-            self._session.rest()
+            self._session.release_ciphers()
         self._session = session
         self.is_open = True
         if len(self._sessions) > 1:
@@ -310,7 +312,7 @@ class SealedLink(Link):
         # The dictionary is copied because Python does not shrink one when its entries are deleted.
         self.circuits = dict(self.circuits)
         if self.is_open and not self.circuits:
-            self._session.rest()
+            self._session.release_ciphers()
 
     def _retire_old_session(self, now: float = 0) -> None:
         """Discards the keys of every session except the current one."""

@@ -15,6 +15,6 @@ class Session:
         self.sealer = Sealer(keys.send)
         self.opener = Opener(keys.receive)
 
-    def rest(self) -> None:
-        self.sealer.rest()
-        self.opener.rest()
+    def release_ciphers(self) -> None:
+        self.sealer.release_cipher()
+        self.opener.release_cipher()

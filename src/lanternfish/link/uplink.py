@@ -36,7 +36,7 @@ MAX_QUEUE_DELAY_S = 1.5
 NEWEST_CELLS_NEVER_DROPPED = 8
 
 # When more cells than this are queued in total, the longest flow queues drop up to half of their cells.
-MAX_QUEUED_CELLS = budget.QUEUED_CELLS.entries
+MAX_QUEUED_CELLS = budget.QUEUED_CELLS.max_entries
 MAX_QUEUED_HANDSHAKES = 256  # When this many handshake datagrams are queued, new ones are dropped.
 
 # A backlog is sent in batches at least this many seconds apart, to reduce timer wake-ups.
@@ -78,7 +78,7 @@ class Transmitter(Protocol):
 
     def transmit(self, head: int, body: bytes, now: float) -> None: ...
 
-    def hold(self, flow_queue: "FlowQueue", cell: HeldCell | None) -> None: ...
+    def hold_until_open(self, flow_queue: "FlowQueue", cell: HeldCell | None) -> None: ...
 
 
 class _ClosedLink:
@@ -89,7 +89,7 @@ class _ClosedLink:
     def transmit(self, head: int, body: bytes, now: float) -> None:
         """Does nothing. The uplink never transmits on a link that is not open."""
 
-    def hold(self, flow_queue: "FlowQueue", cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: "FlowQueue", cell: HeldCell | None) -> None:
         """Drops the cell."""
 
 
@@ -142,20 +142,20 @@ class FlowQueue:
         uplink = self._uplink
         head = kind << KIND_SHIFT | self._circuit | circuit_id
         if not self._link.is_open:
-            self._link.hold(self, (kind, body, circuit_id))
+            self._link.hold_until_open(self, (kind, body, circuit_id))
         elif uplink._idle and uplink._free_at <= now:
             uplink._send(self, head, body, now)
         else:
             uplink._enqueue(self, head, body, now)
 
     @property
-    def waiting(self) -> int:
+    def queued_cell_count(self) -> int:
         """The number of pushed cells that are still in this queue."""
         return len(self._cells)
 
     def wake(self, now: float) -> None:
         if not self._link.is_open:
-            self._link.hold(self, None)
+            self._link.hold_until_open(self, None)
         elif not self._scheduled:
             self._uplink._schedule(self, now)
 
@@ -197,9 +197,9 @@ class Uplink:
         self._backlog_marks: deque[float] = deque(maxlen=FAIR_RATE_UPDATES + 1)
         self._backlog_pace = math.inf
         self._stats_timer = host.timer(self._update_stats)
-        self._saved_rate = int.from_bytes(host.recall(SAVED_RATE_KEY) or b"")
+        self._saved_rate = int.from_bytes(host.load_saved_value(SAVED_RATE_KEY) or b"")
         if self._saved_rate and estimator.ceiling is None:
-            estimator.resume_from(self._saved_rate)
+            estimator.resume_from_saved_rate(self._saved_rate)
 
     @property
     def rate(self) -> float:
@@ -232,7 +232,7 @@ class Uplink:
             claimants -= 1
         return min(left / claimants, self._backlog_pace)
 
-    def crowded(self, now: float) -> bool:
+    def is_crowded(self, now: float) -> bool:
         return self.fair_rate(now) < CROWDED_FAIR_RATE
 
     def send_handshake(self, datagram: bytes, address: Address, now: float) -> None:
@@ -246,7 +246,7 @@ class Uplink:
         self._handshakes.append((datagram, address))
         self._start(now)
 
-    def fit(self) -> None:
+    def shrink_to_memory_limit(self) -> None:
         """Applies the host's current memory limit (`Host.room`), dropping queued cells if necessary."""
         self._most_queued = MAX_QUEUED_CELLS * self._host.room
         while self.queued > self._most_queued:
@@ -288,7 +288,7 @@ class Uplink:
         heapq.heappush(self._heap, (flow_queue._tag, next(self._order), flow_queue))
         self._start(now)
         if flow_queue._tag < self._virtual - SPARSE_FLOW_CREDIT_CELLS:
-            self._timer.set_by(max(now, self._free_at))
+            self._timer.set_no_later_than(max(now, self._free_at))
 
     def _start(self, now: float) -> None:
         if self._idle:
@@ -309,7 +309,7 @@ class Uplink:
                 # size of the batches.
                 turn = self._host.turn if self._at_relay else 0
                 self._timer.set(max(self._free_at, now + (0 if turn else WAKE_INTERVAL_S)))
-                self.estimator.wait_reason(max(self._timer.due - now, turn) + self._host.lag, now)
+                self.estimator.on_shaper_delay(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())
@@ -350,7 +350,7 @@ class Uplink:
         self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
         if not flow_queue._recent:
             self._active.append(flow_queue)
-            self._stats_timer.set_by(now + STATS_INTERVAL_S)
+            self._stats_timer.set_no_later_than(now + STATS_INTERVAL_S)
         flow_queue._recent += 1
         flow_queue._link.transmit(head, body, now)
 
@@ -386,4 +386,4 @@ class Uplink:
             return
         if not self._saved_rate / SAVE_CHANGE_FACTOR < rate < self._saved_rate * SAVE_CHANGE_FACTOR:
             self._saved_rate = round(rate)
-            self._host.remember(SAVED_RATE_KEY, self._saved_rate.to_bytes(8))
+            self._host.save_value(SAVED_RATE_KEY, self._saved_rate.to_bytes(8))

@@ -144,7 +144,7 @@ class UplinkEstimator:
         """
         return self._capacity or (self.rate / 2 if self.rate > 2 * self._first_rate else None)
 
-    def resume_from(self, rate: float) -> None:
+    def resume_from_saved_rate(self, rate: float) -> None:
         """Starts the search for the capacity from a rate that an earlier run saved.
 
         The best known rate is not raised, so the first cut can be deep if the machine has moved to a slower
@@ -153,19 +153,19 @@ class UplinkEstimator:
         self._first_rate = rate
         self._set(rate)
 
-    def wants_stamp(self, now: float) -> bool:
+    def claim_delay_sample(self, now: float) -> bool:
         if now < self._stamp_at:
             return False
         self._stamp_at = now + 1 / SAMPLES_PER_S
         return True
 
-    def wait_reason(self, seconds: float, now: float) -> None:
+    def on_shaper_delay(self, seconds: float, now: float) -> None:
         """Records that a cell must wait `seconds` for the shaper, which shows demand for a higher rate."""
         self._held_back_s += seconds
         self._step(now)
 
-    def observe(self, sample: DelaySample, now: float) -> None:
-        if not self._intake.take(2 * SAMPLES_PER_S, now):
+    def on_delay_sample(self, sample: DelaySample, now: float) -> None:
+        if not self._intake.try_take(2 * SAMPLES_PER_S, now):
             return
         self._reported_at, self._queued_s = now, sample.queued_s
         self._report_delay += (min(now - sample.sent_at, 1.0) - self._report_delay) / 16

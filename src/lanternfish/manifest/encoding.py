@@ -71,10 +71,10 @@ def decode(encoded: bytes) -> tuple[str, list[File], bool]:
     """Returns the collection's name, its files in order, and whether the collection is a folder."""
     parser = _Parser(encoded)
     parser.expect(_HEAD)
-    parser.folder((), 0)
-    marked = parser.accept(_FOLDER)
+    parser.parse_folder((), 0)
+    marked = parser.consume_if_next(_FOLDER)
     parser.expect(_BEFORE_NAME)
-    name = parser.name(())
+    name = parser.parse_name(())
     parser.expect(_TAIL)
     single_file = _looks_like_single_file(name, parser.files)
     if parser.at != len(encoded) or (marked and not single_file):
@@ -90,7 +90,7 @@ def recover_name(remains: bytes) -> str | None:
     """Recovers the collection's name from a damaged manifest, or returns None if that is not possible."""
     parser = _Parser(remains.rpartition(_BEFORE_NAME)[2])
     try:
-        name = parser.name(())
+        name = parser.parse_name(())
         parser.expect(_TAIL)
     except BadManifest:
         return None
@@ -104,17 +104,17 @@ class _Parser:
         self.at = 0
         self.files: list[File] = []
 
-    def accept(self, text: bytes) -> bool:
+    def consume_if_next(self, text: bytes) -> bool:
         found = self._encoded.startswith(text, self.at)
         if found:
             self.at += len(text)
         return found
 
     def expect(self, text: bytes) -> None:
-        if not self.accept(text):
+        if not self.consume_if_next(text):
             raise _malformed()
 
-    def name(self, inside: tuple[str, ...]) -> str:
+    def parse_name(self, inside: tuple[str, ...]) -> str:
         length = _LENGTH.match(self._encoded, self.at)
         if not length:
             raise _malformed()
@@ -124,13 +124,13 @@ class _Parser:
             raise _refused((*inside, name), reason)
         return name
 
-    def folder(self, inside: tuple[str, ...], path_length: int) -> None:
+    def parse_folder(self, inside: tuple[str, ...], path_length: int) -> None:
         self.expect(b"d")
         previous = ""
         # Names are stored as bytes to save memory, because a str can take four bytes per character.
         seen: set[bytes] = set()
-        while not (previous and self.accept(b"e")):
-            name = self.name(inside)
+        while not (previous and self.consume_if_next(b"e")):
+            name = self.parse_name(inside)
             path = (*inside, name)
             length = path_length + 1 + len(name.encode())
             if name <= previous:
@@ -151,7 +151,7 @@ class _Parser:
                 self.files.append(File(path, int(file[1] or 0), file[2] or b""))
                 self.at = file.end()
             else:
-                self.folder(path, length)
+                self.parse_folder(path, length)
 
 
 def _looks_like_single_file(name: str, files: list[File]) -> bool:

@@ -39,7 +39,7 @@ class Manifest:
         if len(encoded) > MAX_MANIFEST:
             raise BadManifest(f"its list of files is longer than {MAX_MANIFEST >> 20} MiB")
         self.encoded = encoded
-        self.uri = ShareUri.of(encoded)
+        self.uri = ShareUri.for_manifest(encoded)
         self.files: Sequence[File]
         self.name, self.files, self.is_folder = decode(encoded)
         self.total_bytes = sum(file.size for file in self.files)
@@ -54,7 +54,7 @@ class Manifest:
 
     @classmethod
     def parse(cls, encoded: bytes, uri: ShareUri) -> "Manifest":
-        if ShareUri.of(encoded) != uri:
+        if ShareUri.for_manifest(encoded) != uri:
             raise BadManifest("its list of files does not match the link")
         return cls(encoded)
 
@@ -88,7 +88,7 @@ class Manifest:
             raise IndexError("the piece number is outside the collection")
         return bisect_right(self._first_piece, piece) - 1
 
-    def pieces_of(self, file_index: int) -> range:
+    def pieces_of_file(self, file_index: int) -> range:
         size = self.files[file_index].size
         if not size:
             return range(0)
@@ -108,7 +108,7 @@ class Manifest:
             return self._leaves[run] + size
         return self.proof_size(piece) + HASH * count(size, BLOCK) + size
 
-    def spans(self, piece: int) -> list[Span]:
+    def file_spans(self, piece: int) -> list[Span]:
         run, left = self._run_of(piece), self.piece_bytes(piece)
         index = self._first_file[run]
         if self._content[run] > PIECE:
@@ -121,13 +121,13 @@ class Manifest:
             index += 1
         return spans
 
-    def unpack(self, piece: int, parcel: bytes) -> Iterator[tuple[Span, memoryview]]:
+    def unpack_parcel(self, piece: int, parcel: bytes) -> Iterator[tuple[Span, memoryview]]:
         at = len(parcel) - self.piece_bytes(piece)
-        for span in self.spans(piece):
+        for span in self.file_spans(piece):
             yield span, memoryview(parcel)[at : at + span.size]
             at += span.size
 
-    def head_size(self, piece: int) -> int:
+    def piece_hashes_size(self, piece: int) -> int:
         """Returns the size in bytes of the proof and leaf hashes at the start of a piece's parcel."""
         return self.parcel_size(piece) - self.piece_bytes(piece)
 

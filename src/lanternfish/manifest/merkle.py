@@ -80,7 +80,7 @@ class Tree:
     def piece_hashes(self) -> bytes:
         return self._rows[0]
 
-    def node(self, level: int, position: int) -> bytes:
+    def hash_at(self, level: int, position: int) -> bytes:
         """Returns one hash of the tree, or empty bytes if there is none. Level 0 holds the piece hashes."""
         return self._rows[level][position * HASH : (position + 1) * HASH] if level < len(self._rows) else b""
 

@@ -28,7 +28,7 @@ class ShareUri:
     manifest_size: int  # The URI includes the manifest's size, so that a peer cannot misreport that size.
 
     @classmethod
-    def of(cls, manifest: bytes) -> "ShareUri":
+    def for_manifest(cls, manifest: bytes) -> "ShareUri":
         return cls(hashlib.sha256(manifest).digest(), len(manifest))
 
     @classmethod

@@ -23,7 +23,7 @@ def verify_piece(manifest: Manifest, piece: int, parcel: bytes) -> list[range]:
     proof = bytes(parcel[: manifest.proof_size(piece)])
     row_at, content_at = len(proof), len(parcel) - manifest.piece_bytes(piece)
     wrong = []
-    for span, content in manifest.unpack(piece, parcel):
+    for span, content in manifest.unpack_parcel(piece, parcel):
         file = manifest.files[span.file]
         row_end = row_at + leaves_size(span.size, file.size)
         row = bytes(parcel[row_at:row_end]) or file.root
@@ -40,14 +40,18 @@ def verify_piece(manifest: Manifest, piece: int, parcel: bytes) -> list[range]:
 
 def verify_head(manifest: Manifest, piece: int, head: bytes) -> list[range]:
     """Verifies only the proof and leaf hashes of a large file's piece, and returns the invalid ranges."""
-    [span], at, size = manifest.spans(piece), manifest.proof_size(piece), manifest.head_size(piece)
+    [span], at, size = (
+        manifest.file_spans(piece),
+        manifest.proof_size(piece),
+        manifest.piece_hashes_size(piece),
+    )
     return [] if len(head) == size and _proves(manifest, span, head[at:], head[:at]) else [range(size)]
 
 
 def verified_parcel(manifest: Manifest, piece: int, proof: bytes, contents: Sequence[bytes]) -> bytes | None:
     """Builds a piece's parcel from the contents of its spans, or returns None if they fail verification."""
     rows = []
-    for span, content in zip(manifest.spans(piece), contents, strict=True):
+    for span, content in zip(manifest.file_spans(piece), contents, strict=True):
         row = merkle.leaves(content)
         if len(content) != span.size or not _proves(manifest, span, row, proof):
             return None

@@ -56,4 +56,4 @@ class AuthorityNode:
     def _is_listed(self, address: Address) -> bool:
         directory_client = self.authority.directory_client
         colleague = any(address == member.address for member in directory_client.network.authorities)
-        return colleague or directory_client.lists(address)
+        return colleague or directory_client.lists_address(address)

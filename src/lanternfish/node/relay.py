@@ -15,7 +15,7 @@ from lanternfish.rendezvous.relay import services
 from lanternfish.wire import Address
 
 # Outgoing links are limited because any user can make a relay open a link to every other listed relay.
-MAX_OUTGOING_LINKS = budget.OUTGOING_LINKS.entries
+MAX_OUTGOING_LINKS = budget.OUTGOING_LINKS.max_entries
 
 
 class RelayNode:
@@ -52,22 +52,22 @@ class RelayNode:
             host, self.links, self.publisher.onion_keys, self.directory_client, served
         )
 
-    def leave(self, now: float) -> None:
+    def begin_graceful_shutdown(self, now: float) -> None:
         """Begins a shutdown: asks to be delisted, refuses new circuits, and gradually closes the rest."""
-        self.publisher.withdraw(now)
+        self.publisher.request_delisting(now)
         self.circuit_table.drain(now)
 
-    def rejoin(self, now: float) -> None:
-        self.publisher.resume(now)
-        self.circuit_table.resume()
+    def cancel_shutdown(self, now: float) -> None:
+        self.publisher.request_relisting(now)
+        self.circuit_table.cancel_drain()
 
     def on_memory_measured(self, resident: int, now: float) -> None:
         """Sheds circuits and links as a last resort, if `resident` bytes is too near the memory budget."""
         if (room := budget.room(resident)) != self.host.room:
             self.host.room = room
             # Circuits are closed first, because that leaves their links idle and so able to be closed.
-            self.circuit_table.fit(now)
-            self.links.fit(now)
+            self.circuit_table.shrink_to_memory_limit(now)
+            self.links.shrink_to_memory_limit(now)
 
     def status(self, now: float) -> dict[str, Any]:
         return {
@@ -83,4 +83,4 @@ class RelayNode:
         }
 
     def _is_listed(self, address: Address) -> bool:
-        return self.directory_client.lists(address)
+        return self.directory_client.lists_address(address)

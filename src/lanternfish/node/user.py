@@ -46,7 +46,7 @@ class UserNode:
         self._listeners: dict[tuple[bool, int], Listener] = {}
         self._sides: list[Side] | None = None
         self._seeder = Seeder(host, self.links.uplink)
-        self._downlink = Downlink(host, self.links.downlink_delay)
+        self._downlink = Downlink(host, self.links.downlink_queue_delay_s)
         self._throttle = DownloadRateLimiter()
         self._preemptive_circuits: PreemptiveCircuits | None = None
         self._idle_pools = IdlePools(host)
@@ -54,7 +54,7 @@ class UserNode:
         self._shares: list[Seeding] = []
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
 
-    def circuits(self, side: Side) -> CircuitManager:
+    def circuit_manager(self, side: Side) -> CircuitManager:
         """Returns the circuit builder for downloading or for seeding.
 
         It is created on first use, because a user who only downloads must never contact a seed-side guard.
@@ -63,10 +63,10 @@ class UserNode:
             paths = PathSelector(self.host, self.directory_client, side)
             circuits = self._circuits[side] = CircuitManager(self.host, self.links, paths, self._seed_guards)
             if side is Side.SEED:
-                self._seed_guards.track(paths, circuits.circuits_per_relay)
+                self._seed_guards.follow_path_selector(paths, circuits.circuits_per_relay)
         return self._circuits[side]
 
-    def use_sides(self, sides: list[Side], now: float) -> None:
+    def keep_guards_only_for(self, sides: list[Side], now: float) -> None:
         """Fetches the consensus only from the guards of `sides`, and closes idle links to the other guards.
 
         Without this, an unused guard could keep its link to the user open for ever by pinging it.
@@ -74,17 +74,17 @@ class UserNode:
         self._sides = sides
         for side in Side:
             if side in sides:
-                self.circuits(side)
+                self.circuit_manager(side)
             elif side in self._circuits:
-                for guard in self._circuits[side].paths.guards(now):
-                    self.links.hang_up(guard.address, guard.key, now)
+                for guard in self._circuits[side].paths.refresh_guards(now):
+                    self.links.close_if_unused(guard.address, guard.key, now)
 
-    def share(self, source: PieceSource, now: float, *, public: bool = False) -> Seeding:
+    def start_seeding(self, source: PieceSource, now: float, *, public: bool = False) -> Seeding:
         seeding = self._seed(source, bits.first(source.manifest.piece_count), now, public=public)
         self._shares = [share for share in self._shares if not share.closed] + [seeding]
         return seeding
 
-    def get(
+    def start_download(
         self,
         uri: ShareUri,
         destination: DownloadDestination,
@@ -100,7 +100,7 @@ class UserNode:
         if seed:
             # The seeding guards are chosen now, so that the download can take them into account when it picks
             # rendezvous points.
-            self.circuits(Side.SEED)
+            self.circuit_manager(Side.SEED)
         download = Download(
             self.host,
             uri,
@@ -117,17 +117,19 @@ class UserNode:
         return download
 
     def ping(self, uri: ShareUri, interval: float, now: float) -> Pinger:
-        return Pinger(self.host, self.circuits(Side.DOWNLOAD), self.directory_client, uri, interval, now)
+        return Pinger(
+            self.host, self.circuit_manager(Side.DOWNLOAD), self.directory_client, uri, interval, now
+        )
 
     def check_availability(
         self, manifest: Manifest, now: float, on_verdict: Callable[[bool, float], object]
     ) -> AvailabilityCheck:
-        circuits = self.circuits(Side.DOWNLOAD)
+        circuits = self.circuit_manager(Side.DOWNLOAD)
         new_pool = partial(ConnectionPool, self.host, circuits, self.directory_client, manifest.uri)
         is_own_key = partial(self._is_own_key, manifest.uri)
         return AvailabilityCheck(self.host, manifest, new_pool, self._throttle, now, is_own_key, on_verdict)
 
-    def on_demand(
+    def open_on_demand_fetcher(
         self, uri: ShareUri, now: float, on_news: Callable[[float], object], manifest: Manifest | None = None
     ) -> OnDemandFetcher:
         return OnDemandFetcher(
@@ -137,13 +139,15 @@ class UserNode:
     def keep_circuits_ready(self, wanted: bool, now: float) -> None:
         """Turns on or off the keeping of spare circuits and finished connections for the next download."""
         if wanted and self._preemptive_circuits is None:
-            self._preemptive_circuits = PreemptiveCircuits(self.host, self.circuits(Side.DOWNLOAD), now)
+            self._preemptive_circuits = PreemptiveCircuits(
+                self.host, self.circuit_manager(Side.DOWNLOAD), now
+            )
         elif not wanted and self._preemptive_circuits is not None:
             self._preemptive_circuits.close(now)
             self._preemptive_circuits = None
             self._idle_pools.close(now)
 
-    def limit(self, upload: float | None, download: float | None) -> None:
+    def set_rate_limits(self, upload: float | None, download: float | None) -> None:
         self.links.uplink.ceiling = upload
         self._throttle.rate = download
 
@@ -167,10 +171,10 @@ class UserNode:
         tuning: Tuning = DEFAULT_TUNING,
     ) -> ConnectionPool:
         if size is None and (pool := self._idle_pools.take(uri)):
-            pool.hand_to(owner, now)
+            pool.change_owner(owner, now)
             return pool
-        spares = None if self._preemptive_circuits is None else self._preemptive_circuits.hand_over(now)
-        circuits = self.circuits(Side.DOWNLOAD)
+        spares = None if self._preemptive_circuits is None else self._preemptive_circuits.hand_over_pool(now)
+        circuits = self.circuit_manager(Side.DOWNLOAD)
         pool = ConnectionPool(
             self.host, circuits, self.directory_client, uri, owner, now, spares, self._downlink, size, tuning
         )
@@ -186,10 +190,12 @@ class UserNode:
 
     def _guards(self, now: float) -> list[Relay]:
         sides = self._sides or self._circuits
-        return [relay for side in sides for relay in self._circuits[side].paths.guards(now)]
+        return [relay for side in sides for relay in self._circuits[side].paths.refresh_guards(now)]
 
     def _seeder_secret(self, slot: int) -> bytes:
-        return self.host.secret(f"{SAVED_SEEDER_SECRET_KEY} {slot}" if slot else SAVED_SEEDER_SECRET_KEY)
+        return self.host.persistent_secret(
+            f"{SAVED_SEEDER_SECRET_KEY} {slot}" if slot else SAVED_SEEDER_SECRET_KEY
+        )
 
     def _is_own_key(self, uri: ShareUri, key: bytes) -> bool:
         """Whether a seeder's key belongs to this node, or to another process with the same home folder."""
@@ -211,7 +217,7 @@ class UserNode:
             slot += 1
         if (public, slot) not in self._listeners:
             secret = self._seeder_secret(slot)
-            circuits = self.circuits(Side.SEED)
+            circuits = self.circuit_manager(Side.SEED)
             self._listeners[public, slot] = Listener(
                 self.host, circuits, self.directory_client, secret, public
             )

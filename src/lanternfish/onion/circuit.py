@@ -65,11 +65,11 @@ _NEXT_HOP_FAILURES = {
 class CircuitOwner(Protocol):
     """Receives a circuit's opening, rate measurements and closing, for use in choosing later paths."""
 
-    def opened(self, circuit: "Circuit", now: float) -> None: ...
+    def on_circuit_opened(self, circuit: "Circuit", now: float) -> None: ...
 
-    def measured(self, circuit: "Circuit", rate: float, now: float) -> None: ...
+    def on_rate_measured(self, circuit: "Circuit", rate: float, now: float) -> None: ...
 
-    def ended(self, circuit: "Circuit", why: CloseReason | None, now: float) -> None: ...
+    def on_circuit_ended(self, circuit: "Circuit", why: CloseReason | None, now: float) -> None: ...
 
 
 class Circuit:
@@ -106,13 +106,13 @@ class Circuit:
         self.failed_at: int | None = None
         self.on_cell = on_cell
         self.on_close = on_close
-        # Supplies the payloads of outgoing CARRY cells on demand. See `wake`.
+        # Supplies the payloads of outgoing CARRY cells on demand. See `notify_data_ready`.
         self.source: Callable[[float], bytes | None] | None = None
 
         self._host = host
         self._owner = owner
         self._on_open = on_open
-        # The callback given to `confirm`. It is set only until the last hop's PONG arrives.
+        # The callback given to `confirm_to_last_hop`. It is set only until the last hop's PONG arrives.
         self._on_confirmed: Callable[[bytes, float], object] | None = None
         self._handshake: OriginatorHandshake | None = OriginatorHandshake(path, request, host.random, padded)
         self._sealers: list[Sealer] = []  # Ordered from the last hop to the guard.
@@ -129,8 +129,8 @@ class Circuit:
             partial(delayed_link.receive, self._receive) if delayed_link else self._receive,
             self._on_link_lost,
         )
-        self._id = outbound.attach(link, host.random, silent=delayed_link is not None)
-        self._flow_queue = link.flow_queue(self._id, through=delayed_link)
+        self._id = outbound.attach_to_link(link, host.random, silent=delayed_link is not None)
+        self._flow_queue = link.create_flow_queue(self._id, through=delayed_link)
         self._flow_queue.push(Kind.CREATE, self._handshake.create, now)
         self._retransmit_interval_s = (
             LOW_RETRY_CREATE_INTERVAL_S if low_retry else CREATE_RETRANSMIT_INTERVAL_S
@@ -161,7 +161,7 @@ class Circuit:
         if self.is_open:
             self._flow_queue.push(DATA, self._wrap(command, payload, now), now)
 
-    def wake(self, now: float) -> None:
+    def notify_data_ready(self, now: float) -> None:
         """Signals that `source` has data to send.
 
         The uplink then calls `source` whenever there is room for a cell, until `source` returns None.
@@ -169,7 +169,9 @@ class Circuit:
         if self.is_open:
             self._flow_queue.wake(now)
 
-    def confirm(self, now: float, on_confirmed: Callable[[bytes, float], object] = ignore) -> None:
+    def confirm_to_last_hop(
+        self, now: float, on_confirmed: Callable[[bytes, float], object] = ignore
+    ) -> None:
         """Pings the last hop until it answers, which proves to that relay that the CREATE was not a replay.
 
         `on_confirmed` receives the payload of the PONG. If no PONG arrives, the circuit closes as
@@ -182,11 +184,11 @@ class Circuit:
         """Pings the last hop whenever either end is silent for `interval` seconds. Failed pings close it."""
         self._ping_after_s = interval
         if self.is_open:
-            self._timer.set_by(max(now, self._heard_at + interval))
+            self._timer.set_no_later_than(max(now, self._heard_at + interval))
 
     def report_rate(self, rate: float, now: float) -> None:
         """Reports the circuit's throughput, in chunks a second, for use in choosing later paths."""
-        self._owner.measured(self, rate, now)
+        self._owner.on_rate_measured(self, rate, now)
 
     def close(self, now: float) -> None:
         self._end(None, now)
@@ -205,7 +207,7 @@ class Circuit:
         else:
             # Skip this retransmission if the link is not yet open or the previous copy is still queued,
             # because further copies would only accumulate in the queue.
-            if not self._flow_queue.waiting and (
+            if not self._flow_queue.queued_cell_count and (
                 self._link.is_open or now - self._started_at < CREATE_RETRANSMIT_INTERVAL_S
             ):
                 self._flow_queue.push(Kind.CREATE, self._handshake.create, now)
@@ -243,11 +245,11 @@ class Circuit:
         self._heard_at = self._sent_at = now
         self._flow_queue.source = self._pull
         self._timer.set(now + min(self._ping_after_s, CIRCUIT_KEEPALIVE_S))
-        self._owner.opened(self, now)
+        self._owner.on_circuit_opened(self, now)
         on_open, self._on_open = self._on_open, ignore
         on_open(reports[-1].inner, now)
         if self.source is not None:
-            self.wake(now)
+            self.notify_data_ready(now)
 
     def _pull(self, now: float) -> bytes | None:
         payload = self.source(now) if self.source is not None else None
@@ -331,6 +333,6 @@ class Circuit:
         on_close = self.on_close
         self._handshake = self._on_confirmed = self.source = self._flow_queue.source = None
         self._on_open = self.on_cell = self.on_close = ignore
-        self._owner.ended(self, why, now)
+        self._owner.on_circuit_ended(self, why, now)
         if why is not None:
             on_close(why, now)

@@ -64,7 +64,7 @@ class CircuitManager:
 
         A circuit that completes an operation already in progress may be built without waiting.
         """
-        return max(self.budget.wait(now), self.links.uplink.backlog_s - MAX_UPLINK_BACKLOG_S)
+        return max(self.budget.next_circuit_in_s(now), self.links.uplink.backlog_s - MAX_UPLINK_BACKLOG_S)
 
     def build(
         self,
@@ -103,26 +103,26 @@ class CircuitManager:
         self.circuits_per_relay.update(relay.id for relay in self._counted_hops(path))
         return circuit
 
-    def opened(self, circuit: Circuit, now: float) -> None:
+    def on_circuit_opened(self, circuit: Circuit, now: float) -> None:
         self._open[circuit] = now, self._turnover
-        self.paths.opened(circuit.path, now)
-        self.budget.opened(circuit.path[0].id, now)
+        self.paths.on_circuit_opened(circuit.path, now)
+        self.budget.on_circuit_opened(circuit.path[0].id, now)
         self._update_budget_rate(circuit, now)
 
-    def measured(self, circuit: Circuit, rate: float, now: float) -> None:
-        self.paths.measured(circuit.path, rate, now)
+    def on_rate_measured(self, circuit: Circuit, rate: float, now: float) -> None:
+        self.paths.on_rate_measured(circuit.path, rate, now)
 
-    def ended(self, circuit: Circuit, why: CloseReason | None, now: float) -> None:
+    def on_circuit_ended(self, circuit: Circuit, why: CloseReason | None, now: float) -> None:
         opened_at, turnover_then = self._open.pop(circuit, (now, 0))
         if why is None and now > opened_at + SHORT_LIVED_CIRCUIT_S:
             part = 1 / (1 + len(self._open))
             self._turnover += part
-            self.paths.closed(part)
+            self.paths.on_own_circuits_closed(part)
         elif why in CLOSED_BY_OTHERS_REASONS and circuit.has_opened:
             if circuit.spare:
-                self.paths.failed_through(circuit.path[0], now, opened=True)
+                self.paths.on_failure_beyond_guard(circuit.path[0], now, opened=True)
             else:
-                self.paths.cut(circuit.path[0], math.exp(turnover_then - self._turnover))
+                self.paths.on_circuit_cut(circuit.path[0], math.exp(turnover_then - self._turnover))
         for relay in self._counted_hops(circuit.path):
             self.circuits_per_relay[relay.id] -= 1
             if not self.circuits_per_relay[relay.id]:
@@ -138,11 +138,11 @@ class CircuitManager:
         """Lowers the selection weights of a slow circuit's relays, when the relay at fault is unknown."""
         for relay in self._counted_hops(circuit.path):
             if relay in circuit.suspect_hops(now):
-                self.paths.penalise(relay, now)
+                self.paths.penalise_relay(relay, now)
 
     def _delayed_link_for(self, link: Link, path: Sequence[Relay]) -> DelayedLink | None:
         """Returns the queue that adds this path's secret delay, or None if the path has no such delay."""
-        delay = self.paths.delay(path)
+        delay = self.paths.secret_delay_s(path)
         if delay is None:
             return None
         delayed = self._delayed_links.pop(path[0].id, None)
@@ -159,22 +159,22 @@ class CircuitManager:
         """
         first_hop = circuit.path[0]
         if why is CloseReason.GUARD_LOST:
-            self.budget.first_hop_timed_out(first_hop.id)
+            self.budget.on_first_hop_timeout(first_hop.id)
         elif why is not CloseReason.REFUSED and circuit.failed_at != LAST_HOP_INDEX:
             charge = (
-                self.budget.refused
+                self.budget.on_circuit_refused
                 if why in (CloseReason.BUSY, CloseReason.TIMED_OUT)
-                else self.budget.later_hop_timed_out
+                else self.budget.on_later_hop_timeout
             )
             charge(first_hop.id, now)
-            self.paths.failed_through(first_hop, now)
+            self.paths.on_failure_beyond_guard(first_hop, now)
         self._update_budget_rate(circuit, now)
 
     def _update_budget_rate(self, circuit: Circuit, now: float) -> None:
         if len(circuit.path) > 1:
-            self.budget.select_best_first_hop([guard.id for guard in self.paths.guards(now)], now)
+            self.budget.select_best_first_hop([guard.id for guard in self.paths.refresh_guards(now)], now)
         else:  # A public seeder's one-hop circuits do not use guards.
-            self.budget.select_best_first_hop(self.budget.first_hops, now)
+            self.budget.select_best_first_hop(self.budget.recent_first_hop_ids, now)
 
     def _counted_hops(self, path: Sequence[Relay]) -> Sequence[Relay]:
         """Returns the hops of a path that are counted in `circuits_per_relay`.
@@ -194,8 +194,8 @@ class CircuitManager:
         """
         if circuit.failed_at == 0:
             if why is CloseReason.GUARD_LOST and len(circuit.path) > 1:
-                self.paths.guard_failed(relay, now)
+                self.paths.on_guard_failed(relay, now)
             else:
-                self.paths.failed(relay, now)
-        elif all(relay.id != guard.id for guard in self.paths.guards(now)):
-            self.paths.failed(relay, now)
+                self.paths.on_relay_failed(relay, now)
+        elif all(relay.id != guard.id for guard in self.paths.refresh_guards(now)):
+            self.paths.on_relay_failed(relay, now)

@@ -116,7 +116,12 @@ class OriginatorHandshake:
         if verdict > max(HopVerdict) or (verdict and (verdict == HopVerdict.REFUSED) != (depth == 0)):
             raise Malformed("a hop reported a verdict that is not valid at its position")
         rtt = reader.uint(2) / 1000
-        return HopReport(HopVerdict(verdict), rtt, keys, reader.rest() if depth else reader.sized())
+        return HopReport(
+            HopVerdict(verdict),
+            rtt,
+            keys,
+            reader.read_remaining() if depth else reader.read_length_prefixed(),
+        )
 
 
 class HopHandshake:
@@ -136,7 +141,9 @@ class HopHandshake:
         reader = Reader(self._responder.payload)
         self.next_id = reader.take(ID_SIZE) if depth else b""
         # The CREATE cell to send to the next hop or, at the last hop, the request for a service.
-        self.inner = (depth - 1).to_bytes() + reader.rest() if depth else reader.sized()
+        self.inner = (
+            (depth - 1).to_bytes() + reader.read_remaining() if depth else reader.read_length_prefixed()
+        )
 
     def answer(self, verdict: HopVerdict, rtt: float, inner: bytes, random: Random) -> tuple[Keys, bytes]:
         """Completes the handshake, and returns this hop's circuit keys and the body of its CREATED cell.

@@ -62,8 +62,8 @@ class DelayedLink:
     def transmit(self, head: int, body: bytes, now: float) -> None:
         self._outward.hold(self._transmit_now, head, body, now)
 
-    def hold(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
-        self.link.hold(flow_queue, cell)
+    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+        self.link.hold_until_open(flow_queue, cell)
 
     def receive(
         self, deliver: Callable[[Kind, bytes, float], None], kind: Kind, body: bytes, now: float

@@ -28,7 +28,7 @@ class OutboundCircuit:
     on_cell: Callable[[Kind, bytes, float], None]
     on_link_lost: Callable[[float], None]
 
-    def attach(self, link: Link, random: Random, *, silent: bool = False) -> int:
+    def attach_to_link(self, link: Link, random: Random, *, silent: bool = False) -> int:
         """Registers the circuit on a link, and returns the circuit id that it was given.
 
         Ids are random, so a late cell from a closed circuit is unlikely to match a new circuit.

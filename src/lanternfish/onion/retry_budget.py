@@ -66,7 +66,7 @@ class RetryBudget:
         self._balance = MAX_CIRCUITS_PER_S * BUDGET_BURST_S
         self._balanced_at = -math.inf
 
-    def wait(self, now: float) -> float:
+    def next_circuit_in_s(self, now: float) -> float:
         """Returns how many seconds remain until the budget allows a new circuit."""
         rate = MAX_CIRCUITS_PER_S / 2 ** self._strikes_against(self._best, now)
         self._balance = min(rate * BUDGET_BURST_S, self._balance + (now - self._balanced_at) * rate)
@@ -74,31 +74,31 @@ class RetryBudget:
         return max(0.0, -self._balance / rate)
 
     def spend(self, now: float) -> None:
-        self.wait(now)
+        self.next_circuit_in_s(now)
         self._balance -= 1
 
     def is_backing_off(self, now: float) -> bool:
         """Returns whether relays are refusing our circuits, so that redundant copies must not be sent."""
         return self._best.recent_refusals(now) > BACKOFF_THRESHOLD_STRIKES
 
-    def opened(self, first_hop: bytes, now: float) -> None:
+    def on_circuit_opened(self, first_hop: bytes, now: float) -> None:
         self._strikes_for(first_hop).add_refusals(-STRIKES_REMOVED_PER_SUCCESS, now)
         for strikes in self._strikes.values():
             strikes.timeouts = 0
 
-    def refused(self, first_hop: bytes, now: float) -> None:
+    def on_circuit_refused(self, first_hop: bytes, now: float) -> None:
         self._strikes_for(first_hop).add_refusals(STRIKES_PER_REFUSAL, now)
 
-    def later_hop_timed_out(self, first_hop: bytes, now: float) -> None:
+    def on_later_hop_timeout(self, first_hop: bytes, now: float) -> None:
         self._strikes_for(first_hop).add_refusals(STRIKES_PER_LATER_HOP_TIMEOUT, now)
 
-    def first_hop_timed_out(self, first_hop: bytes) -> None:
+    def on_first_hop_timeout(self, first_hop: bytes) -> None:
         strikes = self._strikes_for(first_hop)
         strikes.timeouts = min(strikes.timeouts + 1, MAX_FIRST_HOP_TIMEOUT_STRIKES)
 
     def select_best_first_hop(self, first_hops: Iterable[bytes], now: float) -> None:
         """Bases the refill rate on whichever of these first hops has the fewest strikes."""
-        self.wait(now)
+        self.next_circuit_in_s(now)
         self._best = min(
             (self._strikes.get(first_hop, _Strikes()) for first_hop in first_hops),
             key=lambda strikes: self._strikes_against(strikes, now),
@@ -106,7 +106,7 @@ class RetryBudget:
         )
 
     @property
-    def first_hops(self) -> list[bytes]:
+    def recent_first_hop_ids(self) -> list[bytes]:
         """The ids of the relays that were recently used as first hops."""
         return list(self._strikes)
 

@@ -26,14 +26,14 @@ class SeedGuards:
     def __contains__(self, relay: Relay) -> bool:
         return relay.id in self._relays
 
-    def track(self, paths: PathSelector, circuits_per_relay: Mapping[bytes, int]) -> None:
+    def follow_path_selector(self, paths: PathSelector, circuits_per_relay: Mapping[bytes, int]) -> None:
         """Keeps this set up to date with the guards that the seeding role's path selector uses."""
         self._paths = paths
         paths.on_guards = partial(self._update, circuits_per_relay)
 
-    def current(self, now: float) -> list[Relay]:
+    def refresh_guards(self, now: float) -> list[Relay]:
         if self._paths is not None:
-            self._paths.guards(now)
+            self._paths.refresh_guards(now)
         return list(self._relays.values())
 
     def close_if_last_hop_becomes_guard(self, circuit: Circuit) -> None:

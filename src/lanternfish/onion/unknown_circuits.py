@@ -43,4 +43,4 @@ class UnknownCircuitResponder:
             self._answered.clear()
         if len(self._answered) < self._allowed and (link, circuit_id) not in self._answered:
             self._answered.add((link, circuit_id))
-            link.flow_queue(circuit_id).push(kind, body, now)
+            link.create_flow_queue(circuit_id).push(kind, body, now)

@@ -39,16 +39,20 @@ class ManagedRelay:
             self._follow_quota(driver.now())
 
     def status(self, now: float) -> dict[str, Any]:
-        month = {"used_bytes": self._meter.used, "limit_bytes": self._quota, "spent": self._meter.spent}
+        month = {
+            "used_bytes": self._meter.bytes_used_this_month,
+            "limit_bytes": self._quota,
+            "spent": self._meter.spent,
+        }
         return self._node.status(now) | {"month": month}
 
-    def keep_mapped(self, mapping: PortMapping, now: float) -> None:
+    def keep_port_mapped(self, mapping: PortMapping, now: float) -> None:
         def renew(now: float) -> None:
             timer.set(now + LEASE_RENEWAL_INTERVAL_S)
             self.host.run("upnp", mapping.renew, renewed, lambda error, _: log.warning("%s", error))
 
         def renewed(address: Address, now: float) -> None:
-            self._node.publisher.move(address, now)
+            self._node.publisher.change_address(address, now)
 
         timer = self.host.timer(renew, now + LEASE_RENEWAL_INTERVAL_S)
 
@@ -62,7 +66,7 @@ class ManagedRelay:
                 then(now)
 
         self._stopping = True
-        self._node.leave(now)
+        self._node.begin_graceful_shutdown(now)
         if circuits := self._node.circuit_table.circuit_count:
             message = f"Letting circuits move away, for up to {DRAIN_TIME_S:.0f} s. Ctrl-C stops at once."
             self.host.report("leaving", circuits=circuits, message=message)
@@ -73,12 +77,12 @@ class ManagedRelay:
 
     def _follow_quota(self, now: float) -> None:
         if self._meter.spent:
-            self._node.leave(now)
-            wait = self._meter.renews_in(now)
+            self._node.begin_graceful_shutdown(now)
+            wait = self._meter.quota_renews_in_s(now)
             message = f"This month's quota is used up. The relay rests for {show_duration(wait)}."
             self.host.report("resting", resumes_in_s=round(wait), message=message)
         elif not self._stopping:
-            self._node.rejoin(now)
+            self._node.cancel_shutdown(now)
             self.host.report("resuming", message="A new month has begun. The relay is back at work.")
 
 

@@ -21,7 +21,7 @@ from lanternfish.relay.hop import Hop
 from lanternfish.wire import Address
 
 # The most circuits that one relay carries. lab/benchmarks/circuit_flood.py measures the memory that they use.
-MAX_HOPS = budget.HOPS.entries
+MAX_HOPS = budget.HOPS.max_entries
 # New circuits are refused above this processor load, because cells would then queue for the processor, where
 # there is no fair scheduling.
 MAX_CPU_LOAD = 0.9
@@ -145,7 +145,7 @@ class AdmissionControl:
     def _is_full(self) -> bool:
         return len(self.hops) >= MAX_HOPS * self._host.room
 
-    def consider(self, link: Link, now: float) -> CircuitSource | CircuitRefusal:
+    def admit_or_refuse(self, link: Link, now: float) -> CircuitSource | CircuitRefusal:
         """Admits or refuses a CREATE before any cryptography, and charges its source for the handshake."""
         if self.leaving:
             return CircuitRefusal.LEAVING
@@ -161,7 +161,7 @@ class AdmissionControl:
             return CircuitRefusal.SOURCE_HOPS
         if (source.refilled_at - now) * limits.handshakes_per_second >= limits.handshake_burst:
             return CircuitRefusal.SOURCE_RATE
-        if limits is RELAY_LIMITS and not self._from_relays.take(
+        if limits is RELAY_LIMITS and not self._from_relays.try_take(
             ALL_RELAYS_HANDSHAKES_PER_CELL * self._uplink_cells_per_s, now
         ):
             return CircuitRefusal.RELAYS_RATE
@@ -199,7 +199,7 @@ class AdmissionControl:
         self._relayed.pop(hop, None)
         self._idle.pop(hop, None)
 
-    def fit(self, now: float) -> None:
+    def shrink_to_memory_limit(self, now: float) -> None:
         """Evicts circuits until the table fits the host's memory `room`.
 
         The sources with the most circuits lose their newest circuits first.
@@ -210,7 +210,7 @@ class AdmissionControl:
             ranked.pop()[1].destroy(now)
             self._host.drops["circuit evicted"] += 1
 
-    def sweep(self, now: float) -> None:
+    def forget_idle_sources(self, now: float) -> None:
         self._sources = {key: s for key, s in self._sources.items() if s.hops or s.refilled_at > now}
         for source in self._sources.values():
             # The dictionary is copied because Python does not shrink one when its entries are deleted.

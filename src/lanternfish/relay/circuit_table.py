@@ -76,12 +76,12 @@ class CircuitTable:
             self._drained_by = now + DRAIN_TIME_S
             self._drainer.set(now)
 
-    def resume(self) -> None:
+    def cancel_drain(self) -> None:
         self._admission.leaving = False
         self._drainer.cancel()
 
-    def fit(self, now: float) -> None:
-        self._admission.fit(now)
+    def shrink_to_memory_limit(self, now: float) -> None:
+        self._admission.shrink_to_memory_limit(now)
 
     def status(self) -> dict[str, Any]:
         return {
@@ -119,8 +119,8 @@ class CircuitTable:
                 self._unknown_circuits.answer_with_destroy(link, kind, circuit_id, body, now)
 
     def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
-        self._sweeper.set_by(now + SWEEP_INTERVAL_S)
-        source = self._admission.consider(link, now)
+        self._sweeper.set_no_later_than(now + SWEEP_INTERVAL_S)
+        source = self._admission.admit_or_refuse(link, now)
         if isinstance(source, CircuitRefusal):
             self._refused[source.value] += 1
             self._refusals.answer(link, circuit_id, Kind.CREATED, CreatedStatus.BUSY.to_bytes(), now)
@@ -146,7 +146,7 @@ class CircuitTable:
             last = LastHop(self, link, circuit_id, proposed, now)
             self._admission.add(last, source, now)
             service = self._services.get(proposed.inner[0]) if proposed.inner else None
-            last.serve(service, proposed.inner[1:], now)
+            last.start_service(service, proposed.inner[1:], now)
 
     def _open(self, create: bytes) -> HopHandshake | None:
         """Decrypts a CREATE cell by trying each of the relay's onion keys.
@@ -166,22 +166,22 @@ class CircuitTable:
         host.
         """
         listed = self._directory_client.current
-        relay = listed.find(relay_id) if listed is not None else None
+        relay = listed.get_reachable_or_outbound(relay_id) if listed is not None else None
         if relay is None:
-            transit.give_up(HopVerdict.NEXT_NOT_LISTED, now)
+            transit.abandon_extension(HopVerdict.NEXT_NOT_LISTED, now)
         elif not relay.outbound_only:
-            transit.extend(*self._next_hops.reach(relay, user, now), now)
+            transit.extend(*self._next_hops.connect_for_user(relay, user, now), now)
         elif user and (link := self.links.standing.get(relay.key)):
             # No dummy handshake is needed, because a standing link is always open and so reveals nothing
             # about other users.
             transit.extend(link, NextHopHandshake(now, link.rtt), now)
         else:
-            transit.give_up(HopVerdict.NEXT_UNREACHABLE, now)
+            transit.abandon_extension(HopVerdict.NEXT_UNREACHABLE, now)
 
     def _sweep(self, now: float) -> None:
         for hop in list(self._admission.hops):
-            hop.sweep(now)
-        self._admission.sweep(now)
+            hop.expire_idle_state(now)
+        self._admission.forget_idle_sources(now)
         self._sweeper.set(now + SWEEP_INTERVAL_S)
 
     def _close_some(self, now: float) -> None:

@@ -12,7 +12,7 @@ from lanternfish.host import budget, trim
 from lanternfish.link import Kind, Link
 
 # When more closed circuits than this are remembered, the oldest is forgotten.
-MAX_CLOSED_HOPS = budget.CLOSED_HOPS.entries
+MAX_CLOSED_HOPS = budget.CLOSED_HOPS.max_entries
 MAX_DESTROY_REPEATS = 4
 MIN_DESTROY_INTERVAL_S = 0.25
 
@@ -40,4 +40,4 @@ class ClosedHops:
         if repeats and repeats.left and now >= repeats.sent_at + MIN_DESTROY_INTERVAL_S:
             repeats.left -= 1
             repeats.sent_at = now
-            link.flow_queue(circuit_id).push(Kind.DESTROY, b"", now)
+            link.create_flow_queue(circuit_id).push(Kind.DESTROY, b"", now)

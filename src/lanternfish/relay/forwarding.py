@@ -43,8 +43,8 @@ class ForwardingHop(Hop):
         self._next_link, self._handshake = next_link, handshake
         is_guard = self._proposed is not None and self._proposed.depth == GUARD_DEPTH
         outbound = OutboundCircuit(self._backward, self._lose_next)
-        self._next_id = outbound.attach(next_link, self._table.host.random, silent=is_guard)
-        self._next_flow_queue = next_link.flow_queue(self._next_id)
+        self._next_id = outbound.attach_to_link(next_link, self._table.host.random, silent=is_guard)
+        self._next_flow_queue = next_link.create_flow_queue(self._next_id)
         if handshake.rtt is None:
             handshake.waiting += (self._proceed,)
         else:
@@ -65,7 +65,7 @@ class ForwardingHop(Hop):
         alive = self._extending and self._next_link.is_open and self._next_link.heard_at > self.heard_at
         timeout = LIVE_HOP_TIMEOUT_S[self._proposed.depth] if alive else SILENT_HOP_TIMEOUT_S
         if waited > timeout and self._copies >= COPIES_BEFORE_GIVING_UP:
-            self.give_up(HopVerdict.NEXT_UNREACHABLE, now)
+            self.abandon_extension(HopVerdict.NEXT_UNREACHABLE, now)
             return
         self._copies += 1
         # While the link is still opening, only two copies of the CREATE are queued, because more would be
@@ -97,7 +97,7 @@ class ForwardingHop(Hop):
                 # The next relay retransmitted its CREATED, so this relay retransmits its own.
                 self._repeat(now)
         elif body[0] == CreatedStatus.BUSY and self._proposed is not None:
-            self.give_up(HopVerdict.NEXT_BUSY, now)
+            self.abandon_extension(HopVerdict.NEXT_BUSY, now)
 
     def _rtt(self) -> float:
         """Returns the round-trip time of the link handshake made for this circuit's user.
@@ -108,11 +108,11 @@ class ForwardingHop(Hop):
 
     def _lose_next(self, now: float) -> None:
         if self._proposed is not None:
-            self.give_up(HopVerdict.NEXT_UNREACHABLE, now)
+            self.abandon_extension(HopVerdict.NEXT_UNREACHABLE, now)
         else:
             self.destroy(now)
 
-    def give_up(self, verdict: HopVerdict, now: float) -> None:
+    def abandon_extension(self, verdict: HopVerdict, now: float) -> None:
         self._release(now)
         self._conclude(verdict, 0, b"", now)
 

@@ -70,7 +70,7 @@ class Hop:
         self._table = table
         self._link = link
         self._circuit_id = circuit_id
-        self._flow_queue = link.flow_queue(circuit_id)
+        self._flow_queue = link.create_flow_queue(circuit_id)
         # The number of duplicate CREATEs that are still exempt from the rate limit. It starts at one, because
         # every originator sends its CREATE twice.
         self._free_repeats = 1
@@ -105,7 +105,7 @@ class Hop:
     def on_link_lost(self, now: float) -> None:
         self.destroy(now, tell_previous=False)
 
-    def sweep(self, now: float) -> None:
+    def expire_idle_state(self, now: float) -> None:
         quiet = now - self.heard_at
         if quiet > CREATED_RETENTION_S:
             self._answer = None

@@ -30,7 +30,7 @@ class LastHop(Hop):
         # PONG.
         self._pong = b""
 
-    def serve(self, service: Service | None, request: bytes, now: float) -> None:
+    def start_service(self, service: Service | None, request: bytes, now: float) -> None:
         self.end = ServiceEnd(self)
         reply = service(self.end, request, now) if service else None
         if self.closed:
@@ -39,7 +39,7 @@ class LastHop(Hop):
         if reply is None or self.end is None:
             self.end = self._opener = self._sealer = None
 
-    def send_back(self, inner: bytes, now: float) -> None:
+    def send_to_originator(self, inner: bytes, now: float) -> None:
         if self._sealer is not None:
             self._flow_queue.push(DATA, self._sealer.seal(inner), now)
 
@@ -56,9 +56,9 @@ class LastHop(Hop):
             action, self.end.on_confirmed = self.end.on_confirmed, None
             self._pong = action(now)
         if inner[0] == PING:
-            self.send_back(encode_cell_plaintext(PONG, self._pong), now)
+            self.send_to_originator(encode_cell_plaintext(PONG, self._pong), now)
         elif self.partner is not None:
-            self.partner.send_back(inner, now)
+            self.partner.send_to_originator(inner, now)
         elif self.end is not None:
             self.end.on_cell(inner[0], inner[1:], now)
 
@@ -86,7 +86,7 @@ class ServiceEnd:
         self.on_confirmed: Callable[[float], bytes] | None = None
 
     def send(self, command: int, payload: bytes, now: float) -> None:
-        self._hop.send_back(encode_cell_plaintext(command, payload), now)
+        self._hop.send_to_originator(encode_cell_plaintext(command, payload), now)
 
     def splice(self, other: CircuitEnd) -> None:
         assert isinstance(other, ServiceEnd)

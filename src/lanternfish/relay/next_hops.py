@@ -19,7 +19,7 @@ from lanternfish.wire import Address
 # could find the link still open without a handshake, and learn that another user had kept it open.
 HANDSHAKE_LIFETIME_S = 240.0
 # When more handshakes than this are remembered, the least recently used is forgotten.
-MAX_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.entries
+MAX_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.max_entries
 
 
 class NextHopHandshake:
@@ -44,7 +44,9 @@ class NextHops:
         # itself.
         self._handshakes: dict[int, NextHopHandshake] = {}
 
-    def reach(self, relay: Relay, user: Address | None, now: float) -> tuple[Link, NextHopHandshake]:
+    def connect_for_user(
+        self, relay: Relay, user: Address | None, now: float
+    ) -> tuple[Link, NextHopHandshake]:
         """Returns the link to `relay`, and the handshake that this user's circuit must wait for."""
         key = hash((relay.id, user))
         handshake = self._handshakes.get(key)
@@ -61,7 +63,7 @@ class NextHops:
         link = self._links.connect(relay.address, relay.key, now)
         # The link's idle timeout is renewed even if this circuit never sends a cell. The link must outlive
         # the remembered handshake, or its closing time would reveal when another user last used it.
-        link.renew(now)
+        link.postpone_idle_timeout(now)
         return link, handshake
 
     def _ended(self, key: int, handshake: NextHopHandshake, rtt: float | None, now: float) -> None:

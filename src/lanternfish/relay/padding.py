@@ -20,7 +20,7 @@ from lanternfish.relay.hop import HopTable
 # for. A longer round trip is not hidden.
 PADDED_RTT_S = 0.3
 # When a relay is delaying more cells than this, the cell that is due next is sent early.
-MAX_DELAYED_CELLS = budget.DELAYED_CELLS.entries
+MAX_DELAYED_CELLS = budget.DELAYED_CELLS.max_entries
 
 Deliver = Callable[[Kind, bytes, float], None]
 
@@ -38,7 +38,7 @@ class DelayLine:
 
     def hold(self, due: float, deliver: Deliver, kind: Kind, body: bytes, now: float) -> None:
         heapq.heappush(self._heap, (due, next(self._order), deliver, kind, body))
-        self._timer.set_by(due)
+        self._timer.set_no_later_than(due)
         if len(self._heap) > MAX_DELAYED_CELLS:
             _, _, deliver, kind, body = heapq.heappop(self._heap)
             deliver(kind, body, now)

@@ -7,7 +7,7 @@ repeat the same extension or request many times, in a pattern that an accomplice
 from lanternfish.host import budget
 
 # The replay cache keeps two generations of this many entries. When the newer is full, the older is discarded.
-ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.entries // 2
+ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.max_entries // 2
 # A CREATE is remembered by this many bytes of its ephemeral key. An attacker cannot aim for a collision with
 # a key that it has not seen.
 _FINGERPRINT_BYTES = 8

@@ -11,8 +11,8 @@ from lanternfish.onion import CARRY, Circuit
 class Connection:
     """One end of a connection between a downloader and a seeder, after their handshake has completed.
 
-    The owner sends data through `circuit.source` and `circuit.wake`, and ends the connection by closing
-    `circuit`.
+    The owner sends data through `circuit.source` and `circuit.notify_data_ready`, and ends the connection by
+    closing `circuit`.
     """
 
     circuit: Circuit
@@ -21,7 +21,7 @@ class Connection:
     greeting: bytes = field(repr=False)
     _on_first_payload: Callable[[], object] | None = field(default=None, repr=False)
 
-    def attach(
+    def set_callbacks(
         self, on_payload: Callable[[bytes, float], object], on_close: Callable[[float], object]
     ) -> None:
         """Sets the callbacks for the peer's data cells and for the closing of the circuit."""

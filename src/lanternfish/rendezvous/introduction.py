@@ -77,7 +77,7 @@ def unbundle(delivered: bytes) -> list[bytes]:
     introductions = []
     try:
         while reader.remaining:
-            introductions.append(reader.sized())
+            introductions.append(reader.read_length_prefixed())
     except Malformed:
         return []
     # A proof-of-work bid is divided by the bundle's length. Entries shorter than a real introduction would
@@ -106,4 +106,4 @@ class Invitation:
 
     @classmethod
     def read(cls, reader: Reader) -> "Invitation":
-        return cls(reader.uint(4), reader.take(ID_SIZE), reader.take(COOKIE_SIZE), reader.rest())
+        return cls(reader.uint(4), reader.take(ID_SIZE), reader.take(COOKIE_SIZE), reader.read_remaining())

@@ -84,7 +84,7 @@ def act_when_confirmed(
     The action waits if the request ends with `DEFER_UNTIL_CONFIRMED`. Returns the reply for the CREATED cell,
     which is empty if the action was deferred.
     """
-    if not rest_of_request.rest().startswith(DEFER_UNTIL_CONFIRMED):
+    if not rest_of_request.read_remaining().startswith(DEFER_UNTIL_CONFIRMED):
         return action(now)
     circuit_end.on_confirmed = action
     return b""

@@ -69,7 +69,7 @@ class SaltIssuer:
     def __init__(self, host: Host) -> None:
         self._secret = host.random.randbytes(32)
 
-    def current(self, now: float) -> bytes:
+    def current_salt(self, now: float) -> bytes:
         return self._salt(int(now // SALT_PERIOD_S))
 
     def expires_at(self, salt: bytes, now: float) -> float:

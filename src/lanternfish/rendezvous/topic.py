@@ -42,15 +42,15 @@ class Topic:
     _key: bytes = field(repr=False)
 
     @classmethod
-    def of(cls, uri: ShareUri, day: int) -> "Topic":
+    def for_day(cls, uri: ShareUri, day: int) -> "Topic":
         secrets = derive(uri.info_hash, b"lanternfish topic" + day.to_bytes(4), POSITION_SIZE + 32)
         return cls(day, secrets[:POSITION_SIZE], secrets[POSITION_SIZE:])
 
-    def seal(self, descriptor: bytes, random: Random) -> bytes:
+    def encrypt_descriptor(self, descriptor: bytes, random: Random) -> bytes:
         nonce = random.randbytes(NONCE_SIZE)
         return nonce + AESGCM(self._key).encrypt(nonce, descriptor, None)
 
-    def open(self, sealed: bytes) -> bytes:
+    def decrypt_descriptor(self, sealed: bytes) -> bytes:
         if len(sealed) < NONCE_SIZE:
             raise Malformed("an encrypted descriptor is truncated")
         try:

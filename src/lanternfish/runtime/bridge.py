@@ -23,7 +23,7 @@ class ThreadBridge:
     """
 
     def __init__(self, driver: Driver, closed_message: str) -> None:
-        self.post = driver.post
+        self.post = driver.call_soon_threadsafe
         self._host = driver.host
         self._closed_message = closed_message
         self._pending: set[Future[Any]] | None = set()

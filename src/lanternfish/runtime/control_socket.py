@@ -47,7 +47,7 @@ class ControlServer:
         self._connection_slots = threading.Semaphore(MAX_CONTROL_CONNECTIONS)
         self._streams = threading.Semaphore(MAX_STREAMS)
         self._closed = False
-        self._path = home.folder("run") / f"{name}.sock"
+        self._path = home.ensure_folder("run") / f"{name}.sock"
         # `running_commands` deletes sockets that refuse connections, so the socket gets its final name only
         # after it is listening.
         draft = self._path.with_suffix(".new")

@@ -35,7 +35,7 @@ def remember_disk(home: Home, folder: Path) -> None:
     # A download must still start if the home folder's disk is full.
     with contextlib.suppress(OSError, Refused):
         if point != point.parent and not (home.path / _marker(point)).exists():
-            home.write(_marker(point), "")
+            home.write_file_atomically(_marker(point), "")
 
 
 def missing_disk_message(home: Home, folder: Path) -> str | None:

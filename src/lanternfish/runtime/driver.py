@@ -1,7 +1,8 @@
 """The event loop that runs one node with a real clock, real sockets and a real disk.
 
-Only this loop's thread accesses the node. Other threads go through `post` and `call`. The loop calls `poll`
-directly, because asyncio would add nothing here, and merely importing it would delay every download.
+Only this loop's thread accesses the node. Other threads go through `call_soon_threadsafe` and
+`call_and_wait`. The loop calls `poll` directly, because asyncio would add nothing here, and merely importing
+it would delay every download.
 """
 
 import contextlib
@@ -56,7 +57,7 @@ class Driver:
         self._saved_state = saved_state
         self._saving = False
         self._save_timer = self.host.timer(self._save)
-        self._workers = Workers(self.post)
+        self._workers = Workers(self.call_soon_threadsafe)
         self._posted: deque[Callback] = deque()
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
         self._wakeup_writer.setblocking(False)
@@ -69,14 +70,14 @@ class Driver:
     def now() -> float:
         return monotonic()
 
-    def post(self, callback: Callback) -> None:
+    def call_soon_threadsafe(self, callback: Callback) -> None:
         """Schedules `callback(now)` on the event loop. This is safe from any thread or signal handler."""
         self._posted.append(callback)
         # The write fails harmlessly if a wake-up is already pending or the event loop has ended.
         with contextlib.suppress(OSError):
             self._wakeup_writer.send(b"\0")
 
-    def call(self, function: Callable[[float], T]) -> T:
+    def call_and_wait(self, function: Callable[[float], T]) -> T:
         """Runs `function(now)` on the event loop from another thread, and returns or raises its outcome."""
         outcome: SimpleQueue[tuple[T] | Exception] = SimpleQueue()
 
@@ -86,7 +87,7 @@ class Driver:
             except Exception as error:
                 outcome.put(error)
 
-        self.post(run)
+        self.call_soon_threadsafe(run)
         result = outcome.get()
         if isinstance(result, Exception):
             raise result
@@ -94,7 +95,7 @@ class Driver:
 
     def stop(self, when: float) -> None:
         """Makes `run` return no later than `when`. Only the event loop's thread may call this."""
-        self._stop_timer.set_by(when)
+        self._stop_timer.set_no_later_than(when)
 
     def run(self, node: Node, *, embedded: bool = False) -> None:
         """Runs the event loop until it is stopped.
@@ -112,7 +113,7 @@ class Driver:
             with self.pauses:
                 self._loop(node)
         finally:
-            self._saved_state.note(self.host.unsaved)
+            self._saved_state.queue_for_saving(self.host.unsaved)
             self._saved_state.save()
 
     def close(self) -> None:
@@ -137,22 +138,22 @@ class Driver:
                 sleep(sleep_until - now)
                 now = monotonic()
                 overslept = now - sleep_until
-                pacer.woke(overslept)
+                pacer.record_wakeup_lateness(overslept)
             if udp.sockets is not polled:
                 polled = udp.sockets
                 poll = make_socket_poller([wakeup_fd, *polled])
-            wait = timers.deadline() - now
+            wait = timers.next_deadline() - now
             wait_ms = math.ceil(1000 * min(wait, 1)) if wait > 0 else 0
             ready = poll(wait_ms)
             began = monotonic()
             overwaited = max(0, began - now - wait_ms / 1000)
             if wait_ms and not ready:
-                pacer.woke(overwaited)
-            pauses.woke(overslept + overwaited, began)
+                pacer.record_wakeup_lateness(overwaited)
+            pauses.begin_iteration(overslept + overwaited, began)
             sleep_until = began + pacer.turn
 
             if began >= pacer.review_at:
-                pacer.review(udp.sent + udp.received, began)
+                pacer.update_load_estimate(udp.sent + udp.received, began)
                 # The offset to Unix time is refreshed, because the system clock may have been set or the
                 # machine may have slept.
                 host.unix_offset = time() - monotonic()
@@ -169,18 +170,18 @@ class Driver:
                 now = monotonic()
                 for datagram, source in batch:
                     receive(datagram, source, now)
-                pauses.finished(STEP_RECEIVING)
+                pauses.end_step(STEP_RECEIVING)
             for _ in range(len(posted)):
                 callback = posted.popleft()
                 callback(monotonic())
-                pauses.finished(callback)
+                pauses.end_step(callback)
             now = monotonic()
-            timers.expire(now, pauses.finished)
+            timers.fire_due_timers(now, pauses.end_step)
             self._flush_host(now)
             now = monotonic()
             if now - began > SLOW_TURN_S:
                 host.slow_turns.append((began, now))
-            pauses.end_turn(now)
+            pauses.end_iteration(now)
 
     def _trace(self, path: str, event: Event) -> None:
         def append() -> None:
@@ -198,17 +199,17 @@ class Driver:
             for event in events:
                 for listener in self.listeners:
                     listener(event, now)
-            self.pauses.finished(STEP_REPORTING)
+            self.pauses.end_step(STEP_REPORTING)
         if host.outbox:
             self.udp.may_segment = host.is_reachable
             self.udp.send(host.outbox, host.drops)
             host.outbox.clear()
-            self.pauses.finished(STEP_SENDING)
+            self.pauses.end_step(STEP_SENDING)
         if host.fresh_port_outbox:
             self.udp.send_from_fresh_port(host.fresh_port_outbox, host.drops, now)
             host.fresh_port_outbox.clear()
         if host.unsaved:
-            self._saved_state.note(host.unsaved)
+            self._saved_state.queue_for_saving(host.unsaved)
             host.unsaved.clear()
             self._save(now)
         if host.jobs:

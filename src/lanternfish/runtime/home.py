@@ -61,7 +61,7 @@ class Home:
             )
         return version
 
-    def stamp(self) -> None:
+    def write_format_version(self) -> None:
         """Writes the home folder's format version, so that older releases refuse to use the folder.
 
         Call this only once the command can no longer be refused.
@@ -71,13 +71,13 @@ class Home:
             # A failure is ignored, for example on a full disk, because no release misreads this format when
             # the version file is missing.
             with contextlib.suppress(OSError):
-                self.write(STAMP_FILE, write_stamp(FORMAT_WITHOUT_LIBRARY).decode())
+                self.write_file_atomically(STAMP_FILE, write_stamp(FORMAT_WITHOUT_LIBRARY).decode())
 
-    def require_format(self) -> None:
+    def upgrade_format_for_library(self) -> None:
         """Marks the home folder as containing library.db. Raises OSError if the mark cannot be written."""
-        self.write(STAMP_FILE, write_stamp(FORMAT).decode())
+        self.write_file_atomically(STAMP_FILE, write_stamp(FORMAT).decode())
 
-    def folder(self, name: str = "") -> Path:
+    def ensure_folder(self, name: str = "") -> Path:
         """Returns the home folder or one of its subfolders, creating it if necessary."""
         if not self._stamped:
             self.check_format()
@@ -96,10 +96,10 @@ class Home:
         if home.is_relative_to(path) or path.is_relative_to(home):
             raise Refused(f"{path} holds this node's keys and history. Share a different folder.")
 
-    def memory(self, role: str) -> SavedState:
-        return SavedState(self.folder() / f"{role}.db")
+    def open_saved_state(self, role: str) -> SavedState:
+        return SavedState(self.ensure_folder() / f"{role}.db")
 
-    def secret(self, role: str) -> bytes:
+    def load_or_create_secret(self, role: str) -> bytes:
         """Returns the secret key for a role, which is generated on first use and never replaced."""
         path = self.path / f"{role}.key"
         if not path.exists():
@@ -120,23 +120,23 @@ class Home:
                 return secret
         raise Refused(f"{path} is damaged. Restore it from a backup, or delete it to become a new {role}.")
 
-    def write(self, name: str, text: str) -> None:
+    def write_file_atomically(self, name: str, text: str) -> None:
         """Replaces a file in the home folder atomically, and syncs it to disk."""
         with self._draft(text) as draft:
             system.rename_replacing(draft, self.path / name)
 
-    def forget(self, name: str) -> None:
-        """Deletes a file that `write` created in the home folder."""
+    def delete_file(self, name: str) -> None:
+        """Deletes a file that `write_file_atomically` created in the home folder."""
         (self.path / name).unlink(missing_ok=True)
 
     @contextlib.contextmanager
-    def exclusive(self, role: str) -> Iterator[None]:
+    def lock_role(self, role: str) -> Iterator[None]:
         """Locks a role, such as relay, so that only one process runs it in this home folder.
 
         The operating system releases the lock however the process ends.
         """
         try:
-            unlock = system.lock_file(self.folder("run") / f"{role}.lock")
+            unlock = system.lock_file(self.ensure_folder("run") / f"{role}.lock")
         except BlockingIOError:
             raise Refused(
                 f"A {role} is already running in {self.path}. Stop it, or name another home with --home."
@@ -149,7 +149,7 @@ class Home:
     @contextlib.contextmanager
     def _draft(self, text: str) -> Iterator[Path]:
         """Yields a private temporary file that holds `text` and is synced, for the caller to rename."""
-        draft = self.folder() / f".draft-{os.urandom(8).hex()}"
+        draft = self.ensure_folder() / f".draft-{os.urandom(8).hex()}"
         try:
             content = text.encode()
             system.create_owner_only_file(draft)

@@ -38,10 +38,10 @@ class LoopPacer:
         self._moved = 0
         self._lateness = 0.0
 
-    def woke(self, late: float) -> None:
+    def record_wakeup_lateness(self, late: float) -> None:
         self._lateness += (min(late, MAX_LATENESS_S) - self._lateness) / LATENESS_WINDOW_WAKEUPS
 
-    def review(self, moved: int, now: float) -> None:
+    def update_load_estimate(self, moved: int, now: float) -> None:
         """Recomputes the iteration length and the load.
 
         `moved` is the total of datagrams sent and received.

@@ -56,8 +56,8 @@ class LoopPause:
 class PauseLog:
     """Times each iteration of the event loop, and keeps the longest pauses.
 
-    The loop calls `woke` when an iteration begins, `finished` after each step, and `end_turn` before it
-    waits.
+    The loop calls `begin_iteration` when an iteration begins, `end_step` after each step, and `end_iteration`
+    before it waits.
     """
 
     def __init__(self, host: Host) -> None:
@@ -82,14 +82,14 @@ class PauseLog:
     def __exit__(self, *_: object) -> None:
         gc.callbacks.remove(self._time_collection)
 
-    def woke(self, late: float, now: float) -> None:
+    def begin_iteration(self, late: float, now: float) -> None:
         """Begins timing an iteration that started `late` seconds after the loop asked to be woken."""
         self._due_at = now - late
         self._step_began = now
         self._longest_step = STEP_WAKING
         self._longest_step_time = late
 
-    def finished(self, step: object) -> None:
+    def end_step(self, step: object) -> None:
         """Records the end of one step of the iteration.
 
         `step` is the step's name, or the callback that ran.
@@ -100,7 +100,7 @@ class PauseLog:
             self._longest_step_time = now - self._step_began
         self._step_began = now
 
-    def end_turn(self, now: float) -> None:
+    def end_iteration(self, now: float) -> None:
         if now - self._due_at >= MIN_PAUSE_S:
             seconds = now - self._due_at
             self._keep(LoopPause(now, seconds, self._cause_of(seconds), _name_of(self._longest_step)))

@@ -52,7 +52,7 @@ class SavedState:
             set_aside(
                 self._path, "Its intact entries were kept, and the rest will be fetched or chosen again."
             )
-            self.note(values)
+            self.queue_for_saving(values)
             self.save()
         return values
 
@@ -79,7 +79,7 @@ class SavedState:
                     intact = False
             return intact and database.execute("PRAGMA integrity_check").fetchall() == [(b"ok",)]
 
-    def note(self, values: dict[str, bytes]) -> None:
+    def queue_for_saving(self, values: dict[str, bytes]) -> None:
         """Queues values for the next `save`, without blocking.
 
         A new value replaces any queued value with the same key, so the queue is bounded.

@@ -38,7 +38,7 @@ class TrafficMeter:
         self.limit = limit
         self._driver = driver
         self._on_change = on_change
-        self._path = home.folder() / f"{role}-usage.db"
+        self._path = home.ensure_folder() / f"{role}-usage.db"
         now = driver.now()
         self._month = self._month_at(now)
         # This month's bytes in the database, which is the total of all processes that use this home folder.
@@ -46,32 +46,32 @@ class TrafficMeter:
         self._counted = 0  # The number of this process's datagrams that are already included in `_recorded`.
         self._saving = False
         self._save_at = now + SAVE_INTERVAL_S
-        self.spent = limit is not None and self.used >= limit
+        self.spent = limit is not None and self.bytes_used_this_month >= limit
         self._timer = driver.host.timer(self._check, now + CHECK_INTERVAL_S)
 
     @property
-    def used(self) -> int:
+    def bytes_used_this_month(self) -> int:
         return self._recorded + self._uncounted() * DATAGRAM_BYTES
 
     @property
-    def sent(self) -> int:
+    def bytes_sent(self) -> int:
         """The bytes sent by this process alone, since it started."""
         return self._driver.udp.sent * DATAGRAM_BYTES
 
     @property
-    def received(self) -> int:
+    def bytes_received(self) -> int:
         return self._driver.udp.received * DATAGRAM_BYTES
 
-    def renews_in(self, now: float) -> float:
+    def quota_renews_in_s(self, now: float) -> float:
         year, month = divmod(self._month + 1, 12)
         return calendar.timegm((year, month + 1, 1, 0, 0, 0)) - self._driver.host.unix_time(now)
 
-    def wait(self, now: float) -> dict[str, Any] | None:
+    def quota_wait_status(self, now: float) -> dict[str, Any] | None:
         """Returns the status to show once the monthly limit is reached, or None until then."""
         if not self.spent:
             return None
         cause = f"all of this month's {show_size(self.limit or 0)} is used; --monthly-limit raises it"
-        return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.renews_in(now))}
+        return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.quota_renews_in_s(now))}
 
     def close(self) -> None:
         """Saves the traffic count. Call this after the event loop has ended."""
@@ -92,7 +92,7 @@ class TrafficMeter:
                 self._month, self._recorded, self._save_at = month, 0, now
             if now >= self._save_at:
                 self._save(now)
-        if (spent := self.limit is not None and self.used >= self.limit) != self.spent:
+        if (spent := self.limit is not None and self.bytes_used_this_month >= self.limit) != self.spent:
             self.spent = spent
             self._on_change(now)
 

@@ -27,7 +27,7 @@ except ImportError:
 
 # The socket buffers are large enough to survive a pause of about 200 ms at 150 Mbit/s. The kernel may grant
 # less.
-BUFFER_BYTES = budget.SOCKET_BUFFERS.entries
+BUFFER_BYTES = budget.SOCKET_BUFFERS.max_entries
 
 # At most this many datagrams, a few milliseconds of work, are read from a socket before timers run.
 MAX_RECEIVE_BATCH = 192

@@ -132,7 +132,7 @@ class Scanner:
         taken, helpers = set(ownership_groups(relay, testing)), []
         guards = [other for other in listed.relays if other.side is Side.DOWNLOAD]
         if relay.outbound_only:
-            guards = Anchors(listed).of(relay.id)
+            guards = Anchors(listed).guards_for_relay(relay.id)
         for candidates in guards, listed.relays, listed.relays:
             free = [other for other in candidates if taken.isdisjoint(ownership_groups(other, testing))]
             if not free:

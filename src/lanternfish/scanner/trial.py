@@ -65,13 +65,13 @@ class BandwidthTrial:
         self._timer = host.timer(self._finish)
         self._build(path, bytes([ServiceRequest.WAIT]) + self._cookie, self._join, now)
 
-    def opened(self, circuit: Circuit, *_: object) -> None:
+    def on_circuit_opened(self, circuit: Circuit, *_: object) -> None:
         """Ignores circuit events.
 
         A user avoids relays on which circuits fail, but a scanner must test them all.
         """
 
-    ended = measured = opened
+    on_circuit_ended = on_rate_measured = on_circuit_opened
 
     def _build(
         self, path: Sequence[Relay], request: bytes, on_open: Callable[[bytes, float], None], now: float
@@ -93,7 +93,7 @@ class BandwidthTrial:
             host,
             Keys(up, down),
             now,
-            wake=downloading.wake,
+            wake=downloading.notify_data_ready,
             on_message=self._count,
             rtt=rtt,
             downlink=_FixedRateDownlink(host, self._pace),
@@ -102,7 +102,7 @@ class BandwidthTrial:
             host,
             Keys(down, up),
             now,
-            wake=seeding.wake,
+            wake=seeding.notify_data_ready,
             supply=lambda now: b"",
             on_message=ignore,
             on_dead=self._finish,
@@ -111,9 +111,9 @@ class BandwidthTrial:
         )
         self._ends = [receiver, sender]
         for circuit, end in zip(self._circuits, self._ends, strict=True):
-            circuit.source = end.poll
+            circuit.source = end.next_payload
             circuit.on_cell = partial(_deliver, end)
-            circuit.wake(now)
+            circuit.notify_data_ready(now)
         self._counts_from = now + RAMP_UP_S
         self._timer.set(self._counts_from + self._duration)
 

@@ -38,7 +38,7 @@ class WrittenPieceChecksums:
         following = None
         for (file, offset, size), content in spans:
             if (file, offset) != following or len(run) == MAX_PIECES_PER_CHECKSUM:
-                run = runs[self._manifest.pieces_of(file)[offset // PIECE]] = []
+                run = runs[self._manifest.pieces_of_file(file)[offset // PIECE]] = []
             run.append(content)
             following = file, offset + size
         for first, run in runs.items():
@@ -51,11 +51,11 @@ class WrittenPieceChecksums:
         """
         if not self._lengths[first]:
             return range(0)
-        [(file, offset, _)] = self._manifest.spans(first)
+        [(file, offset, _)] = self._manifest.file_spans(first)
         starts, end = [], first
         while (
             end - first < MAX_PIECES_PER_CHECKSUM
-            and end in self._manifest.pieces_of(file)
+            and end in self._manifest.pieces_of_file(file)
             and self._lengths[end]
         ):
             starts.append(end)

@@ -121,7 +121,7 @@ class DownloadDestination:
     def stored_manifest(self) -> Manifest | None:
         """Returns the manifest kept in the staging folder, or None if it is missing or damaged."""
         encoded = self._stored()
-        return Manifest(encoded) if ShareUri.of(encoded) == self.uri else None
+        return Manifest(encoded) if ShareUri.for_manifest(encoded) == self.uri else None
 
     def _stored(self) -> bytes:
         require_disk_present(self._disk, self._staging)
@@ -252,7 +252,10 @@ class DownloadDestination:
             if manifest and self._disk.stat(join_manifest_path(self.directory, manifest.name)):
                 marks = DownloadRecord(self._disk, self._staging, None).saved_file_flags(manifest)
                 kept = {
-                    piece for file, mark in enumerate(marks) if mark for piece in manifest.pieces_of(file)
+                    piece
+                    for file, mark in enumerate(marks)
+                    if mark
+                    for piece in manifest.pieces_of_file(file)
                 }
                 self._ledger.remove({*self._ledger.load_piece_numbers()} - kept)
                 delete_working_files(self._disk, self._staging / "draft")

@@ -114,7 +114,7 @@ class PieceStore:
 
     def wanted_pieces(self) -> PieceSet:
         """Returns all pieces of the selected files, including pieces that are already stored."""
-        return PieceSet(piece for file in self._files for piece in self.manifest.pieces_of(file))
+        return PieceSet(piece for file in self._files for piece in self.manifest.pieces_of_file(file))
 
     def read_piece(self, piece: int) -> bytes:
         """Returns a verified piece with its Merkle proof. Raises DamagedPieces if verification fails."""
@@ -139,7 +139,7 @@ class PieceStore:
         require_disk_present(self._disk, self._staging)
         locations, files = self._locations, self.manifest.files
         pieces = sorted(piece for piece in parcels if piece not in self._held)
-        spans = [part for piece in pieces for part in self.manifest.unpack(piece, parcels[piece])]
+        spans = [part for piece in pieces for part in self.manifest.unpack_parcel(piece, parcels[piece])]
         drafts = {
             s.file: locations.path_of(s.file) for s, _ in spans if s.file not in locations.at_final_path
         }
@@ -205,7 +205,7 @@ class PieceStore:
             return []
         require_disk_present(self._disk, self._staging)
         self._refuse_if_superseded()
-        files = {span.file for piece in pieces for span in self.manifest.spans(piece)}
+        files = {span.file for piece in pieces for span in self.manifest.file_spans(piece)}
         with self._move_lock:
             leaving = [
                 f for f in sorted(files & self._locations.at_final_path) if not self._is_small_and_intact(f)
@@ -287,7 +287,7 @@ class PieceStore:
                 self._mark_for_audit(file)
 
     def _mark_for_audit(self, file: int) -> None:
-        self._unaudited.update(self._held.filter_members(self.manifest.pieces_of(file)))
+        self._unaudited.update(self._held.filter_members(self.manifest.pieces_of_file(file)))
 
     def verify_and_move_into_place(self) -> Path:
         """Verifies the selected files and moves them from the staging folder to their final paths.
@@ -348,7 +348,7 @@ class PieceStore:
             for file in found
             if files[file].size
             and file not in drafts
-            and all(piece in self._held for piece in self.manifest.pieces_of(file))
+            and all(piece in self._held for piece in self.manifest.pieces_of_file(file))
         }
         # Extra files are tolerated in a folder that this download saved, since users and file managers add
         # files.
@@ -382,11 +382,11 @@ class PieceStore:
             tree = Tree(hash_pieces(self._disk, path, manifest.files[file].size))
             if tree.root != manifest.files[file].root:
                 raise locations.path_occupied_error(path)
-            proofs.update({piece: tree.proof(at) for at, piece in enumerate(manifest.pieces_of(file))})
+            proofs.update({piece: tree.proof(at) for at, piece in enumerate(manifest.pieces_of_file(file))})
         whole = {
             piece: proof
             for piece, proof in proofs.items()
-            if all(span.file in found for span in manifest.spans(piece))
+            if all(span.file in found for span in manifest.file_spans(piece))
         }
         if files:
             locations.sync(locations.path_under_root(locations.final, file) for file in files)

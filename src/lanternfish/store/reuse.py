@@ -69,7 +69,7 @@ class EarlierEditionPieceCopier:
         self._subtrees: deque[_Subtree] = deque()
         self._copies: deque[tuple[int, _Subtree | None]] = deque()
         for file, (_, size, root) in enumerate(manifest.files):
-            if size > PIECE and self._lacking.filter_members(pieces := manifest.pieces_of(file)):
+            if size > PIECE and self._lacking.filter_members(pieces := manifest.pieces_of_file(file)):
                 # Changed files are compared first, so that their download proceeds while unchanged files are
                 # being copied.
                 add = self._subtrees.append if root in self._by_root else self._subtrees.appendleft
@@ -100,14 +100,14 @@ class EarlierEditionPieceCopier:
         first = position << level
         if not (
             pieces := self._lacking.filter_members(
-                self._manifest.pieces_of(file)[first : first + (1 << level)]
+                self._manifest.pieces_of_file(file)[first : first + (1 << level)]
             )
         ):
             return
         tree = self._tree(file)
-        if tree and tree.node(level, position) == subtree.hash:
+        if tree and tree.hash_at(level, position) == subtree.hash:
             self._copies += [(piece, subtree) for piece in pieces]
-        elif tree and tree.node(0, first) and len(pieces) > 1:
+        elif tree and tree.hash_at(0, first) and len(pieces) > 1:
             self._probes[pieces[0]] = subtree
             self._next.probes.append(pieces[0])
         else:
@@ -116,7 +116,7 @@ class EarlierEditionPieceCopier:
     def _split(self, piece: int, head: bytes) -> list[_Subtree]:
         """Splits a differing subtree into the probed piece and the siblings along its Merkle proof."""
         manifest, subtree = self._manifest, self._probes.pop(piece)
-        file, position = subtree.file, manifest.spans(piece)[0].offset // PIECE
+        file, position = subtree.file, manifest.file_spans(piece)[0].offset // PIECE
         proof, leaves = head[: manifest.proof_size(piece)], head[manifest.proof_size(piece) :]
         node = merkle.piece_hash(leaves, manifest.files[file].size)
         parts = [_Subtree(file, 0, position, node, proof)]
@@ -137,7 +137,7 @@ class EarlierEditionPieceCopier:
 
     def _parcel(self, piece: int, subtree: _Subtree | None) -> bytes | None:
         contents, proof = [], b""
-        for file, offset, size in self._manifest.spans(piece):
+        for file, offset, size in self._manifest.file_spans(piece):
             if (source := self._source(file)) is None:
                 return None
             try:

@@ -154,7 +154,11 @@ class DownloadRecord:
     def manifest(self) -> Manifest | None:
         """Returns the stored manifest, or None if its hash does not match the staging folder's name."""
         encoded = read_or_empty_if_damaged(self.disk, self.path / "manifest", 0, MAX_MANIFEST)
-        return Manifest(encoded) if staging_folder_name(ShareUri.of(encoded)) == self.path.name else None
+        return (
+            Manifest(encoded)
+            if staging_folder_name(ShareUri.for_manifest(encoded)) == self.path.name
+            else None
+        )
 
     def saved_file_flags(self, manifest: Manifest) -> bytes:
         """Returns one byte for each file of the manifest, which is non-zero if the file was saved."""

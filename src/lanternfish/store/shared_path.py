@@ -108,13 +108,13 @@ class SharedPath:
         return set(range(self.manifest.piece_count))
 
     def read_piece(self, piece: int) -> bytes:
-        first = self.manifest.spans(piece)[0]
+        first = self.manifest.file_spans(piece)[0]
         file = self.manifest.files[first.file]
         proof = self._trees[file.root].proof(first.offset // PIECE) if file.size > PIECE else b""
         parcel = read_piece_with_proof(self._disk, self.manifest, piece, proof, self._path_of)
         if parcel is None:
             self._require_disk()
-            files = [span.file for span in self.manifest.spans(piece)]
+            files = [span.file for span in self.manifest.file_spans(piece)]
             self._failing[piece] = files if len(files) == 1 else [f for f in files if not self._is_intact(f)]
             raise DamagedPiecesError([piece])
         self._failing.pop(piece, None)
@@ -156,7 +156,7 @@ class SharedPath:
         if date not in (self._dates[file], self._edited.get(file)):
             if self._is_intact(file):
                 self._dates[file] = date
-                for piece in self.manifest.pieces_of(file):
+                for piece in self.manifest.pieces_of_file(file):
                     self._failing.pop(piece, None)
             else:
                 self._edited[file] = date

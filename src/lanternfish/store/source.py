@@ -51,7 +51,7 @@ def read_piece_with_proof(
 ) -> bytes | None:
     """Reads a piece from its files, and returns it with its proof, or None if it fails verification."""
     contents = []
-    for file, offset, size in manifest.spans(piece):
+    for file, offset, size in manifest.file_spans(piece):
         # Asking for a byte past the end detects a file that has grown.
         past_end = offset + size == manifest.files[file].size
         contents.append(read_or_empty_if_damaged(disk, path_of(file), offset, size + past_end))

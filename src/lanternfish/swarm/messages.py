@@ -131,7 +131,7 @@ class FirstPieceShare:
     piece: int  # The piece number, which the seeder reduces modulo the number of pieces.
     part: int  # Which share of the piece is requested, from 1 to FIRST_PIECE_SHARES.
 
-    def resolve(self, manifest: Manifest) -> tuple[int, int]:
+    def parcel_and_chunks(self, manifest: Manifest) -> tuple[int, int]:
         """Returns the parcel number, and the possibly empty bitset of this share's chunks."""
         if not manifest.piece_count:
             return 0, 0

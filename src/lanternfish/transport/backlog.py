@@ -107,7 +107,7 @@ class BacklogController:
         self._drain_until = -math.inf
         self._update_pacing()
 
-    def sent(self, now: float) -> float:
+    def on_cell_sent(self, now: float) -> float:
         backlog = self._clear_at - now
         if backlog < 0:
             self._last_empty = (self._sent, now)
@@ -116,10 +116,10 @@ class BacklogController:
         self._sent += 1
         return self._fast if backlog < self._target and now > self._drain_until else self._slow
 
-    def paused(self) -> None:
+    def on_app_limited(self) -> None:
         self._pauses.append(self._sent)
 
-    def allow(self, rate: float) -> None:
+    def set_receiver_rate_limit(self, rate: float) -> None:
         if rate == math.inf and self.rate >= 0.9 * self._max_rate:
             # The receiver has lifted a limit that held the rate down, so resume from at least the initial
             # rate.
@@ -127,10 +127,10 @@ class BacklogController:
         self._max_rate = max(MIN_RATE, rate)
         self._update_pacing()
 
-    def acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
+    def on_acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
         self._rtt = rtt
         for sample in samples:
-            queue = max(0.0, self._baseline.queue(sample, now) - sample.reordering_s)
+            queue = max(0.0, self._baseline.update_queue_delay(sample, now) - sample.reordering_s)
             if not self._history or sample.sent >= self._history[-1].sent + SAMPLE_INTERVAL_S:
                 self._observe(sample, queue)
         if self._queued_run:
@@ -139,7 +139,7 @@ class BacklogController:
             # The queueing delay has already reduced the rate, so losses from the same congestion must not
             # reduce it again.
             self._losses.ignore_losses(self._sent)
-        self._losses.observe(sample, self.rate, rtt, self._sent)
+        self._losses.on_delivery_sample(sample, self.rate, rtt, self._sent)
         self.rate = max(MIN_RATE, min(self.rate, self._max_rate, self._losses.ceiling))
         self._predict(sample, queue, now)
 
@@ -180,7 +180,7 @@ class BacklogController:
         if start is not None:
             # Cells arrive bunched together after a stall, so the measured rate is capped at the sending rate.
             seconds = max(sample.arrived - start.arrived, sample.sent - start.sent)
-            self.rate = max(self.rate, self._losses.carried(start, sample, False) / seconds)
+            self.rate = max(self.rate, self._losses.cells_through_bottleneck(start, sample, False) / seconds)
 
     def _follow_queue(self, queue: float) -> None:
         run = min(self._queued_run, len(self._history))
@@ -196,7 +196,7 @@ class BacklogController:
         if seconds >= QUEUE_SPAN_S / 2 and cells >= min(
             QUEUE_SPAN_CELLS / 2, max(2, MIN_SAMPLE_CELL_SECONDS / seconds)
         ):
-            self.rate = self._losses.carried(start, end, queue > OVERFULL_DELAY_S) / seconds
+            self.rate = self._losses.cells_through_bottleneck(start, end, queue > OVERFULL_DELAY_S) / seconds
             self._hint = 0.0
 
     def _span(self, seconds: float, cells: float, within: int) -> Sample | None:

@@ -30,14 +30,14 @@ class Controller(Protocol):
     rate: float  # The estimated capacity of the path in cells per second, including cells lost at random.
     window: float  # The congestion window: how many cells may be sent beyond the last acknowledged cell.
 
-    def sent(self, now: float) -> float:
+    def on_cell_sent(self, now: float) -> float:
         """Records that a cell is being sent, and returns the seconds to wait before the next cell."""
 
-    def paused(self) -> None:
+    def on_app_limited(self) -> None:
         """Records that the sender is application-limited, so the next gap says nothing about the path."""
 
-    def allow(self, rate: float) -> None:
+    def set_receiver_rate_limit(self, rate: float) -> None:
         """Sets the receiver's rate limit in cells per second, which may be infinite."""
 
-    def acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
+    def on_acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
         """Processes new samples, given in the order sent. `rtt` is the last sample's round-trip time."""

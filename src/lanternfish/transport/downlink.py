@@ -95,19 +95,19 @@ class Downlink:
         self._timer = host.timer(self._tick)
 
     @property
-    def is_full(self) -> bool:
+    def is_bottleneck(self) -> bool:
         """Whether the downlink is the bottleneck of this user's connections."""
         return self._active_rate > FULL_BUDGET_FRACTION * self.budget
 
-    def join(self, member: Member) -> None:
+    def add_connection(self, member: Member) -> None:
         self._members[member] = None
 
-    def leave(self, member: Member) -> None:
+    def remove_connection(self, member: Member) -> None:
         self._members.pop(member, None)
 
     def max_rate(self, member: Member, now: float) -> float:
         """Returns one connection's share of the budget, in cells per second."""
-        self._timer.set_by(now + BUDGET_UPDATE_INTERVAL_S)
+        self._timer.set_no_later_than(now + BUDGET_UPDATE_INTERVAL_S)
         earned = min(1.0, member.rate / self._active_rate) if self._active_rate else 1 / self._active
         least = min(MIN_GRANTED_RATE, MIN_BUDGET / self._active)
         return max(

@@ -102,12 +102,12 @@ class Ack:
         if kind not in (ACK, KEEPALIVE) or mark_count > MARKS or not max_rate >= 0:
             raise Malformed("acknowledgement frame has an invalid format")
         marks = _MARK.iter_unpack(reader.take(mark_count * _MARK.size))
-        messages = tuple([reader.sized() for _ in range(count)])
+        messages = tuple([reader.read_length_prefixed() for _ in range(count)])
         return cls(
             kind == KEEPALIVE,
             micros / 1e6,
             end,
-            reader.sized(),
+            reader.read_length_prefixed(),
             tuple([(number, (micros - age) / 1e6) for number, age in marks]),
             max_rate,
             first,

@@ -53,7 +53,8 @@ _BITMAP_MASK = (1 << BITMAP_BITS) - 1
 class Receiver:
     """The downloader's end of one connection: receives data cells, acknowledges them, and sends messages.
 
-    The receiver calls `wake` when it has a cell to send, and the owner then fetches the cell with `poll`.
+    The receiver calls `wake` when it has a cell to send, and the owner then fetches the cell with
+    `next_payload`.
     """
 
     def __init__(
@@ -76,7 +77,7 @@ class Receiver:
         self._wake = wake
         self._on_message = on_message
         self._downlink = downlink or Downlink(host, lambda now: 0.0)
-        self._downlink.join(self)
+        self._downlink.add_connection(self)
         self._closed = False
 
         self._started = now
@@ -104,7 +105,7 @@ class Receiver:
         self._timer = host.timer(self._acknowledge, now)
 
     @property
-    def backlog(self) -> int:
+    def unconfirmed_upstream_bytes(self) -> int:
         """The bytes of upstream messages that the seeder has not yet confirmed."""
         return self._outbox.backlog
 
@@ -124,12 +125,14 @@ class Receiver:
             self._copies = 2
         if not self._closed:
             # While data is arriving, the message can wait for the next regular acknowledgement.
-            self._timer.set_by(now if urgent else max(now + COALESCE_DELAY_S, self._end_at + self._hold))
+            self._timer.set_no_later_than(
+                now if urgent else max(now + COALESCE_DELAY_S, self._end_at + self._hold)
+            )
 
-    def report_losses(self, now: float) -> None:
+    def acknowledge_early(self, now: float) -> None:
         """Acknowledges early, unless retransmissions for the last acknowledgement may be in flight."""
         if self._unreported and self._end_at > self._meter.added_at + self.rtt + 1 / max(self.rate, 1):
-            self._timer.set_by(now)
+            self._timer.set_no_later_than(now)
 
     def ping(self, seq: int, now: float) -> None:
         if not self._closed:
@@ -138,7 +141,7 @@ class Receiver:
 
     def close(self) -> None:
         self._closed = True
-        self._downlink.leave(self)
+        self._downlink.remove_connection(self)
         self._timer.cancel()
 
     def receive(self, payload: bytes, now: float) -> None:
@@ -169,10 +172,10 @@ class Receiver:
         self._mark_every = min(8, 1 + self._every // 8)
         self._hold = DURATIONS[header[1]]
         self.rtt = DURATIONS[header[2]]
-        if self._outbox.confirm(header[3]):
+        if self._outbox.apply_confirmation(header[3]):
             self._retries = 0
         if self._unreported or self._outbox.has_unsent:
-            self._timer.set_by(now + self._hold)
+            self._timer.set_no_later_than(now + self._hold)
         elif not self._outbox.backlog:
             self._timer.set(now + KEEPALIVE_INTERVAL_S)
 
@@ -201,7 +204,7 @@ class Receiver:
             self._due = True
             self._wake(now)
 
-    def poll(self, now: float) -> bytes | None:
+    def next_payload(self, now: float) -> bytes | None:
         """Returns the next payload to send, if there is one.
 
         An acknowledgement is built at the moment it is sent, so that its contents are up to date.
@@ -231,7 +234,7 @@ class Receiver:
         return self._newest < 0 or now - self.heard_at > WANT_ANSWER_AFTER_S
 
     def _begin_round(self, now: float) -> None:
-        self._runs.extend(self._outbox.runs() * self._copies)
+        self._runs.extend(self._outbox.batches_to_send() * self._copies)
         if self._end and (not self._marks or self._marks[-1][0] < self._end - 1):
             self._marks.append((self._end - 1, self._clock(self._end_at)))
         self._meter.add(self._unreported, self._end, self.rtt, now)

@@ -55,20 +55,20 @@ class Flight:
         self._reordering_s = 0.0  # How far the path has been seen to reorder, as of `_sampled_at`.
         self._sampled_at = 0.0  # The send time of the latest sample.
 
-    def admit(self, body: bytes) -> Message:
+    def add_message(self, body: bytes) -> Message:
         self.unacknowledged += 1
         return Message(body)
 
-    def record(self, message: Message, number: int, now: float) -> None:
+    def on_cell_sent(self, message: Message, number: int, now: float) -> None:
         message.copies += 1
         self.sent += 1
         self._cells.append((number, self.sent, now, message))
 
-    def skip(self, number: int) -> None:
+    def record_skipped_number(self, number: int) -> None:
         """Records a cell number that is deliberately never sent, to detect optimistic acknowledgements."""
         self._skipped.append(number)
 
-    def next_lost(self) -> Message | None:
+    def pop_lost_message(self) -> Message | None:
         while self.lost:
             message = self.lost.popleft()
             message.copies -= 1
@@ -76,13 +76,13 @@ class Flight:
                 return message
         return None
 
-    def next_probe(self) -> Message | None:
+    def choose_tail_loss_probe(self) -> Message | None:
         """Chooses the message to send as a tail-loss probe.
 
         A lost message comes first, then the newest message with only one copy in flight, then the newest
         unacknowledged message.
         """
-        if (lost := self.next_lost()) is not None:
+        if (lost := self.pop_lost_message()) is not None:
             return lost
         waiting = (cell[3] for cell in reversed(self._cells) if cell[3].body is not None)
         best = None
@@ -92,17 +92,17 @@ class Flight:
             best = best or message
         return best
 
-    def sent_before(self, time: float) -> int:
+    def count_sent_before(self, time: float) -> int:
         """Returns how many of the cells in flight were sent no later than `time`."""
         return bisect(self._cells, time, key=lambda cell: cell[2])
 
-    def withdraw(self, unwanted: Callable[[bytes], bool]) -> None:
+    def cancel_messages(self, unwanted: Callable[[bytes], bool]) -> None:
         for message in [*self.lost, *(cell[3] for cell in self._cells)]:
             if message.body is not None and unwanted(message.body):
                 message.body = None
                 self.unacknowledged -= 1
 
-    def settle(self, ack: Ack, rtt: float) -> list[Sample]:
+    def apply_ack(self, ack: Ack, rtt: float) -> list[Sample]:
         """Applies an acknowledgement, and returns the new samples for the congestion controller."""
         top = ack.end - 1
         depth = 8 * len(ack.bitmap)

@@ -1,8 +1,8 @@
 """The seeder's end of a connection, which decides what to send, when, and how often to be acknowledged.
 
-The uplink pulls cells with `poll`. The congestion controller sets the pacing rate, and `Flight` tracks which
-cells have arrived. This module combines the two. It also sends tail-loss probes when acknowledgements stop,
-and closes a connection that stays silent.
+The uplink pulls cells with `next_payload`. The congestion controller sets the pacing rate, and `Flight`
+tracks which cells have arrived. This module combines the two. It also sends tail-loss probes when
+acknowledgements stop, and closes a connection that stays silent.
 """
 
 import math
@@ -86,8 +86,9 @@ SKIP_ONE_IN = 256
 class Sender:
     """The seeder's end of one connection: paces and retransmits data, and delivers upstream messages.
 
-    The sender takes new messages from `supply`, and calls `wake` when the owner should call `poll` again. It
-    calls `on_dead` if the connection times out, the key is exhausted or the receiver breaks the protocol.
+    The sender takes new messages from `supply`, and calls `wake` when the owner should call `next_payload`
+    again. It calls `on_dead` if the connection times out, the key is exhausted or the receiver breaks the
+    protocol.
     """
 
     def __init__(
@@ -138,25 +139,25 @@ class Sender:
         return self._controller.rate
 
     @property
-    def unacknowledged(self) -> int:
+    def unacknowledged_messages(self) -> int:
         return self._flight.unacknowledged
 
     @property
-    def delivery(self) -> float | None:
+    def delivery_fraction(self) -> float | None:
         """The fraction of recent cells that arrived, or None until enough cells have been sent to tell."""
         return self._arrived / self._settled if self._settled >= MIN_DELIVERY_CELLS else None
 
     def missed_acks(self, now: float) -> float:
         """Estimates how many acknowledgements are overdue, from the cells in flight for over a round trip."""
-        return self._flight.sent_before(now - self.rtt) / max(self._spacing, UNCONGESTED_SPACING)
+        return self._flight.count_sent_before(now - self.rtt) / max(self._spacing, UNCONGESTED_SPACING)
 
-    def nudge(self, now: float) -> None:
+    def notify_data_ready(self, now: float) -> None:
         """Tells the sender that new data is available, so that it wakes as soon as pacing allows."""
         if not self._closed:
-            self._timer.set_by(max(now, self._next_at))
+            self._timer.set_no_later_than(max(now, self._next_at))
 
-    def withdraw(self, unwanted: Callable[[bytes], bool]) -> None:
-        self._flight.withdraw(unwanted)
+    def cancel_messages(self, unwanted: Callable[[bytes], bool]) -> None:
+        self._flight.cancel_messages(unwanted)
 
     def close(self) -> None:
         self._closed = True
@@ -166,7 +167,7 @@ class Sender:
         # message in memory until the next full garbage collection, which may be hours away.
         self._supply = self._on_message = self._on_dead = ignore
 
-    def poll(self, now: float) -> bytes | None:
+    def next_payload(self, now: float) -> bytes | None:
         """Returns the next payload if one may be sent now. Otherwise `wake` signals when to poll again."""
         if self._closed:
             return None
@@ -178,31 +179,33 @@ class Sender:
         flight = self._flight
         if flight.sent - flight.reported >= self._window and flight.unacknowledged:
             return self._stalled(now)
-        message = flight.next_lost() if flight.lost else None
+        message = flight.pop_lost_message() if flight.lost else None
         if message is None:
             body = self._supply(now) if flight.unacknowledged < MAX_IN_FLIGHT else None
             if self._closed:
                 return None
             if body is None and not self._app_limited:
-                self._controller.paused()
+                self._controller.on_app_limited()
             self._app_limited = body is None
             if body is None:
                 return self._stalled(now)
             if not flight.unacknowledged:
                 self._progress_at = now
-            message = flight.admit(body)
+            message = flight.add_message(body)
         self._probe_at = math.inf
         return self._transmit(message, self._header, now)
 
     def _transmit(self, message: Message, head: bytes, now: float) -> bytes:
         sealer = self._sealer
         if sealer.count >= self._next_skip:
-            self._flight.skip(sealer.count)
-            sealer.skip()
+            self._flight.record_skipped_number(sealer.count)
+            sealer.skip_cell_number()
             self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_ONE_IN)
-        self._flight.record(message, sealer.count, now)
+        self._flight.on_cell_sent(message, sealer.count, now)
         earliest = now - MAX_PACING_CATCH_UP_S - self._host.lag
-        self._next_at = (self._next_at if self._next_at > earliest else earliest) + self._controller.sent(now)
+        self._next_at = (
+            self._next_at if self._next_at > earliest else earliest
+        ) + self._controller.on_cell_sent(now)
         self._owes_answer = False
         assert message.body is not None
         return sealer.seal(head + message.body.ljust(MESSAGE, b"\0"))
@@ -221,7 +224,7 @@ class Sender:
             pause = max(MIN_ACK_DELAY_S, 2 / self.rate)
             if self._probe_at == math.inf:
                 self._probe_at = now + max(pause, self.rtt / TAIL_LOSS_PROBES_PER_RTT / 2)
-            elif now >= self._probe_at and (message := self._flight.next_probe()) is not None:
+            elif now >= self._probe_at and (message := self._flight.choose_tail_loss_probe()) is not None:
                 silence = now - self._progress_at
                 self._probe_at = now + max(
                     pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / TAIL_LOSS_PROBES_PER_RTT
@@ -256,10 +259,10 @@ class Sender:
         # Close the connection if the key is exhausted or the window is far exceeded. Probes and withdrawn
         # messages let a few cells past the window, which a hostile receiver could otherwise exploit to grow
         # the sender's memory without limit.
-        if self._sealer.exhausted or self._flight.sent - self._flight.reported > 2 * MAX_IN_FLIGHT:
+        if self._sealer.is_key_exhausted or self._flight.sent - self._flight.reported > 2 * MAX_IN_FLIGHT:
             self._die(now)
             return
-        messages = self._inbox.accept(ack.first_message, ack.messages)
+        messages = self._inbox.insert_and_pop_ready(ack.first_message, ack.messages)
         self._owes_answer |= ack.wants_answer or bool(ack.messages)
         self._plan_feedback()
         for message in messages:
@@ -271,10 +274,10 @@ class Sender:
     def _process_ack(self, ack: Ack, now: float) -> None:
         if ack.end > self._sealer.count:
             raise Malformed("the receiver acknowledged a cell that was never sent")
-        self._controller.allow(ack.max_rate)
+        self._controller.set_receiver_rate_limit(ack.max_rate)
         flight = self._flight
         reported, arrived = flight.reported, flight.arrived
-        samples = flight.settle(ack, self.rtt)
+        samples = flight.apply_ack(ack, self.rtt)
         kept = math.exp((reported - flight.reported) / DELIVERY_CELLS)
         self._settled = self._settled * kept + flight.reported - reported
         self._arrived = self._arrived * kept + flight.arrived - arrived
@@ -284,7 +287,7 @@ class Sender:
             weight = min(max(MIN_RTT_WEIGHT, (now - self._progress_at) / RTT_MEMORY_S), MAX_RTT_WEIGHT)
             self.rtt = self.rtt + weight * (rtt - self.rtt) if reported else rtt
             self._progress_at = now
-            self._controller.acknowledged(samples, rtt, now)
+            self._controller.on_acknowledged(samples, rtt, now)
 
     def _plan_feedback(self) -> None:
         rate = self._controller.rate

@@ -43,7 +43,7 @@ class Baseline:
         self._lowest = math.inf
         self._epoch_ends = math.inf
 
-    def queue(self, sample: Sample, now: float) -> float:
+    def update_queue_delay(self, sample: Sample, now: float) -> float:
         """Updates the base delay, and returns the seconds that the sampled cell spent in queues."""
         delay = sample.arrived - sample.sent
         if self._epoch_ends == math.inf:
@@ -89,7 +89,7 @@ class LossMonitor:
         self._suspect = 0.0
         self._growth = 0.0
 
-    def carried(self, start: Sample, end: Sample, overflowing: bool) -> float:
+    def cells_through_bottleneck(self, start: Sample, end: Sample, overflowing: bool) -> float:
         """Estimates how many cells crossed the bottleneck between two samples, counting random losses."""
         sent, received = end.ordinal - start.ordinal, end.received - start.received
         margin = self._margin(sent) / (3 if overflowing else 1)
@@ -104,7 +104,7 @@ class LossMonitor:
         """Ignores losses among the connection's first `cells` cells, because their cause is already known."""
         self._valid_from = max(self._valid_from, cells)
 
-    def observe(self, sample: Sample, rate: float, rtt: float, sent: int) -> None:
+    def on_delivery_sample(self, sample: Sample, rate: float, rtt: float, sent: int) -> None:
         start = self._start
         if start is None or start.ordinal < self._valid_from:
             self._start = sample

@@ -44,7 +44,7 @@ class Outbox:
         self._messages.append(message)
         self.backlog += 2 + len(message)
 
-    def runs(self) -> list[Run]:
+    def batches_to_send(self) -> list[Run]:
         """Packs the unconfirmed messages that fit in the window into batches, one batch per cell.
 
         The result always has at least one batch, which may be empty.
@@ -67,7 +67,7 @@ class Outbox:
         self._offered = number - self._confirmed
         return runs
 
-    def confirm(self, low_byte: int) -> bool:
+    def apply_confirmation(self, low_byte: int) -> bool:
         """Applies the low byte of the seeder's count of delivered messages.
 
         Returns whether any message was newly confirmed.
@@ -91,7 +91,7 @@ class Inbox:
         self._early: dict[int, bytes] = {}
         self.delivered = 0
 
-    def accept(self, first: int, messages: Sequence[bytes]) -> list[bytes]:
+    def insert_and_pop_ready(self, first: int, messages: Sequence[bytes]) -> list[bytes]:
         """Stores one cell's messages, and returns the messages that can now be delivered in order."""
         early = self._early
         if first <= self.delivered or sum(map(len, early.values())) < WINDOW_CELLS * MESSAGE_ROOM:

@@ -30,11 +30,11 @@ class Reader:
     def uint(self, size: int) -> int:
         return int.from_bytes(self.take(size))
 
-    def sized(self) -> bytes:
+    def read_length_prefixed(self) -> bytes:
         """Reads a field that is prefixed with its length in two bytes."""
         return self.take(self.uint(2))
 
-    def rest(self) -> bytes:
+    def read_remaining(self) -> bytes:
         return self.take(self.remaining)
 
 

@@ -50,14 +50,14 @@ class Stopwatch:
     def __init__(self) -> None:
         self.round_trips: list[float] = []
 
-    def sent(self, now: float) -> float:
+    def on_cell_sent(self, now: float) -> float:
         return 1 / self.rate
 
-    def paused(self) -> None: ...
+    def on_app_limited(self) -> None: ...
 
-    def allow(self, rate: float) -> None: ...
+    def set_receiver_rate_limit(self, rate: float) -> None: ...
 
-    def acknowledged(self, samples, rtt: float, now: float) -> None:
+    def on_acknowledged(self, samples, rtt: float, now: float) -> None:
         self.round_trips.append(rtt)
 
 
@@ -70,8 +70,8 @@ def reader_among_anchors(setting: Setting) -> Iterator[tuple[Net, SimulatedUser]
         running(setting) as net,
     ):
         reader, anchors = SimulatedUser(net), Anchors(net.listed)
-        guards = reader.node.circuits(Side.DOWNLOAD).paths.guards(net.sim.now)
-        for relay in dict.fromkeys(relay for guard in guards for relay in anchors.anchored_at(guard)):
+        guards = reader.node.circuit_manager(Side.DOWNLOAD).paths.refresh_guards(net.sim.now)
+        for relay in dict.fromkeys(relay for guard in guards for relay in anchors.relays_anchored_at(guard)):
             start(net, relay)
         net.sim.run(30)
         yield net, reader
@@ -95,7 +95,7 @@ def collect(net: Net, reader: SimulatedUser, seconds: float) -> tuple[SimulatedU
 
     disk.put(SHARED / "bait", bait.files)
     source = SharedPath.open(SHARED / "bait", None, disk=disk)
-    seedings = [seeder.node.share(source, net.sim.now, public=True) for _ in range(IDENTITIES)]
+    seedings = [seeder.node.start_seeding(source, net.sim.now, public=True) for _ in range(IDENTITIES)]
     for seeding in seedings:
         seeding._offer._on_open = partial(time_and_close, seeding)
     net.sim.run_until(lambda: all(seeding.findable for seeding in seedings), step=0.5)
@@ -134,7 +134,7 @@ def rank(
     usual = np.maximum(0.3, usual)
 
     def likelihood(guard: Relay) -> float:
-        middles = anchors.anchored_at(guard)
+        middles = anchors.relays_anchored_at(guard)
         if not middles:
             return 0
         links = np.array([rtt(net.machines[guard].name, net.hidden[middle].name) for middle in middles])
@@ -149,7 +149,9 @@ def rank(
 
 
 def attack(setting: Setting) -> Result:
-    undelayed = nullcontext() if setting.fixed else patch.object(PathSelector, "delay", lambda *_: None)
+    undelayed = (
+        nullcontext() if setting.fixed else patch.object(PathSelector, "secret_delay_s", lambda *_: None)
+    )
     with undelayed, reader_among_anchors(setting) as (net, reader):
         seeder, samples = collect(net, reader, setting.seconds)
         return rank(net, setting, seeder, reader, samples)

@@ -32,10 +32,10 @@ def shares(pairs: int, relays: int = 3000) -> dict[str, float]:
         return PathSelector(Host(random, 1.8e9), client, side)
 
     for _ in range(pairs):
-        ours, theirs = ({side: set(paths(side).guards(0)) for side in Side} for _ in range(2))
+        ours, theirs = ({side: set(paths(side).refresh_guards(0)) for side in Side} for _ in range(2))
         seeder = paths(Side.SEED)
-        contacts = {seeder.pick(0, side=Side.SEED) for _ in range(PUBLIC_CONTACTS)}
-        points = {seeder.pick(0, side=Side.SEED) for _ in range(CONNECTIONS)}
+        contacts = {seeder.pick_relay(0, side=Side.SEED) for _ in range(PUBLIC_CONTACTS)}
+        points = {seeder.pick_relay(0, side=Side.SEED) for _ in range(CONNECTIONS)}
         seed, download = (bool(ours[side] & theirs[side]) for side in (Side.SEED, Side.DOWNLOAD))
         found["hidden seeder, and the downloader also seeds"] += seed
         found["hidden seeder, and both do both"] += seed or download

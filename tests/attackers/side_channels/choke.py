@@ -63,7 +63,7 @@ def _time_connections(net: Net, hunt: Hunt) -> dict[int, list[tuple[float, float
         net.sim.run(0.2)
     net.sim.run(8)
     for number, connection in enumerate(hunt._downloader.connections):
-        connection.attach(partial(note, number), ignore)
+        connection.set_callbacks(partial(note, number), ignore)
     for connection in hunt.victim.connections:
         send(connection.circuit, net.sim.now)
     net.sim.run(3)

@@ -65,7 +65,7 @@ def same_reader(seed: int) -> str:
     with running(Setting(seed, RELAYS, 0)) as net:
         reader, other, seeder = Downloader(net), Downloader(net), Seeder(net, public=True)
         spy, seen = Spy(net, reader, Side.DOWNLOAD), []
-        seeder.circuits.paths.pick = lambda *_, **__: spy.relay
+        seeder.circuits.paths.pick_relay = lambda *_, **__: spy.relay
         for number, victim in enumerate([reader, reader, other]):
             victim.uri = uri = uri_for(number)
             offer = seeder.offer(uri)

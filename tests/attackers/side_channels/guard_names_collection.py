@@ -87,10 +87,13 @@ def timing(setting: Setting, collections: int = 2000) -> list[int]:
         seeder = Seeder(net)
         seeder.offer(true)
         victim = seeder if seeding else Downloader(net, true).search()
-        guards = victim.node.circuits(setting.side).paths.guards(net.sim.now)
+        guards = victim.node.circuit_manager(setting.side).paths.refresh_guards(net.sim.now)
         round_trips = _time_circuits(net, guards, setting.seconds)
-        topics = {uri: Topic.of(uri, day_of(uri, victim.host.unix_time(net.sim.now))) for uri in uris}
-        rings = {uri: net.listed.ring(topic.day, topic.position, REPLICAS) for uri, topic in topics.items()}
+        topics = {uri: Topic.for_day(uri, day_of(uri, victim.host.unix_time(net.sim.now))) for uri in uris}
+        rings = {
+            uri: net.listed.ring_successors(topic.day, topic.position, REPLICAS)
+            for uri, topic in topics.items()
+        }
 
         def likelihood(uri: ShareUri, middle: Relay, beyond_middle: float) -> float:
             errors = [beyond_middle - distance(net, setting, middle, r) for r in rings[uri] if r != middle]
@@ -132,7 +135,8 @@ def probing(setting: Setting, collections: int = 100) -> list[int]:
                 for invitation in invitations:
                     invitation.close(sim.now)
         return [
-            _rank(true, uris, built[guard].__getitem__) for guard in victim.circuits.paths.guards(sim.now)
+            _rank(true, uris, built[guard].__getitem__)
+            for guard in victim.circuits.paths.refresh_guards(sim.now)
         ]
 
 

@@ -31,8 +31,8 @@ class Outcome(NamedTuple):
 def attack(seed: int, killed: float, *, spare: bool = True) -> Outcome:
     world = World(seed, ROUGH_WITHOUT_JITTER, relays=24)
     sim, user = world.sim, Downloader(world)
-    sim.run_until(lambda: user.circuits.paths.guards(sim.now))
-    hostile = user.circuits.paths.guards(sim.now)[0]
+    sim.run_until(lambda: user.circuits.paths.refresh_guards(sim.now))
+    hostile = user.circuits.paths.refresh_guards(sim.now)[0]
     host = next(relay for relay in world.relays if relay.address == hostile.address).host
     conclude = ForwardingHop._conclude
 

@@ -24,7 +24,7 @@ def attack(setting: Setting) -> Result:
     with running(setting) as net:
         sim, downloader, prober = net.sim, SimulatedUser(net), Prober(net)
         seeder, original = sharing(net, "target")
-        seeder.node.limit(UPLOAD, None)
+        seeder.node.set_rate_limits(UPLOAD, None)
         candidates = net.candidates(setting.side)
         busy: defaultdict[tuple[Relay, bool], list[float]] = defaultdict(list)
 

@@ -71,7 +71,7 @@ def _replay(net: Net, guard, creates) -> None:
         machine.node.circuit_table._replays = ReplayCache()
     for middle, create in creates:
         link = guard.links.connect(middle.address, middle.key, sim.now)
-        circuit_id = OutboundCircuit(ignore, ignore).attach(link, sim.random)
+        circuit_id = OutboundCircuit(ignore, ignore).attach_to_link(link, sim.random)
         for delay in COPIES_AFTER:
             guard.host.timer(partial(link.send, Kind.CREATE, circuit_id, create), sim.now + delay)
     sim.run(4)

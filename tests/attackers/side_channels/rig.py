@@ -118,7 +118,7 @@ class Net:
         candidates = self.candidates(side)
         self.sim.random.shuffle(candidates)
         candidates.sort(key=score, reverse=True)
-        guards = victim.node.circuits(side).paths.guards(self.sim.now)
+        guards = victim.node.circuit_manager(side).paths.refresh_guards(self.sim.now)
         return Result([n for n, relay in enumerate(candidates, 1) if relay in guards], len(candidates))
 
 
@@ -145,8 +145,8 @@ class Spy:
     """The attacker's relay. As a last hop, it notes each circuit's middle and its round trip to the user."""
 
     def __init__(self, net: Net, victim: SimulatedUser, side: Side, least_capacity: float = 0) -> None:
-        paths = victim.node.circuits(side).paths
-        theirs = paths.guards(net.sim.now) + lasting_middles(paths, net.sim.now)
+        paths = victim.node.circuit_manager(side).paths
+        theirs = paths.refresh_guards(net.sim.now) + lasting_middles(paths, net.sim.now)
         usable = [relay for relay in net.machines if relay not in theirs and relay.capacity >= least_capacity]
         self.relay = min(usable, key=lambda relay: relay.capacity)
         self.round_trips: defaultdict[Relay, list[float]] = defaultdict(list)  # by middle
@@ -197,7 +197,7 @@ class Hunt:
             seeder, self._downloader = self.victim, Stalker(net, self.spy.relay)
         else:
             seeder, self._downloader = Seeder(net, public=True), self.victim
-            seeder.circuits.paths.pick = lambda *_, **__: self.spy.relay
+            seeder.circuits.paths.pick_relay = lambda *_, **__: self.spy.relay
             seeder.listener._answer = ignore
         self._offer = seeder.offer()
         net.sim.run_until(lambda: seeder.findable, step=0.5)
@@ -250,17 +250,17 @@ class Prober(SimulatedUser):
 
 
 class _Nobody:
-    opened = ended = ignore
+    on_circuit_opened = on_circuit_ended = ignore
 
 
 def sharing(net: Net, name: str, size: int = 12_000_000) -> tuple[SimulatedUser, Original]:
     actor, original, disk = SimulatedUser(net), Original.make(name, [size]), MemoryDisk()
     disk.put(SHARED / name, original.files)
-    actor.node.share(SharedPath.open(SHARED / name, None, disk=disk), net.sim.now)
+    actor.node.start_seeding(SharedPath.open(SHARED / name, None, disk=disk), net.sim.now)
     return actor, original
 
 
 def get(actor: SimulatedUser, original: Original):
-    return actor.node.get(
+    return actor.node.start_download(
         original.uri, DownloadDestination(original.uri, Path("/out"), disk=MemoryDisk()), actor.sim.now
     )

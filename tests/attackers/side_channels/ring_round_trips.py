@@ -55,8 +55,8 @@ def attack(setting: Setting) -> Result:
         start = victim.host.unix_time(net.sim.now)
 
         def lands_on_the_spy(uri) -> bool:
-            topics = {Topic.of(uri, day_of(uri, at)) for at in (start, start + setting.seconds)}
-            return all(spy.relay in net.listed.ring(t.day, t.position, REPLICAS) for t in topics)
+            topics = {Topic.for_day(uri, day_of(uri, at)) for at in (start, start + setting.seconds)}
+            return all(spy.relay in net.listed.ring_successors(t.day, t.position, REPLICAS) for t in topics)
 
         spy.meddle = lambda hop, middle, now: Forger(spy.host, hop, times[middle], now)
         victim.uri = next(filter(lands_on_the_spy, map(uri_for, itertools.count())))

@@ -124,7 +124,7 @@ def probe(prober: Prober, guard: Relay, middle: Relay, times: dict[Relay, float]
     wrong_key = replace(middle, extensions=middle.extensions | {ONION_KEY_EXTENSION: guard.key})
     link = prober.node.links.connect(guard.address, guard.key, now)
     answered = OutboundCircuit(lambda kind, body, then: times.setdefault(guard, then - now), ignore)
-    circuit_id = answered.attach(link, prober.host.random)
+    circuit_id = answered.attach_to_link(link, prober.host.random)
     create = OriginatorHandshake([guard, wrong_key, guard], b"", prober.host.random).create
     link.send(Kind.CREATE, circuit_id, create, now)
     prober.host.timer(lambda _: link.circuits.pop(circuit_id, None), now + 3)

@@ -97,7 +97,7 @@ def test_a_cheat_cannot_have_a_newcomer_listed_without_its_onion_key():
 
 def drawn(reveals):
     votes = {seat: Vote((), reveal, bytes(16)) for seat, reveal in enumerate(reveals)}
-    return merge_votes(base_of([]), votes, 2)[0].shared_random.of(2)
+    return merge_votes(base_of([]), votes, 2)[0].shared_random.value_for_day(2)
 
 
 def test_one_honest_reveal_makes_the_shared_random_value_unforeseeable(monkeypatch):

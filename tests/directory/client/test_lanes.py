@@ -22,8 +22,8 @@ def seeder_over(relays, side=Side.SEED, **options):
 
 def lanes(paths, now):
     """The middle and the delay of each guard in use."""
-    chosen = [paths.path_from_guard(guard, now) for guard in paths.guards(now)]
-    return {path[0]: (path[1], paths.delay(path)) for path in chosen}
+    chosen = [paths.path_from_guard(guard, now) for guard in paths.refresh_guards(now)]
+    return {path[0]: (path[1], paths.secret_delay_s(path)) for path in chosen}
 
 
 def without(relays, gone):
@@ -33,7 +33,9 @@ def without(relays, gone):
 def test_each_guard_has_its_own_middle_and_delay_and_they_survive_a_restart():
     reader, paths = seeder_over(RELAYS)
     before = lanes(paths, 0)
-    assert {paths.choose(0)[:2] for _ in range(200)} == {(g, middle) for g, (middle, _) in before.items()}
+    assert {paths.choose_path(0)[:2] for _ in range(200)} == {
+        (g, middle) for g, (middle, _) in before.items()
+    }
     assert len({*before, *(middle for middle, _ in before.values())}) == 6
     assert len({delay for _, delay in before.values() if 0 < delay < MAX_SECRET_DELAY_S}) == 3
     assert lanes(seeder_over(RELAYS, seed=2, memory=reader.host.unsaved)[1], 30 * DAY) == before
@@ -44,18 +46,20 @@ def test_a_middle_that_is_flooded_off_the_list_is_waited_for_and_then_replaced_u
     before = lanes(paths, 0)
     guard, (middle, delay) = next(iter(before.items()))
     reader.publish(without(RELAYS, [middle]))
-    assert len(paths.guards(1)) == 3 and guard not in paths.guards(1) + paths.guards(23 * HOUR)
+    assert len(paths.refresh_guards(1)) == 3 and guard not in paths.refresh_guards(1) + paths.refresh_guards(
+        23 * HOUR
+    )
     reader.publish(RELAYS)
     assert lanes(paths, DAY) == before
     reader.publish(without(RELAYS, [middle]))
-    paths.guards(2 * DAY)
+    paths.refresh_guards(2 * DAY)
     new_middle, new_delay = lanes(paths, 3 * DAY + 1)[guard]
     assert new_middle != middle and new_delay != delay
 
 
 def test_flooding_every_visible_middle_off_the_list_draws_nothing_until_too_few_lanes_are_left():
     reader, paths = seeder_over(RELAYS)
-    paths.guards(0)
+    paths.refresh_guards(0)
     drawn = {lane.middle_id for lane in paths._lanes.by_guard.values()}
     gone = [middle for middle, _ in lanes(paths, 0).values()]
     reader.publish(without(RELAYS, gone))
@@ -68,27 +72,27 @@ def test_flooding_every_visible_middle_off_the_list_draws_nothing_until_too_few_
 def test_a_strangers_circuit_takes_only_a_warm_lane():
     _, paths = seeder_over(RELAYS)
     assert paths.path_to_rendezvous(RELAYS[0], 0) is None
-    tested = paths.choose(0)
-    paths.opened(tested, 0)
+    tested = paths.choose_path(0)
+    paths.on_circuit_opened(tested, 0)
     assert {paths.path_to_rendezvous(RELAYS[0], 1)[:2] for _ in range(20)} == {tested[:2]}
     assert paths.path_to_rendezvous(RELAYS[0], LANE_STAYS_WARM_S + 1) is None
 
 
 def test_naming_a_resting_guard_as_the_rendezvous_point_does_not_bring_its_lane_back():
     _, paths = seeder_over(RELAYS)
-    resting, other, _ = paths.guards(0)
-    paths.lane_failed(resting, 0)
-    paths.opened((*paths.path_from_guard(other, 1)[:2], resting), 1)
-    assert resting not in paths.guards(2)
+    resting, other, _ = paths.refresh_guards(0)
+    paths.on_lane_failed(resting, 0)
+    paths.on_circuit_opened((*paths.path_from_guard(other, 1)[:2], resting), 1)
+    assert resting not in paths.refresh_guards(2)
 
 
 def test_a_lane_whose_circuits_are_slower_gets_fewer_new_ones():
     _, paths = seeder_over(RELAYS)
-    guards = paths.guards(0)
+    guards = paths.refresh_guards(0)
     for guard in guards:
-        paths.opened(paths.path_from_guard(guard, 0), 0)
+        paths.on_circuit_opened(paths.path_from_guard(guard, 0), 0)
     for guard, rate in zip(guards, (50, 100), strict=False):
-        paths.measured(paths.path_from_guard(guard, 0), rate, 0)
+        paths.on_rate_measured(paths.path_from_guard(guard, 0), rate, 0)
     busy = Counter()
     for _ in range(90):
         busy.update(relay.id for relay in paths.path_to_rendezvous(RELAYS[0], 0, busy)[:2])
@@ -98,8 +102,8 @@ def test_a_lane_whose_circuits_are_slower_gets_fewer_new_ones():
 def spread(paths, circuits=140):
     busy = Counter()
     for _ in range(circuits):
-        busy.update(relay.id for relay in paths.choose(0, busy=busy)[:2])
-    return [busy[guard.id] for guard in sorted(paths.guards(0), key=lambda guard: guard.key)]
+        busy.update(relay.id for relay in paths.choose_path(0, busy=busy)[:2])
+    return [busy[guard.id] for guard in sorted(paths.refresh_guards(0), key=lambda guard: guard.key)]
 
 
 @pytest.mark.parametrize("error", [0.8, 1, 1.3])
@@ -115,16 +119,16 @@ def test_circuits_are_spread_by_each_lanes_slower_relay_but_do_not_show_a_guards
 @pytest.mark.parametrize("side", Side)
 def test_a_short_absence_of_two_guards_draws_no_others(side):
     reader, paths = seeder_over(RELAYS, side)
-    guards = paths.guards(0)
+    guards = paths.refresh_guards(0)
     sample = list(paths._guard_sample.members)
     reader.publish(without(RELAYS, guards[:2]))
     for now in 1, 23 * HOUR:
-        paths.guards(now)
+        paths.refresh_guards(now)
         assert paths._guard_sample.members == sample[2:]
-    paths.guards(DAY + 2)
+    paths.refresh_guards(DAY + 2)
     assert len(paths._guard_sample.members) == 6
     reader.publish(RELAYS)
-    assert paths.guards(DAY + 3) == guards
+    assert paths.refresh_guards(DAY + 3) == guards
 
 
 @pytest.mark.parametrize("side", Side)
@@ -132,19 +136,19 @@ def test_a_short_absence_of_two_guards_draws_no_others(side):
 def test_slow_guards_and_middles_are_drawn_again_when_the_capacity_returns_under_new_keys(side, restart):
     slow = [fake_relay(n, capacity=5 * MBIT) for n in range(40)]
     reader, paths = seeder_over(slow + [fake_relay(n, capacity=100 * MBIT) for n in range(100, 124)], side)
-    paths.guards(0)
+    paths.refresh_guards(0)
     reader.publish(slow)
-    assert all(relay in slow for relay in paths.choose(DAY)[:2])
+    assert all(relay in slow for relay in paths.choose_path(DAY)[:2])
     relays = slow + [fake_relay(n, capacity=100 * MBIT) for n in range(200, 224)]
     reader.publish(relays)
     if restart:
         _, paths = seeder_over(relays, side, memory=reader.host.unsaved)
     lasting = 2 if side is Side.SEED else 1
-    assert not any(relay in slow for _ in range(20) for relay in paths.choose(DAY + 60)[:lasting])
+    assert not any(relay in slow for _ in range(20) for relay in paths.choose_path(DAY + 60)[:lasting])
 
 
 def first_guards(relays, seeders=300):
-    return Counter(seeder_over(relays, seed=seed)[1].guards(0)[0] for seed in range(seeders))
+    return Counter(seeder_over(relays, seed=seed)[1].refresh_guards(0)[0] for seed in range(seeders))
 
 
 def test_one_address_is_drawn_as_a_seeders_guard_no_more_often_for_being_very_fast():

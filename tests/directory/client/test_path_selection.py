@@ -26,11 +26,11 @@ def paths_over(relays, side=Side.DOWNLOAD, **options):
 def test_three_relays_are_enough_for_a_public_seeder():
     seed, download, other = relays = [fake_relay(1), fake_relay(2), fake_relay(3)]
     _, paths = paths_over(relays)
-    paths.failed(seed, 0)
-    paths.guard_failed(download, 0)
-    assert paths.choose(0, last_side=Side.SEED) in [(download, seed, other), (download, other, seed)]
-    assert paths.choose(0, last=download) is None
-    assert paths_over(relays, Side.SEED)[1].choose(0, last=seed) == (other, download, seed)
+    paths.on_relay_failed(seed, 0)
+    paths.on_guard_failed(download, 0)
+    assert paths.choose_path(0, last_side=Side.SEED) in [(download, seed, other), (download, other, seed)]
+    assert paths.choose_path(0, last=download) is None
+    assert paths_over(relays, Side.SEED)[1].choose_path(0, last=seed) == (other, download, seed)
 
 
 @pytest.mark.parametrize("side", Side)
@@ -46,7 +46,7 @@ def test_no_path_repeats_a_relay_family_or_subnet(side):
     ]
     for seed in range(10):
         _, paths = paths_over(relays, side, seed=seed)
-        chosen = [paths.choose(0, last=last) for last in relays + [None] * 30]
+        chosen = [paths.choose_path(0, last=last) for last in relays + [None] * 30]
         assert sum(map(bool, chosen)) > 50
         for path in filter(None, chosen):
             assert path[0].side is side
@@ -60,9 +60,9 @@ def test_guards_are_fast_and_stable_and_survive_a_restart():
     relays = [fake_relay(n, capacity=(50 if n < 24 else 1) * MBIT, stable=n >= 8) for n in range(60)]
     for seed in range(20):
         reader, paths = paths_over(relays, seed=seed)
-        guards = paths.guards(0)
+        guards = paths.refresh_guards(0)
         assert len(guards) == 3 and all(guard in relays[8:24] for guard in guards)
-        assert paths_over(relays, seed=seed + 1, memory=reader.host.unsaved)[1].guards(DAY) == guards
+        assert paths_over(relays, seed=seed + 1, memory=reader.host.unsaved)[1].refresh_guards(DAY) == guards
 
 
 def test_circuits_are_spread_over_the_guards_by_the_square_root_of_capacity():
@@ -70,7 +70,7 @@ def test_circuits_are_spread_over_the_guards_by_the_square_root_of_capacity():
     _, paths = paths_over(guards + [fake_relay(n, Side.SEED) for n in range(10, 30)])
     busy = Counter()
     for _ in range(60):
-        busy.update(relay.id for relay in paths.choose(0, last_side=Side.SEED, busy=busy))
+        busy.update(relay.id for relay in paths.choose_path(0, last_side=Side.SEED, busy=busy))
     assert [busy[guard.id] for guard in guards] == pytest.approx([10, 20, 30], abs=2)
 
 
@@ -78,49 +78,51 @@ def test_a_very_fast_relay_keeps_as_large_a_part_of_its_capacity_for_other_posit
     relays = [fake_relay(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
     very_fast = fake_relay(20, Side.DOWNLOAD, 150 * MBIT)
     weights = PathWeights(RelayList(0, (*relays, very_fast)))
-    parts = [weights.spare(relay) / relay.capacity for relay in (relays[0], very_fast)]
+    parts = [weights.spare_capacity(relay) / relay.capacity for relay in (relays[0], very_fast)]
     assert parts[0] == pytest.approx(parts[1])
 
 
 def test_guards_and_lanes_together_reserve_three_fifths_of_the_relays_capacity():
     relays = [fake_relay(n, (Side.DOWNLOAD, Side.SEED)[n % 2], 20 * MBIT) for n in range(20)]
     weights = PathWeights(RelayList(0, relays))
-    assert sum(map(weights.spare, relays)) == pytest.approx(weights.capacity * 2 / 5)
+    assert sum(map(weights.spare_capacity, relays)) == pytest.approx(weights.capacity * 2 / 5)
 
 
 def test_a_relay_that_has_many_of_our_circuits_is_seldom_drawn_for_another():
     relays = [fake_relay(n, (Side.DOWNLOAD, Side.SEED)[n % 2]) for n in range(12)]
     _, paths = paths_over(relays)
-    drawn = Counter(paths.choose(0, last_side=Side.SEED, busy={relays[1].id: 6})[1].id for _ in range(1000))
+    drawn = Counter(
+        paths.choose_path(0, last_side=Side.SEED, busy={relays[1].id: 6})[1].id for _ in range(1000)
+    )
     assert drawn[relays[1].id] < drawn[relays[3].id] / 4
 
 
 def test_a_dead_guard_is_stood_in_for_as_soon_as_anybody_else_answers_and_later_returns():
     _, paths = paths_over(RELAYS)
-    dead, *others = guards = paths.guards(0)
-    paths.guard_failed(dead, 1)
-    assert paths.guards(1) == others
-    paths.opened(others[:1], 1.3)
-    assert len(paths.guards(1.3)) == 3 and dead not in paths.guards(1.3)
-    assert paths.guards(2 + INITIAL_GUARD_BACKOFF_S) == guards
+    dead, *others = guards = paths.refresh_guards(0)
+    paths.on_guard_failed(dead, 1)
+    assert paths.refresh_guards(1) == others
+    paths.on_circuit_opened(others[:1], 1.3)
+    assert len(paths.refresh_guards(1.3)) == 3 and dead not in paths.refresh_guards(1.3)
+    assert paths.refresh_guards(2 + INITIAL_GUARD_BACKOFF_S) == guards
 
 
 def test_a_short_outage_of_our_own_brings_in_no_stand_in():
     _, paths = paths_over(RELAYS)
-    guards = paths.guards(0)
+    guards = paths.refresh_guards(0)
     for guard in guards:
-        paths.guard_failed(guard, 1)
-    assert paths.guards(TRY_NEXT_GUARDS_AFTER_S) == guards
-    paths.opened(guards[1:2], TRY_NEXT_GUARDS_AFTER_S)
-    assert paths.guards(2 * TRY_NEXT_GUARDS_AFTER_S) == guards
+        paths.on_guard_failed(guard, 1)
+    assert paths.refresh_guards(TRY_NEXT_GUARDS_AFTER_S) == guards
+    paths.on_circuit_opened(guards[1:2], TRY_NEXT_GUARDS_AFTER_S)
+    assert paths.refresh_guards(2 * TRY_NEXT_GUARDS_AFTER_S) == guards
 
 
 def test_when_all_three_die_at_once_the_stand_ins_get_their_turn():
     _, paths = paths_over(RELAYS)
-    guards = paths.guards(0)
+    guards = paths.refresh_guards(0)
     for guard in guards:
-        paths.guard_failed(guard, 1)
-    assert len(set(paths.guards(1 + TRY_NEXT_GUARDS_AFTER_S)) - set(guards)) == 3
+        paths.on_guard_failed(guard, 1)
+    assert len(set(paths.refresh_guards(1 + TRY_NEXT_GUARDS_AFTER_S)) - set(guards)) == 3
 
 
 def test_a_month_of_broken_links_herds_a_seeder_nowhere():
@@ -128,11 +130,13 @@ def test_a_month_of_broken_links_herds_a_seeder_nowhere():
     random, lanes = Random(1), set()
     for now in range(0, 30 * DAY, HOUR):
         for second in range(now, now + 40, 10):
-            guard, middle, last = paths.choose(second)
+            guard, middle, last = paths.choose_path(second)
             lanes.add((guard, middle))
-            random.choice([paths.guard_failed, paths.lane_failed, paths.failed_through])(guard, second)
-            paths.failed(middle, second)
-            paths.opened([last], second)
+            random.choice([paths.on_guard_failed, paths.on_lane_failed, paths.on_failure_beyond_guard])(
+                guard, second
+            )
+            paths.on_relay_failed(middle, second)
+            paths.on_circuit_opened([last], second)
     assert len(lanes) == len({guard for guard, _ in lanes}) == 6
 
 
@@ -141,23 +145,23 @@ def test_even_delisting_draws_new_guards_only_slowly():
     reader, paths = paths_over(relays)
     seen = set()
     for now in range(0, DAY, 600):
-        seen.update(paths.guards(now))
+        seen.update(paths.refresh_guards(now))
         reader.publish(relay for relay in relays if relay not in seen)
     assert 20 <= len(seen) <= 24  # two samples saved up, and one draw every two hours
 
 
 def test_a_guard_that_turns_up_on_the_other_side_is_never_used():
     reader, paths = paths_over(RELAYS)
-    turncoat = paths.guards(0)[0]
+    turncoat = paths.refresh_guards(0)[0]
     reader.publish(replace(relay, side=Side.SEED) if relay == turncoat else relay for relay in RELAYS)
-    assert turncoat.id not in [guard.id for guard in paths.guards(1)]
+    assert turncoat.id not in [guard.id for guard in paths.refresh_guards(1)]
 
 
 def test_a_seeder_chooses_the_same_hops_whichever_rendezvous_point_is_named():
     def towards(rendezvous_point):
         _, paths = paths_over(RELAYS, Side.SEED)
-        for guard in paths.guards(0):
-            paths.opened(paths.path_from_guard(guard, 0), 0)
+        for guard in paths.refresh_guards(0):
+            paths.on_circuit_opened(paths.path_from_guard(guard, 0), 0)
         return paths.path_to_rendezvous(rendezvous_point, 0)
 
     own = towards(RELAYS[0])[:2]
@@ -169,10 +173,10 @@ def test_a_doubt_lowers_a_relays_chance_and_fades():
     _, paths = paths_over(RELAYS[:4])
 
     def chance(now):
-        return sum(paths.pick(now, side=None) == RELAYS[0] for _ in range(1000))
+        return sum(paths.pick_relay(now, side=None) == RELAYS[0] for _ in range(1000))
 
     before = chance(0)
-    paths.penalise(RELAYS[0], 0)
+    paths.penalise_relay(RELAYS[0], 0)
     assert chance(0) < before * 0.6
     assert chance(120) > before * 0.8
 
@@ -180,18 +184,18 @@ def test_a_doubt_lowers_a_relays_chance_and_fades():
 def test_fast_guards_come_back_after_an_outage_in_which_slow_ones_stood_in():
     relays = [fake_relay(n, capacity=(100 if n < 24 else 5) * MBIT) for n in range(80)]
     reader, paths = paths_over(relays)
-    fast = paths.guards(0)
+    fast = paths.refresh_guards(0)
     for guard in fast:
-        paths.guard_failed(guard, 1)
+        paths.on_guard_failed(guard, 1)
     reader.publish(relays[24:])
     for now in range(10, DAY, HOUR):
-        slow = paths.guards(now)
+        slow = paths.refresh_guards(now)
     assert len(slow) == 3 and all(guard.capacity == 5 * MBIT for guard in slow)
     reader.publish(relays)
-    assert paths.guards(DAY) == fast
+    assert paths.refresh_guards(DAY) == fast
 
 
 def test_without_ipv4_a_user_enters_only_through_second_addresses():
     relays = [fake_relay(n, address6=(f"2600:{n}::1", 7) if n < 10 else None) for n in range(60)]
     _, paths = paths_over(relays, has_ipv4=False)
-    assert all(paths.choose(0)[0].address[0].startswith("2600:") for _ in range(20))
+    assert all(paths.choose_path(0)[0].address[0].startswith("2600:") for _ in range(20))

@@ -52,7 +52,7 @@ def test_while_relays_refuse_surplus_invitations_are_withdrawn_and_the_seeder_is
     strain(monkeypatch)
     world.sim.run(1)
     assert (len(pool._invited), seeder.invitations, seeder.failures) == (1, 1, 0)
-    monkeypatch.setattr(pool._finder, "forget", forget := Mock())
+    monkeypatch.setattr(pool._finder, "forget_signer", forget := Mock())
     world.sim.run(150)
     forget.assert_not_called()
     monkeypatch.undo()
@@ -66,7 +66,7 @@ def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
         """In two seconds, to a guard that is alive and says nothing of this circuit."""
         links = MagicMock()
         link = links.connect.return_value
-        link.heard_at, link.flow_queue.return_value.waiting = math.inf, 0
+        link.heard_at, link.create_flow_queue.return_value.queued_cell_count = math.inf, 0
         host, due = Mock(random=Random(1)), [0.0]
         CircuitManager(host, links, RecordingPathSelector()).build(
             path, b"", 0, on_open=Mock(), on_cell=Mock(), on_close=Mock()
@@ -75,7 +75,7 @@ def test_creates_are_repeated_less_while_relays_refuse(monkeypatch):
         host.timer.return_value.set.side_effect = due.append
         while due[-1] < 2:
             expire(due[-1])
-        return link.flow_queue.return_value.push.call_count
+        return link.create_flow_queue.return_value.push.call_count
 
     path = [fake_relay(number, Side.DOWNLOAD) for number in range(3)]
     usual = creates()
@@ -88,4 +88,4 @@ def test_the_spare_that_shares_fewest_relays_with_open_circuits_is_taken():
     alike, apart = (Mock(circuit=Mock(path=path)) for path in (relays[1:4], relays[3:]))
     pool = CircuitPool(Mock(), Mock())
     pool._spares, pool._ready_since = {alike: False, apart: False}, {alike: 0, apart: 0}
-    assert pool.take(Mock(), [Mock(path=relays[:3])], 0) is apart
+    assert pool.take_best_spare(Mock(), [Mock(path=relays[:3])], 0) is apart

@@ -40,10 +40,10 @@ def test_a_connection_opens_and_carries_cells_both_ways(seed, relays, public):
 
     heard = set()
     for connection, word in (near, b"up"), (far, b"down"):
-        connection.attach(lambda payload, now: heard.add(payload.rstrip(b"\0")), lambda now: None)
+        connection.set_callbacks(lambda payload, now: heard.add(payload.rstrip(b"\0")), lambda now: None)
         cells = iter([word] * 10)
         connection.circuit.source = lambda now, cells=cells: next(cells, None)
-        connection.circuit.wake(world.sim.now)
+        connection.circuit.notify_data_ready(world.sim.now)
     world.sim.run_until(lambda: heard == {b"up", b"down"}, 5)
 
 
@@ -133,7 +133,7 @@ def test_a_hot_topic_redirects_readers_and_its_original_seeder_to_further_relays
         for look_up in stores
     ]
     assert all(
-        SeederDescriptor.decode(topic_of(world).open(page.descriptors[0])) == offer.descriptor
+        SeederDescriptor.decode(topic_of(world).decrypt_descriptor(page.descriptors[0])) == offer.descriptor
         for page in pages
     )
 
@@ -175,7 +175,7 @@ def test_a_seeder_that_left_is_forgotten():
     downloader = Downloader(world).search()
     world.sim.run(10)
     assert not downloader.peers
-    assert downloader.finder.waiting == "nobody is seeding this"
+    assert downloader.finder.wait_reason == "nobody is seeding this"
 
 
 @pytest.mark.parametrize("sign", [1, -1])
@@ -196,9 +196,9 @@ def test_an_introduction_can_go_over_a_connection_and_works_once():
     passed = []
     downloader.meet(offer.descriptor, via=lambda introduction, now: passed.append(introduction))
     world.sim.run_until(lambda: passed, 5)
-    offer.introduce(passed[0], world.sim.now)
+    offer.answer_introduction(passed[0], world.sim.now)
     world.sim.run_until(lambda: downloader.connections, 5)
-    offer.introduce(passed[0], world.sim.now)
+    offer.answer_introduction(passed[0], world.sim.now)
     assert seeder.hellos == [b"hello"]
     assert seeder.host.drops["introduction repeated"] == 1
 
@@ -214,7 +214,7 @@ def test_one_ephemeral_key_does_not_show_that_two_collections_have_one_seeder():
         message = initiate_handshake(
             uri, offer.key, offer.descriptor.connection_key, invitation, Random(1)
         ).message
-        offer.introduce(label(uri, offer.key) + message, world.sim.now)
+        offer.answer_introduction(label(uri, offer.key) + message, world.sim.now)
     assert len(seeder.hellos) == 2
 
 
@@ -235,7 +235,7 @@ def test_an_introduction_needs_the_link():
     world, seeder, offer = seeded(11)
     stranger = Downloader(world, uri_for("something else"))
     world.sim.run_until(lambda: stranger.node.directory_client.current)
-    stranger.meet(offer.descriptor, via=offer.introduce)
+    stranger.meet(offer.descriptor, via=offer.answer_introduction)
     world.sim.run_until(lambda: stranger.failures, 20)
     assert not seeder.hellos
 
@@ -264,7 +264,7 @@ def test_closing_leaves_no_circuit_behind():
 
 
 def test_a_large_seeder_soon_tries_again_for_a_collection_that_is_stored_nowhere(monkeypatch):
-    monkeypatch.setattr("lanternfish.rendezvous.service.announcer.Announcer.interval", 10_000)
+    monkeypatch.setattr("lanternfish.rendezvous.service.announcer.Announcer.reannounce_interval_s", 10_000)
     world = World(1, relays=10)
     seeder = Seeder(world)
     with monkeypatch.context() as broken:

@@ -19,7 +19,7 @@ def delivered(end):
     for _, payload in end.sent:
         reader = Reader(payload)
         while reader.remaining:
-            numbers.append(int.from_bytes(reader.sized()))
+            numbers.append(int.from_bytes(reader.read_length_prefixed()))
     return numbers
 
 

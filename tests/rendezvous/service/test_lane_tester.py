@@ -41,13 +41,13 @@ def test_an_idle_seeder_keeps_every_lane_warm(monkeypatch):
 def test_backup_lanes_replace_all_three_failed_middles_without_choosing_new_relays(seed, harm):
     world, seeder, offer = seeded(seed)
     paths, sim = seeder.circuits.paths, world.sim
-    guards, drawn = paths.guards(sim.now), dict(paths._lane_middles)
+    guards, drawn = paths.refresh_guards(sim.now), dict(paths._lane_middles)
     for middle in lasting_middles(paths, sim.now):
         machine = machine_of(world, middle.id)
         if harm == "dead":
             machine.cut()
         else:
-            machine.node.circuit_table._admission.consider = lambda *_: CircuitRefusal.PROCESSOR
+            machine.node.circuit_table._admission.admit_or_refuse = lambda *_: CircuitRefusal.PROCESSOR
     seeder.offer(uri_for("another"))  # Gives the seeder circuits to build.
     sim.run_until(lambda: set(warm_guards(world, seeder)) - set(guards), 12)
     assert all(drawn[id].id == middle.id for id, middle in paths._lane_middles.items())
@@ -57,14 +57,14 @@ def test_backup_lanes_replace_all_three_failed_middles_without_choosing_new_rela
 def test_failures_that_a_peer_causes_do_not_activate_a_backup_lane():
     world, seeder, _ = seeded(3)
     circuits, sim = seeder.circuits, world.sim
-    guards = circuits.paths.guards(sim.now)
+    guards = circuits.paths.refresh_guards(sim.now)
     for _ in range(40):
         path = circuits.paths.path_to_rendezvous(guards[0], sim.now, circuits.circuits_per_relay)
         circuit = circuits.build(path, b"", sim.now, on_open=ignore, on_cell=ignore, on_close=ignore)
         # This happens when a last hop's DESTROY overtakes its CREATED.
         circuit._fail(CloseReason.UNREACHABLE, 1, sim.now)
         sim.run(0.5)
-        assert circuits.paths.guards(sim.now) == guards
+        assert circuits.paths.refresh_guards(sim.now) == guards
 
 
 def test_refusals_do_not_make_a_seeder_test_its_lanes_more_and_more():
@@ -73,7 +73,7 @@ def test_refusals_do_not_make_a_seeder_test_its_lanes_more_and_more():
     tested_at = set()
     for _ in range(100):
         guard, lane = paths.lanes_in_use(sim.now)[0]
-        paths.failed_through(guard, sim.now)
+        paths.on_failure_beyond_guard(guard, sim.now)
         sim.run(0.3)
         tested_at.add(lane.tested_at)
     assert 5 <= len(tested_at) <= 12
@@ -84,7 +84,7 @@ def test_new_connections_avoid_a_lane_whose_middle_has_become_slow():
     film = Original.make("film", [12_000_000])
     seeder = world.seeder(film, up=4 * MBIT)
     world.settle()
-    sim, circuits = world.sim, seeder.machine.node.circuits(Side.SEED)
+    sim, circuits = world.sim, seeder.machine.node.circuit_manager(Side.SEED)
     slow = lasting_middles(circuits.paths, sim.now)[0]
     world.downloader(film, circuits=6)
     sim.run(8)

@@ -1,4 +1,4 @@
-"""How a download looks after its connections, through `ConnectionPool.review`, with no network under it."""
+"""How `ConnectionPool.adjust_connections` manages the connections of a download, without a network."""
 
 from random import Random
 from types import SimpleNamespace
@@ -20,7 +20,7 @@ class Rig(SimpleNamespace):
     """A pool, and the mocks around it. Its relays never refuse a circuit, and no spare circuit is ready."""
 
     def add(self, connection, *path: str, has_work: bool = True):
-        connection.measure = Mock()
+        connection.update_rate_estimate = Mock()
         connection.circuit.path = path or ("guard", "middle", "last")
         connection.circuit.suspect_hops.return_value = path[1:]
         if has_work:
@@ -34,7 +34,7 @@ class Rig(SimpleNamespace):
 
     def review(self, *times: float) -> None:
         for now in times:
-            self.pool.review(CHUNKS_LEFT, now)
+            self.pool.adjust_connections(CHUNKS_LEFT, now)
 
     @property
     def circuits_wanted(self) -> int:
@@ -105,8 +105,8 @@ def test_a_silent_connection_counts_against_those_of_its_relays_that_carry_no_so
     rig.add(connect(100), "guard", "other", "shared")
     silent.receiver.heard_at = 0
     rig.review(2, 2.3)
-    rig.circuits.paths.penalise.assert_called_once_with("dead", 2)
-    rig.spares.avoid.assert_not_called()
+    rig.circuits.paths.penalise_relay.assert_called_once_with("dead", 2)
+    rig.spares.close_spares_through.assert_not_called()
 
 
 def test_spare_circuits_through_a_suspect_guard_are_given_up_and_other_guards_are_not_blamed(rig, connect):
@@ -115,8 +115,11 @@ def test_spare_circuits_through_a_suspect_guard_are_given_up_and_other_guards_ar
     silent.circuit.suspect_hops.return_value = silent.circuit.path
     silent.receiver.heard_at = 0
     rig.review(2)
-    rig.spares.avoid.assert_called_once_with("dead guard", 2)
-    assert {call.args[0] for call in rig.circuits.paths.penalise.call_args_list} == {"dead guard", "last"}
+    rig.spares.close_spares_through.assert_called_once_with("dead guard", 2)
+    assert {call.args[0] for call in rig.circuits.paths.penalise_relay.call_args_list} == {
+        "dead guard",
+        "last",
+    }
 
 
 def test_a_silent_connections_part_of_a_full_uplink_passes_to_its_siblings(rig, connect, peer):
@@ -130,11 +133,11 @@ def test_a_silent_connections_part_of_a_full_uplink_passes_to_its_siblings(rig, 
 def test_a_late_invitation_is_replaced_before_it_fails(rig):
     rig.announce_seeder()
     rig.spares.__len__.return_value = 1
-    rig.spares.take.side_effect = lambda _, __, now: Mock(invited_at=now, circuit=Mock(rtt=0.5))
+    rig.spares.take_best_spare.side_effect = lambda _, __, now: Mock(invited_at=now, circuit=Mock(rtt=0.5))
     rig.review(0, 1)
-    assert rig.spares.take.call_count == rig.pool.multipath.size
+    assert rig.spares.take_best_spare.call_count == rig.pool.multipath.size
     rig.review(4)
-    assert rig.spares.take.call_count > rig.pool.multipath.size
+    assert rig.spares.take_best_spare.call_count > rig.pool.multipath.size
 
 
 def test_a_peer_that_has_nothing_for_us_makes_way_for_an_untried_one(rig, connect):

@@ -63,8 +63,8 @@ def test_a_hello_does_not_tell_where_a_resumed_download_stands_or_what_a_reader_
     manifest = reader.download.manifest
     reader.machine.kill()
     reader.machine.restart()
-    viewer = reader.machine.node.on_demand(film.uri, world.sim.now, lambda now: None, manifest)
-    viewer.want([13], world.sim.now)
+    viewer = reader.machine.node.open_on_demand_fetcher(film.uri, world.sim.now, lambda now: None, manifest)
+    viewer.want_pieces([13], world.sim.now)
     pools = reader.download.fetch.pool, viewer._fetch.pool
     world.sim.run_until(lambda: all(pool.connections for pool in pools))
     assert not any(connection.share for pool in pools for connection in pool.connections)
@@ -73,7 +73,9 @@ def test_a_hello_does_not_tell_where_a_resumed_download_stands_or_what_a_reader_
 @pytest.mark.parametrize("size", [1, 5000, 100_000, 1 << 18, 1 << 30])
 def test_the_shares_cover_a_piece_once(size):
     manifest = Manifest.build("one", [File(("file",), size, bytes(32))])
-    shares = [FirstPieceShare(0, part).resolve(manifest)[1] for part in range(1, FIRST_PIECE_SHARES + 1)]
+    shares = [
+        FirstPieceShare(0, part).parcel_and_chunks(manifest)[1] for part in range(1, FIRST_PIECE_SHARES + 1)
+    ]
     count = messages.chunk_count(manifest.parcel_size(0))
     assert sum(shares).bit_count() == sum(share.bit_count() for share in shares)
     assert sum(shares) % (1 << CHUNKS_IN_PARCEL) == (1 << count) - 1

@@ -26,7 +26,7 @@ class Daemon:
 
     def begin(self, *files: int):
         destination = DownloadDestination(ALBUM.uri, OUT / str(files), disk=self.user.disk)
-        return self.node.get(ALBUM.uri, destination, self.sim.now, files=files)
+        return self.node.start_download(ALBUM.uri, destination, self.sim.now, files=files)
 
     def get(self, *files: int):
         download = self.begin(*files)
@@ -46,7 +46,7 @@ def test_the_next_download_of_a_collection_takes_over_its_connections():
     _, first = daemon.get(0)
     connections = list(first.connections)
     daemon.sim.run(IDLE_POOL_LIFETIME_S / 2)
-    assert not first._finder.alarmed and not first._stall_recovery.searching
+    assert not first._finder.flood_alarm_raised and not first._stall_recovery.searching
     _, second = daemon.get(1)
     assert connections and second.connections[: len(connections)] == connections
 
@@ -56,13 +56,13 @@ def test_a_photo_comes_in_little_more_than_a_round_trip_after_the_list_of_files(
     daemon = Daemon()
     manifest = daemon.get()[0].manifest
     daemon.sim.run(5)
-    viewer = daemon.node.on_demand(ALBUM.uri, daemon.sim.now, lambda now: None, manifest)
+    viewer = daemon.node.open_on_demand_fetcher(ALBUM.uri, daemon.sim.now, lambda now: None, manifest)
     for photo in range(3):
-        pieces = manifest.pieces_of(photo)
-        viewer.want(pieces, daemon.sim.now)
-        daemon.sim.run_until(lambda pieces=pieces: all(map(viewer.fetch_piece, pieces)), 3.5)
+        pieces = manifest.pieces_of_file(photo)
+        viewer.want_pieces(pieces, daemon.sim.now)
+        daemon.sim.run_until(lambda pieces=pieces: all(map(viewer.cached_parcel, pieces)), 3.5)
         daemon.sim.run(20)
-        assert not viewer._fetch.pool._finder.alarmed
+        assert not viewer._fetch.pool._finder.flood_alarm_raised
 
 
 @pytest.mark.parametrize("why", ["time", "standing down"])

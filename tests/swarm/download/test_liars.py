@@ -58,7 +58,7 @@ FORGERIES = {
 def add_liar(world: World, forgery: Forgery) -> User:
     liar = world.seeder()
     assert isinstance(liar.machine.node, UserNode)
-    liar.seedings.append(liar.machine.node.share(forgery, world.sim.now, public=True))
+    liar.seedings.append(liar.machine.node.start_seeding(forgery, world.sim.now, public=True))
     return liar
 
 
@@ -139,7 +139,11 @@ def test_seeders_that_spoil_the_manifest_and_stall_delay_a_reader_only_briefly(s
         forgery.manifest.encoded = bytes(len(forgery.manifest.encoded))
         stallers.append(add_liar(world, forgery).machine.host)
     world.settle()
-    cut, announce_changes, last_sent = UploadConnection._queue_chunks, UploadConnection.announce_changes, {}
+    cut, announce_changes, last_sent = (
+        UploadConnection._queue_chunks,
+        UploadConnection.announce_holdings_changes,
+        {},
+    )
 
     def stall(upload, number, parcel):
         """Sends one wrong chunk, and then either no more or one every two seconds."""
@@ -159,10 +163,10 @@ def test_seeders_that_spoil_the_manifest_and_stall_delay_a_reader_only_briefly(s
             announce_changes(upload, now)
             return
         upload._full_message_due = upload._announcement_due = True
-        upload._sender.nudge(now)
+        upload._sender.notify_data_ready(now)
 
     monkeypatch.setattr(UploadConnection, "_queue_chunks", stall)
-    monkeypatch.setattr(UploadConnection, "announce_changes", chatter)
+    monkeypatch.setattr(UploadConnection, "announce_holdings_changes", chatter)
     readers = [world.downloader(scans) for _ in range(3)]
     world.sim.run_until(lambda: all(reader.machine.reported("manifest") for reader in readers), 120)
     assert any(reader.machine.host.drops["wrong manifest"] for reader in readers)

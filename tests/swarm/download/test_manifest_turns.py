@@ -18,7 +18,7 @@ def holders(connected, sends):
     """Yields the time and the peer whose turn it is. The caller may change `connected` meanwhile."""
     turns, received = ManifestTurns(), 0
     for tick in range(100_000):
-        holder = turns.choose(connected, received, tick * TICK)
+        holder = turns.choose_current_peer(connected, received, tick * TICK)
         received += sends(holder)
         yield tick * TICK, holder
 
@@ -46,7 +46,7 @@ def test_a_slow_peer_gets_a_long_enough_turn_although_new_identities_keep_arrivi
 
 def test_a_peer_without_a_rival_keeps_its_turn(peer):
     turns, only = ManifestTurns(), peer()
-    assert [turns.choose([only], 0, now) for now in (0, 100, 10_000)] == [only] * 3
+    assert [turns.choose_current_peer([only], 0, now) for now in (0, 100, 10_000)] == [only] * 3
 
 
 @pytest.mark.parametrize(("withheld", "overdue"), [(0, False), (1, True)])

@@ -25,7 +25,7 @@ def steer(working, chunks_left=FAR, *, backing_off=False) -> Multipath:
     """The controller after it has watched these connections for ten seconds."""
     multipath = Multipath(DEFAULT_TUNING, 0)
     for step in range(1, 31):
-        multipath.update(working, chunks_left, backing_off, step / 3)
+        multipath.update_connection_target(working, chunks_left, backing_off, step / 3)
     return multipath
 
 
@@ -71,7 +71,7 @@ def test_peers_that_had_nothing_make_other_unfinished_peers_less_promising(rank,
     others = [peer(complete=False) for _ in range(3)]
     assert rank(multipath, [seeder, unfinished], 10)[0] is unfinished
     for other in others:
-        other.had_nothing(10)
+        other.on_no_wanted_pieces(10)
     assert rank(multipath, [seeder, unfinished, *others], 11)[0] is seeder
     assert rank(multipath, [seeder, unfinished, *others], 100)[0] is not seeder
 
@@ -93,10 +93,10 @@ def test_while_relays_refuse_circuits_lost_connections_are_not_replaced(connect)
 def test_the_slowest_connection_is_replaced_now_and_then(connect):
     working = [connect(rate) for rate in (60, 30, 70, 60, 70, 60)]
     multipath = steer(working, 2000)
-    multipath.update(working, 20_000, False, 10)
+    multipath.update_connection_target(working, 20_000, False, 10)
     assert multipath.size == len(working)
-    assert multipath.worst_surplus(working, True, 10) is working[1]
-    assert multipath.worst_surplus(working, True, 11) is None
+    assert multipath.connection_to_drop(working, True, 10) is working[1]
+    assert multipath.connection_to_drop(working, True, 11) is None
 
 
 @pytest.mark.parametrize(("rate", "kept_when_full"), [(20, True), (60, False)])
@@ -109,9 +109,9 @@ def test_a_public_seeder_is_preferred_until_it_is_full_and_relays_have_room(
     hidden.invited_at = 0
     assert all(rank(multipath, [hidden, public], 10)[0] is public for _ in range(50))
     multipath.size = 1
-    assert multipath.worst_surplus(working, True, 10).peer is hidden
+    assert multipath.connection_to_drop(working, True, 10).peer is hidden
     public.full_until = 100
-    assert multipath.worst_surplus(working, True, 10).peer is (hidden if kept_when_full else public)
+    assert multipath.connection_to_drop(working, True, 10).peer is (hidden if kept_when_full else public)
 
 
 def test_a_hidden_seeder_gets_a_trial_now_and_then_whatever_the_public_one_claims(rank, connect, peer):
@@ -161,7 +161,7 @@ def test_a_moments_fall_does_not_lower_what_is_expected_of_new_connections(conne
     multipath = steer(working)
     for connection in working:
         connection.rate_when_heard = 10
-    multipath.update(working, FAR, False, 11)
+    multipath.update_connection_target(working, FAR, False, 11)
     assert multipath.typical_rate > 80
 
 
@@ -169,5 +169,5 @@ def test_the_last_connection_to_a_peer_with_unique_pieces_is_kept_although_it_is
     working = [connect(rate) for rate in (60, 30, 70, 50, 70, 60)]
     working[1].peer.irreplaceable = True
     multipath = steer(working, 2000)
-    multipath.update(working, 20_000, False, 10)
-    assert multipath.worst_surplus(working, True, 10) is working[3]
+    multipath.update_connection_target(working, 20_000, False, 10)
+    assert multipath.connection_to_drop(working, True, 10) is working[3]

@@ -44,21 +44,21 @@ def builds_while_refused(monkeypatch: pytest.MonkeyPatch, refusing: int | None) 
     world = slow_network(1)
     reader, built = world.downloader(NOTE), []
     pool = reader.download.fetch.pool
-    build, consider = CircuitManager.build, AdmissionControl.consider
+    build, consider = CircuitManager.build, AdmissionControl.admit_or_refuse
 
     def counting(circuits, *args, **options):
         built.extend([world.sim.now] * (circuits is pool._circuits))
         return build(circuits, *args, **options)
 
     def refuse(admission, link, now):
-        guards = [guard.address for guard in pool._circuits.paths.guards(now)][:refusing]
+        guards = [guard.address for guard in pool._circuits.paths.refresh_guards(now)][:refusing]
         ours = [relay.host for relay in world.relays if relay.address in guards]
         if link.address == reader.machine.address and admission._host in ours:
             return CircuitRefusal.UPLINK
         return consider(admission, link, now)
 
     monkeypatch.setattr(CircuitManager, "build", counting)
-    monkeypatch.setattr(AdmissionControl, "consider", refuse)
+    monkeypatch.setattr(AdmissionControl, "admit_or_refuse", refuse)
     return world, reader, built
 
 

@@ -41,7 +41,7 @@ def test_any_chunks_restore_a_parcel_if_there_are_enough(size, lost, peer):
     spares = parity.encode(parcel)
     for index in random.sample(range(parity.PARITY_CHUNKS), piece.missing.bit_count()):
         piece.parity.append((FIRST + index, peer(), spares[index]))
-    assert piece.parcel() == parcel
+    assert piece.assemble_parcel() == parcel
 
 
 def test_wrong_parity_is_blamed_on_its_sender_alone(peer):
@@ -49,16 +49,16 @@ def test_wrong_parity_is_blamed_on_its_sender_alone(peer):
     parcel, piece = Random(1).randbytes(10 * CHUNK - 5), PartialPiece(0, 10 * CHUNK - 5)
     fill(piece, parcel, range(8), honest)
     piece.parity = [(FIRST + 3, honest, parity.encode(parcel)[3]), (FIRST + 4, liar, bytes(CHUNK))]
-    assert piece.parcel() != parcel
-    assert piece.reject([range(len(parcel))]) == []
+    assert piece.assemble_parcel() != parcel
+    assert piece.discard_corrupt_ranges([range(len(parcel))]) == []
     assert (piece.missing, piece.lacking) == (0b11 << 8, 2)
     fill(piece, parcel, [8, 9], honest)
-    assert piece.parcel() == parcel
-    assert piece.liars() == [liar]
+    assert piece.assemble_parcel() == parcel
+    assert piece.peers_with_corrupt_chunks() == [liar]
 
 
 def test_noise_after_the_last_chunk_does_not_spoil_what_is_restored(peer):
     parcel, piece = b"x" * (CHUNK + 1), PartialPiece(0, CHUNK + 1)
     fill(piece, parcel + b"noise", [1], peer())
     piece.parity = [(FIRST, peer(), parity.encode(parcel)[0])]
-    assert piece.parcel() == parcel
+    assert piece.assemble_parcel() == parcel

@@ -18,12 +18,14 @@ def test_a_download_takes_over_the_reserve_which_is_then_made_good():
 
     node.keep_circuits_ready(True, sim.now)
     sim.run_until(lambda: ready() == 4)
-    download = node.get(tape.uri, DownloadDestination(tape.uri, OUT, disk=user.disk), sim.now, files=())
+    download = node.start_download(
+        tape.uri, DownloadDestination(tape.uri, OUT, disk=user.disk), sim.now, files=()
+    )
     assert ready() == 0
     sim.run_until(lambda: download.manifest and ready() == 4)
     assert not download.held
     user.wanted = tape
-    download.choose(None, sim.now)
+    download.select_files(None, sim.now)
     sim.run_until(lambda: user.saved_at)
     node.keep_circuits_ready(False, sim.now)
     assert ready() == 0
@@ -37,7 +39,7 @@ def test_a_jump_is_served_before_what_lies_between_and_wastes_little():
     sim.run_until(lambda: reader.verified)
     download, table = reader.download, reader.download.fetch.table
     while missing := [piece for piece in range(27, 31) if piece not in download.held]:
-        download.prefer(missing, sim.now)  # again and again, as a player does while it waits
+        download.prioritise_pieces(missing, sim.now)  # again and again, as a player does while it waits
         sim.run(0.1)
     assert len(download.held) < 22  # of 31
     sim.run_until(lambda: reader.saved_at, 120)

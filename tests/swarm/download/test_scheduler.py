@@ -67,12 +67,12 @@ def test_a_parcels_last_losses_are_reported_early(connect):
     for index in range(1, 10):
         table.receive(connection, 0, index, b"")
     scheduler.assign([connection], NOW + 1)
-    connection.receiver.report_losses.assert_not_called()
+    connection.receiver.acknowledge_early.assert_not_called()
     table.receive(
         connection, max(connection.asked), bits.lowest(connection.asked[max(connection.asked)]), b""
     )
     scheduler.assign([connection], NOW + 2)
-    connection.receiver.report_losses.assert_called()
+    connection.receiver.acknowledge_early.assert_called()
 
 
 def test_losses_are_reported_early_once_a_parcel_has_had_its_first_pass(connect):
@@ -86,7 +86,7 @@ def test_losses_are_reported_early_once_a_parcel_has_had_its_first_pass(connect)
     latest = max(connection.asked)
     table.receive(connection, latest, bits.lowest(connection.asked[latest]), b"")
     scheduler.assign([connection], NOW + 2)
-    connection.receiver.report_losses.assert_called()
+    connection.receiver.acknowledge_early.assert_called()
 
 
 def test_a_chunk_that_is_withheld_is_asked_of_another_peer(connect):
@@ -239,7 +239,7 @@ def test_a_viewers_parcel_that_failed_its_check_leaves_a_peer_that_withholds_it(
     # The parcel fails its next check too, and the liar is still the fastest.
     for index in range(30):
         piece = table.receive(honest, 0, index, b"")
-    piece.reject([range(30 * CHUNK)])
+    piece.discard_corrupt_ranges([range(30 * CHUNK)])
     table.reopen(piece)
     scheduler.assign(connections, NOW + 7)
     assert [connection.outstanding for connection in connections] == [0, 0, 30]
@@ -270,7 +270,7 @@ def test_a_peer_that_finished_a_parcel_keeps_it_when_another_peers_chunks_fail_t
         scheduler.assign(connections, NOW + second)
     for index in range(1, 30):
         piece = table.receive(honest, 0, index, b"")
-    assert not piece.reject([range(30 * CHUNK)])
+    assert not piece.discard_corrupt_ranges([range(30 * CHUNK)])
     table.reopen(piece)
     scheduler.assign(connections, NOW + 8.1)
     assert (liar.outstanding, honest.outstanding) == (0, 30)

@@ -26,7 +26,7 @@ class Alarm(StallRecovery):
         super().__init__(None, circuits, 0, invite=None, on_unanswered=None)
 
     def rings(self, peers, connections, now):
-        self.review(peers, connections, now)
+        self.check_for_stall(peers, connections, now)
         return self.alarmed
 
 
@@ -35,7 +35,7 @@ def test_it_rings_only_when_many_peers_were_tried_in_vain_and_stops_when_chunks_
     connection = Idle(peer=peers[0], opened_at=0, delivered=0, state=State.SUSPECT)
     assert not alarm.rings(peers, [connection], 100)  # as behind a cut, where nobody can be invited
     for peer in peers[:PEERS_TRIED_BEFORE_ALARM]:
-        alarm.note_trial(peer, 100)
+        alarm.record_peer_trial(peer, 100)
     assert not alarm.rings(peers, [connection], 100 + PEER_TRIAL_TIMEOUT_S - 1)
     assert alarm.rings(peers, [connection], 100 + PEER_TRIAL_TIMEOUT_S + 1)
     connection.delivered = MIN_PROGRESS_CHUNKS
@@ -54,7 +54,7 @@ def test_the_search_starts_slowly_with_complete_peers_and_then_speeds_up(monkeyp
     recovery = StallRecovery(Mock(), circuits, 0, invite=Mock(), on_unanswered=None)
     peers = [PeerState(Mock(complete=number >= 195)) for number in range(200)]
     for second in range(7):
-        recovery.review(peers, [], STALLED_AFTER_S + second + 0.01)
+        recovery.check_for_stall(peers, [], STALLED_AFTER_S + second + 0.01)
     tried = sorted((peer for peer in peers if peer.tried_at > 0), key=lambda peer: peer.tried_at)
     assert sum(peer.tried_at < STALLED_AFTER_S + 2 for peer in tried) <= 3
     assert len(tried) >= 50
@@ -69,5 +69,5 @@ def test_earlier_peers_are_asked_again_but_seldom_while_a_connection_that_seems_
     withholder = Idle(peer=PeerState(Mock()), opened_at=0, delivered=1000, state=State.ACTIVE)
     withholder.peer.connections.append(withholder)
     for second in range(60):
-        recovery.review([withholder.peer, *earlier], [withholder], second)
+        recovery.check_for_stall([withholder.peer, *earlier], [withholder], second)
     assert 3 <= sum(peer.tried_at > 0 for peer in earlier) <= 5

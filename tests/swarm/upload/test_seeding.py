@@ -32,7 +32,7 @@ def test_a_downloader_that_asks_for_too_many_parcels_at_once_loses_the_connectio
     assert not seeder.machine.host.drops["malformed request"]
     [connection] = reader.download.fetch.pool.connections
     [request] = span_messages(DownloaderMessage.WANT, [(parcel, bits.first(200)) for parcel in range(1, 41)])
-    connection.tell(DownloaderMessage.WANT, world.sim.now, request[1:])
+    connection.send_message(DownloaderMessage.WANT, world.sim.now, request[1:])
     world.sim.run(3)
     assert seeder.machine.host.drops["malformed request"] == 1
     assert connection not in reader.download.fetch.pool.connections
@@ -103,7 +103,7 @@ def test_ping_finds_a_new_circuit_when_its_relay_dies():
 
 
 def test_a_downloaders_share_goes_less_to_a_connection_that_loses_more():
-    sound, lossy = (Mock(delivery=part, **{"missed_acks.return_value": 0}) for part in (0.95, 0.8))
+    sound, lossy = (Mock(delivery_fraction=part, **{"missed_acks.return_value": 0}) for part in (0.95, 0.8))
     better, worse = seeding._relative_weights([sound, lossy], 0)
     assert worse < better / 3
 

@@ -26,7 +26,13 @@ def look_up_catalogue_pointer(
 ) -> Lookup[SignedEditionPointer]:
     host, decode = user.host, partial(SignedEditionPointer.decode, uri)
     return Lookup(
-        host, user.circuits(side), user.directory_client, uri.announcement_uri, host.now, decode, on_pointer
+        host,
+        user.circuit_manager(side),
+        user.directory_client,
+        uri.announcement_uri,
+        host.now,
+        decode,
+        on_pointer,
     )
 
 
@@ -46,19 +52,19 @@ class CataloguePointerAnnouncer:
         self.findable = False
         self._directory_client = user.directory_client
         self._on_findable = on_findable
-        announcer = Announcer(user.host, user.circuits(Side.SEED), user.directory_client, public=False)
+        announcer = Announcer(user.host, user.circuit_manager(Side.SEED), user.directory_client, public=False)
         secret, topic = (
-            derive(user.host.secret(ANNOUNCER_SECRET_NAME), pointer.key),
+            derive(user.host.persistent_secret(ANNOUNCER_SECRET_NAME), pointer.key),
             CatalogueUri(pointer.key).announcement_uri,
         )
         self._published = PublishedDescriptor(
             announcer, topic, secret, True, self._on_stored, bids_without_alarm=True
         )
         self._published.publish(pointer, now)
-        self._directory_client.listeners.append(self._published.review)
+        self._directory_client.listeners.append(self._published.reassign_ring_relays)
 
     def close(self, now: float) -> None:
-        self._directory_client.listeners.remove(self._published.review)
+        self._directory_client.listeners.remove(self._published.reassign_ring_relays)
         self._published.close(now)
 
     def _on_stored(self, now: float) -> None:

@@ -111,7 +111,9 @@ class MirrorCurator:
     async def _run_period(self) -> bool:
         """Makes one period's choice of copies. Returns False if the disk or the ring could not be read."""
         try:
-            found = await self._host.job(MIRROR_JOB_QUEUE, partial(self._copies.list_copies, self._offered))
+            found = await self._host.await_blocking_job(
+                MIRROR_JOB_QUEUE, partial(self._copies.list_copies, self._offered)
+            )
         except (OSError, StoreError) as error:
             self._report(WaitingEvent("disk", user_message_for_error(error), CURATOR_RETRY_S, self._link))
             return False
@@ -148,10 +150,10 @@ class MirrorCurator:
         self._withdrawn = uri
         self._update_keeper()
         try:
-            manifest = await host.job(queue, partial(self._copies.mark_for_deletion, uri))
-            if not await host.called_back(partial(self._user.check_availability, manifest, host.now)):
+            manifest = await host.await_blocking_job(queue, partial(self._copies.mark_for_deletion, uri))
+            if not await host.await_callback(partial(self._user.check_availability, manifest, host.now)):
                 raise StoreError("no other seeder proved to have a complete copy")
-            await host.job(queue, partial(self._copies.delete_marked_copy, uri))
+            await host.await_blocking_job(queue, partial(self._copies.delete_marked_copy, uri))
             del self._held[uri]
             event: Event = MirrorCopyDeleted(
                 str(uri), f"Deleted the copy in {place} to make room. Other users seed it."
@@ -166,13 +168,13 @@ class MirrorCurator:
             # If the copy cannot be restored now, it is restored when it is next locked or the folder is next
             # scanned.
             host.run(queue, partial(self._copies.cancel_deletion, uri), ignore, ignore)
-        await host.job(queue, ignore)  # Wait for the job that restores the copy.
+        await host.await_blocking_job(queue, ignore)  # Wait for the job that restores the copy.
         self._withdrawn = None
         self._report(event)
 
     def _update_estimates(self, tallies: dict[ShareUri, list[TopicTally]]) -> None:
         known, started = self._policy.estimates, self._keeper.started
-        saved = b"" if known else self._host.recall(self._estimates_key) or b""
+        saved = b"" if known else self._host.load_saved_value(self._estimates_key) or b""
         rows = _SAVED_ESTIMATE_FORMAT.iter_unpack(
             saved if len(saved) % _SAVED_ESTIMATE_FORMAT.size == 0 else b""
         )
@@ -183,7 +185,7 @@ class MirrorCurator:
         for uri, estimate in estimates.items():
             estimate.update(tallies[uri], seeding=uri in started, public=self._keeper.public)
         self._policy.estimates = estimates
-        self._host.remember(
+        self._host.save_value(
             self._estimates_key,
             b"".join(
                 _SAVED_ESTIMATE_FORMAT.pack(uri.info_hash, estimate.demand, estimate.usual_seeders)

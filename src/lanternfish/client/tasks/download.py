@@ -93,7 +93,7 @@ class DownloadTask(TransferTask):
             destination = await self._claim_destination()
             request, host = self.request, self.host
             files = [] if request.only else request.files
-            self._download = download = self.client.user_node.get(
+            self._download = download = self.client.user_node.start_download(
                 self._uri,
                 destination,
                 host.now,
@@ -103,19 +103,19 @@ class DownloadTask(TransferTask):
                 task=self.id,
             )
             with close_on_exit(host, download):
-                manifest = await self.news.until(lambda: download.manifest)
+                manifest = await self.news.wait_until(lambda: download.manifest)
                 assert manifest
                 self._manifest = manifest
                 self._real_paths = [str(join_manifest_path(destination.directory, manifest.name))]
                 self._excluded = 0, None
                 self.update_resume_data(name=manifest.name)
                 if files == []:
-                    download.choose(await self._chosen_files(manifest), host.now)
+                    download.select_files(await self._chosen_files(manifest), host.now)
                 self.client.schedule_reconcile()
                 await self._until_saved(download)
                 # If seeding finds damaged pieces, the download fetches them again and is saved once more.
                 while request.seed:
-                    await self.news.until(lambda: not download.saved)
+                    await self.news.wait_until(lambda: not download.saved)
                     await self._until_saved(download)
 
     async def _claim_destination(self) -> DownloadDestination:
@@ -126,7 +126,7 @@ class DownloadTask(TransferTask):
             # therefore starts again from nothing only if the user has repeated the request.
             asked_again = self.resume_data.round != self.transfer.round
             attempt = partial(self._claim_or_explain, self.request, self.resume_data, asked_again)
-            found = await self.host.job(self._queue, attempt, undo=_release_claim)
+            found = await self.host.await_blocking_job(self._queue, attempt, undo=_release_claim)
             if isinstance(found, _Claim):
                 break
             if (
@@ -136,7 +136,7 @@ class DownloadTask(TransferTask):
                 self.emit_event(absence)
                 self.client.schedule_reconcile()
             await self.host.sleep(MISSING_DISK_RETRY_S)
-            if self.goal_reached and await self.host.job(
+            if self.goal_reached and await self.host.await_blocking_job(
                 self._queue, partial(has_staging_folder, self.request)
             ):
                 self._missing_disk_wait = None
@@ -197,7 +197,7 @@ class DownloadTask(TransferTask):
         This resolves the request's patterns or, if no files are selected yet, waits for the user to choose.
         """
         if patterns := self.request.only:
-            matches = await self.host.job(self._queue, partial(_match, manifest, patterns))
+            matches = await self.host.await_blocking_job(self._queue, partial(_match, manifest, patterns))
             files, refusal = (
                 [file for files in matches.values() for file in files],
                 _unmatched_pattern_message(manifest, matches),
@@ -210,11 +210,11 @@ class DownloadTask(TransferTask):
         if self.request.files == []:
             self.update_resume_data(total_bytes=manifest.total_bytes)
             self.client.schedule_reconcile()
-            await self.news.until(lambda: self.request.files != [])
+            await self.news.wait_until(lambda: self.request.files != [])
         return self.request.files
 
     async def _until_saved(self, download: Download) -> None:
-        path = str(await self.news.until(lambda: download.saved))
+        path = str(await self.news.wait_until(lambda: download.saved))
         assert download.store
         download.store.fetch_missing = False
         library, request, chosen = self.client.library, self.request, download.store.selected_files
@@ -329,13 +329,13 @@ class DownloadTask(TransferTask):
             manifest = self._manifest or DownloadRecord(LOCAL_DISK, self.staging, None).manifest()
             return _unmatched_pattern_message(manifest, _match(manifest, patterns)) if manifest else None
 
-        if refusal := await self.host.job(self._queue, unmatched):
+        if refusal := await self.host.await_blocking_job(self._queue, unmatched):
             raise Refused(refusal)
 
     async def discard_partial_data(self) -> None:
         """Deletes the download's unfinished data. Call this only after the transfer has been removed."""
         with contextlib.suppress(StoreError, OSError):  # The download may have no data on disk.
-            await self.host.job(
+            await self.host.await_blocking_job(
                 self._queue,
                 lambda: DownloadDestination(self._uri, Path(self.path), begin=False).discard_partial_data(),
             )
@@ -499,12 +499,14 @@ class DownloadTask(TransferTask):
         """
         held, download = self.stored_pieces(), self._download
         if download and (missing := [piece for piece in coming if piece not in held]):
-            download.prefer(missing, self.host.now)
+            download.prioritise_pieces(missing, self.host.now)
         if coming[0] in held and download and download.store:
-            return await self.host.job(self._queue, partial(download.store.read_piece, coming[0]))
+            return await self.host.await_blocking_job(
+                self._queue, partial(download.store.read_piece, coming[0])
+            )
         if coming[0] in held and self._may_open_for_playback:
             self._playback_timer.set(self.host.now + PLAYBACK_STORE_IDLE_S)
-            return await self.host.job(
+            return await self.host.await_blocking_job(
                 self._queue, partial(self._playback_store.read_piece, self.request, coming[0])
             )
         return None

@@ -32,10 +32,12 @@ class AwaitableDownload:
     ) -> Self:
         """Runs `claim` as a job to lock a destination, and starts downloading to it.
 
-        `options` are passed to `UserNode.get`.
+        `options` are passed to `UserNode.start_download`.
         """
-        destination = await user.host.job(queue or store_queue(uri), claim, undo=DownloadDestination.close)
-        return cls(user.host, user.get(uri, destination, user.host.now, **options))
+        destination = await user.host.await_blocking_job(
+            queue or store_queue(uri), claim, undo=DownloadDestination.close
+        )
+        return cls(user.host, user.start_download(uri, destination, user.host.now, **options))
 
     def __enter__(self) -> Self:
         return self
@@ -60,7 +62,7 @@ class AwaitableDownload:
             return download.manifest is not None and download.manifest.total_bytes > max_bytes
 
         download = self.download
-        while not await self.news.until(
+        while not await self.news.wait_until(
             lambda: download.saved or download.closed or is_too_large(), interval
         ):
             if give_up():

@@ -109,7 +109,7 @@ class CatalogueMirror:
             parts.spawn(subscriber, subscriber.run())
             if self._curator:
                 parts.spawn("pruning", subscriber.prune_editions())
-            while not await self._news.until(self._edition, MIRROR_REVIEW_INTERVAL_S):
+            while not await self._news.wait_until(self._edition, MIRROR_REVIEW_INTERVAL_S):
                 self._report(subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
@@ -120,7 +120,7 @@ class CatalogueMirror:
     def set_wanted_collections(self, uris: Iterable[ShareUri]) -> None:
         """Downloads and seeds these collections, in this order, and stops all others."""
         self._wanted = dict.fromkeys(uris)
-        self._keepers.keep_only(self._wanted)
+        self._keepers.cancel_all_except(self._wanted)
         self._sizes = {uri: size for uri, size in self._sizes.items() if uri in self._wanted}
         self.places = {uri: path for uri, path in self.places.items() if uri in self._wanted}
         for uri in self._wanted:
@@ -160,7 +160,7 @@ class CatalogueMirror:
             self.set_wanted_collections(self._items)
         message = f"Following {self.title}, which lists {len(self._items)} in all."
         self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
-        await self._news.until(lambda: is_replaced() or is_complete())
+        await self._news.wait_until(lambda: is_replaced() or is_complete())
         if not is_replaced():
             what = "All that is chosen for now" if self._curator else "Everything in this edition"
             self._report(
@@ -168,7 +168,7 @@ class CatalogueMirror:
                     self._link, unix_time_of_version(version), f"{what} is saved, and is being seeded."
                 )
             )
-        await self._news.until(is_replaced)
+        await self._news.wait_until(is_replaced)
 
     async def _keep_copy(self, uri: ShareUri) -> None:
         while True:
@@ -191,7 +191,7 @@ class CatalogueMirror:
 
         def must_yield_slot() -> bool:
             too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
-            return self._slots.contended and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
+            return self._slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
 
         def claim() -> DownloadDestination:
             destination = self._copies.open_copy(
@@ -229,13 +229,13 @@ class CatalogueMirror:
                 # Record the copy as the latest edition, and hard-link its unchanged files. A failure wastes
                 # only disk space, and the next start tries again.
                 host.run("editions", partial(self._editions.record_and_deduplicate, path), ignore, ignore)
-                while not await fetching.news.until(
+                while not await fetching.news.wait_until(
                     lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
                 ):
-                    if not await host.job(MIRROR_JOB_QUEUE, partial(self._disk.stat, path)):
+                    if not await host.await_blocking_job(MIRROR_JOB_QUEUE, partial(self._disk.stat, path)):
                         return False  # The copy has been deleted, or its disk has gone.
                 del self.saved[uri]
-                await fetching.news.until(lambda: download.closed or download.saved)
+                await fetching.news.wait_until(lambda: download.closed or download.saved)
             return download.closed
 
 
@@ -262,7 +262,7 @@ class MirrorTask(TransferTask):
 
         folder, subscriptions = Path(request.to), SubscriptionTable(client.library.database)
         with await client.lock_seeding_roles(*seeding_roles_of(request)):
-            await self.host.job(MIRROR_JOB_QUEUE, make_folder)
+            await self.host.await_blocking_job(MIRROR_JOB_QUEUE, make_folder)
             self._mirror = CatalogueMirror(
                 client.user_node,
                 self._uri,

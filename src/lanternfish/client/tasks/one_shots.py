@@ -49,9 +49,11 @@ async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
     with await AwaitableDownload.open_destination_and_start(
         client.user_node, uri, claim, files=[], task=one_shot.id
     ) as fetching:
-        manifest = await fetching.news.until(lambda: fetching.download.manifest)
+        manifest = await fetching.news.wait_until(lambda: fetching.download.manifest)
     assert manifest
-    await one_shot.host.job(store_queue(uri), ignore)  # Wait until the download has removed its empty folder.
+    await one_shot.host.await_blocking_job(
+        store_queue(uri), ignore
+    )  # Wait until the download has removed its empty folder.
     one_shot.emit_event(
         FileListReceived(manifest.name, [("/".join(file.path), file.size) for file in manifest.files])
     )
@@ -69,21 +71,21 @@ async def fetch_copies(
                 "the files were not repaired, because no intact copy could be reached; try again later"
             )
     # Wait until the download has closed its files, after which the caller may move the copies.
-    await one_shot.host.job(store_queue(uri), ignore)
+    await one_shot.host.await_blocking_job(store_queue(uri), ignore)
 
 
 async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:
     """Pings a seeder until the process exits. Because it never ends, this task is not run in a daemon."""
     one_shot.client.user_node.ping(uri, interval, one_shot.host.now)
-    await one_shot.host.forever()
+    await one_shot.host.wait_until_cancelled()
 
 
 async def query_tallies(
     user: UserNode, side: Side, uris: Sequence[ShareUri]
 ) -> dict[ShareUri, list[TopicTally]]:
     """Returns the ring relays' counts of seeders and recent downloads for each collection."""
-    host, circuits = user.host, user.circuits(side)
-    return await host.called_back(
+    host, circuits = user.host, user.circuit_manager(side)
+    return await host.await_callback(
         lambda done: TallyQuery(host, circuits, user.directory_client, uris, host.now, done)
     )
 
@@ -114,14 +116,14 @@ class OnDemandPieceFetcher:
     @property
     def wait_reason(self) -> WaitReason | None:
         """The reason that no data is arriving, or None if nothing is known to be wrong."""
-        return self._pieces.waiting(self._client.host.now) if self._pieces else None
+        return self._pieces.wait_reason(self._client.host.now) if self._pieces else None
 
     async def fetch_manifest(self, patience: float) -> Manifest:
         """Waits for the collection's manifest.
 
         Raises `TimeoutError` after `patience` seconds, or `Refused` if the viewer has stopped.
         """
-        if not await self._client.news.until(
+        if not await self._client.news.wait_until(
             lambda: (pieces := self._source()) and pieces.manifest, patience
         ):
             raise self._timeout()
@@ -137,28 +139,28 @@ class OnDemandPieceFetcher:
         def arrived() -> bytes | None:
             pieces = self._source()
             assert pieces
-            pieces.want(coming, self._client.host.now)
-            return pieces.parcel(coming[0])
+            pieces.want_pieces(coming, self._client.host.now)
+            return pieces.cached_parcel(coming[0])
 
         await self.fetch_manifest(patience)
         try:
-            await self._client.news.until(lambda: arrived() is not None, patience)
+            await self._client.news.wait_until(lambda: arrived() is not None, patience)
         finally:
             # If the caller timed out or was cancelled, cancel its prefetches. Other callers are woken, so
             # that they request any of those pieces that they still need.
-            if self._pieces and self._pieces.parcel(coming[0]) is None:
-                self._pieces.give_up(coming[1:])
+            if self._pieces and self._pieces.cached_parcel(coming[0]) is None:
+                self._pieces.drop_unrequested_pieces(coming[1:])
                 self._client.news.notify()
         if (parcel := arrived()) is None:
             raise self._timeout()
         return parcel
 
     async def _run(self, one_shot: OneShotTask) -> None:
-        pieces = self._client.user_node.on_demand(
+        pieces = self._client.user_node.open_on_demand_fetcher(
             self._uri, one_shot.host.now, self._client.news.notify, self._known_manifest
         )
         with close_on_exit(one_shot.host, pieces) as self._pieces:
-            await one_shot.host.forever()
+            await one_shot.host.wait_until_cancelled()
 
     def _source(self) -> OnDemandFetcher | None:
         if refusal := (self._pieces and self._pieces.refusal) or self._task.error:

@@ -66,7 +66,7 @@ class PublishTask(SeedingTask):
             newer = await self._announce(edition)
             # Record the newer pointer, so that the next edition published here will supersede it. Whether to
             # publish one is left to the user.
-            await self.host.job(
+            await self.host.await_blocking_job(
                 "catalogues", partial(SubscriptionTable(client.library.database).store_if_newer, newer)
             )
             raise Refused(
@@ -86,7 +86,7 @@ class PublishTask(SeedingTask):
         A home that was restored from a backup may hold a revoked key or an outdated edition. Readers would
         ignore its pointer, and announcing that pointer could displace the newer one from the ring.
         """
-        await self.client.news.until(lambda: not self.client.choices.excluded_file_in_edition)
+        await self.client.news.wait_until(lambda: not self.client.choices.excluded_file_in_edition)
         # The edition was published anonymously, so seeding it publicly would reveal the publisher's address.
         if self.request.public and not edition.public:
             raise Refused("The last edition was hidden, so it is not seeded publicly. Publish it again.")
@@ -98,10 +98,12 @@ class PublishTask(SeedingTask):
             *([SignedEditionPointer.decode(uri, followed.newest)] if followed and followed.newest else []),
         ]
         opening = partial(editions.open_published_edition, self.client.library, edition)
-        document, catalogue = await host.job("library", opening)
+        document, catalogue = await host.await_blocking_job("library", opening)
         self._opened = edition, catalogue
         self.news.notify()
-        with close_on_exit(host, user.share(document, host.now, public=self.request.public)) as seeding:
+        with close_on_exit(
+            host, user.start_seeding(document, host.now, public=self.request.public)
+        ) as seeding:
             with close_on_exit(
                 host,
                 look_up_catalogue_pointer(user, uri, Side.SEED, lambda pointer, _: heard.append(pointer)),
@@ -119,7 +121,7 @@ class PublishTask(SeedingTask):
                     while not seeding.findable:
                         await host.sleep(PUBLISH_POLL_INTERVAL_S)
                     self.news.notify()
-                    await host.forever()
+                    await host.wait_until_cancelled()
             finally:
                 self._announced = None
 
@@ -128,7 +130,9 @@ class PublishTask(SeedingTask):
         before = edition.listings if (edition := self.client.choices.published_edition) else ()
         roots = {*transfer.roots, *transfer.roots.values()}
         dropped = [shown(one.path) for one in before if roots.isdisjoint((one.path, one.root))]
-        draft = await host.job("covers", partial(editions.draft_edition, library, self.request, readings))
+        draft = await host.await_blocking_job(
+            "covers", partial(editions.draft_edition, library, self.request, readings)
+        )
         await self.client.run_library_transaction(
             partial(
                 editions.commit_published_edition,

@@ -71,10 +71,10 @@ class SeedingTask(TransferTask):
                 await self._record_refusal(user_message_for_error(error))
         warnings = []
         for root, link in self._main_links():
-            await self.news.until(partial(self._is_opened, root, link))
+            await self.news.wait_until(partial(self._is_opened, root, link))
             if (seed := self.client.seeds.get(root, link)) and seed.shared_path:
                 work = partial(links.unshared_file_warnings, seed.shared_path, self.client.choices)
-                warnings.append(await self.host.job("file checks", work))
+                warnings.append(await self.host.await_blocking_job("file checks", work))
         self._warnings = _joined(warnings)
 
     async def _read_and_issue(self) -> None:
@@ -83,7 +83,7 @@ class SeedingTask(TransferTask):
             self.emit_event(HashingStarted(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
             # All hashing shares one job queue, because a disk is fastest when it is read sequentially.
-            readings[path] = await host.job("hashing", reading)
+            readings[path] = await host.await_blocking_job("hashing", reading)
         warning = await self._issue(transfer, readings)
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
         for root, link in self._main_links():

@@ -93,7 +93,7 @@ class CatalogueSubscriber:
             return self._storage_error
         if self.newest_on_ring:
             return "the newest edition has not arrived"
-        return self._user.directory_client.waiting or "neither its publisher nor a mirror has been found"
+        return self._user.directory_client.wait_reason or "neither its publisher nor a mirror has been found"
 
     def make_waiting_event(self, retry_s: float, link: str | None = None) -> WaitingEvent:
         """Returns an event that explains why the newest edition has not arrived.
@@ -101,8 +101,8 @@ class CatalogueSubscriber:
         The event gives no retry time if the node is cut off from the whole network.
         """
         directory_client = self._user.directory_client
-        if directory_client.cut_off and directory_client.waiting:
-            return WaitingEvent("blocked", directory_client.waiting, None, link)
+        if directory_client.is_offline and directory_client.wait_reason:
+            return WaitingEvent("blocked", directory_client.wait_reason, None, link)
         return WaitingEvent("catalogue", self.refusal or self.wait_reason, retry_s, link)
 
     async def run(self) -> None:
@@ -122,9 +122,9 @@ class CatalogueSubscriber:
                 if known and known.newest != self._requested and (self._seed or not known.has_newest_edition):
                     self._requested, self.refusal = known.newest, None
                     # The current edition continues to be seeded until the next one has been downloaded.
-                    editions.keep_only([self._seeded])
+                    editions.cancel_all_except([self._seeded])
                     editions.spawn(known.newest, self._fetch(known.newest, editions))
-                await self.news.until(lambda: unsaved_pointers)
+                await self.news.wait_until(lambda: unsaved_pointers)
 
     async def prune_editions(self) -> None:
         """Periodically deletes all stored editions except those being seeded or downloaded."""
@@ -133,7 +133,9 @@ class CatalogueSubscriber:
             if in_use := [pointer.edition for pointer in (self._seeded, self._requested) if pointer]:
                 # A failed deletion is retried at the next interval.
                 with contextlib.suppress(OSError, StoreError):
-                    await self._host.job(CATALOGUE_JOB_QUEUE, partial(self._cache.delete_all_except, in_use))
+                    await self._host.await_blocking_job(
+                        CATALOGUE_JOB_QUEUE, partial(self._cache.delete_all_except, in_use)
+                    )
 
     async def _fetch(self, pointer: SignedEditionPointer, editions: TaskGroup) -> None:
         host, uri = self._host, pointer.edition
@@ -145,16 +147,17 @@ class CatalogueSubscriber:
                 ) as fetching:
                     if path := await fetching.wait_until_saved(max_bytes=MAX_CATALOGUE_BYTES):
                         await self._remember(
-                            pointer, await host.job(CATALOGUE_JOB_QUEUE, partial(self._decode, path))
+                            pointer,
+                            await host.await_blocking_job(CATALOGUE_JOB_QUEUE, partial(self._decode, path)),
                         )
                         if not self._seed:
                             return
                         self._seeded = pointer
-                        editions.keep_only([pointer])
+                        editions.cancel_all_except([pointer])
                         with close_on_exit(
                             host, CataloguePointerAnnouncer(self._user, pointer, host.now, ignore)
                         ):
-                            await fetching.news.until(lambda: fetching.download.closed)
+                            await fetching.news.wait_until(lambda: fetching.download.closed)
             except Malformed:
                 self.refusal = "its newest edition is not a catalogue; tell its publisher"
                 self._report(TaskFailed(str(self.uri), self.refusal))
@@ -182,7 +185,7 @@ class CatalogueSubscriber:
         while True:
             try:
                 self.subscription, self._storage_error = (
-                    await self._host.job(CATALOGUE_JOB_QUEUE, commit),
+                    await self._host.await_blocking_job(CATALOGUE_JOB_QUEUE, commit),
                     None,
                 )
                 self.news.notify()
@@ -196,7 +199,8 @@ async def update_catalogues(links: Sequence[str], patience: float | None, one_sh
     """Downloads the newest edition of each catalogue, using a temporary folder inside the home folder."""
     host, user, library = one_shot.host, one_shot.client.user_node, one_shot.client.library
     scratch = (
-        await host.job(CATALOGUE_JOB_QUEUE, partial(library.home.folder, "edition")) / f"update-{one_shot.id}"
+        await host.await_blocking_job(CATALOGUE_JOB_QUEUE, partial(library.home.ensure_folder, "edition"))
+        / f"update-{one_shot.id}"
     )
     subscriptions = SubscriptionTable(library.database)
     subscribers = [
@@ -221,7 +225,9 @@ async def update_catalogues(links: Sequence[str], patience: float | None, one_sh
             ignore,
             ignore,
         )
-    await host.job(CATALOGUE_JOB_QUEUE, ignore)  # Wait until the temporary folder has been deleted.
+    await host.await_blocking_job(
+        CATALOGUE_JOB_QUEUE, ignore
+    )  # Wait until the temporary folder has been deleted.
     failures = []
     for subscriber in subscribers:
         known, newest_on_ring = subscriber.subscription, subscriber.newest_on_ring

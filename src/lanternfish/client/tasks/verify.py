@@ -55,8 +55,8 @@ FixityLogEntry = dict[str, Any]  # One line of the fixity log, which is a JSON o
 
 
 async def inspect(path: Path, options: FixityCheckOptions, one_shot: OneShotTask) -> None:
-    job = partial(one_shot.host.job, FIXITY_JOB_QUEUE)
-    if one_shot.client.fixity_lock.full:
+    job = partial(one_shot.host.await_blocking_job, FIXITY_JOB_QUEUE)
+    if one_shot.client.fixity_lock.is_full:
         one_shot.emit_event(WaitingEvent("queue", "another check is running", None))
     with await one_shot.client.fixity_lock.acquire():
         one_shot.finishes_if_abandoned = True
@@ -80,8 +80,10 @@ async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
     host, uri = one_shot.host, inspection.source.manifest.uri
     with one_shot.client.paused_for_repair(str(uri)):
         # Wait until the stopped download has closed its files, which it does in its last job.
-        await host.job(store_queue(uri), ignore)
-        if (file_repair := await host.job(FIXITY_JOB_QUEUE, inspection.prepare_repair)) is not None:
+        await host.await_blocking_job(store_queue(uri), ignore)
+        if (
+            file_repair := await host.await_blocking_job(FIXITY_JOB_QUEUE, inspection.prepare_repair)
+        ) is not None:
             if one_shot.abandoned:
                 raise Refused("the files were not repaired, because the repair was stopped")
             one_shot.side = Side.DOWNLOAD
@@ -92,13 +94,15 @@ async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
             one_shot.side = None
         one_shot.emit_event(
             FixityCheckLogged(
-                await host.job(FIXITY_JOB_QUEUE, partial(inspection.finish_repair, file_repair))
+                await host.await_blocking_job(
+                    FIXITY_JOB_QUEUE, partial(inspection.finish_repair, file_repair)
+                )
             )
         )
 
 
 def open_fixity_log(home: Home, options: FixityCheckOptions) -> FixityLog:
-    path = Path(options.log) if options.log else home.folder() / FIXITY_LOG_NAME
+    path = Path(options.log) if options.log else home.ensure_folder() / FIXITY_LOG_NAME
     if (
         options.log
         and path.is_file()
@@ -139,7 +143,7 @@ class FixityCheck:
         self._library = library
         self._path = path
         self._log = open_fixity_log(library.home, options)
-        self._cache = library.home.folder("hashes")
+        self._cache = library.home.ensure_folder("hashes")
         self._rules: FileSelectionRules | None = None
         self._left_alone: list[int] = []
         # Damaged files that cannot be downloaded, because the latest link does not include them.
@@ -148,7 +152,7 @@ class FixityCheck:
         self._subject = {} if (root := LOCAL_DISK.resolve(path)) == path else {"root": str(root)}
 
     def verify_and_log(self) -> FixityLogEntry:
-        path, options, baselines = self._path, self.options, self._library.home.folder("fixity")
+        path, options, baselines = self._path, self.options, self._library.home.ensure_folder("fixity")
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules

@@ -63,7 +63,7 @@ class MediaRequestHandler:
             response.set_status(206)
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         await response.prepare(request)
-        pieces = manifest.pieces_of(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
+        pieces = manifest.pieces_of_file(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
         with (
             contextlib.suppress(Refused, DamagedPiecesError, StoreError, OSError),
             self._counted(manifest.uri),
@@ -80,7 +80,7 @@ class MediaRequestHandler:
                 parcel = await asyncio.wrap_future(
                     self._bridge.submit(self._player.fetch_piece(id, manifest, file, coming))
                 )
-                for span, content in manifest.unpack(piece, parcel):
+                for span, content in manifest.unpack_parcel(piece, parcel):
                     if span.file == file:
                         await response.write(content[max(0, start - span.offset) : stop - span.offset])
             return response

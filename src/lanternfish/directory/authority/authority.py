@@ -49,7 +49,7 @@ class Authority:
             self.directory_client,
             secret,
             now,
-            opinion=self.reachability.opinion,
+            opinion=self.reachability.proposed_relay_records,
             successor=self._successor,
             advice=advice,
         )
@@ -59,7 +59,7 @@ class Authority:
         return self.directory_client.status(now) | self.reachability.status(now) | self.voting.status(now)
 
     def _load_first_network(self, host: Host) -> Network:
-        reader = Reader(host.recall(SAVED_NETWORKS_KEY) or b"")
+        reader = Reader(host.load_saved_value(SAVED_NETWORKS_KEY) or b"")
         try:
             first, latest = Network.read(reader), Network.read(reader)
         except Malformed:
@@ -67,16 +67,20 @@ class Authority:
         if not _can_succeed(self._configured_network, latest):
             # The configured network file describes an unrelated network, not a successor.
             first = self._configured_network
-        host.remember(SAVED_NETWORKS_KEY, first.encode() + self._configured_network.encode())
+        host.save_value(SAVED_NETWORKS_KEY, first.encode() + self._configured_network.encode())
         return first
 
     def _successor(self) -> Network | None:
         consensus = self.directory_client.consensus
         # An out-of-date network file must not make this authority vote for the previous set of authorities.
         past = [signed.header.network for signed in consensus.handovers]
-        if self._configured_network == consensus.trusted or self._configured_network in past:
+        if self._configured_network == consensus.next_signers or self._configured_network in past:
             return None
-        return self._configured_network if _can_succeed(self._configured_network, consensus.trusted) else None
+        return (
+            self._configured_network
+            if _can_succeed(self._configured_network, consensus.next_signers)
+            else None
+        )
 
     def _other_authorities(self) -> list[AddressAndKey]:
         members = self.directory_client.network.authorities
@@ -88,7 +92,7 @@ class Authority:
         If the network file gives a new address, that address is used even before the authorities have voted
         for it.
         """
-        seat = self._configured_network.seat(member.key) if self._successor() else None
+        seat = self._configured_network.authority_index(member.key) if self._successor() else None
         return member.address if seat is None else self._configured_network.authorities[seat].address
 
 
@@ -97,5 +101,5 @@ def _can_succeed(new: Network, old: Network) -> bool:
 
     That is required because new authorities do not have the old consensuses.
     """
-    staying = sum(old.seat(member.key) is not None for member in new.authorities)
-    return new.testing == old.testing and staying >= max(new.majority, old.majority)
+    staying = sum(old.authority_index(member.key) is not None for member in new.authorities)
+    return new.testing == old.testing and staying >= max(new.majority_size, old.majority_size)

@@ -115,7 +115,7 @@ class BandwidthScanner:
     def is_backlogged(self) -> bool:
         return len(self._newcomers) > MAX_UNMEASURED_BACKLOG
 
-    def capacity(self, rating: BandwidthRating) -> int:
+    def rated_capacity(self, rating: BandwidthRating) -> int:
         return int(min(rating.claim, rating.history_entry.burst or self._periods.unproven))
 
     def add(self, rating: BandwidthRating, now: float) -> None:
@@ -133,9 +133,9 @@ class BandwidthScanner:
             if rating in queue:
                 queue.remove(rating)
 
-    def claim(self, rating: BandwidthRating, claim: int, now: float) -> None:
+    def update_claimed_bandwidth(self, rating: BandwidthRating, claim: int, now: float) -> None:
         if claim > rating.claim and rating.timer.armed:
-            rating.timer.set_by(now + self._periods.remeasure)
+            rating.timer.set_no_later_than(now + self._periods.remeasure)
         rating.claim = claim
 
     def _enqueue(self, rating: BandwidthRating, now: float) -> None:

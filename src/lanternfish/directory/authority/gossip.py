@@ -46,7 +46,7 @@ class SignedMessage:
     signature: bytes = field(repr=False)
     body: bytes = field(repr=False)
 
-    def statement(self, network: Network) -> bytes:
+    def bytes_to_sign(self, network: Network) -> bytes:
         return statement_to_sign(self.subject, network, self.serial, self.digest)
 
 
@@ -80,7 +80,7 @@ class Gossip:
     def broadcast(self, signed_message: SignedMessage, now: float) -> None:
         """Sends a signed message to every authority except the message's author."""
         network = self._directory_client.network
-        sender = network.seat(self._secret.public)
+        sender = network.authority_index(self._secret.public)
         if sender is None:
             return
         fragments = split(signed_message.body, FRAGMENT_SIZE) or [b""]
@@ -117,7 +117,7 @@ class Gossip:
         """Returns a rate-limited warning if most other authorities' clocks disagree with ours."""
         periods = self._directory_client.periods
         leads = [lead for lead, then in self._clock_offsets.values() if now - then < 2 * periods.consensus]
-        lead = median([0, *leads]) if len(leads) >= self._directory_client.network.majority else 0
+        lead = median([0, *leads]) if len(leads) >= self._directory_client.network.majority_size else 0
         if abs(lead) < periods.step + 2 or now < self._clock_reported_at + CLOCK_WARNING_INTERVAL_S:
             return None
         self._clock_reported_at = now
@@ -129,12 +129,12 @@ class Gossip:
 
     def _on_message(self, link: Link, reader: Reader, now: float) -> None:
         network = self._directory_client.network
-        signature, content = reader.take(SIGNATURE_SIZE), reader.rest()
+        signature, content = reader.take(SIGNATURE_SIZE), reader.read_remaining()
         reader = Reader(content)
         sender, clock, label = reader.uint(1), reader.uint(8), reader.take(11 + DIGEST_SIZE + SIGNATURE_SIZE)
-        number, fragment = reader.uint(1), reader.rest()
+        number, fragment = reader.uint(1), reader.read_remaining()
         subject, author, count = label[:3]
-        seats, our_seat = len(network.authorities), network.seat(self._secret.public)
+        seats, our_seat = len(network.authorities), network.authority_index(self._secret.public)
         if (
             max(sender, author) >= seats
             or subject not in tuple(SignatureSubject)
@@ -168,14 +168,16 @@ def _parse_and_verify(label: bytes, body: bytes, network: Network) -> SignedMess
     author = reader.uint(1)
     _ = reader.uint(1)
     serial = reader.uint(8)
-    signed_message = SignedMessage(subject, serial, author, reader.take(DIGEST_SIZE), reader.rest(), body)
+    signed_message = SignedMessage(
+        subject, serial, author, reader.take(DIGEST_SIZE), reader.read_remaining(), body
+    )
     whole = (
         hashlib.sha256(body).digest() == signed_message.digest
         if subject is SignatureSubject.VOTE
         else not body
     )
-    if not whole or not network.authorities[author].key.signed(
-        signed_message.statement(network), signed_message.signature
+    if not whole or not network.authorities[author].key.verify_signature(
+        signed_message.bytes_to_sign(network), signed_message.signature
     ):
         raise Malformed("vote or signature does not match what its author signed")
     return signed_message

@@ -44,7 +44,7 @@ class RelayHistory:
         self._host = host
         self._interval = periods.probe
         self._serving = serving
-        saved = _ENTRY.iter_unpack(host.recall(SAVED_HISTORY_KEY) or b"")
+        saved = _ENTRY.iter_unpack(host.load_saved_value(SAVED_HISTORY_KEY) or b"")
         self._entries = {key: RelayHistoryEntry(*figures) for key, *figures in saved}
         self._counted_at = self._saved_at = now
         self._timer = host.timer(self._update_uptimes, now + self._interval)
@@ -70,5 +70,5 @@ class RelayHistory:
             entries = (
                 _ENTRY.pack(k, int(s.weighted_uptime), s.burst, s.sustained) for k, s in self._entries.items()
             )
-            self._host.remember(SAVED_HISTORY_KEY, b"".join(entries))
+            self._host.save_value(SAVED_HISTORY_KEY, b"".join(entries))
         self._timer.set(now + self._interval)

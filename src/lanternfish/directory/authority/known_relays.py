@@ -101,7 +101,7 @@ class KnownRelays:
             if not self._by_owner[owner]:
                 del self._by_owner[owner]
 
-    def displaced_by(self, relay: Relay) -> list[Relay]:
+    def relays_displaced_by(self, relay: Relay) -> list[Relay]:
         """Returns the admitted relays that have the same address and port as `relay`, but another key."""
         if relay.outbound_only:
             return []

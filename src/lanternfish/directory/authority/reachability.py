@@ -138,7 +138,7 @@ class ReachabilityTester:
         listen(host, links, MessageType.KNOCK, self._on_knock)
         listen(host, links, MessageType.DESCRIPTION, self._on_description)
 
-    def opinion(self, now: float) -> Records:
+    def proposed_relay_records(self, now: float) -> Records:
         """Returns the encoded records of the relays that this authority wants in the next consensus."""
         records = []
         for key, relay in self._known_relays.relays.items():
@@ -167,7 +167,7 @@ class ReachabilityTester:
         sustained = history_entry.sustained or (
             MAX_LISTED_BYTES_PER_S if founder else self._periods.unscanned
         )
-        capacity = int(min(self._scanner.capacity(rating), sustained, MAX_LISTED_BYTES_PER_S))
+        capacity = int(min(self._scanner.rated_capacity(rating), sustained, MAX_LISTED_BYTES_PER_S))
         return replace(relay, capacity=capacity, stable=stable)
 
     def note_inbound_traffic(self, now: float) -> None:
@@ -178,7 +178,11 @@ class ReachabilityTester:
         return {"vouched_for": len(self._known_relays.relays), "candidates": self._candidates.total()}
 
     def _listed(self, key: bytes) -> Relay | None:
-        return self._directory_client.current.find(relay_id(key)) if self._directory_client.current else None
+        return (
+            self._directory_client.current.get_reachable_or_outbound(relay_id(key))
+            if self._directory_client.current
+            else None
+        )
 
     def _probe_listed_relays(self, now: float) -> None:
         """Starts probing the relays in the consensus that the authority does not know, as after a restart.
@@ -235,7 +239,7 @@ class ReachabilityTester:
         # Anybody who shares a relay's address can send KNOCK in the relay's name. While the authority is
         # overloaded, a KNOCK therefore must not bring forward probes that the relay might miss.
         if target.candidate or not self._is_overloaded():
-            target.timer.set_by(now + self._periods.retry)
+            target.timer.set_no_later_than(now + self._periods.retry)
         return self._rulings.get((key, address), ListingRuling.CHECKING)
 
     def _is_of_our_family(self, address: Address) -> bool:
@@ -253,7 +257,7 @@ class ReachabilityTester:
             self._stop_vouching(target, ListingRuling.UNREACHABLE)
             if (target.key, target.address) not in self._targets:
                 return
-        seat = self._directory_client.network.seat(self._secret.public)
+        seat = self._directory_client.network.authority_index(self._secret.public)
         if seat is not None:
             if target.call_is_due:
                 self._call(target)
@@ -386,7 +390,7 @@ class ReachabilityTester:
             # A relay that is already admitted as reachable is more useful that way than as outbound-only.
             self._stop_vouching(target, ListingRuling.CHECKING)
             return
-        for other in self._known_relays.displaced_by(relay):
+        for other in self._known_relays.relays_displaced_by(relay):
             self._stop_vouching(self._targets[other.key, other.address], ListingRuling.UNREACHABLE)
         listed = self._listed(relay.key)
         refusal = (
@@ -416,10 +420,10 @@ class ReachabilityTester:
             target.rating = BandwidthRating(relay.address, relay.key, history_entry)
             target.since = now
             self._scanner.add(target.rating, now)
-        self._scanner.claim(target.rating, relay.capacity, now)
+        self._scanner.update_claimed_bandwidth(target.rating, relay.capacity, now)
 
     def _signed_credential(self, key: bytes) -> bytes:
-        seat = self._directory_client.network.seat(self._secret.public)
+        seat = self._directory_client.network.authority_index(self._secret.public)
         return bytes([seat or 0]) + self._secret.sign(credential_statement(key))
 
     def _stop_vouching(self, target: ProbeTarget, ruling: ListingRuling) -> None:

@@ -70,7 +70,7 @@ class Vote:
     @classmethod
     def decode(cls, encoded: bytes, base: Consensus) -> "Vote":
         reader = Reader(encoded)
-        if (reader.uint(8), reader.take(DIGEST_SIZE)) != base.rank:
+        if (reader.uint(8), reader.take(DIGEST_SIZE)) != base.recency_key:
             raise Malformed("vote is based on a different consensus from ours")
         reveal = reader.take(RANDOM_COMMITMENT_SIZE)
         commitment = reader.take(RANDOM_COMMITMENT_SIZE)
@@ -118,7 +118,7 @@ def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
 
 def merge_votes(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[ConsensusHeader, Records]:
     """Computes the consensus that follows `base`, from the votes keyed by authority number."""
-    network = base.trusted
+    network = base.next_signers
     seats = range(len(network.authorities))
     listed = by_key(base.records)
     opinions = [by_key(votes[seat].records) if seat in votes else listed for seat in seats]
@@ -127,7 +127,7 @@ def merge_votes(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tupl
     arrivals: list[Relay] = []
     for key in sorted(set().union(*opinions), key=lambda key: (key not in listed, key)):
         before, voted = listed.get(key), [opinion.get(key) for opinion in opinions]
-        if before and voted.count(before) >= network.majority:
+        if before and voted.count(before) >= network.majority_size:
             settled.append(before)
             continue
         incumbent = decode_relay(before) if before else None
@@ -181,20 +181,20 @@ def _next_shared_random(base: Consensus, votes: Mapping[int, Vote], serial: int)
         for seat, vote in sorted(votes.items())
         if commitment_to(vote.reveal) == base.header.commitments[seat]
     ]
-    if len(reveals) < base.trusted.majority:
+    if len(reveals) < base.next_signers.majority_size:
         return base.header.shared_random
     value = hashlib.sha256(b"lanternfish shared random" + b"".join(reveals)).digest()[:VALUE_SIZE]
-    return base.header.shared_random.drawn(value, serial)
+    return base.header.shared_random.with_next_value(value, serial)
 
 
 def _majority_value(values: Iterable[T], network: Network) -> T | None:
-    return next((value for value, count in Counter(values).items() if count >= network.majority), None)
+    return next((value for value, count in Counter(values).items() if count >= network.majority_size), None)
 
 
 def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network) -> Relay | None:
     side = incumbent.side if incumbent else _majority_value((relay.side for relay in vouched), network)
     vouched = [relay for relay in vouched if relay.side is side]
-    if side is None or len(vouched) < network.majority:
+    if side is None or len(vouched) < network.majority_size:
         return None
     # A relay that has moved keeps its old address and family until a majority of the authorities agree on the
     # new ones.
@@ -219,7 +219,7 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
         side=side,
         capacity=median_low([relay.capacity for relay in vouched] + silent),
         family=family,
-        stable=sum(relay.stable for relay in vouched) >= network.majority,
+        stable=sum(relay.stable for relay in vouched) >= network.majority_size,
         address6=_majority_value((relay.address6 for relay in vouched if relay.address == address), network),
         protocols=protocols,
         unknown_flags=sum(
@@ -246,7 +246,7 @@ def _merge_extensions(
     merged = NO_EXTENSIONS
     for kind in sorted(set(old).union(*voted)):
         value, count = Counter(extensions.get(kind) for extensions in voted).most_common(1)[0]
-        if count < network.majority:
+        if count < network.majority_size:
             value = old.get(kind)
         if value is not None and (merged | {kind: value}).size <= max_size:
             merged |= {kind: value}

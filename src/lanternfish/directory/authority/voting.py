@@ -67,7 +67,7 @@ class VotingRound:
         self.heard: dict[tuple[SignatureSubject, int], list[SignedMessage]] = {}
         self.outcome: tuple[ConsensusHeader, Records] | None = None
 
-    def undisputed(self, subject: SignatureSubject) -> dict[int, SignedMessage]:
+    def unequivocal_messages(self, subject: SignatureSubject) -> dict[int, SignedMessage]:
         return {
             seat: said[0] for (about, seat), said in self.heard.items() if about is subject and len(said) == 1
         }
@@ -99,7 +99,9 @@ class Voting:
         # An authority must never vote twice under one serial. Remembering only the highest serial would
         # ensure that, but one vote cast while the clock was a year ahead would then prevent voting for a
         # year.
-        stored = host.recall(SAVED_SERIALS_KEY) or host.recall(LEGACY_SAVED_SERIAL_KEY) or b""
+        stored = (
+            host.load_saved_value(SAVED_SERIALS_KEY) or host.load_saved_value(LEGACY_SAVED_SERIAL_KEY) or b""
+        )
         self._voted = [int.from_bytes(stored[at : at + 8]) for at in range(0, len(stored), 8)]
         # The current period is skipped, because the authority may have voted in it before a crash that
         # destroyed its disk.
@@ -161,7 +163,7 @@ class Voting:
         voting_round.base = base
         voted = [serial for serial in self._voted if serial > base.serial] + [voting_round.serial]
         self._voted = voted[-MAX_REMEMBERED_VOTES:]
-        self._host.remember(SAVED_SERIALS_KEY, b"".join(serial.to_bytes(8) for serial in self._voted))
+        self._host.save_value(SAVED_SERIALS_KEY, b"".join(serial.to_bytes(8) for serial in self._voted))
         reveal = self._randomness(base.serial)
         commitment = commitment_to(self._randomness(voting_round.serial))
         records = limit_changes(base.records, opinion, voting_round.serial)
@@ -189,12 +191,12 @@ class Voting:
         if base is None or base is not self._directory_client.consensus:
             return
         votes = {}
-        for seat, signed_message in voting_round.undisputed(SignatureSubject.VOTE).items():
+        for seat, signed_message in voting_round.unequivocal_messages(SignatureSubject.VOTE).items():
             try:
                 votes[seat] = Vote.decode(signed_message.body, base)
             except Malformed:
                 self._host.drops["unusable vote"] += 1
-        if len(votes) >= base.trusted.majority:
+        if len(votes) >= base.next_signers.majority_size:
             voting_round.outcome = merge_votes(base, votes, voting_round.serial)
             self._sign_and_broadcast(
                 voting_round, SignatureSubject.LIST, voting_round.outcome[0].digest, b"", now
@@ -212,7 +214,7 @@ class Voting:
         self, voting_round: VotingRound, subject: SignatureSubject, digest: bytes, body: bytes, now: float
     ) -> None:
         network = self._directory_client.network
-        seat = network.seat(self._secret.public)
+        seat = network.authority_index(self._secret.public)
         if seat is not None:
             signature = self._secret.sign(statement_to_sign(subject, network, voting_round.serial, digest))
             self._record(
@@ -228,7 +230,7 @@ class Voting:
         )
         if signed_message.subject is SignatureSubject.VOTE:
             reader = Reader(signed_message.body)
-            if (reader.uint(8), reader.take(DIGEST_SIZE)) > self._directory_client.consensus.rank:
+            if (reader.uint(8), reader.take(DIGEST_SIZE)) > self._directory_client.consensus.recency_key:
                 self._directory_client.refresh_soon(now)
             if voting_round.step > (1 if sender == signed_message.author else 2):
                 return
@@ -255,9 +257,9 @@ class Voting:
             for signed_message in heard
             if signed_message.subject is SignatureSubject.LIST and signed_message.digest == header.digest
         }
-        if len(signatures) >= header.network.majority:
-            self._directory_client.accept(
-                voting_round.base.followed_by(SignedHeader(header, signatures), records), now
+        if len(signatures) >= header.network.majority_size:
+            self._directory_client.adopt_consensus(
+                voting_round.base.build_successor(SignedHeader(header, signatures), records), now
             )
 
     def _report_equivocation(self, both: list[SignedMessage]) -> None:
@@ -271,7 +273,8 @@ class Voting:
             directory=word,
             serial=first.serial,
             proof=[
-                {"statement": one.statement(network).hex(), "signature": one.signature.hex()} for one in both
+                {"statement": one.bytes_to_sign(network).hex(), "signature": one.signature.hex()}
+                for one in both
             ],
         )
 

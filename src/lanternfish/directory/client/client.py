@@ -82,7 +82,7 @@ class DirectoryClient:
         self.current: RelayList | None = None
         # Callbacks for when the set of relays or the order of the hash ring changes.
         self.listeners: list[Callable[[float], None]] = []
-        self.consensus = Consensus.blank(network)
+        self.consensus = Consensus.empty(network)
         # Callbacks for every new consensus, even if no relay changed.
         self.on_consensus: list[Callable[[Consensus, float], None]] = []
         self.caught_up = False  # Whether the sources have answered or timed out at least once since startup.
@@ -131,84 +131,88 @@ class DirectoryClient:
     @property
     def network(self) -> Network:
         """The currently trusted authorities, which may have replaced those in the network file."""
-        return self.consensus.trusted
+        return self.consensus.next_signers
 
     @property
-    def advice(self) -> UpgradeAdvice:
+    def upgrade_advice(self) -> UpgradeAdvice:
         return self.consensus.header.advice
 
     @property
-    def silent_for(self) -> float:
+    def unanswered_for_s(self) -> float:
         """The seconds for which the client has been requesting a consensus without receiving any cell."""
         return 0 if self._busy_rounds or self._hears_anybody() else self._silent_for
 
     @property
-    def cut_off(self) -> bool:
+    def is_offline(self) -> bool:
         """Whether no node has answered for some time, as happens on a network that blocks UDP."""
-        return self.silent_for >= CUT_OFF_AFTER_S
+        return self.unanswered_for_s >= CUT_OFF_AFTER_S
 
     @property
-    def waiting(self) -> str | None:
+    def wait_reason(self) -> str | None:
         """A message for the user that says why no consensus is available or usable, or None."""
         if self.current:
-            return NO_RELAY_ANSWERS_MESSAGE if self.cut_off else self.advice.mandatory_upgrade_message
-        if self.cut_off or not (self._ever_answered or self._busy_rounds):
+            return (
+                NO_RELAY_ANSWERS_MESSAGE if self.is_offline else self.upgrade_advice.mandatory_upgrade_message
+            )
+        if self.is_offline or not (self._ever_answered or self._busy_rounds):
             return f"no directory has answered: {UDP_BLOCKED_ADVICE}"
         if self._busy_rounds:
             return "the network is busy: its directories are serving other newcomers first"
         return "the directories have not signed a list yet: a majority of them must be running"
 
-    def lists(self, address: Address) -> bool:
+    def lists_address(self, address: Address) -> bool:
         """Whether the current consensus lists a relay at the given address."""
         return self.current is not None and self.current.has_address(address)
 
     def lists_key(self, key: bytes) -> bool:
         """Whether the current consensus lists a relay with the given key."""
-        return self.current is not None and self.current.find(relay_id(key)) is not None
+        return self.current is not None and self.current.get_reachable_or_outbound(relay_id(key)) is not None
 
-    def retry_in(self, now: float) -> int:
+    def next_request_in_s(self, now: float) -> int:
         """Returns the seconds until the next request for a consensus."""
         return max(1, round(self._timer.due - now))
 
     def status(self, now: float) -> dict[str, Any]:
         if not self.current:
-            return {"relays": 0, "waiting": self.waiting}
+            return {"relays": 0, "waiting": self.wait_reason}
         return {
             "relays": len(self.current.relays),
             "outbound_relays": len(self.current.outbound),
             "serial": self.current.serial,
             "age_s": round(self._age(now)),
-            "upgrade": self.advice.warning,
+            "upgrade": self.upgrade_advice.warning,
         }
 
     def refresh_soon(self, now: float, source: Address | None = None) -> None:
         """Checks for a newer consensus now, asking `source` first if it is one of the usual sources."""
         if not self._in_round and not self._busy_rounds:
             self._preferred = source
-            self._timer.set_by(max(now, self._ended + MIN_ROUND_INTERVAL_S))
+            self._timer.set_no_later_than(max(now, self._ended + MIN_ROUND_INTERVAL_S))
 
     def note_path_selection(self, now: float) -> None:
         """Records that the user is choosing a path, which restores the full rate of consensus polling."""
         if not self._in_round:
-            self._timer.set_by(max(now, self._due_if_used))
+            self._timer.set_no_later_than(max(now, self._due_if_used))
 
-    def accept(self, consensus: Consensus, now: float) -> None:
+    def adopt_consensus(self, consensus: Consensus, now: float) -> None:
         """Adopts a consensus whose signatures have been verified, if it is newer than the current one."""
-        if consensus.rank <= self.consensus.rank:
+        if consensus.recency_key <= self.consensus.recency_key:
             return
         self._relays = decode_records(consensus.records, self._relays)
         previous, self.consensus = self.consensus, consensus
-        if advice_changed := self.advice != previous.header.advice:
+        if advice_changed := self.upgrade_advice != previous.header.advice:
             self._report_upgrade_advice()
-        changed = (consensus.records, consensus.trusted) != (previous.records, previous.trusted)
+        changed = (consensus.records, consensus.next_signers) != (previous.records, previous.next_signers)
         if changed or advice_changed or now > self._saved_at + MINUTE:
-            self._host.remember(SAVED_CONSENSUS_KEY, consensus.document())
+            self._host.save_value(SAVED_CONSENSUS_KEY, consensus.encode_document())
             self._saved_at = now
         for request in list(self._requests):
-            if self._asks_all_sources and (not request.started or request.serial > consensus.serial):
+            if self._asks_all_sources and (
+                not request.has_received_parts or request.serial > consensus.serial
+            ):
                 request.restart(consensus)
             else:
-                self._finish(request, answered=request.started)
+                self._finish(request, answered=request.has_received_parts)
         self._large_requests.clear()
         if self.current or self.caught_up or self._age(now) < STALE_CONSENSUS_AGE_S:
             self._publish(now)
@@ -217,7 +221,9 @@ class DirectoryClient:
 
     def _restore(self) -> None:
         try:
-            consensus = self.consensus.read_next(self._host.recall(SAVED_CONSENSUS_KEY) or b"")
+            consensus = self.consensus.parse_and_verify_next(
+                self._host.load_saved_value(SAVED_CONSENSUS_KEY) or b""
+            )
             self._relays = decode_records(consensus.records, {})
         except Malformed:
             # Nothing usable was saved: this is a first start, or the saved consensus belongs to another
@@ -228,8 +234,11 @@ class DirectoryClient:
         self._report_upgrade_advice()
 
     def _report_upgrade_advice(self) -> None:
-        if message := self.advice.warning:
-            needed, release = bool(self.advice.mandatory_upgrade_message), str(max(self.advice))
+        if message := self.upgrade_advice.warning:
+            needed, release = (
+                bool(self.upgrade_advice.mandatory_upgrade_message),
+                str(max(self.upgrade_advice)),
+            )
             self._host.report("upgrade", message=message, required=needed, release=release)
 
     def _usable_relay_list(self) -> RelayList:
@@ -241,7 +250,7 @@ class DirectoryClient:
         if self._caches is not None:
             relays = (
                 []
-                if self.advice.mandatory_upgrade_message
+                if self.upgrade_advice.mandatory_upgrade_message
                 else [r for r in relays if r.protocols.overlaps(PROTOCOLS)]
             )
         return RelayList(self.consensus.serial, relays, self.consensus.header.shared_random)
@@ -257,7 +266,7 @@ class DirectoryClient:
         return self._host.unix_time(now) - self.consensus.serial
 
     def _hears_anybody(self) -> bool:
-        return self._links.heard_since(self._silent_since)
+        return self._links.has_received_since(self._silent_since)
 
     def _advance(self, now: float) -> None:
         if self._silent_since > now or self._hears_anybody():
@@ -265,7 +274,9 @@ class DirectoryClient:
         self._silent_for = now - self._silent_since
         if not self._in_round:
             self._begin_round(now)
-        for request in [request for request in self._requests if request.silent and request.due <= now]:
+        for request in [
+            request for request in self._requests if request.is_source_silent and request.due <= now
+        ]:
             self._was_refused_as_busy |= request.is_neighbour_busy
             self._finish(request, answered=False)
         while self._sources_to_try and (
@@ -291,10 +302,13 @@ class DirectoryClient:
                 if request.due <= now:
                     # A user is waiting for the first consensus, so the request is sent twice in case one copy
                     # is lost.
-                    request.ask(
-                        now, copies=1 if self.current or request.large or self._was_refused_as_busy else 2
+                    request.request_missing_parts(
+                        now,
+                        copies=1
+                        if self.current or request.is_large_document or self._was_refused_as_busy
+                        else 2,
                     )
-                self._timer.set_by(request.due)
+                self._timer.set_no_later_than(request.due)
 
     def _begin_round(self, now: float) -> None:
         self._answered_by, self._tries_both_families = [], False
@@ -352,11 +366,11 @@ class DirectoryClient:
             self._finish(request, answered=True)
         elif (document := request.receive(part, now)) is not None:
             self._on_document(request, document, now)
-        elif request.large and request not in self._large_requests:
+        elif request.is_large_document and request not in self._large_requests:
             self._large_requests.append(request)
         if self._answers and not self._asks_all_sources:
             self._sources_to_try.clear()
-            self._requests = [request for request in self._requests if request.started]
+            self._requests = [request for request in self._requests if request.has_received_parts]
         if 2 * self._answers > self._source_count:
             self._catch_up(now)
 
@@ -382,12 +396,12 @@ class DirectoryClient:
 
     def _on_document(self, request: DirectoryRequest, document: bytes, now: float) -> None:
         self._finish(request, answered=False)
-        consensus = self.consensus.read_next(document)
-        if consensus.serial == self.consensus.serial and consensus.rank != self.consensus.rank:
+        consensus = self.consensus.parse_and_verify_next(document)
+        if consensus.serial == self.consensus.serial and consensus.recency_key != self.consensus.recency_key:
             message = "two different relay lists were signed for one period: a directory is cheating"
             proof = [signed.encode().hex() for signed in (self.consensus.signed, consensus.signed)]
             self._host.report("equivocation", message=message, serial=consensus.serial, proof=proof)
-        self.accept(consensus, now)
+        self.adopt_consensus(consensus, now)
         self._answers += 1
 
     def _finish(self, request: DirectoryRequest, answered: bool) -> None:

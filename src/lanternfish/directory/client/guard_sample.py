@@ -51,7 +51,9 @@ class GuardSample:
         """Whether the relay is in the guard sample, even if it is currently missing from the consensus."""
         return relay_id in self._expiry_times
 
-    def review(self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, now: float) -> None:
+    def update_from_consensus(
+        self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, now: float
+    ) -> None:
         """Updates the sample from the consensus.
 
         `pool` is the total capacity of the listed relays on this side of the network.
@@ -60,15 +62,15 @@ class GuardSample:
         self._expiry_times = {id: end for id, end in self._expiry_times.items() if end > unix}
         self._tenures = {id: self._tenures.get(id) or RelayTenure(pool) for id in self._expiry_times}
         for id, tenure in self._tenures.items():
-            tenure.observe(listed(id) is not None, pool, unix)
+            tenure.record_listing(listed(id) is not None, pool, unix)
         present = [relay for id in self._expiry_times if (relay := listed(id))]
 
         for place, old in enumerate(present[:GUARD_SAMPLE_SIZE]):
-            if self._tenures[old.id].is_outgrown(pool) and self._budget.allows(unix):
+            if self._tenures[old.id].has_pool_doubled(pool) and self._budget.allows(unix):
                 present[place] = draw([relay for relay in present if relay is not old]) or old
                 self._admit(present[place], pool, unix, in_place_of=old)
 
-        awaited = sum(tenure.may_return(self._absence, unix) for tenure in self._tenures.values())
+        awaited = sum(tenure.is_briefly_absent(self._absence, unix) for tenure in self._tenures.values())
         while len(present) < max(MIN_LISTED_GUARDS, GUARD_SAMPLE_SIZE - awaited) and self._budget.allows(
             unix
         ):
@@ -97,7 +99,7 @@ class GuardSample:
         self._tenures[relay.id] = RelayTenure(pool)
 
     def _restore(self) -> None:
-        reader = Reader(self._host.recall(self._name) or b"")
+        reader = Reader(self._host.load_saved_value(self._name) or b"")
         try:
             self._budget.paid_until = reader.uint(8)
             while reader.remaining:
@@ -106,15 +108,15 @@ class GuardSample:
         except Malformed:
             pass  # No guards have been saved yet, so this is a first start.
         # Tenures are saved under a separate key, so that earlier releases can still read the list of guards.
-        for id, *figures in _TENURE.iter_unpack(self._host.recall(f"tenures-{self._name}") or b""):
+        for id, *figures in _TENURE.iter_unpack(self._host.load_saved_value(f"tenures-{self._name}") or b""):
             self._tenures[id] = RelayTenure(*figures)
 
     def _save(self) -> None:
         members = b"".join(id + end.to_bytes(8) for id, end in self._expiry_times.items())
-        if members != (self._host.recall(self._name) or b"")[8:]:
-            self._host.remember(self._name, self._budget.paid_until.to_bytes(8) + members)
+        if members != (self._host.load_saved_value(self._name) or b"")[8:]:
+            self._host.save_value(self._name, self._budget.paid_until.to_bytes(8) + members)
         tenures = b"".join(
             _TENURE.pack(id, t.min_pool_capacity, t.absent_since) for id, t in self._tenures.items()
         )
-        if tenures != (self._host.recall(f"tenures-{self._name}") or b""):
-            self._host.remember(f"tenures-{self._name}", tenures)
+        if tenures != (self._host.load_saved_value(f"tenures-{self._name}") or b""):
+            self._host.save_value(f"tenures-{self._name}", tenures)

@@ -25,7 +25,7 @@ class Guards:
         # The end time and the length of each failed guard's backoff, by relay id.
         self._backoffs: dict[bytes, tuple[float, float]] = {}
 
-    def update(self, members: list[Relay]) -> None:
+    def set_sampled_guards(self, members: list[Relay]) -> None:
         """Replaces the list of sampled guards.
 
         A guard that was delisted and is listed again starts with no recorded failures.
@@ -49,7 +49,7 @@ class Guards:
         chosen = chosen[:PRIMARY_GUARD_COUNT]
         return [relay for relay in chosen if relay.id not in self._suspects] or chosen
 
-    def failed(self, relay: Relay, now: float) -> None:
+    def on_guard_failed(self, relay: Relay, now: float) -> None:
         if self._is_backing_off(relay.id, now) or all(member.id != relay.id for member in self._members):
             return
         self._suspects.setdefault(relay.id, now)
@@ -58,7 +58,7 @@ class Guards:
             # first three guards.
             self._suspects.clear()
 
-    def heard(self, address: Address, now: float) -> None:
+    def on_any_node_answered(self, address: Address, now: float) -> None:
         """Records an answer from any node, which confirms the failures of the suspected guards.
 
         The answer shows that the user's own connection works. If a suspected guard itself answered, the

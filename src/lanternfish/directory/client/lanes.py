@@ -80,12 +80,12 @@ class Lanes:
         self._name = name
         self._absence = periods.absence
         self._budget = DrawRateLimiter(periods.new_guard, MIDDLE_REDRAW_BURST)
-        saved = host.recall(name) or b""
+        saved = host.load_saved_value(name) or b""
         self._budget.paid_until = int.from_bytes(saved[:8])
         for guard_id, middle_id, delay, capacity, *tenure in _ROW.iter_unpack(saved[8:]):
             self.by_guard[guard_id] = Lane(middle_id, delay, capacity, RelayTenure(*tenure))
 
-    def review(
+    def update_from_consensus(
         self,
         sample: Container[bytes],
         guards: list[Relay],
@@ -102,7 +102,7 @@ class Lanes:
         unix = self._host.unix_time(now)
         self.by_guard = {id: lane for id, lane in self.by_guard.items() if id in sample}
         for each in self.by_guard.values():
-            each.tenure.observe(listed(each.middle_id) is not None, pool, unix)
+            each.tenure.record_listing(listed(each.middle_id) is not None, pool, unix)
         middles = {
             guard.id: middle
             for guard in guards
@@ -143,8 +143,8 @@ class Lanes:
         therefore waits for a delisted middle relay to return, as long as enough other lanes are usable.
         """
         if lane.tenure.absent_since:
-            return whole_lanes < PRIMARY_GUARD_COUNT or not lane.tenure.may_return(self._absence, unix)
-        return lane.tenure.is_outgrown(pool)
+            return whole_lanes < PRIMARY_GUARD_COUNT or not lane.tenure.is_briefly_absent(self._absence, unix)
+        return lane.tenure.has_pool_doubled(pool)
 
     def _save(self) -> None:
         rows = b"".join(
@@ -158,5 +158,5 @@ class Lanes:
             )
             for id, lane in self.by_guard.items()
         )
-        if rows != (self._host.recall(self._name) or b"")[8:]:
-            self._host.remember(self._name, self._budget.paid_until.to_bytes(8) + rows)
+        if rows != (self._host.load_saved_value(self._name) or b"")[8:]:
+            self._host.save_value(self._name, self._budget.paid_until.to_bytes(8) + rows)

@@ -41,7 +41,9 @@ class OutboundMiddles:
             # A relay without an agreed subnet is excluded. It has shown a different subnet to each authority,
             # so its location is unknown.
             placed = [
-                relay for relay in self._anchors.anchored_at(guard) if SUBNET_EXTENSION in relay.extensions
+                relay
+                for relay in self._anchors.relays_anchored_at(guard)
+                if SUBNET_EXTENSION in relay.extensions
             ]
             self._pools[guard.id] = WeightedRelayPool(placed, lambda relay: relay.capacity)
         pool = self._pools[guard.id]

@@ -33,13 +33,13 @@ class PathBias:
         # For each guard, the circuits that another party cut but that still count towards the guard's load.
         self.cut_circuit_load: dict[bytes, float] = {}
 
-    def count(self, guard_id: bytes, opened: bool, now: float) -> None:
-        success = self.success(guard_id, now)
+    def record_build_outcome(self, guard_id: bytes, opened: bool, now: float) -> None:
+        success = self.success_rate(guard_id, now)
         self._record(guard_id, success + SUCCESS_EWMA_WEIGHT * (opened - success), now)
 
-    def retract(self, guard_id: bytes, now: float) -> None:
+    def reclassify_as_failure(self, guard_id: bytes, now: float) -> None:
         """Reclassifies a circuit that was counted as a success as a failure."""
-        self._record(guard_id, max(0.0, self.success(guard_id, now) - SUCCESS_EWMA_WEIGHT), now)
+        self._record(guard_id, max(0.0, self.success_rate(guard_id, now) - SUCCESS_EWMA_WEIGHT), now)
 
     def count_cut_circuit(self, guard_id: bytes, life_left: float) -> None:
         """Keeps counting a circuit that was cut towards its guard's load.
@@ -57,7 +57,7 @@ class PathBias:
         """
         self.cut_circuit_load = {id: places * (1 - part) for id, places in self.cut_circuit_load.items()}
 
-    def success(self, guard_id: bytes, now: float) -> float:
+    def success_rate(self, guard_id: bytes, now: float) -> float:
         failures, then = self._failures.get(guard_id, (0.0, now))
         return 1 - failures * math.exp((then - now) / FAILURE_DECAY_S)
 
@@ -67,7 +67,7 @@ class PathBias:
         Guards are balanced by their open circuits, so the success rate must be squared to halve the attempts
         through a guard that opens only half of its circuits.
         """
-        return self.success(guard_id, now) ** 2
+        return self.success_rate(guard_id, now) ** 2
 
     def _record(self, guard_id: bytes, success: float, now: float) -> None:
         self._failures.pop(guard_id, None)

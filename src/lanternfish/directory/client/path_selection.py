@@ -64,18 +64,20 @@ class PathSelector:
         self._review_at = -math.inf
         # A callback that receives the current guards before any path uses them.
         self.on_guards: Callable[[list[Relay], float], None] = ignore
-        directory_client.on_answer.append(self._guards.heard)
+        directory_client.on_answer.append(self._guards.on_any_node_answered)
 
-    def listed(self, relay_id: bytes) -> Relay | None:
-        return self._directory_client.current.get(relay_id) if self._directory_client.current else None
+    def listed_relay(self, relay_id: bytes) -> Relay | None:
+        return (
+            self._directory_client.current.get_reachable(relay_id) if self._directory_client.current else None
+        )
 
-    def guards(self, now: float) -> list[Relay]:
+    def refresh_guards(self, now: float) -> list[Relay]:
         self._review(now)
         guards = self._guards.in_use(now)
         self.on_guards(guards, now)
         return guards
 
-    def choose(
+    def choose_path(
         self,
         now: float,
         *,
@@ -89,7 +91,7 @@ class PathSelector:
         relay.
         """
         self._directory_client.note_path_selection(now)
-        for guard in self._ranked(self.guards(now), busy, now):
+        for guard in self._ranked(self.refresh_guards(now), busy, now):
             if path := self.path_from_guard(guard, now, last=last, last_side=last_side, busy=busy):
                 return path
         return None
@@ -103,7 +105,7 @@ class PathSelector:
         last_side: Side | None = None,
         busy: Mapping[bytes, int] = NO_OPEN_CIRCUITS,
     ) -> Path | None:
-        """Like `choose`, but the path starts at the given guard."""
+        """Like `choose_path`, but the path starts at the given guard."""
         middle = self._lane_middles.get(guard.id)
         if self._lanes is not None and middle is None:
             return None
@@ -114,10 +116,10 @@ class PathSelector:
         middle = middle or self._draw(None, [guard, end], now, busy)
         return (guard, middle, end) if middle else None
 
-    def redirect(self, path: Sequence[Relay], last: Relay, now: float) -> Path | None:
+    def replace_last_hop(self, path: Sequence[Relay], last: Relay, now: float) -> Path | None:
         """Returns the path with its last hop replaced, or None if the path rules forbid that."""
         guard, middle = path[:2]
-        allowed = guard in self.guards(now) and not self._related(last, [guard, middle])
+        allowed = guard in self.refresh_guards(now) and not self._related(last, [guard, middle])
         return (guard, middle, last) if allowed else None
 
     def path_to_rendezvous(
@@ -136,9 +138,9 @@ class PathSelector:
 
     def lanes_in_use(self, now: float) -> list[tuple[Relay, Lane]]:
         """Returns each guard in use together with its lane. For a downloader the list is empty."""
-        return [(guard, lane) for guard in self.guards(now) if (lane := self._lane(guard))]
+        return [(guard, lane) for guard in self.refresh_guards(now) if (lane := self._lane(guard))]
 
-    def delay(self, path: Sequence[Relay]) -> float | None:
+    def secret_delay_s(self, path: Sequence[Relay]) -> float | None:
         """Returns the secret delay to add to the round trip of a new circuit on this path, or None.
 
         A lane has one lasting delay. A circuit through an outbound-only middle gets a delay of its own. Only
@@ -167,38 +169,38 @@ class PathSelector:
         )
         return (guard, middle, last) if middle else path
 
-    def pick(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
+    def pick_relay(self, now: float, *, side: Side | None, avoid: Iterable[Relay] = ()) -> Relay | None:
         self._directory_client.note_path_selection(now)
         self._review(now)
         return self._draw(side, list(avoid), now)
 
-    def failed(self, relay: Relay, now: float) -> None:
+    def on_relay_failed(self, relay: Relay, now: float) -> None:
         self._avoided_until.pop(relay.id, None)
         self._avoided_until[relay.id] = now + AVOID_FAILED_RELAY_S
         trim(self._avoided_until, MAX_AVOIDED_RELAYS)
 
-    def penalise(self, relay: Relay, now: float) -> None:
+    def penalise_relay(self, relay: Relay, now: float) -> None:
         """Lowers the weight of a relay that may have degraded a circuit. This never selects a new guard."""
         self._penalties.add(relay, now)
 
-    def guard_failed(self, relay: Relay, now: float) -> None:
+    def on_guard_failed(self, relay: Relay, now: float) -> None:
         """Records that the user's link to a guard failed."""
-        self.failed(relay, now)
-        self._guards.failed(relay, now)
+        self.on_relay_failed(relay, now)
+        self._guards.on_guard_failed(relay, now)
         if lane := self._lane(relay):
             lane.suspect = True
         # Any answer to the consensus request will show that the user's own connection works, and that the
         # guard is at fault.
         self._directory_client.refresh_soon(now)
 
-    def lane_failed(self, guard: Relay, now: float) -> None:
+    def on_lane_failed(self, guard: Relay, now: float) -> None:
         """Takes a lane out of use after the seeder's own test found its middle relay dead or flooded.
 
         A spare lane replaces it.
         """
         self._guards.back_off(guard.id, now)
 
-    def opened(self, path: Sequence[Relay], now: float) -> None:
+    def on_circuit_opened(self, path: Sequence[Relay], now: float) -> None:
         if len(path) > 1 and (lane := self._lane(path[0])):
             lane.opened_at = now
             lane.suspect = False
@@ -207,15 +209,15 @@ class PathSelector:
             path = path[:2]
         for relay in path:
             self._avoided_until.pop(relay.id, None)
-            self._guards.heard(relay.address, now)
-        self._path_bias.count(path[0].id, True, now)
+            self._guards.on_any_node_answered(relay.address, now)
+        self._path_bias.record_build_outcome(path[0].id, True, now)
 
-    def measured(self, path: Sequence[Relay], rate: float, now: float) -> None:
+    def on_rate_measured(self, path: Sequence[Relay], rate: float, now: float) -> None:
         """Records the rate that one of a seeder's circuits achieves, in chunks per second."""
         if len(path) > 1 and (lane := self._lane(path[0])) and path[1].id == lane.middle_id:
             lane.note_rate(rate, now)
 
-    def cut(self, guard: Relay, life_left: float) -> None:
+    def on_circuit_cut(self, guard: Relay, life_left: float) -> None:
         """Records that another party closed an open circuit, with `life_left` of its expected life unused.
 
         This is ignored for a seeder, whose circuits are always closed by the other party.
@@ -223,26 +225,26 @@ class PathSelector:
         if self.side is not Side.SEED:
             self._path_bias.count_cut_circuit(guard.id, life_left)
 
-    def closed(self, part: float) -> None:
+    def on_own_circuits_closed(self, part: float) -> None:
         """Records that the user itself closed the fraction `part` of its open circuits."""
         self._path_bias.reduce_cut_circuit_load(part)
 
-    def failed_through(self, guard: Relay, now: float, *, opened: bool = False) -> None:
+    def on_failure_beyond_guard(self, guard: Relay, now: float, *, opened: bool = False) -> None:
         """Records that a circuit failed beyond its guard, at a stage when no peer could have caused that."""
         if lane := self._lane(guard):
             # Path bias does not apply to a lane, because the guard has only one middle relay and so cannot
             # favour an accomplice.
             lane.suspect = True
             return
-        guards = self.guards(now)
+        guards = self.refresh_guards(now)
         if guard not in guards:
             return
         if opened:
-            self._path_bias.retract(guard.id, now)
+            self._path_bias.reclassify_as_failure(guard.id, now)
         else:
-            self._path_bias.count(guard.id, False, now)
-        success = self._path_bias.success(guard.id, now)
-        best = max(self._path_bias.success(other.id, now) for other in guards)
+            self._path_bias.record_build_outcome(guard.id, False, now)
+        success = self._path_bias.success_rate(guard.id, now)
+        best = max(self._path_bias.success_rate(other.id, now) for other in guards)
         if (
             success < WARN_BELOW_SUCCESS_RATIO * best
             and now >= self._warned_at + PATH_BIAS_WARNING_INTERVAL_S
@@ -274,7 +276,7 @@ class PathSelector:
         # The node has switched between IPv4 and IPv6 since the guards were loaded.
         if self._ipv6_only == self._host.has_ipv4:
             self._load_guards()
-            self._guards.update([])
+            self._guards.set_sampled_guards([])
             self._avoided_until.clear()
             self._review_at = now
         listed = self._directory_client.current
@@ -294,20 +296,22 @@ class PathSelector:
         # The capacity of the guard candidates alone would be easy to manipulate, because a few relays can
         # decide whether the stable flag is required.
         pool = (candidates if self._ipv6_only else self._weights.others[self.side]).capacity
-        sample.review(self._as_guard, partial(self._draw_guard, candidates), pool, now)
+        sample.update_from_consensus(self._as_guard, partial(self._draw_guard, candidates), pool, now)
         members = sample.members
         if self._lanes is not None:
-            self._lane_middles = self._lanes.review(
-                sample, members, listed.get, self._draw_lane_middle, self._weights.capacity, now
+            self._lane_middles = self._lanes.update_from_consensus(
+                sample, members, listed.get_reachable, self._draw_lane_middle, self._weights.capacity, now
             )
             members = [guard for guard in members if guard.id in self._lane_middles] or members
-        self._guards.update([_by_ipv6(relay) for relay in members] if self._ipv6_only else members)
+        self._guards.set_sampled_guards(
+            [_by_ipv6(relay) for relay in members] if self._ipv6_only else members
+        )
 
     def _lane(self, guard: Relay) -> Lane | None:
         return self._lanes.by_guard[guard.id] if self._lanes and guard.id in self._lane_middles else None
 
     def _as_guard(self, relay_id: bytes) -> Relay | None:
-        relay = self._listed.get(relay_id)
+        relay = self._listed.get_reachable(relay_id)
         if relay is None or relay.side is not self.side:
             return None
         return relay if not self._ipv6_only or is_ipv6(relay.addresses[-1]) else None

@@ -35,7 +35,7 @@ PARTS_IN_ASK = MIN_WINDOW_PARTS // 2
 class DirectoryRequest:
     """One download of a consensus document from one source.
 
-    The owner must call `ask` whenever the time `due` has passed.
+    The owner must call `request_missing_parts` whenever the time `due` has passed.
     """
 
     def __init__(self, links: Links, address: Address, key: bytes, held: Consensus, low_retry: bool) -> None:
@@ -61,15 +61,15 @@ class DirectoryRequest:
         self.due = 0.0  # The time at which the next request should be sent.
 
     @property
-    def started(self) -> bool:
+    def has_received_parts(self) -> bool:
         return bool(self._parts)
 
     @property
-    def large(self) -> bool:
+    def is_large_document(self) -> bool:
         return self._count > INITIAL_REQUEST_PARTS
 
     @property
-    def silent(self) -> bool:
+    def is_source_silent(self) -> bool:
         return self._silent_asks >= MAX_SILENT_ASKS
 
     @property
@@ -77,13 +77,13 @@ class DirectoryRequest:
         """Whether the source is an authority that is alive but too overloaded even to reply BUSY."""
         return self._low_retry and self.link is not None and self.link.is_neighbour_busy
 
-    def ask(self, now: float, copies: int = 1) -> None:
+    def request_missing_parts(self, now: float, copies: int = 1) -> None:
         if now >= self._lost_at:
             self._in_flight.clear()
             self._window = MIN_WINDOW_PARTS
             self._silent_asks += 1
         missing = self._next_parts()
-        if self.large and len(missing) <= INITIAL_REQUEST_PARTS:
+        if self.is_large_document and len(missing) <= INITIAL_REQUEST_PARTS:
             # The request for the last missing parts is sent twice, because only a timeout could reveal its
             # loss.
             copies = 2

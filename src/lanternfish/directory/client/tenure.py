@@ -20,18 +20,18 @@ class RelayTenure:
     min_pool_capacity: int
     absent_since: int = 0  # The Unix time at which the relay was delisted, or 0 while it is listed.
 
-    def observe(self, is_listed: bool, pool: int, unix: float) -> None:
+    def record_listing(self, is_listed: bool, pool: int, unix: float) -> None:
         if is_listed:
             self.min_pool_capacity = min(self.min_pool_capacity, pool)
             self.absent_since = 0
         else:
             self.absent_since = min(self.absent_since or int(unix), int(unix))
 
-    def may_return(self, absence: float, unix: float) -> bool:
+    def is_briefly_absent(self, absence: float, unix: float) -> bool:
         """Whether the relay is missing from the consensus, but for less than `absence` seconds so far."""
         return bool(self.absent_since) and unix < self.absent_since + absence
 
-    def is_outgrown(self, pool: int) -> bool:
+    def has_pool_doubled(self, pool: int) -> bool:
         """Whether the candidates' capacity has doubled since its lowest point during this relay's tenure.
 
         The relay was then chosen or retained while most of today's capacity was absent.

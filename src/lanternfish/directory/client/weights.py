@@ -103,10 +103,10 @@ class PathWeights:
             for id, duty in _expected_traffic(candidates, traffic * GUARD_TRAFFIC_FRACTION, weight).items():
                 self._duty[id] = self._duty.get(id, 0) + duty
             self.guards[side] = WeightedRelayPool(candidates, weight)
-            self.others[side] = WeightedRelayPool(relays, self.spare)
-        self.others[None] = WeightedRelayPool(listed.relays, self.spare)
+            self.others[side] = WeightedRelayPool(relays, self.spare_capacity)
+        self.others[None] = WeightedRelayPool(listed.relays, self.spare_capacity)
 
-    def spare(self, relay: Relay) -> float:
+    def spare_capacity(self, relay: Relay) -> float:
         return max(relay.capacity - self._duty.get(relay.id, 0), relay.capacity * MIN_SPARE_CAPACITY_FRACTION)
 
 

@@ -30,7 +30,7 @@ KEPT_CONSENSUSES = 48
 # More encoded documents than requesters can make the cache build for any one consensus.
 KEPT_DOCUMENTS = KEPT_CONSENSUSES + 16
 # The limit on the parts of all cached documents together. The largest possible document fits within it.
-KEPT_PARTS = budget.LIST_BYTES.entries // PART_SIZE
+KEPT_PARTS = budget.LIST_BYTES.max_entries // PART_SIZE
 
 # Limits on the queueing delay in an authority's uplink. Above the first, the authority refuses new links, and
 # above the second it answers BUSY. The first limit is lower because refusing a link costs one cell, whereas
@@ -71,14 +71,14 @@ class DirectoryCache:
         trim(self._history, KEPT_CONSENSUSES)
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
-        if self._sheds_load and self._links.messages_waiting(link.address) >= MAX_PARTS_ASKED:
+        if self._sheds_load and self._links.queued_message_count(link.address) >= MAX_PARTS_ASKED:
             # A requester that already has many parts queued is ignored. Otherwise one client could keep the
             # queue so long that all new clients were refused.
             self._host.drops["asked again before being served"] += 1
             return
         ask, consensus = ConsensusRequest.read(reader), self._directory_client.consensus
         echo = ask.digest[:DOCUMENT_ID_SIZE]
-        if (ask.serial, ask.digest) >= consensus.rank or not consensus.serial:
+        if (ask.serial, ask.digest) >= consensus.recency_key or not consensus.serial:
             link.send_message(MessageType.PART, ConsensusPart(echo, consensus.serial).encode(), now)
             return
         if not self._directory_client.caught_up:
@@ -124,7 +124,7 @@ class DirectoryCache:
         audience = None if base is None else ask.digest, handovers_known
         name = self._names.get(audience)
         if name is None or name not in self._documents:
-            document = consensus.document(ask.serial, base)
+            document = consensus.encode_document(ask.serial, base)
             name = self._names[audience] = document_id(document)
             self._documents[name] = consensus.serial, split(document, PART_SIZE)
             trim(self._documents, KEPT_DOCUMENTS)

@@ -36,7 +36,7 @@ class OnionKeys:
         self._directory_client = directory_client
         self._identity = identity
         self._id = relay_id(identity.public)
-        saved = host.recall(SAVED_ONION_KEYS_KEY) or b""
+        saved = host.load_saved_value(SAVED_ONION_KEYS_KEY) or b""
         # The serial of the first consensus that listed the newest key, or 0 if none has yet.
         self._listed_at = int.from_bytes(saved[:8])
         self._expires_at = int.from_bytes(saved[8:16])
@@ -60,7 +60,7 @@ class OnionKeys:
 
     def _listed_key(self) -> bytes:
         relays = self._directory_client.current
-        relay = relays.find(self._id) if relays else None
+        relay = relays.get_reachable_or_outbound(self._id) if relays else None
         return relay.onion_key if relay else self._identity.public
 
     def _follow_the_list(self) -> None:
@@ -85,4 +85,4 @@ class OnionKeys:
 
     def _save(self) -> None:
         times = self._listed_at.to_bytes(8) + self._expires_at.to_bytes(8)
-        self._host.remember(SAVED_ONION_KEYS_KEY, times + b"".join(key.secret for key in self._keys))
+        self._host.save_value(SAVED_ONION_KEYS_KEY, times + b"".join(key.secret for key in self._keys))

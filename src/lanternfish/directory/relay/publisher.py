@@ -144,7 +144,7 @@ class RelayPublisher:
         self._identity = identity
         self._family = family
         if side:
-            host.remember(SAVED_SIDE_KEY, side.value.encode())
+            host.save_value(SAVED_SIDE_KEY, side.value.encode())
         if ip_address(address[0]).is_unspecified:
             address = UNKNOWN_HOST, address[1]
         self.onion_keys = OnionKeys(host, directory_client, identity)
@@ -164,12 +164,12 @@ class RelayPublisher:
         self._cause: str | None = None
         self._timer = host.timer(self._on_timer, now)
         directory_client.listeners.append(self._timer.set)
-        links.expect_calls(self._admits_call)
+        links.accept_reachability_calls(self._admits_call)
         listen(host, links, MessageType.PROBE, self._on_probe)
         listen(host, links, MessageType.GAUGE, self._on_gauge)
         listen(host, links, MessageType.RULING, self._on_ruling)
 
-    def withdraw(self, now: float) -> None:
+    def request_delisting(self, now: float) -> None:
         """Asks the authorities to leave this relay out of the next consensus."""
         self._withdrawn, self._ready = True, False
         self._standing_links.stop(now)
@@ -177,24 +177,24 @@ class RelayPublisher:
             if contact.probe_link:
                 self._describe(contact.probe_link, now)
 
-    def resume(self, now: float) -> None:
+    def request_relisting(self, now: float) -> None:
         self._withdrawn, self._listed_since, self._explain_at = False, math.inf, now + LISTING_REPORT_DELAY_S
         self._contacts.clear()
         self._timer.set(now)
 
-    def move(self, address: Address, now: float) -> None:
+    def change_address(self, address: Address, now: float) -> None:
         """Registers the relay at a new address, for example after its provider changed the address."""
         if address != self._relay.address:
             self._set_own_record(replace(self._relay, address=address, side=self._side_at(address)))
             if not self._withdrawn:
-                self.resume(now)
+                self.request_relisting(now)
 
     def status(self, now: float) -> dict[str, Any]:
         listed = self._listing()
         return {
             "listed": listed is not None,
             "outbound_only": listed is not None and listed.outbound_only,
-            "anchors": self._standing_links.linked_anchors,
+            "anchors": self._standing_links.linked_anchor_count,
             "side": self._relay.side.value,
             "rated_capacity": listed.capacity if listed else None,
             "directories": [self._authority_status_text(contact, now) for contact in self._all_contacts()],
@@ -206,13 +206,16 @@ class RelayPublisher:
 
         All relays in a subnet must be on one side, so the derivation gives them the same answer.
         """
-        kept = next((side for side in Side if side.value.encode() == self._host.recall(SAVED_SIDE_KEY)), None)
+        kept = next(
+            (side for side in Side if side.value.encode() == self._host.load_saved_value(SAVED_SIDE_KEY)),
+            None,
+        )
         neighbourhood = subnet(address, self._directory_client.network.testing)
         return kept or list(Side)[hashlib.sha256(neighbourhood).digest()[0] % 2]
 
     def _remember_side(self, key: str) -> None:
-        if self._host.recall(key) != self._relay.side.value.encode():
-            self._host.remember(key, self._relay.side.value.encode())
+        if self._host.load_saved_value(key) != self._relay.side.value.encode():
+            self._host.save_value(key, self._relay.side.value.encode())
 
     def _set_own_record(self, relay: Relay) -> None:
         relay = replace(relay, extensions=relay.extensions | {ONION_KEY_EXTENSION: self.onion_keys.newest})
@@ -239,16 +242,18 @@ class RelayPublisher:
 
     def _admits_call(self, datagram: bytes, now: float) -> bool:
         address = self._relay.address
-        return any(contact.calls.admits(datagram, address, now) for contact in self._contacts.values())
+        return any(contact.calls.admit_call(datagram, address, now) for contact in self._contacts.values())
 
     def _listing(self) -> Relay | None:
-        listed = self._directory_client.current and self._directory_client.current.find(self._relay.id)
+        listed = self._directory_client.current and self._directory_client.current.get_reachable_or_outbound(
+            self._relay.id
+        )
         if not listed or listed.address not in (self._relay.address, self._outbound_address):
             return None
         # If a majority report the relay unreachable, it is treated as unlisted. Probes are what announce a
         # newer consensus, so an unreachable relay's own copy may be an hour old.
         unreachable = self._refusals({ListingRuling.UNREACHABLE})
-        if not listed.outbound_only and len(unreachable) >= self._directory_client.network.majority:
+        if not listed.outbound_only and len(unreachable) >= self._directory_client.network.majority_size:
             return None
         # A relay that has lost its saved state cannot accept circuits until the consensus lists its new onion
         # key.
@@ -284,14 +289,14 @@ class RelayPublisher:
     def _address_is_refused(self) -> bool:
         """Whether a majority refuse the relay's own address, for a reason other than misconfiguration."""
         reasons = {ListingRuling.UNREACHABLE, *WRONG_ADDRESS_RULINGS}
-        if self._host.recall(SAVED_SERVED_SIDE_KEY) == self._relay.side.value.encode():
+        if self._host.load_saved_value(SAVED_SERVED_SIDE_KEY) == self._relay.side.value.encode():
             # The relay has served on its side before, so a conflict of sides means that it has moved to
             # another subnet.
             reasons.add(ListingRuling.OTHER_SIDE)
         believed = sum(
             contact.knocks >= KNOCKS_BEFORE_TRUSTING_REFUSAL for contact in self._refusals(reasons)
         )
-        return believed >= self._directory_client.network.majority
+        return believed >= self._directory_client.network.majority_size
 
     def _refusals(self, reasons: set[ListingRuling]) -> list[AuthorityContact]:
         """Returns the authorities that refuse the relay's own address for one of `reasons`.
@@ -337,7 +342,7 @@ class RelayPublisher:
         if (
             listed
             and self._directory_client.caught_up
-            and (self._ready or watchers >= self._directory_client.network.majority)
+            and (self._ready or watchers >= self._directory_client.network.majority_size)
         ):
             self._listed_since = min(self._listed_since, now)
             if now >= self._listed_since + CONSENSUS_PROPAGATION_DELAY_S:
@@ -375,14 +380,14 @@ class RelayPublisher:
         return (self._standing_links.active and contact.outbound_ruling) or contact.ruling
 
     def _explain(self, now: float) -> str:
-        if demand := self._directory_client.advice.mandatory_upgrade_message:
+        if demand := self._directory_client.upgrade_advice.mandatory_upgrade_message:
             return demand
         rulings = [ruling for contact in self._all_contacts() if (ruling := self._ruling_of(contact))]
         if not rulings:
             return NO_ANSWER_MESSAGE
         if refusals := [ruling for ruling in rulings if ruling is not ListingRuling.CHECKING]:
             return str(mode(refusals).value)
-        if len(rulings) < self._directory_client.network.majority:
+        if len(rulings) < self._directory_client.network.majority_size:
             return "too few directories answer to sign a new list"
         longest = self._periods.probation + self._periods.consensus + 2 * self._periods.step
         checking = CHECKING_OUTBOUND_MESSAGE if self._standing_links.active else ListingRuling.CHECKING.value
@@ -420,11 +425,15 @@ class RelayPublisher:
             contact.sees_us_at for contact in self._all_contacts() if contact.ruling in WRONG_ADDRESS_RULINGS
         )
         for host, count in seen.items():
-            if host and host != self._relay.address[0] and count >= self._directory_client.network.majority:
+            if (
+                host
+                and host != self._relay.address[0]
+                and count >= self._directory_client.network.majority_size
+            ):
                 self._was_told_address = True
                 message = f"The directories see this relay at {host}, so it now gives that address."
                 self._host.report("moved", address=host, message=message)
-                self.move((host, self._relay.address[1]), now)
+                self.change_address((host, self._relay.address[1]), now)
 
     def _on_probe(self, link: Link, reader: Reader, now: float) -> None:
         member, contact = self._authenticate(link, reader, now)
@@ -450,7 +459,7 @@ class RelayPublisher:
 
         A probe on a link that the relay opened concerns its application as outbound-only.
         """
-        leaving = self._withdrawn or self._directory_client.advice.mandatory_upgrade_message
+        leaving = self._withdrawn or self._directory_client.upgrade_advice.mandatory_upgrade_message
         if link.outgoing:
             answer = self._outbound_name + (
                 self._outbound_description + nonce if link.standing and not leaving else b""

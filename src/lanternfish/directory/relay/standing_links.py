@@ -61,7 +61,7 @@ class StandingLinks:
         listen(host, links, MessageType.STANDING, self._on_confirmed)
 
     @property
-    def linked_anchors(self) -> int:
+    def linked_anchor_count(self) -> int:
         return sum(each.is_linked and not each.is_authority for each in self._neighbours.values())
 
     def is_linked(self, address: Address, key: bytes) -> bool:
@@ -85,7 +85,7 @@ class StandingLinks:
             for member in self._directory_client.network.authorities:
                 wanted[member.address, member.key.link] = Neighbour(is_authority=True)
             if listed := self._directory_client.current:
-                for guard in Anchors(listed).of(relay_id(self._identity.public)):
+                for guard in Anchors(listed).guards_for_relay(relay_id(self._identity.public)):
                     wanted[guard.address, guard.key] = Neighbour(is_authority=False)
             self._timer.set(now)
         for address_and_key, neighbour in self._neighbours.items():

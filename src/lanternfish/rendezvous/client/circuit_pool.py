@@ -30,8 +30,8 @@ SLOW_BUILD_THRESHOLD_S = 2.0
 # that answers fastest would carry every connection.
 UNFINISHED_CIRCUIT_PENALTY_HOPS = 2.5
 
-# `avoid` keeps spare circuits younger than this, because their paths were chosen after the relay's failure
-# had already been taken into account.
+# `close_spares_through` keeps spare circuits younger than this, because their paths were chosen after the
+# relay's failure had already been taken into account.
 FRESH_PATH_AGE_S = 0.7
 
 
@@ -91,7 +91,7 @@ class CircuitPool:
         for rendezvous in self._ready_since:
             rendezvous.circuit.set_ping_interval(interval, now)
 
-    def suitable(self, descriptor: SeederDescriptor, now: float) -> list[RendezvousCircuit]:
+    def spares_suitable_for(self, descriptor: SeederDescriptor, now: float) -> list[RendezvousCircuit]:
         """Returns the spare circuits that can be used for this seeder and are open, or should open soon."""
         return [
             spare
@@ -100,7 +100,7 @@ class CircuitPool:
             and (spare in self._ready_since or now < spare.begun_at + SLOW_BUILD_THRESHOLD_S)
         ]
 
-    def take(
+    def take_best_spare(
         self, descriptor: SeederDescriptor, in_use: Iterable[Circuit], now: float
     ) -> RendezvousCircuit | None:
         """Removes and returns the spare circuit that shares the fewest relays with the circuits `in_use`.
@@ -114,13 +114,13 @@ class CircuitPool:
             shared = sum(used[relay.id] for relay in spare.circuit.path)
             return shared + (0 if spare in self._ready_since else UNFINISHED_CIRCUIT_PENALTY_HOPS)
 
-        best = min(self.suitable(descriptor, now), key=cost, default=None)
+        best = min(self.spares_suitable_for(descriptor, now), key=cost, default=None)
         if best is None or best not in self._ready_since:
             return None
         del self._ready_since[best], self._spares[best]
         return best
 
-    def avoid(self, relay: Relay, now: float) -> None:
+    def close_spares_through(self, relay: Relay, now: float) -> None:
         """Closes the spare circuits that pass through a failing relay."""
         for rendezvous in [rendezvous for rendezvous in self._spares if rendezvous.passes_through(relay)]:
             if now > rendezvous.begun_at + FRESH_PATH_AGE_S:

@@ -118,7 +118,7 @@ class Introducer:
 
     def _send_to(self, intro_circuit: IntroCircuitAddress, proof: Proof, now: float) -> bool:
         self._intro_circuits.remove(intro_circuit)
-        relay = self._circuits.paths.listed(intro_circuit.relay_id)
+        relay = self._circuits.paths.listed_relay(intro_circuit.relay_id)
         path = None if relay is None else self._path_to(relay, now)
         if path is None:  # The introduction point is no longer listed, or is our only guard.
             return False
@@ -137,9 +137,9 @@ class Introducer:
     def _path_to(self, point: Relay, now: float) -> Sequence[Relay] | None:
         paths = self._circuits.paths
         while self._warm_paths:
-            if path := paths.redirect(self._warm_paths.pop(0), point, now):
+            if path := paths.replace_last_hop(self._warm_paths.pop(0), point, now):
                 return path
-        return paths.choose(now, last=point, busy=self._circuits.circuits_per_relay)
+        return paths.choose_path(now, last=point, busy=self._circuits.circuits_per_relay)
 
     def _on_reply(self, intro_circuit: IntroCircuitAddress, bid: int, reply: bytes, now: float) -> None:
         self._close_attempt(intro_circuit, now)

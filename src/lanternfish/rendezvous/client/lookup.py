@@ -109,7 +109,7 @@ class Lookup(Generic[R]):
         self._wants_more_seeders = wants_more_seeders
 
     @property
-    def alarmed(self) -> bool:
+    def flood_alarm_raised(self) -> bool:
         """Whether none of the announced seeders is serving this download.
 
         The ring relays pass this alarm on to the collection's original seeders, which then bid for descriptor
@@ -117,33 +117,33 @@ class Lookup(Generic[R]):
         """
         return self._alarmed
 
-    @alarmed.setter
-    def alarmed(self, alarmed: bool) -> None:
+    @flood_alarm_raised.setter
+    def flood_alarm_raised(self, alarmed: bool) -> None:
         if alarmed and not self._alarmed:
             for reader in self._readers:
                 reader.poll_now()
         self._alarmed = alarmed
 
     @property
-    def interval(self) -> float:
+    def poll_interval_s(self) -> float:
         """The current interval between polls of a ring relay, in seconds."""
         return FAST_POLL_INTERVAL_S if self._wants_more_seeders else SLOW_POLL_INTERVAL_S
 
     @property
-    def waiting(self) -> str:
+    def wait_reason(self) -> str:
         """The likely reason that no seeder is available, as a phrase to show to the user."""
-        if cause := self._directory_client.waiting:
+        if cause := self._directory_client.wait_reason:
             return cause
         if not self.answered:
             return "none of the relays that list this collection's seeders has answered yet"
         return "the seeders that were found do not answer" if self._versions else "nobody is seeding this"
 
-    def paths(self) -> list[tuple[Relay, ...]]:
+    def circuit_paths(self) -> list[tuple[Relay, ...]]:
         """Returns the paths of the lookup's circuits, with the open circuits first."""
         circuits = [reader._circuit for reader in self._readers if reader._circuit is not None]
         return [circuit.path for circuit in sorted(circuits, key=lambda circuit: not circuit.is_open)]
 
-    def forget(self, key: bytes) -> None:
+    def forget_signer(self, key: bytes) -> None:
         """Forgets a signer's descriptors, so that the next one is reported even if its version is lower.
 
         A seeder's versions can decrease if its clock is set back.
@@ -168,13 +168,13 @@ class Lookup(Generic[R]):
         return (self.congested and not self._wants_more_seeders) or self._circuits.budget.is_backing_off(now)
 
     def _topic(self, now: float) -> Topic:
-        return Topic.of(self._uri, day_of(self._uri, self._host.unix_time(now)))
+        return Topic.for_day(self._uri, day_of(self._uri, self._host.unix_time(now)))
 
     def _ring(self, topic: Topic, count: int) -> list[Relay]:
         return (
             []
             if self._directory_client.current is None
-            else self._directory_client.current.ring(topic.day, topic.position, count)
+            else self._directory_client.current.ring_successors(topic.day, topic.position, count)
         )
 
     def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
@@ -193,13 +193,13 @@ class Lookup(Generic[R]):
         Returns False if the relay has exceeded its rate limit. Raises `Malformed` if the descriptor is
         invalid.
         """
-        descriptor = topic.open(sealed)
+        descriptor = topic.decrypt_descriptor(sealed)
         if descriptor in self._descriptors:
             return True
         bucket = self._buckets.pop(relay_id, None) or TokenBucket(DESCRIPTOR_BURST)
         self._buckets[relay_id] = bucket
         trim(self._buckets, 2 * HOT_TOPIC_REPLICAS)
-        if not bucket.take(DESCRIPTORS_PER_RELAY_PER_S * (1 + self._alarmed), now):
+        if not bucket.try_take(DESCRIPTORS_PER_RELAY_PER_S * (1 + self._alarmed), now):
             return False
         signed = self._decode(descriptor)
         self._descriptors[descriptor] = signed.key
@@ -236,10 +236,10 @@ class SeederLookup(Lookup[SeederDescriptor]):
         )
 
     @property
-    def waiting(self) -> str:
+    def wait_reason(self) -> str:
         if self._incompatible:
-            return f"{super().waiting}, and some seeders run an incompatible version of Lanternfish"
-        return super().waiting
+            return f"{super().wait_reason}, and some seeders run an incompatible version of Lanternfish"
+        return super().wait_reason
 
 
 class _RingReader:
@@ -265,13 +265,13 @@ class _RingReader:
 
     def poll_sooner(self) -> None:
         if self._circuit is not None and self._circuit.is_open:
-            self._timer.set_by(self._polled_at + FAST_POLL_INTERVAL_S)
+            self._timer.set_no_later_than(self._polled_at + FAST_POLL_INTERVAL_S)
         elif self._circuit is None and self._rotates:
-            self._timer.set_by(self._polled_at + HOT_TOPIC_SHORT_PAUSE_S)
+            self._timer.set_no_later_than(self._polled_at + HOT_TOPIC_SHORT_PAUSE_S)
 
     def poll_now(self) -> None:
         if self._circuit is None or self._circuit.is_open:
-            self._timer.set_by(self._polled_at)
+            self._timer.set_no_later_than(self._polled_at)
 
     def on_relay_list_changed(self, now: float) -> None:
         """Moves to another relay if the new relay list assigns the topic elsewhere.
@@ -279,7 +279,7 @@ class _RingReader:
         This is common at startup, when the stored list may be days old.
         """
         if self._circuit is None:
-            self._timer.set_by(max(now, self._paused_until))
+            self._timer.set_no_later_than(max(now, self._paused_until))
         elif self._is_at_wrong_relay(now):
             self._leave(0, now)
 
@@ -298,7 +298,7 @@ class _RingReader:
             self._unanswered += 1
             self._polled_at = self._asked_at = now
             self._circuit.send(
-                ServiceCommand.POLL, self._cursor.to_bytes(4) + bytes([self._lookup.alarmed]), now
+                ServiceCommand.POLL, self._cursor.to_bytes(4) + bytes([self._lookup.flood_alarm_raised]), now
             )
             self._timer.set(now + self._circuit.rtt + POLL_TIMEOUT_S)
 
@@ -337,10 +337,10 @@ class _RingReader:
             return
         self._topic, self._at_overflow_replica = lookup._topic(now), now < self._hot_until
         for relay in lookup._candidates(self._topic, self._at_overflow_replica, now):
-            if path := circuits.paths.choose(now, last=relay, busy=circuits.circuits_per_relay):
+            if path := circuits.paths.choose_path(now, last=relay, busy=circuits.circuits_per_relay):
                 self.relay_id, self._built_at = relay.id, now
                 self._cursor, self._unanswered, self._found, self._rate_limited = 0, 0, False, False
-                flags = bytes([lookup.alarmed, self._first])
+                flags = bytes([lookup.flood_alarm_raised, self._first])
                 self._circuit = circuits.build(
                     path,
                     bytes([ServiceRequest.LOOK_UP]) + self._topic.position + flags + DEFER_UNTIL_CONFIRMED,
@@ -357,7 +357,7 @@ class _RingReader:
 
     def _on_circuit_open(self, first_page: bytes, now: float) -> None:
         assert self._circuit is not None
-        self._circuit.confirm(now)
+        self._circuit.confirm_to_last_hop(now)
         self._read(first_page, now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
@@ -413,10 +413,10 @@ class _RingReader:
             self._timer.set(now + LOOKUP_RETRY_PAUSE_S / 2)
         # Only a poll can repeat the alarm or fetch skipped descriptors, so pushed pages must not postpone the
         # next poll.
-        elif lookup.alarmed or not accepted_all:
-            self._timer.set(max(now, self._asked_at + lookup.interval / 2))
+        elif lookup.flood_alarm_raised or not accepted_all:
+            self._timer.set(max(now, self._asked_at + lookup.poll_interval_s / 2))
         else:
-            self._timer.set(now + lookup.interval * jitter)
+            self._timer.set(now + lookup.poll_interval_s * jitter)
 
     def _accept_page(self, page: DescriptorPage, now: float) -> bool:
         for sealed in page.descriptors:

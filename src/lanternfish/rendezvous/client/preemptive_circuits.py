@@ -31,7 +31,7 @@ class PreemptiveCircuits:
     def __len__(self) -> int:
         return len(self._circuit_pool)
 
-    def hand_over(self, now: float) -> CircuitPool:
+    def hand_over_pool(self, now: float) -> CircuitPool:
         """Gives the current pool to a download that is starting, and begins a new pool."""
         circuit_pool, self._circuit_pool = self._circuit_pool, CircuitPool(self._host, self._circuits)
         circuit_pool.reset_idle_times(now)

@@ -66,12 +66,14 @@ class RendezvousCircuit:
         self._invited: _PendingInvitation | None = None
         self._deadline = host.timer(self._fail)
         self._retry = host.timer(self._send_again)
-        own_guards = circuits.seed_guards.current(now) if seed_side else []
-        last = circuits.paths.pick(now, side=Side.SEED, avoid=own_guards) if own_guards else None
+        own_guards = circuits.seed_guards.refresh_guards(now) if seed_side else []
+        last = circuits.paths.pick_relay(now, side=Side.SEED, avoid=own_guards) if own_guards else None
         # True if every relay on the `seed` side is one of our own guards, or is related to one.
         self._only_own_guards_available = bool(own_guards) and last is None
         last_side = Side.SEED if seed_side else None
-        path = circuits.paths.choose(now, last=last, last_side=last_side, busy=circuits.circuits_per_relay)
+        path = circuits.paths.choose_path(
+            now, last=last, last_side=last_side, busy=circuits.circuits_per_relay
+        )
         if path is None:
             self._deadline.set(now + NO_PATH_BACKOFF_S)
             return
@@ -95,12 +97,12 @@ class RendezvousCircuit:
         return self._circuit
 
     @property
-    def is_pending(self) -> bool:
+    def is_invitation_pending(self) -> bool:
         """Whether a seeder has been invited, and the invitation has not yet succeeded or timed out."""
         return self._invited is not None and self._deadline.armed
 
     @property
-    def is_delivered(self) -> bool:
+    def is_invitation_delivered(self) -> bool:
         """Whether the invitation has reached one of the seeder's introduction points."""
         return self._invited is not None and self._invited.introducer.reached_intro_point
 
@@ -168,12 +170,12 @@ class RendezvousCircuit:
 
     def resend_via_intro_points(self, now: float) -> None:
         """Resends the invitation through the introduction points, in case its connection has failed."""
-        if self.is_pending:
+        if self.is_invitation_pending:
             self._retry.set(now)
 
     def update_descriptor(self, descriptor: SeederDescriptor, now: float) -> None:
         """Takes a newer descriptor from the invited seeder, which may list other introduction circuits."""
-        if self._invited is not None and self.is_pending:
+        if self._invited is not None and self.is_invitation_pending:
             self._invited.introducer.update_descriptor(descriptor, now)
 
     def close(self, now: float) -> None:
@@ -200,7 +202,7 @@ class RendezvousCircuit:
         if command != ServiceCommand.GREETING or invited is None:
             return  # Data cells that arrive before the greeting are dropped, and the seeder retransmits them.
         try:
-            keys, greeting = invited.initiator.finish(Reader(payload).sized())
+            keys, greeting = invited.initiator.finish(Reader(payload).read_length_prefixed())
         except Malformed:
             self._host.drops["forged greeting"] += 1
             return

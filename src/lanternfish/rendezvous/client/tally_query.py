@@ -64,8 +64,8 @@ class TallyQuery:
         # The request that is currently being filled for each relay, by relay id.
         latest: dict[bytes, RingPositions] = {}
         for uri in self._tallies:
-            topic = Topic.of(uri, day_of(uri, self._host.unix_time(now)))
-            for relay in relays.ring(topic.day, topic.position, REPLICAS):
+            topic = Topic.for_day(uri, day_of(uri, self._host.unix_time(now)))
+            for relay in relays.ring_successors(topic.day, topic.position, REPLICAS):
                 if relay.id not in latest or len(latest[relay.id]) == MAX_TALLIES_PER_REQUEST:
                     latest[relay.id] = {}
                     requests.append((relay, latest[relay.id]))
@@ -87,7 +87,7 @@ class TallyQuery:
 
     def _send_request(self, relay: Relay, positions: RingPositions, now: float) -> None:
         circuits, number = self._circuits, len(self._waiting)
-        if path := circuits.paths.choose(now, last=relay, busy=circuits.circuits_per_relay):
+        if path := circuits.paths.choose_path(now, last=relay, busy=circuits.circuits_per_relay):
             self._in_flight[number] = circuits.build(
                 path,
                 bytes([ServiceRequest.TALLY]) + sized(b"".join(positions.values())),

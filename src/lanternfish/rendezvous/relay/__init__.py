@@ -14,11 +14,11 @@ def services(host: Host, demand_period: float = REAL.demand) -> dict[int, Servic
     store = DescriptorStore(host, demand_period)
     introductions, rendezvous = IntroductionPoint(host), RendezvousPoint(host)
     return {
-        ServiceRequest.ANNOUNCE: service(host, store.announce),
-        ServiceRequest.LOOK_UP: service(host, store.look_up),
-        ServiceRequest.TALLY: service(host, store.tally),
-        ServiceRequest.LISTEN: service(host, introductions.listen),
-        ServiceRequest.INTRODUCE: service(host, introductions.introduce),
-        ServiceRequest.WAIT: service(host, rendezvous.wait),
-        ServiceRequest.JOIN: service(host, rendezvous.join),
+        ServiceRequest.ANNOUNCE: service(host, store.handle_announcement),
+        ServiceRequest.LOOK_UP: service(host, store.handle_lookup),
+        ServiceRequest.TALLY: service(host, store.handle_tally_request),
+        ServiceRequest.LISTEN: service(host, introductions.register_intro_circuit),
+        ServiceRequest.INTRODUCE: service(host, introductions.forward_introduction),
+        ServiceRequest.WAIT: service(host, rendezvous.register_downloader),
+        ServiceRequest.JOIN: service(host, rendezvous.join_seeder_circuit),
     }

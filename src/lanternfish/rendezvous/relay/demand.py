@@ -46,7 +46,7 @@ class DemandCounter:
         self._current_counts: Counter[int] = Counter()
         self._previous_counts: Counter[int] = Counter()
 
-    def count(self, position: bytes, now: float) -> None:
+    def record_download(self, position: bytes, now: float) -> None:
         self._advance(now)
         self._current_counts[self._keyed_hash(self._period_number, position) % TOPIC_HASH_BUCKETS] += 1
 

@@ -36,7 +36,7 @@ from lanternfish.wire import Reader
 # downloader eventually learns of every seeder in a large swarm.
 # Few enough that a downloader can try all the seeders at three ring relays within a minute.
 MAX_SLOTS_PER_TOPIC = 64
-MAX_SLOTS = budget.ANNOUNCEMENTS.entries
+MAX_SLOTS = budget.ANNOUNCEMENTS.max_entries
 # This many of a topic's oldest descriptors cannot be evicted by newer announcements for the same topic.
 PROTECTED_OLDEST_SLOTS = 4
 # Public seeders use the least relay capacity, so this many of their descriptors are evicted last among equal
@@ -111,7 +111,7 @@ class _StoredTopic:
         crowded = len(self.readers) + arriving > HOT_TOPIC_READERS
         return crowded or self._lookups_per_second(now) > HOT_TOPIC_LOOKUPS_PER_S
 
-    def price(self, same_topic: bool, now: float) -> int:
+    def median_evictable_bid(self, same_topic: bool, now: float) -> int:
         """Returns the median bid among the slots that can be evicted.
 
         The protected oldest slots are left out. Their low bids would lower the median, and an attacker could
@@ -124,7 +124,7 @@ class _StoredTopic:
         """Returns the newest public seeders' slots, so that earlier claimants cannot exclude a new mirror."""
         return [slot for slot in self.slots.values() if slot.public][-PREFERRED_PUBLIC_SLOTS:]
 
-    def page(self, after: int, size: int, now: float) -> DescriptorPage:
+    def descriptor_page(self, after: int, size: int, now: float) -> DescriptorPage:
         unread = sorted((slot for slot in self.slots.values() if slot.serial > after), key=lambda s: s.serial)
         through = unread[size - 1].serial if len(unread) > size else self.latest
         return DescriptorPage(
@@ -149,7 +149,7 @@ class DescriptorStore:
         self._unswept: list[bytes] = []
         self._sweeper = host.timer(self._sweep)
 
-    def announce(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
+    def handle_announcement(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         announcement = Announcement.read(request)
         position, claim, proof = announcement.position, announcement.claim, announcement.proof
         score = proof_of_work.score(position + claim, proof.salt, proof.nonce)
@@ -166,7 +166,7 @@ class DescriptorStore:
 
         topic = self._topic(position, now)
         contested = self._topic_to_evict_from(topic)
-        price = contested.price(contested is topic, now) if contested else 0
+        price = contested.median_evictable_bid(contested is topic, now) if contested else 0
         stored = (
             claim in topic.slots
             or contested is None
@@ -176,14 +176,14 @@ class DescriptorStore:
             slot = self._write(topic, claim, announcement.sealed, now)
             slot.expires_at = now + min(announcement.lifetime, MAX_SLOT_LIFETIME_S)
             slot.bid, slot.bid_expires_at, slot.public = bid, lapses_at, announcement.public
-            self._sweeper.set_by(now + EXPIRY_SWEEP_INTERVAL_S)
+            self._sweeper.set_no_later_than(now + EXPIRY_SWEEP_INTERVAL_S)
         else:
             self._host.drops["announcement outbid"] += 1
             self._forget_if_unused(position)
-        quote = proof_of_work.BidQuote(self._salts.current(now), price)
+        quote = proof_of_work.BidQuote(self._salts.current_salt(now), price)
         return AnnouncementReceipt(stored, topic.is_hot(now), quote, now < topic.alarm_until).encode()
 
-    def look_up(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
+    def handle_lookup(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         """Replies to a lookup with the first page of descriptors.
 
         Sending that page changes no state, so it does not wait for the circuit to be confirmed.
@@ -203,20 +203,23 @@ class DescriptorStore:
         topic.count_lookup(now)
         topic.note_alarm(flags[:1], now)
         if any(flags[1:2]):  # This flag marks a download's first lookup.
-            self._demand.count(position, now)
+            self._demand.record_download(position, now)
         reader = _ReaderSession(self._scheduler, circuit_end, topic)
         topic.readers[reader] = None
         circuit_end.on_cell = reader.on_cell
         circuit_end.on_close = partial(self._reader_left, position, reader)
         if not hot:
-            reader.follow_up(through, now)
+            reader.schedule_next_page(through, now)
             # The topic became hot after this downloader's first page was sent, so push a page that says so.
             if topic.is_hot(now):
                 reader.schedule_push(now)
         return b""
 
-    def tally(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
-        positions, reply = Reader(request.sized()[: MAX_TALLIES_PER_REQUEST * POSITION_SIZE]), b""
+    def handle_tally_request(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
+        positions, reply = (
+            Reader(request.read_length_prefixed()[: MAX_TALLIES_PER_REQUEST * POSITION_SIZE]),
+            b"",
+        )
         while positions.remaining:
             position = positions.take(POSITION_SIZE)
             slots = self._topics[position].slots if position in self._topics else {}
@@ -235,7 +238,7 @@ class DescriptorStore:
             others = [slot.sealed for slot in topic.slots.values() if slot.sealed not in public]
             sample = random.sample(others, min(len(others), room))
             return DescriptorPage(0, 0, topic.latest, True, (*sample, *public))
-        page = topic.page(0, room, now)
+        page = topic.descriptor_page(0, room, now)
         return replace(page, descriptors=tuple(dict.fromkeys([*page.descriptors, *public])))
 
     def _topic(self, position: bytes, now: float) -> _StoredTopic:
@@ -326,13 +329,13 @@ class _ReaderSession:
         self._sent_at = -math.inf
         self._timer = scheduler.host.timer(self._queue_up)
 
-    def follow_up(self, after: int, now: float) -> None:
+    def schedule_next_page(self, after: int, now: float) -> None:
         self._after = after
         if after < self._topic.latest:
             self._timer.set(now + SECOND_PAGE_DELAY_S)
 
     def schedule_push(self, now: float) -> None:
-        self._timer.set_by(max(now, self._sent_at + MIN_PUSH_INTERVAL_S))
+        self._timer.set_no_later_than(max(now, self._sent_at + MIN_PUSH_INTERVAL_S))
 
     def on_cell(self, command: int, payload: bytes, now: float) -> None:
         if command == ServiceCommand.POLL:
@@ -348,7 +351,7 @@ class _ReaderSession:
 
     def send_page(self, now: float) -> bool:
         """Sends the next page of descriptors, and returns whether another page should follow."""
-        page = self._topic.page(self._after, DESCRIPTORS_PER_CELL, now)
+        page = self._topic.descriptor_page(self._after, DESCRIPTORS_PER_CELL, now)
         self._circuit_end.send(ServiceCommand.PAGE, page.encode(), now)
         self._after, self._sent_at = page.through, now
         self._pages_owed -= 1
@@ -371,7 +374,7 @@ class _PageScheduler:
 
     def add(self, reader: _ReaderSession, now: float) -> None:
         self.waiting[reader] = None
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
     def _send(self, now: float) -> None:
         self._free_at = max(self._free_at, now - PAGE_BURST / PAGES_PER_S)

@@ -26,10 +26,10 @@ INTRO_CELL_BURST = 4.0
 MAX_QUEUED_PER_INTRO_CIRCUIT = 48
 # The limit on queued introductions across all introduction circuits. Each circuit may always queue one, so
 # that floods aimed at other seeders cannot block it.
-MAX_QUEUED_INTRODUCTIONS = budget.INTRODUCTIONS.entries
+MAX_QUEUED_INTRODUCTIONS = budget.INTRODUCTIONS.max_entries
 # Used proofs of work are remembered so that each counts for only one bid. Beyond this many, the oldest are
 # forgotten.
-MAX_REMEMBERED_PROOFS = budget.SPENT_PROOFS.entries
+MAX_REMEMBERED_PROOFS = budget.SPENT_PROOFS.max_entries
 
 
 class _IntroCircuit:
@@ -56,7 +56,7 @@ class IntroductionPoint:
         self._spent: dict[proof_of_work.Proof, None] = {}
         self.waiting_count = 0
 
-    def listen(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
+    def register_intro_circuit(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         id = intro_circuit_id(request.take(CLAIM_SIZE))
         return act_when_confirmed(circuit_end, request, partial(self._register, id, circuit_end), now)
 
@@ -72,11 +72,11 @@ class IntroductionPoint:
         circuit_end.on_close = partial(self._circuit_closed, id, circuit_end)
         return b""
 
-    def introduce(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
+    def forward_introduction(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         id, proof, introduction = (
             request.take(INTRO_CIRCUIT_ID_SIZE),
             proof_of_work.Proof.read(request),
-            request.sized(),
+            request.read_length_prefixed(),
         )
         if not MIN_INTRODUCTION_BYTES <= len(introduction) <= MAX_INTRODUCTION_BYTES:
             raise Malformed("the introduction is too short or too long")
@@ -84,7 +84,7 @@ class IntroductionPoint:
         if intro_circuit is None:
             return bytes([IntroduceStatus.NO_INTRO_CIRCUIT])
         waiting, bid = intro_circuit.waiting, self._bid(id, proof, introduction, now)
-        price = proof_of_work.BidQuote(self._salts.current(now), intro_circuit.price).encode()
+        price = proof_of_work.BidQuote(self._salts.current_salt(now), intro_circuit.price).encode()
         if len(waiting) >= MAX_QUEUED_PER_INTRO_CIRCUIT or (
             waiting and self.waiting_count >= MAX_QUEUED_INTRODUCTIONS
         ):
@@ -95,7 +95,7 @@ class IntroductionPoint:
             self.waiting_count -= 1
         insort(waiting, (bid, introduction), key=lambda entry: -entry[0])
         self.waiting_count += 1
-        intro_circuit.timer.set_by(now)
+        intro_circuit.timer.set_no_later_than(now)
         return bytes([IntroduceStatus.ACCEPTED]) + price
 
     def _bid(self, id: bytes, proof: proof_of_work.Proof, introduction: bytes, now: float) -> int:
@@ -110,7 +110,7 @@ class IntroductionPoint:
         return proof_of_work.score(id + introduction, proof.salt, proof.nonce) // bid_divisor(introduction)
 
     def _deliver(self, intro_circuit: _IntroCircuit, now: float) -> None:
-        if intro_circuit.bucket.left(INTRO_CELLS_PER_S, now) > 0:
+        if intro_circuit.bucket.available_tokens(INTRO_CELLS_PER_S, now) > 0:
             intro_circuit.bucket.spend()
             payload, waiting = b"", intro_circuit.waiting
             while waiting and len(payload) + 2 + len(waiting[0][1]) <= sizes.PAYLOAD:

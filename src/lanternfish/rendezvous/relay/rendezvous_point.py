@@ -21,7 +21,7 @@ class RendezvousPoint:
         self._host = host
         self._waiting: dict[bytes, CircuitEnd] = {}
 
-    def wait(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
+    def register_downloader(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         cookie = request.take(COOKIE_SIZE)
         if cookie in self._waiting:
             self._host.drops["rendezvous cookie already in use"] += 1
@@ -30,8 +30,8 @@ class RendezvousPoint:
         circuit_end.on_close = partial(self._left, cookie, circuit_end)
         return b""
 
-    def join(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
-        cookie, reply = request.take(COOKIE_SIZE), request.sized()
+    def join_seeder_circuit(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
+        cookie, reply = request.take(COOKIE_SIZE), request.read_length_prefixed()
         downloader = self._waiting.pop(cookie, None)
         if downloader is None:
             self._host.drops["unknown rendezvous cookie"] += 1

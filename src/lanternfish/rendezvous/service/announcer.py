@@ -87,22 +87,22 @@ class Announcer:
         self._timer = host.timer(self._start_some)
 
     @property
-    def interval(self) -> float:
+    def reannounce_interval_s(self) -> float:
         """The time between re-announcements of one descriptor to one relay, in seconds."""
         return max(MIN_REANNOUNCE_INTERVAL_S, self.placement_count / REANNOUNCEMENTS_PER_S)
 
     def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self.public and relay.side is Side.SEED:
             return (relay,)
-        return self.circuits.paths.choose(now, last=relay, busy=self.circuits.circuits_per_relay)
+        return self.circuits.paths.choose_path(now, last=relay, busy=self.circuits.circuits_per_relay)
 
     def enqueue(self, placement: "_Placement", now: float) -> None:
         self._queue.append(placement)
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
-    def announcement_finished(self, now: float) -> None:
+    def on_announcement_finished(self, now: float) -> None:
         self._in_flight -= 1
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
     def _start_some(self, now: float) -> None:
         while self._queue and self._in_flight < MAX_CONCURRENT_ANNOUNCEMENTS:
@@ -157,7 +157,7 @@ class PublishedDescriptor:
                 return False
         return bool(self._topics)
 
-    def must_bid(self, topic: Topic, now: float) -> bool:
+    def needs_proof_of_work(self, topic: Topic, now: float) -> bool:
         """Returns whether the seeder should bid with proofs of work for slots in a full topic.
 
         At least two ring relays must report the need, so that one dishonest relay cannot make seeders waste
@@ -173,12 +173,12 @@ class PublishedDescriptor:
     def reannounce_to_full_relays(self, topic: Topic, now: float) -> None:
         """Announces at once to the topic's other full relays, to learn their current prices."""
         for each in self._placements.values():
-            if each.topic == topic and each.contested and not each.bidding:
-                each.renew(now)
+            if each.topic == topic and each.contested and not each.is_bidding_for_slot:
+                each.reannounce_now(now)
 
     def on_announcement_result(self, now: float) -> None:
         """Updates the set of relays and notifies the owner, after an announcement has succeeded or failed."""
-        self.review(now)
+        self.reassign_ring_relays(now)
         if self.is_stored:
             self._await_alarm_until = now + OUTBID_BACKOFF_S
         self._on_stored(now)
@@ -188,12 +188,12 @@ class PublishedDescriptor:
         self._topics = {}
         self._check_days(now)
         for placement in self._placements.values():
-            placement.renew(now)
+            placement.reannounce_now(now)
 
-    def sealed(self, topic: Topic) -> bytes:
+    def encrypted_for_topic(self, topic: Topic) -> bytes:
         return self._topics[topic]
 
-    def review(self, now: float) -> None:
+    def reassign_ring_relays(self, now: float) -> None:
         """Recomputes which relays should hold the descriptor, after the ring or their replies change."""
         wanted = {(topic, relay.id): relay for topic in self._topics for relay in self._relays_for(topic)}
         for key in [key for key in self._placements if key not in wanted]:
@@ -207,7 +207,7 @@ class PublishedDescriptor:
     def close(self, now: float) -> None:
         self._timer.cancel()
         self._topics = {}
-        self.review(now)
+        self.reassign_ring_relays(now)
 
     def _check_days(self, now: float) -> None:
         assert self._descriptor is not None
@@ -215,12 +215,13 @@ class PublishedDescriptor:
         days = sorted(
             {day_of(self._uri, host.unix_time(now) + s) for s in (-MAX_CLOCK_SKEW_S, MAX_CLOCK_SKEW_S)}
         )
-        topics = [Topic.of(self._uri, day) for day in days]
+        topics = [Topic.for_day(self._uri, day) for day in days]
         self._topics = {
-            t: self._topics.get(t) or t.seal(self._descriptor.encode(), host.random) for t in topics
+            t: self._topics.get(t) or t.encrypt_descriptor(self._descriptor.encode(), host.random)
+            for t in topics
         }
         self._timer.set(now + DAY_CHECK_INTERVAL_S)
-        self.review(now)
+        self.reassign_ring_relays(now)
 
     def _relays_for(self, topic: Topic) -> list[Relay]:
         relays = self.announcer.directory_client.current
@@ -228,14 +229,14 @@ class PublishedDescriptor:
             return []
         chosen: list[Relay] = []
         working, hot = 0, False
-        for relay in relays.ring(topic.day, topic.position, REPLICAS + RESERVE_REPLICAS):
+        for relay in relays.ring_successors(topic.day, topic.position, REPLICAS + RESERVE_REPLICAS):
             if working < REPLICAS:
                 placement = self._placements.get((topic, relay.id))
                 chosen.append(relay)
                 working += placement is None or not placement.failing
                 hot |= placement is not None and placement.hot
         if hot:
-            overflow = relays.ring(topic.day, topic.position, HOT_TOPIC_REPLICAS)[REPLICAS:]
+            overflow = relays.ring_successors(topic.day, topic.position, HOT_TOPIC_REPLICAS)[REPLICAS:]
             overflow.sort(key=lambda relay: derive(self.secret, b"extra" + relay.id))
             chosen += (
                 overflow if self.origin or self.announcer.public else overflow[:HOT_TOPIC_EXTRA_REPLICAS]
@@ -273,10 +274,10 @@ class _Placement:
         self._announcer.placement_count += 1
 
     @property
-    def bidding(self) -> bool:
+    def is_bidding_for_slot(self) -> bool:
         return self._target > NOMINAL_SLOT_BID
 
-    def renew(self, now: float) -> None:
+    def reannounce_now(self, now: float) -> None:
         """Announces again without waiting for the timer.
 
         An announcement that is already in progress finishes first, so that it cannot arrive after the newer
@@ -315,8 +316,10 @@ class _Placement:
         if path is None:  # There is no path to the ring relay, for example because it is our only guard.
             self._fail(True, now)
             return False
-        self._sent = self._published.sealed(self.topic)
-        lifetime = min(int(announcer.interval * INTERVALS_PER_LIFETIME), MAX_REQUESTED_LIFETIME_S)
+        self._sent = self._published.encrypted_for_topic(self.topic)
+        lifetime = min(
+            int(announcer.reannounce_interval_s * INTERVALS_PER_LIFETIME), MAX_REQUESTED_LIFETIME_S
+        )
         announcement = Announcement(
             self.topic.position, self._claim, lifetime, self._proof, self._sent, announcer.public
         )
@@ -337,7 +340,7 @@ class _Placement:
         if reply:
             self._on_receipt(reply, now)
         else:
-            self._circuit.confirm(now, self._on_receipt)
+            self._circuit.confirm_to_last_hop(now, self._on_receipt)
 
     def _on_receipt(self, reply: bytes, now: float) -> None:
         self._close_circuit(now)
@@ -348,18 +351,18 @@ class _Placement:
             self._fail(True, now)
             return
         self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
-        pause = self._announcer.interval * self._announcer.host.random.uniform(0.75, 1.25)
+        pause = self._announcer.reannounce_interval_s * self._announcer.host.random.uniform(0.75, 1.25)
         self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
         self.alarm_until = now + ALARM_DURATION_S * receipt.alarm
         if not (self._published.origin and self.contested):
             self._target = MIN_ANNOUNCEMENT_POW_SCORE
-        elif self._published.must_bid(self.topic, now):
-            if not self.bidding:
+        elif self._published.needs_proof_of_work(self.topic, now):
+            if not self.is_bidding_for_slot:
                 self._published.reannounce_to_full_relays(self.topic, now)
             pause = self._bid(receipt.price)
         else:
             pause = self._make_nominal_bid(receipt.price, now)
-        self._timer.set(now + pause if self._sent == self._published.sealed(self.topic) else now)
+        self._timer.set(now + pause if self._sent == self._published.encrypted_for_topic(self.topic) else now)
         self._published.on_announcement_result(now)
 
     def _make_nominal_bid(self, price: BidQuote, now: float) -> float:
@@ -384,12 +387,12 @@ class _Placement:
         lost_a_bid = not self.stored and self._salt == price.salt
         # The first bid is half of the median. The lowest bid is usually about that high, and a smaller proof
         # is found sooner.
-        needed = price.score + 1 if self.bidding else price.score // 2
+        needed = price.score + 1 if self.is_bidding_for_slot else price.score // 2
         target = min(MAX_SLOT_BID, max(MIN_SLOT_BID, needed, 2 * self._target * lost_a_bid))
         enough = self._target >= MAX_SLOT_BID or (self.stored and self._target > price.score)
         if enough and self._salt == price.salt:
             return FULL_TOPIC_REANNOUNCE_S if self.stored else BIDDING_REANNOUNCE_S
-        pause = BIDDING_REANNOUNCE_S if self.stored and self.bidding else NEW_BID_PAUSE_S
+        pause = BIDDING_REANNOUNCE_S if self.stored and self.is_bidding_for_slot else NEW_BID_PAUSE_S
         self._salt, self._target, self._proof = price.salt, target, None
         return pause
 
@@ -406,7 +409,9 @@ class _Placement:
         # hours. It does so only if the descriptor is already stored elsewhere, because a collection that
         # nobody can find must not wait that long.
         dispensable = self.failing and self._published.is_stored
-        backoff_factor = self._announcer.interval / MIN_REANNOUNCE_INTERVAL_S if dispensable else 1.0
+        backoff_factor = (
+            self._announcer.reannounce_interval_s / MIN_REANNOUNCE_INTERVAL_S if dispensable else 1.0
+        )
         self._timer.set(
             now
             + backoff_factor
@@ -418,4 +423,4 @@ class _Placement:
         if self._circuit is not None:
             self._circuit.close(now)
             self._circuit = None
-            self._announcer.announcement_finished(now)
+            self._announcer.on_announcement_finished(now)

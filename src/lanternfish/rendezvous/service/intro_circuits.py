@@ -59,7 +59,7 @@ class IntroCircuitSet:
         self._members = [_OwnIntroCircuit(self, now) for _ in range(INTRO_CIRCUITS_PER_DESCRIPTOR)]
 
     @property
-    def current(self) -> tuple[IntroCircuitAddress, ...]:
+    def circuit_addresses(self) -> tuple[IntroCircuitAddress, ...]:
         """The addresses of the introduction circuits.
 
         Circuits that are still being built are included, so that the descriptor can be announced in parallel.
@@ -74,11 +74,11 @@ class IntroCircuitSet:
     def is_open(self) -> bool:
         return any(member.is_open for member in self._members)
 
-    def review(self, relays: RelayList, now: float) -> None:
+    def replace_unlisted_points(self, relays: RelayList, now: float) -> None:
         """Replaces any introduction point that is no longer listed, as downloaders could not reach it."""
         for member in self._members:
-            if member.relay is None or relays.get(member.relay.id) is None:
-                member.move(now)
+            if member.relay is None or relays.get_reachable(member.relay.id) is None:
+                member.move_to_another_relay(now)
 
     def close(self, now: float) -> None:
         for member in self._members:
@@ -87,16 +87,16 @@ class IntroCircuitSet:
     def _path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public:
             return (relay,)
-        return self._circuits.paths.choose(now, last=relay, busy=self._selection_counts())
+        return self._circuits.paths.choose_path(now, last=relay, busy=self._selection_counts())
 
     def _path_to_new_point(self, now: float) -> tuple[Relay, ...] | None:
         taken = [member.relay for member in self._members if member.relay is not None]
         if self._public:
-            relay = self._circuits.paths.pick(now, side=Side.SEED, avoid=taken)
+            relay = self._circuits.paths.pick_relay(now, side=Side.SEED, avoid=taken)
             return None if relay is None else (relay,)
         usable = None
         for _ in range(MAX_INTRO_POINT_DRAWS):
-            path = self._circuits.paths.choose(now, busy=self._selection_counts())
+            path = self._circuits.paths.choose_path(now, busy=self._selection_counts())
             if path is not None and all(path[-1].id != relay.id for relay in taken):
                 usable = path
                 if path[-1].id not in self._relays_in_use():
@@ -135,7 +135,7 @@ class _OwnIntroCircuit:
     def is_open(self) -> bool:
         return self._confirmed and self.circuit is not None and self.circuit.is_open
 
-    def move(self, now: float) -> None:
+    def move_to_another_relay(self, now: float) -> None:
         self.close(now)
         self.relay = None
         self._timer.set(now)
@@ -178,7 +178,7 @@ class _OwnIntroCircuit:
 
     def _on_circuit_open(self, _reply: bytes, now: float) -> None:
         assert self.circuit is not None
-        self.circuit.confirm(now, self._on_registered)
+        self.circuit.confirm_to_last_hop(now, self._on_registered)
 
     def _on_registered(self, _reply: bytes, now: float) -> None:
         owner = self._owner
@@ -193,7 +193,9 @@ class _OwnIntroCircuit:
         reader = Reader(payload)
         try:
             while (
-                command == ServiceCommand.INTRODUCTIONS and reader.remaining > 2 and (each := reader.sized())
+                command == ServiceCommand.INTRODUCTIONS
+                and reader.remaining > 2
+                and (each := reader.read_length_prefixed())
             ):
                 for introduction in unbundle(each):
                     self._owner._on_introduction(introduction, now)

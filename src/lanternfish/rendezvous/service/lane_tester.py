@@ -32,7 +32,7 @@ class LaneTester:
         self._timer = host.timer(self._test_due_lanes)
 
     def start(self, now: float) -> None:
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
     def stop(self, now: float) -> None:
         self._timer.cancel()
@@ -66,4 +66,4 @@ class LaneTester:
         circuit = self._tests.pop(guard_id)
         # A failure at the guard is handled separately, because our own network connection may be down.
         if was_suspect and circuit.failed_at in (1, None) and why is not CloseReason.REFUSED:
-            self._circuits.paths.lane_failed(circuit.path[0], now)
+            self._circuits.paths.on_lane_failed(circuit.path[0], now)

@@ -105,7 +105,7 @@ class Listener:
             # descriptor. Otherwise an attacker could test whether two collections have the same seeder.
             offer = self._offers.get(introduction[:LABEL_SIZE])
             if offer is not None and offer._intro_circuits is intro_circuits:
-                offer.introduce(introduction, now)
+                offer.answer_introduction(introduction, now)
             else:
                 self._host.drops["introduction for an unknown collection"] += 1
 
@@ -127,9 +127,9 @@ class Listener:
     def _list_changed(self, now: float) -> None:
         if self._directory_client.current is not None:
             for intro_circuits in self._sets:
-                intro_circuits.review(self._directory_client.current, now)
+                intro_circuits.replace_unlisted_points(self._directory_client.current, now)
         for offer in list(self._offers.values()):
-            offer._published.review(now)
+            offer._published.reassign_ring_relays(now)
 
     def _answer(self, offer: "Offer", introduction: bytes, now: float) -> str | None:
         """Answers an introduction and returns None, or returns the reason for ignoring the introduction."""
@@ -151,7 +151,7 @@ class Listener:
         if abs(invitation.day - day_of(offer._uri, self._host.unix_time(now))) > 1:
             return "introduction too old"
         relays = self._directory_client.current
-        rendezvous_point = None if relays is None else relays.get(invitation.rendezvous_point_id)
+        rendezvous_point = None if relays is None else relays.get_reachable(invitation.rendezvous_point_id)
         if rendezvous_point is None or (self._public and rendezvous_point.side is not Side.SEED):
             return "rendezvous point not allowed"
 
@@ -230,18 +230,18 @@ class Offer:
         self._timer = listener._host.timer(self._update, now)
 
     @property
-    def waiting(self) -> str | None:
+    def wait_reason(self) -> str | None:
         """The reason that downloaders cannot find the collection now, as a phrase for the user, or None."""
         directory_client = self._listener._directory_client
-        if directory_client.current is None or directory_client.waiting:
-            return directory_client.waiting
+        if directory_client.current is None or directory_client.wait_reason:
+            return directory_client.wait_reason
         if not self._intro_circuits.is_open:
-            if directory_client.silent_for >= OFFLINE_SILENCE_THRESHOLD_S:
+            if directory_client.unanswered_for_s >= OFFLINE_SILENCE_THRESHOLD_S:
                 return NO_RELAY_ANSWERS_MESSAGE
             return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"
         return None if self._published.is_stored else "too few relays have stored the announcement"
 
-    def introduce(self, introduction: bytes, now: float) -> None:
+    def answer_introduction(self, introduction: bytes, now: float) -> None:
         """Answers an introduction that came from an introduction point, or over an existing connection."""
         if not self._closed and (refusal := self._listener._answer(self, introduction, now)):
             self._listener._host.drops[refusal] += 1
@@ -263,7 +263,7 @@ class Offer:
             self._listener._withdraw(self, now)
 
     def _update(self, now: float) -> None:
-        intro_circuits, listener = self._intro_circuits.current, self._listener
+        intro_circuits, listener = self._intro_circuits.circuit_addresses, self._listener
         # A new version of the descriptor is published after an outage even if its contents are unchanged,
         # because that prompts waiting downloaders to try again.
         state = intro_circuits, self._complete, max(1, self._intro_circuits.times_became_reachable)

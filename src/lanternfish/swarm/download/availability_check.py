@@ -85,7 +85,7 @@ class AvailabilityCheck:
             self._seeder = self._fetch.table.only = self._host.random.choice(candidates)
             self._tried.append(self._seeder.descriptor.key)
             self._deadline = now + SEEDER_TIMEOUT_S
-            self._fetch.want(self._manifest, self._missing, now)
+            self._fetch.want_pieces(self._manifest, self._missing, now)
 
     def _claims_everything(self, peer: PeerState) -> bool:
         return peer.has & self._everything == self._everything
@@ -93,7 +93,7 @@ class AvailabilityCheck:
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         self._missing &= ~(1 << piece)
         self._deadline = min(self._deadline + len(parcel) / MIN_SEEDER_BYTES_PER_S, now + SEEDER_TIMEOUT_S)
-        self._fetch.table.finish()
+        self._fetch.table.free_completed_parcels()
 
     def _review(self, now: float) -> None:
         self._timer.set(now + REVIEW_INTERVAL_S)

@@ -124,7 +124,7 @@ class PeerState:
         sound = sum(connection.state in (State.ACTIVE, State.IDLE) for connection in self.connections)
         return sound + self.invitations - self.late_invitations
 
-    def is_full(self, now: float) -> bool:
+    def is_uplink_full(self, now: float) -> bool:
         return now < self.full_until
 
     def is_available(self, stranded: bool, now: float) -> bool:
@@ -139,52 +139,52 @@ class PeerState:
             return False  # A peer that has failed gets only one invitation at a time, until it answers again.
         return not any(connection.state is State.IDLE for connection in self.connections)
 
-    def announced(self, descriptor: SeederDescriptor) -> None:
+    def on_descriptor(self, descriptor: SeederDescriptor) -> None:
         if descriptor != self.descriptor:
             self.descriptor, self.backoff_until = descriptor, 0
             # A peer that has served data and publishes a new descriptor has evidently come back online.
             if self.has_served:
                 self.failures = 0
 
-    def tried(self, now: float) -> None:
+    def on_stall_trial(self, now: float) -> None:
         """Records that a stalled download is trying this peer."""
         self.tried_at = now
 
-    def invited(self, now: float) -> None:
+    def on_invited(self, now: float) -> None:
         self.invitations += 1
         self.invited_at = now
 
-    def count_late(self, invitations: int) -> None:
+    def set_overdue_invitations(self, invitations: int) -> None:
         """Records how many invitations are overdue.
 
         They are blamed on the path, and so replaced, only if the peer has answered before.
         """
         self.late_invitations = invitations if self.connections or self.last_rate is not None else 0
 
-    def unanswered(self, now: float) -> None:
+    def on_invitation_timeout(self, now: float) -> None:
         self.invitations -= 1
         self.late_invitations = 0
         # Invitations that were sent together count as one failure. If the peer is still delivering on another
         # connection, the path failed and not the peer.
-        alive = any(connection.silence(now) < ALIVE_SILENCE_RATIO for connection in self.connections)
+        alive = any(connection.silence_ratio(now) < ALIVE_SILENCE_RATIO for connection in self.connections)
         if now >= self.backoff_until and not alive:
             self.failures = min(self.failures + 1, MAX_COUNTED_FAILURES)
             self.backoff_until = now + self._backoff
 
-    def withdrew_invitation(self) -> None:
+    def on_invitation_withdrawn(self) -> None:
         self.invitations -= 1
 
-    def answered(self, now: float) -> None:
+    def on_invitation_answered(self, now: float) -> None:
         self.invitations -= 1
         self.failures, self.backoff_until = 0, now
 
-    def connected(self, connection: "DownloadConnection", has: int, now: float) -> None:
+    def on_connected(self, connection: "DownloadConnection", has: int, now: float) -> None:
         self.has = has | (self.has if self.connections else 0)
         self.connections.append(connection)
         if not any(each.watching for each in self.connections):
-            connection.watch(now)
+            connection.subscribe_to_holdings(now)
 
-    def disconnected(self, connection: "DownloadConnection", now: float) -> None:
+    def on_disconnected(self, connection: "DownloadConnection", now: float) -> None:
         self.connections.remove(connection)
         served = connection.delivered and now <= connection.had_work_at + IDLE_AFTER_S
         self.last_rate = connection.rate_when_heard if served else 0
@@ -192,9 +192,9 @@ class PeerState:
         if not self.connections:
             self.has = self.taken = 0
         elif connection.watching:
-            self.connections[0].watch(now)
+            self.connections[0].subscribe_to_holdings(now)
 
-    def hear(self, kind: int, parcels: int, now: float) -> None:
+    def on_holdings_message(self, kind: int, parcels: int, now: float) -> None:
         if kind == SeederMessage.HAVE:
             self.has |= parcels
         elif kind == SeederMessage.LACK:
@@ -210,10 +210,10 @@ class PeerState:
     def set_irreplaceable(self, has_unique_pieces: bool) -> None:
         self.irreplaceable = has_unique_pieces
 
-    def had_nothing(self, now: float) -> None:
+    def on_no_wanted_pieces(self, now: float) -> None:
         self.idle_at = now
 
-    def evicted_as_idle(self, now: float) -> None:
+    def on_evicted_as_idle(self, now: float) -> None:
         """Starts a backoff for a peer that had no needed pieces and was replaced by another peer."""
         self.backoff_until = now + IDLE_PEER_BACKOFF_S
 
@@ -281,19 +281,19 @@ class DownloadConnection:
             host,
             established.keys,
             now,
-            wake=self.circuit.wake,
+            wake=self.circuit.notify_data_ready,
             on_message=partial(on_message, self),
             rtt=self.circuit.rtt
             * (PUBLIC_SEEDER_RTT_FACTOR if peer.descriptor.public else HIDDEN_SEEDER_RTT_FACTOR),
             downlink=downlink,
         )
-        self.circuit.source = self.receiver.poll
+        self.circuit.source = self.receiver.next_payload
         self.circuit.weight = ACKNOWLEDGEMENT_WEIGHT
         self.circuit.set_ping_interval(CIRCUIT_PING_AFTER_S, now)
-        established.attach(self.receiver.receive, lambda now: on_close(self, now))
+        established.set_callbacks(self.receiver.receive, lambda now: on_close(self, now))
 
     @property
-    def pipeline_time(self) -> float:
+    def request_pipeline_s(self) -> float:
         """The seconds of requests that must be outstanding to keep the seeder busy.
 
         One round trip of data is in flight, a third of a round trip is being retransmitted, and a new request
@@ -302,15 +302,15 @@ class DownloadConnection:
         return PIPELINE_RTTS * self.receiver.rtt + PIPELINE_SLACK_S + CHUNKS_PER_ACK / self.rate
 
     @property
-    def max_outstanding(self) -> float:
-        return math.inf if self.is_proven else INITIAL_WINDOW_CHUNKS - self.delivered
+    def max_outstanding_chunks(self) -> float:
+        return math.inf if self.is_past_slow_start else INITIAL_WINDOW_CHUNKS - self.delivered
 
     @property
-    def is_proven(self) -> bool:
+    def is_past_slow_start(self) -> bool:
         return not self._slow_start or self.delivered >= SLOW_START_EXIT_CHUNKS
 
     @property
-    def is_measured(self) -> bool:
+    def has_measured_rate(self) -> bool:
         return self.measured_for > RATE_WINDOW_S
 
     @property
@@ -323,51 +323,55 @@ class DownloadConnection:
     def takes_requests(self) -> bool:
         return self.state is not State.DRAINING
 
-    def observe(self, min_rate: float, now: float) -> Signal:
+    def classify_health(self, min_rate: float, now: float) -> Signal:
         """Classifies the connection's health.
 
         A connection with outstanding requests is degraded if it is slower than `min_rate`.
         """
-        silence = self.silence(now)
+        silence = self.silence_ratio(now)
         if silence > DEAD_SILENCE_RATIO or now > self._drain_deadline:
             return Signal.DEAD
         choked = (
             self.receiver.loss > DEGRADED_LOSS_FRACTION
             and self.rate < DEGRADED_USUAL_RATE_FRACTION * self.usual_rate
         )
-        crawling = self.is_measured and self.rate < min_rate
+        crawling = self.has_measured_rate and self.rate < min_rate
         if self.outstanding and (silence > SUSPECT_SILENCE_RATIO or choked or crawling):
             return Signal.DEGRADED
         drained = not self.takes_requests and not self.outstanding
         return Signal.NO_WORK if drained or now > self.had_work_at + IDLE_AFTER_S else Signal.HEALTHY
 
-    def advance(self, signal: Signal, now: float) -> bool:
+    def apply_signal(self, signal: Signal, now: float) -> bool:
         """Applies a signal to the connection's state machine. Returns whether the state changed."""
         state = TRANSITIONS.get((self.state, signal))
         if state is State.DRAINING:
-            self._drain_deadline = now + (2 * self.pipeline_time if self.delivered else 0)
+            self._drain_deadline = now + (2 * self.request_pipeline_s if self.delivered else 0)
         self.state = state or self.state
         return state is not None
 
-    def demote(self) -> None:
+    def halve_rate_estimate(self) -> None:
         self.rate = max(MIN_CHUNKS_PER_S, self.rate / 2)
 
-    def finish_time(self, more: int = 0) -> float:
+    def time_to_finish_s(self, more: int = 0) -> float:
         """Estimates the seconds until the outstanding chunks, plus `more` new chunks, will have arrived."""
         return max((self.outstanding + more) / self.rate, self.receiver.rtt + more / self.rate if more else 0)
 
-    def silence(self, now: float) -> float:
+    def silence_ratio(self, now: float) -> float:
         """Returns the current silence, as a multiple of the longest pause that loss alone could explain."""
         if not self.outstanding:
             return 2 * (now - max(self.receiver.heard_at, self.opened_at)) / IDLE_SILENCE_TIMEOUT_S
         silent = now - max(self.receiver.heard_at, self._expected_since)
-        rate = self.rate_when_heard if self.is_proven else min(self.rate_when_heard, SLOW_START_CHUNKS_PER_S)
+        rate = (
+            self.rate_when_heard
+            if self.is_past_slow_start
+            else min(self.rate_when_heard, SLOW_START_CHUNKS_PER_S)
+        )
         return silent / (self.receiver.rtt + SILENCE_SLACK_S + MAX_LOSS_BURST_CHUNKS / rate)
 
     def can_carry_invitation(self, now: float) -> bool:
         return now < self.receiver.heard_at + RESPONSIVE_WITHIN_S and self.takes_requests
 
-    def inherit(self, rate: float) -> None:
+    def inherit_rate(self, rate: float) -> None:
         """Adds a failed connection's rate to this one's estimate.
 
         Both lead to the same peer, so the failed connection's share of that peer's uplink will move to this
@@ -375,7 +379,7 @@ class DownloadConnection:
         """
         self.rate += rate
 
-    def measure(self, now: float) -> None:
+    def update_rate_estimate(self, now: float) -> None:
         elapsed, arrived = now - self._counted_at, self.delivered - self._counted
         self._counted, self._counted_at = self.delivered, now
         if elapsed <= 0:
@@ -392,30 +396,30 @@ class DownloadConnection:
         )
         weight = 1 - math.exp(-elapsed / memory)
         self.rate = max(MIN_CHUNKS_PER_S, self.rate + weight * (arrived / elapsed - self.rate))
-        if self.is_measured:
+        if self.has_measured_rate:
             self.usual_rate = max(self.rate, self.usual_rate * math.exp(-elapsed / USUAL_RATE_DECAY_S))
         if arrived:
             self.rate_when_heard = self.rate
 
-    def ask(self, number: int, chunks: int, now: float) -> None:
-        first_flight_done = self._slow_start and self.is_proven
+    def request_chunks(self, number: int, chunks: int, now: float) -> None:
+        first_flight_done = self._slow_start and self.is_past_slow_start
         if not self.outstanding or first_flight_done:
             self._expected_since = now + min(self.receiver.rtt, MAX_MEASUREMENT_DELAY_S)
             self._slow_start &= not first_flight_done
         before = self.asked.get(number, 0)
         self.asked[number] = before | chunks
         self.asked_at[number] = now
-        self.due_at[number] = now + min(self.outstanding / self.rate, 2 * self.pipeline_time)
+        self.due_at[number] = now + min(self.outstanding / self.rate, 2 * self.request_pipeline_s)
         self.outstanding += (chunks & ~before).bit_count()
         self._wants.append((number, chunks))
 
-    def asked_in_hello(self, number: int, unwanted: int) -> None:
+    def record_handshake_request(self, number: int, unwanted: int) -> None:
         """Records that the handshake already requested this parcel, and cancels the `unwanted` chunks."""
         self._wants = [want for want in self._wants if want[0] != number]
         if unwanted:
             self._cancels.append((number, unwanted))
 
-    def settle(self, number: int, chunks: int) -> int:
+    def remove_outstanding(self, number: int, chunks: int) -> int:
         """Removes chunks from the outstanding requests. Returns those that were outstanding."""
         asked = self.asked.get(number, 0)
         if chunks := chunks & asked:
@@ -427,11 +431,11 @@ class DownloadConnection:
         return chunks
 
     def cancel(self, number: int, chunks: int) -> None:
-        if chunks := self.settle(number, chunks):
+        if chunks := self.remove_outstanding(number, chunks):
             self._cancels.append((number, chunks))
 
-    def flush(self, now: float) -> None:
-        """Sends the requests and cancellations that `ask` and `cancel` have queued."""
+    def flush_requests(self, now: float) -> None:
+        """Sends the requests and cancellations that `request_chunks` and `cancel` have queued."""
         if not (self._cancels or self._wants):
             return
         cancels: dict[int, int] = {}
@@ -445,15 +449,17 @@ class DownloadConnection:
             self.receiver.send(message, now, urgent=self.urgent or self._expected_since >= now)
         self.urgent = False
 
-    def watch(self, now: float) -> None:
+    def subscribe_to_holdings(self, now: float) -> None:
         """Subscribes to the peer's list of pieces and its changes.
 
         Only one connection per peer subscribes.
         """
         self.watching = True
-        self.tell(DownloaderMessage.WATCH, now)
+        self.send_message(DownloaderMessage.WATCH, now)
 
-    def tell(self, kind: DownloaderMessage, now: float, body: bytes = b"", urgent: bool = False) -> None:
+    def send_message(
+        self, kind: DownloaderMessage, now: float, body: bytes = b"", urgent: bool = False
+    ) -> None:
         self.receiver.send(bytes([kind]) + body, now, urgent=urgent)
 
     def status(self, now: float) -> dict[str, Any]:
@@ -461,7 +467,7 @@ class DownloadConnection:
             "relays": [relay.id.hex()[:8] for relay in self.circuit.path],
             "seeder": self.peer.descriptor.key.hex()[:8],
             "public": self.peer.descriptor.public,
-            "health": "silent" if self.silence(now) > 1 else "flowing" if self.outstanding else "idle",
+            "health": "silent" if self.silence_ratio(now) > 1 else "flowing" if self.outstanding else "idle",
             "rate": round(self.rate * CHUNK) if self.outstanding else 0,
             "rtt_ms": round(self.receiver.rtt * 1000),
             "loss": round(self.receiver.loss, 3),

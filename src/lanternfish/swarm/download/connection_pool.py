@@ -122,9 +122,9 @@ class ConnectionPool:
         # Only the first introductions reuse the lookup circuits. Later ones use new middle relays, so that
         # colluding seeders cannot recognise the download.
         self._introducers = IntroductionBatcher(
-            host, circuits, lambda: [] if self.connections else self._finder.paths()
+            host, circuits, lambda: [] if self.connections else self._finder.circuit_paths()
         )
-        self._peer_list = PeerList(self._finder.forget)
+        self._peer_list = PeerList(self._finder.forget_signer)
 
     @property
     def peers(self) -> list[PeerState]:
@@ -138,56 +138,56 @@ class ConnectionPool:
         """Whether to send redundant requests, which save a round trip but waste bandwidth on busy relays."""
         return self.multipath.relays_have_room and not self._circuits.budget.is_backing_off(now)
 
-    def waiting(self, now: float) -> WaitReason:
+    def wait_reason(self, now: float) -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
-        if self._directory_client.cut_off and (cause := self._directory_client.waiting):
+        if self._directory_client.is_offline and (cause := self._directory_client.wait_reason):
             return WaitReason("blocked", cause)
         if self._directory_client.current is None:
-            cause = self._directory_client.waiting or "asking the directories"
-            return WaitReason("relay list", cause, self._directory_client.retry_in(now))
+            cause = self._directory_client.wait_reason or "asking the directories"
+            return WaitReason("relay list", cause, self._directory_client.next_request_in_s(now))
         if self._circuits.budget.is_backing_off(now):
             cause = "the network is busy, and relays are refusing new circuits for now"
             return WaitReason("busy", cause, self._circuits.build_delay_s(now))
         if not self._peer_list.peers:
-            return WaitReason("lookup", self._finder.waiting, self._finder.interval)
+            return WaitReason("lookup", self._finder.wait_reason, self._finder.poll_interval_s)
         if not self.connections:
             cause = f"none of {len(self._peer_list.peers)} known seeders has answered yet"
             return WaitReason("meeting", cause, MAX_BACKOFF_WITHOUT_CONNECTIONS_S)
         cause = "no seeder that we can reach is sending the missing pieces"
-        return WaitReason("transfer", cause, self._finder.interval)
+        return WaitReason("transfer", cause, self._finder.poll_interval_s)
 
-    def review(self, chunks_left: int, now: float) -> None:
+    def adjust_connections(self, chunks_left: int, now: float) -> None:
         self._observe(now)
         backing_off = self._circuits.budget.is_backing_off(now)
-        self.multipath.update(self._in_state(State.ACTIVE), chunks_left, backing_off, now)
-        self._trace.review(self.multipath, self.connections, chunks_left, backing_off, now)
+        self.multipath.update_connection_target(self._in_state(State.ACTIVE), chunks_left, backing_off, now)
+        self._trace.log_controller_state(self.multipath, self.connections, chunks_left, backing_off, now)
         for connection in self._surplus(now):
             self._signal(connection, Signal.SURPLUS, now)
         if backing_off:
             self._withdraw_surplus_invitations(now)
         late = self._late_invitations(now)
         for peer in self._peer_list.peers.values():
-            peer.count_late(late.count(peer))
+            peer.set_overdue_invitations(late.count(peer))
         self._refresh_holdings(now)
-        self._stall_recovery.review(self._peer_list.peers.values(), self.connections, now)
-        self._finder.alarmed = self._stall_recovery.alarmed
+        self._stall_recovery.check_for_stall(self._peer_list.peers.values(), self.connections, now)
+        self._finder.flood_alarm_raised = self._stall_recovery.alarmed
         self._invite(now)
 
-    def rest(self, now: float) -> None:
-        """Replaces `review` while no pieces are wanted: closes dead connections, and opens none."""
+    def maintain_while_idle(self, now: float) -> None:
+        """Replaces `adjust_connections` while no pieces are wanted, and only closes dead connections."""
         for connection in list(self.connections):
             # The idle time is reset, so that no connection counts as idle when pieces are wanted again.
             connection.had_work_at = now
-            self._signal(connection, connection.observe(0, now), now)
-        self._stall_recovery.rest(now)
-        self._finder.alarmed = False
+            self._signal(connection, connection.classify_health(0, now), now)
+        self._stall_recovery.reset_while_idle(now)
+        self._finder.flood_alarm_raised = False
         self._finder.wants_more_seeders = False
 
-    def hand_to(self, owner: PoolOwner, now: float) -> None:
+    def change_owner(self, owner: PoolOwner, now: float) -> None:
         self._owner = owner
-        self.rest(now)
+        self.maintain_while_idle(now)
 
-    def drop(self, connection: DownloadConnection, now: float) -> None:
+    def drop_connection(self, connection: DownloadConnection, now: float) -> None:
         self._signal(connection, Signal.DEAD, now)
 
     def ban(self, peer: PeerState, now: float) -> None:
@@ -195,7 +195,7 @@ class ConnectionPool:
             peer.ban()
             self._host.drops["lying seeder"] += 1
             for connection in list(peer.connections):
-                self.drop(connection, now)
+                self.drop_connection(connection, now)
 
     def close(self, now: float) -> None:
         self._invite_soon.cancel()
@@ -215,7 +215,7 @@ class ConnectionPool:
         """
         if not self.connections:
             self._invite_soon.set(now)
-        peer = self._peer_list.learn(descriptor)
+        peer = self._peer_list.add_from_descriptor(descriptor)
         for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
             rendezvous.update_descriptor(descriptor, now)
 
@@ -225,11 +225,13 @@ class ConnectionPool:
     def _observe(self, now: float) -> None:
         """Measures every connection, and updates each connection's state according to its health."""
         for connection in self.connections:
-            connection.measure(now)
-        best = max((connection.rate for connection in self.connections if connection.is_measured), default=0)
+            connection.update_rate_estimate(now)
+        best = max(
+            (connection.rate for connection in self.connections if connection.has_measured_rate), default=0
+        )
         min_rate = 0 if self.multipath.fixed else self._tuning.degraded_rate_fraction * best
         for connection in list(self.connections):
-            self._signal(connection, connection.observe(min_rate, now), now)
+            self._signal(connection, connection.classify_health(min_rate, now), now)
 
     def _surplus(self, now: float) -> list[DownloadConnection]:
         """Returns the connections that the download should close or drain."""
@@ -238,11 +240,11 @@ class ConnectionPool:
         if len(active) >= max(1, self.multipath.size - 1):
             # Suspect connections are closed once enough active connections have replaced them.
             surplus += self._in_state(State.SUSPECT)
-        if worst := self.multipath.worst_surplus(active, bool(self._candidates(now)), now):
+        if worst := self.multipath.connection_to_drop(active, bool(self._candidates(now)), now):
             surplus.append(worst)
         longest_idle = min(idle, key=lambda connection: connection.had_work_at, default=None)
         if longest_idle and self._should_evict_idle(longest_idle, now):
-            longest_idle.peer.evicted_as_idle(now)
+            longest_idle.peer.on_evicted_as_idle(now)
             surplus.append(longest_idle)
         # A stalled download opens far more connections than its target size. The excess connections that have
         # delivered nothing are closed.
@@ -257,24 +259,24 @@ class ConnectionPool:
     def _should_evict_idle(self, idle: DownloadConnection, now: float) -> bool:
         if self.multipath.fixed or idle.asked or now <= idle.had_work_at + self._tuning.max_idle_time_s:
             return False
-        return any(not peer.connections for peer in self._peer_list.available(False, now))
+        return any(not peer.connections for peer in self._peer_list.invitable_peers(False, now))
 
     def _signal(self, connection: DownloadConnection, signal: Signal, now: float) -> None:
-        if not connection.advance(signal, now):
+        if not connection.apply_signal(signal, now):
             return
-        self._trace.transition(connection, signal, now)
+        self._trace.log_state_transition(connection, signal, now)
         if signal is Signal.DEGRADED:
             self._penalise_path(connection, now)
             _pass_on_rate(connection, now)
         if connection.state is State.IDLE:
-            connection.peer.had_nothing(now)
+            connection.peer.on_no_wanted_pieces(now)
         if connection.state is State.CLOSED:
             self._remove(connection, now)
 
     def _remove(self, connection: DownloadConnection, now: float) -> None:
         connection.close(now)
         self.connections.remove(connection)
-        connection.peer.disconnected(connection, now)
+        connection.peer.on_disconnected(connection, now)
         self._owner.on_lost(connection, now)
 
     def _withdraw_surplus_invitations(self, now: float) -> None:
@@ -283,10 +285,10 @@ class ConnectionPool:
         While relays are refusing circuits, surplus invitations would compete with the necessary ones.
         """
         for rendezvous, peer in reversed(list(self._invited.items())):
-            if self._vacancies(now) < 0 and not rendezvous.is_delivered:
+            if self._vacancies(now) < 0 and not rendezvous.is_invitation_delivered:
                 rendezvous.close(now)
                 del self._invited[rendezvous]
-                peer.withdrew_invitation()
+                peer.on_invitation_withdrawn()
 
     def _late_invitations(self, now: float) -> list[PeerState]:
         """Returns the peer of each overdue invitation. Such an invitation may still succeed."""
@@ -298,7 +300,7 @@ class ConnectionPool:
         sound = [
             connection
             for connection in self.connections
-            if connection.rate > 2 * bad.rate and connection.silence(now) < 0.5
+            if connection.rate > 2 * bad.rate and connection.silence_ratio(now) < 0.5
         ]
         guard = bad.circuit.path[0]
         other_guards = [each.circuit.path[0] for each in self.connections if each.circuit.path[0] != guard]
@@ -307,12 +309,12 @@ class ConnectionPool:
             # it.
             if relay in other_guards or any(relay in connection.circuit.path for connection in sound):
                 continue
-            self._circuits.paths.penalise(relay, now)
+            self._circuits.paths.penalise_relay(relay, now)
             # The guard is penalised twice, because it is suspected only if the user's own link to it also
             # shows trouble, which is stronger evidence.
             if relay is guard:
-                self._circuits.paths.penalise(relay, now)
-                self._circuit_pool.avoid(relay, now)
+                self._circuits.paths.penalise_relay(relay, now)
+                self._circuit_pool.close_spares_through(relay, now)
 
     def _refresh_holdings(self, now: float) -> None:
         if not self._all_idle():
@@ -321,7 +323,7 @@ class ConnectionPool:
             self._refresh_holdings_at = now + HOLDINGS_REFRESH_INTERVAL_S
             for connection in self.connections:
                 if connection.watching:
-                    connection.watch(now)
+                    connection.subscribe_to_holdings(now)
 
     def _all_idle(self) -> bool:
         return all(connection.state is State.IDLE for connection in self.connections)
@@ -352,9 +354,11 @@ class ConnectionPool:
             return
         spares = self._circuit_pool
         while self._vacancies(now) > 0 and len(self._invited) < MAX_INVITATIONS and len(spares):
-            reachable = (peer for peer in self._candidates(now) if spares.suitable(peer.descriptor, now))
+            reachable = (
+                peer for peer in self._candidates(now) if spares.spares_suitable_for(peer.descriptor, now)
+            )
             peer = next(reachable, None)
-            if not (peer and (rendezvous := spares.take(peer.descriptor, self._in_use(), now))):
+            if not (peer and (rendezvous := spares.take_best_spare(peer.descriptor, self._in_use(), now))):
                 break
             self._send_invitation(rendezvous, peer, now)
         self._replenish_circuit_pool(now)
@@ -388,8 +392,8 @@ class ConnectionPool:
         carriers = [each for each in peer.connections if each.can_carry_invitation(now) and not peer.failures]
         carrier = max(carriers, key=lambda each: (each.state is not State.SUSPECT, each.rate), default=None)
         via = partial(self._introduce, carrier) if carrier else None
-        peer.invited(now)
-        self._stall_recovery.note_trial(peer, now)
+        peer.on_invited(now)
+        self._stall_recovery.record_peer_trial(peer, now)
         self._invited[rendezvous] = peer
         on_open = partial(self._on_open, rendezvous)
         rendezvous.invite(
@@ -410,20 +414,20 @@ class ConnectionPool:
 
     def _introduce(self, connection: DownloadConnection, introduction: bytes, now: float) -> None:
         if connection in self.connections:
-            connection.tell(DownloaderMessage.INTRODUCE, now, introduction, urgent=True)
+            connection.send_message(DownloaderMessage.INTRODUCE, now, introduction, urgent=True)
 
     def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
         if peer := self._invited.pop(rendezvous, None):
-            peer.unanswered(now)
+            peer.on_invitation_timeout(now)
             # The descriptor is kept if busy relays refused the introduction, because waiting will help and
             # another lookup will not.
-            was_refused = self._circuits.budget.is_backing_off(now) and not rendezvous.is_delivered
+            was_refused = self._circuits.budget.is_backing_off(now) and not rendezvous.is_invitation_delivered
             if peer.failures >= FAILURES_BEFORE_DESCRIPTOR_REFRESH and not was_refused:
-                self._finder.forget(peer.descriptor.key)
+                self._finder.forget_signer(peer.descriptor.key)
 
     def _on_open(self, rendezvous: RendezvousCircuit, established: Connection, now: float) -> None:
         peer = self._invited.pop(rendezvous)
-        peer.answered(now)
+        peer.on_invitation_answered(now)
         try:
             has = messages.read_greeting(established.greeting)
         except Malformed:
@@ -437,13 +441,13 @@ class ConnectionPool:
             established,
             now,
             on_message=self._on_message,
-            on_close=self.drop,
+            on_close=self.drop_connection,
             downlink=self._downlink,
             slow_start=not self.multipath.has_measured,
         )
-        peer.connected(connection, has, now)
+        peer.on_connected(connection, has, now)
         self.connections.append(connection)
-        self._trace.opened(connection, now)
+        self._trace.log_connection_opened(connection, now)
         self._owner.on_open(connection, messages.read_enclosed_manifest(established.greeting, self._uri), now)
         self._owner.on_holdings(connection, now)
 
@@ -457,7 +461,7 @@ class ConnectionPool:
         except Malformed:
             self._host.drops["malformed news"] += 1
             return
-        connection.peer.hear(message[0], parcels, now)
+        connection.peer.on_holdings_message(message[0], parcels, now)
         self._owner.on_holdings(connection, now)
 
 
@@ -466,8 +470,10 @@ def _pass_on_rate(failing: DownloadConnection, now: float) -> None:
 
     They then request more at once, instead of a round trip later when the gain has been measured.
     """
-    if failing.peer.is_full(now):
+    if failing.peer.is_uplink_full(now):
         siblings = (each for each in failing.peer.connections if each is not failing)
-        heirs = [each for each in siblings if each.observe(0, now) in (Signal.HEALTHY, Signal.NO_WORK)]
+        heirs = [
+            each for each in siblings if each.classify_health(0, now) in (Signal.HEALTHY, Signal.NO_WORK)
+        ]
         for heir in heirs:
-            heir.inherit(failing.usual_rate / len(heirs))
+            heir.inherit_rate(failing.usual_rate / len(heirs))

@@ -93,20 +93,20 @@ class Download:
         self._timer = host.timer(self._check_progress, now + PROGRESS_CHECK_INTERVAL_S)
         self._disk_queue.run(destination.stored_manifest, self._on_stored_manifest)
 
-    def choose(self, files: Collection[int] | None, now: float) -> None:
+    def select_files(self, files: Collection[int] | None, now: float) -> None:
         """Selects the files to fetch, in a download that started with none and has its manifest."""
         assert self.manifest and self._files is not None and not self._files
         self._files, self._moved_at = files, now
         self._disk_queue.run(partial(self._open, self.manifest), self._on_open)
 
-    def prefer(self, pieces: Iterable[int], now: float) -> None:
+    def prioritise_pieces(self, pieces: Iterable[int], now: float) -> None:
         """Fetches the given pieces before any others, in order."""
         if self.fetch:
-            self.fetch.prefer(pieces)
+            self.fetch.prioritise_pieces(pieces)
 
     def is_throttled(self, now: float) -> bool:
         """Whether the user's download rate limit is currently holding back requests."""
-        return self._throttle.left(now) <= 0
+        return self._throttle.available_bytes(now) <= 0
 
     def status(self, now: float) -> dict[str, Any]:
         connections = self.fetch.pool.connections if self.fetch else []
@@ -177,13 +177,13 @@ class Download:
         if not self._destination.reuse:
             self._want(self._wanted - self.held, now)
         if self.fetch:
-            self.fetch.pool.multipath.resume(self.verified_bytes // CHUNK, now)
+            self.fetch.pool.multipath.set_age_from_stored_chunks(self.verified_bytes // CHUNK, now)
         self._piece_writer = PieceWriter(
             self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
         )
         if self.held or not self._wanted:
             self._start_seeding(now)
-        self._piece_writer.proceed(now)
+        self._piece_writer.start_next_disk_job(now)
 
     def _start_seeding(self, now: float) -> None:
         """Starts seeding once the first piece is stored.
@@ -192,7 +192,9 @@ class Download:
         """
         assert self.store and self._piece_writer
         if self._new_seeding:
-            self.seeding = self._new_seeding(self.store, bits.of(self.held), now, self._piece_writer.forget)
+            self.seeding = self._new_seeding(
+                self.store, bits.of(self.held), now, self._piece_writer.queue_recheck
+            )
             if self.fetch:
                 self.fetch.pool.ignore_own_key(self.seeding.key)
 
@@ -200,15 +202,15 @@ class Download:
         assert self.manifest
         if pieces:
             self.fetch = self.fetch or self._new_fetch(now)
-            self.fetch.want(self.manifest, bits.of(pieces), now)
+            self.fetch.want_pieces(self.manifest, bits.of(pieces), now)
 
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         assert self._piece_writer
-        self._piece_writer.keep(piece, parcel, now)
+        self._piece_writer.queue_verified_piece(piece, parcel, now)
 
     def on_durable(self, pieces: list[int], now: float) -> None:
         if self.fetch:
-            self.fetch.table.finish(len(pieces))
+            self.fetch.table.free_completed_parcels(len(pieces))
         self._gain(pieces, now)
 
     def on_reused(self, step: PieceReuseBatchResult, now: float) -> None:
@@ -217,7 +219,7 @@ class Download:
         self.fetch = self.fetch or self._new_fetch(now)
         self._moved_at = self.active_at = now
         self.fetch.disable_endgame()
-        self.fetch.want_heads(self.manifest, step.probes, self._piece_writer.hear_head, now)
+        self.fetch.want_block_hashes(self.manifest, step.probes, self._piece_writer.on_block_hashes, now)
         self._want(step.absent, now)
         if step.stored:
             self._gain(step.stored, now)
@@ -226,7 +228,7 @@ class Download:
         self.held.update(pieces)
         self._progress(self._size(pieces))
         if self.seeding:
-            self.seeding.gain(bits.of(pieces), now)
+            self.seeding.add_held_pieces(bits.of(pieces), now)
         else:
             self._start_seeding(now)
 
@@ -239,12 +241,12 @@ class Download:
         self._progress(-self._size(pieces))
         self._want(self._wanted.filter_members(pieces), now)
         if self.seeding:
-            self.seeding.lose(bits.of(pieces))
+            self.seeding.remove_held_pieces(bits.of(pieces))
 
     def on_found_intact(self, pieces: list[int], now: float) -> None:
         """Offers pieces again that failed verification while being served, but passed when reread."""
         if self.seeding:
-            self.seeding.gain(bits.of(pieces), now)
+            self.seeding.add_held_pieces(bits.of(pieces), now)
 
     def on_saved(self, path: Path, now: float) -> None:
         self.saved = path
@@ -300,7 +302,7 @@ class Download:
         elif all_here and not self.saved:
             waiting = WaitReason("checking", "making sure that the stored pieces are intact")
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:
-            waiting = self.fetch.pool.waiting(now)
+            waiting = self.fetch.pool.wait_reason(now)
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
         self._waiting = waiting

@@ -47,8 +47,8 @@ def end_game(
 ) -> None:
     """Rebalances requests once every parcel has been started, so that the last chunk arrives soonest."""
     for connection in connections:
-        slowest = max(connections, key=DownloadConnection.finish_time)
-        if connection.is_proven or STALLED_RATE_FRACTION * connection.rate > slowest.rate:
+        slowest = max(connections, key=DownloadConnection.time_to_finish_s)
+        if connection.is_past_slow_start or STALLED_RATE_FRACTION * connection.rate > slowest.rate:
             _steal_work(table, connection, slowest, now)
     seconds = ENDGAME_THRESHOLD_S if relays_have_room else CROWDED_ENDGAME_THRESHOLD_S
     lacking = sum(partial_piece.lacking for partial_piece in table.open.values())
@@ -94,10 +94,16 @@ def _request_redundant_chunks(
     )
     needed = math.ceil((piece.lacking + LOSS_MARGIN_SIGMAS * math.sqrt(piece.lacking * loss)) / (1 - loss))
     asked = {each: each.asked.get(number, 0).bit_count() for each in holders}
-    takers = [each for each in holders if each.is_proven or asked[each] < MAX_SLOW_START_CHUNKS_PER_PARCEL]
+    takers = [
+        each for each in holders if each.is_past_slow_start or asked[each] < MAX_SLOW_START_CHUNKS_PER_PARCEL
+    ]
     for connection in takers:
         share = (needed - sum(asked.values())) * connection.rate / sum(each.rate for each in takers)
-        room = math.inf if connection.is_proven else MAX_SLOW_START_CHUNKS_PER_PARCEL - asked[connection]
+        room = (
+            math.inf
+            if connection.is_past_slow_start
+            else MAX_SLOW_START_CHUNKS_PER_PARCEL - asked[connection]
+        )
         count = math.ceil(max(0, min(share, room)))
         chunks = bits.head(piece.free, count)
         if connection.has_parity and piece.unasked_parity:
@@ -109,7 +115,7 @@ def _request_redundant_chunks(
         ):
             chunks = piece.missing & ~connection.asked.get(number, 0)
         if chunks:
-            table.ask(connection, piece, chunks, now)
+            table.request_chunks(connection, piece, chunks, now)
             connection.urgent = True
 
 
@@ -121,17 +127,17 @@ def _steal_work(
         partial_piece = table.open[number]
         if not connection.peer.has >> number & 1 or partial_piece.is_turn_over(connection.peer, slowest.peer):
             continue
-        lead = slowest.finish_time() - connection.finish_time(1) - connection.receiver.rtt / 2
+        lead = slowest.time_to_finish_s() - connection.time_to_finish_s(1) - connection.receiver.rtt / 2
         count = lead / (1 / connection.rate + 1 / slowest.rate)
         # A parcel that failed verification must come from one connection, so it moves either entirely or not
         # at all.
         if partial_piece.failed_verification:
             count = chunks.bit_count() * (count > PARCEL_MAJORITY_FRACTION * chunks.bit_count())
-        count = int(min(count, connection.max_outstanding - connection.outstanding))
+        count = int(min(count, connection.max_outstanding_chunks - connection.outstanding))
         if count < 1:
             return
         if chunks := bits.tail(chunks & partial_piece.missing & ~connection.asked.get(number, 0), count):
-            table.ask(connection, partial_piece, chunks, now)
+            table.request_chunks(connection, partial_piece, chunks, now)
             slowest.cancel(number, chunks)
 
 
@@ -143,5 +149,5 @@ def _cancel_other_parcels(table: RequestTable, connection: DownloadConnection, a
     in_flight = int(connection.rate * connection.receiver.rtt / 2)
     for number, chunks in [each for each in connection.asked.items() if each[0] not in awaited]:
         if unsent := chunks ^ bits.head(chunks, max(0, in_flight)):
-            table.take_back(connection, number, unsent)
+            table.cancel_chunk_requests(connection, number, unsent)
         in_flight -= chunks.bit_count()

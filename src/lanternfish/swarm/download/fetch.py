@@ -81,18 +81,18 @@ class Fetch:
         self._manifest_parts = {}
         self.table.start_over(bits.first(self._parts))
 
-    def want(self, manifest: Manifest, pieces: int, now: float) -> None:
+    def want_pieces(self, manifest: Manifest, pieces: int, now: float) -> None:
         self._manifest = manifest
         self.table.picker.unstarted |= pieces << self._parts
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
-    def give_up(self, pieces: int) -> int:
+    def drop_unrequested_pieces(self, pieces: int) -> int:
         """Stops wanting those of the given pieces that have not been requested yet, and returns them."""
         unstarted = self.table.picker.unstarted & pieces << self._parts
         self.table.picker.unstarted ^= unstarted
         return unstarted >> self._parts
 
-    def want_heads(
+    def want_block_hashes(
         self, manifest: Manifest, pieces: list[int], on_head: Callable[[int, bytes, float], None], now: float
     ) -> None:
         """Fetches only the block hashes of these pieces.
@@ -101,13 +101,13 @@ class Fetch:
         """
         self._heads.update({piece + self._parts: on_head for piece in pieces})
         self._scheduler.awaited = []
-        self.want(manifest, bits.of(pieces), now)
+        self.want_pieces(manifest, bits.of(pieces), now)
 
     def disable_endgame(self) -> None:
         """Turns off redundant requests, which would double the cost of fetching a few pieces at a time."""
         self._scheduler.endgame_disabled = True
 
-    def prefer(self, pieces: Iterable[int]) -> None:
+    def prioritise_pieces(self, pieces: Iterable[int]) -> None:
         numbers = [piece + self._parts for piece in pieces]
         self.table.picker.preferred = bits.of(numbers)
         # Requests for hashes only are not made urgent, because parity chunks cover a whole parcel and cannot
@@ -124,7 +124,9 @@ class Fetch:
             self.pool.close(now)
             return
         for connection in self.pool.connections:
-            connection.flush(now)  # Send the final cancellations before the connections are handed on.
+            connection.flush_requests(
+                now
+            )  # Send the final cancellations before the connections are handed on.
         self.pool.on_released(now)
 
     def wants_manifest(self) -> bool:
@@ -153,7 +155,7 @@ class Fetch:
         self, connection: DownloadConnection, number: int, index: int, chunk: bytes, now: float
     ) -> None:
         if connection in self._first_piece.waiting and number % PARITY_PARCEL_OFFSET >= self._parts:
-            self._first_piece.hold(connection, (number, index, chunk))
+            self._first_piece.buffer_chunk(connection, (number, index, chunk))
             return
         if number >= PARITY_PARCEL_OFFSET:
             number, index = number - PARITY_PARCEL_OFFSET, index + CHUNKS_IN_PARCEL
@@ -166,24 +168,24 @@ class Fetch:
         # every operation on it.
         real = bits.first(self._parts + self._manifest.piece_count) if self._manifest else FULL_BITSET
         peer.clamp_holdings(bits.first(self._parts), real)
-        self.table.release(connection, ~peer.has)
-        self._timer.set_by(now)
+        self.table.cancel_parcel_requests(connection, ~peer.has)
+        self._timer.set_no_later_than(now)
 
     def on_lost(self, connection: DownloadConnection, now: float) -> None:
         self._first_piece.waiting.pop(connection, None)
-        self.table.release(connection)
+        self.table.cancel_parcel_requests(connection)
 
     def _size_of(self, number: int) -> int:
         if self._manifest is None:
             return min(MAX_PARCEL, self._uri.manifest_size - number * MAX_PARCEL)
-        size = self._manifest.head_size if number in self._heads else self._manifest.parcel_size
+        size = self._manifest.piece_hashes_size if number in self._heads else self._manifest.parcel_size
         return size(number - self._parts)
 
     def _tick(self, now: float) -> None:
         self._timer.set(now + ASSIGN_INTERVAL_S)
         if self._manifest:
             for connection in list(self._first_piece.waiting):
-                for held in self._first_piece.enter(connection, self._manifest, now):
+                for held in self._first_piece.register_share(connection, self._manifest, now):
                     self.on_chunk(connection, *held, now)
         if now >= self._review_at:
             self._review_at = now + REVIEW_INTERVAL_S
@@ -192,9 +194,9 @@ class Fetch:
             for peer in peers:
                 peer.set_irreplaceable(picker.has_unique_pieces(peer.has))
             if self._manifest and not self.table.parcels_left:
-                self.pool.rest(now)
+                self.pool.maintain_while_idle(now)
             else:
-                self.pool.review(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
+                self.pool.adjust_connections(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
         if self._manifest_parts is not None:
             self._give_turns(now)
         self._scheduler.relays_have_room = self.pool.allows_redundant_requests(now)
@@ -203,7 +205,7 @@ class Fetch:
     def _on_whole(self, partial_piece: PartialPiece) -> None:
         if self._manifest_parts is not None:
             self._manifest_parts[partial_piece.number] = partial_piece
-            self.table.finish()
+            self.table.free_completed_parcels()
             if len(self._manifest_parts) == self._parts:
                 parts = [self._manifest_parts[number] for number in range(self._parts)]
                 self._manifest_parts = None
@@ -213,7 +215,7 @@ class Fetch:
             self._host.run("check", check, partial(self._on_checked, partial_piece))
 
     def _check(self, manifest: Manifest, partial_piece: PartialPiece) -> tuple[bytes, list[range]]:
-        parcel = partial_piece.parcel()
+        parcel = partial_piece.assemble_parcel()
         verify = verify_head if partial_piece.number in self._heads else verify_piece
         return parcel, verify(manifest, partial_piece.number - self._parts, parcel)
 
@@ -223,18 +225,18 @@ class Fetch:
         parcel, wrong = result
         if wrong:
             self._host.drops["wrong block"] += len(wrong)
-            liars = partial_piece.reject(wrong)
+            liars = partial_piece.discard_corrupt_ranges(wrong)
             self.table.reopen(partial_piece)
         else:
-            liars = partial_piece.liars()
+            liars = partial_piece.peers_with_corrupt_chunks()
             if on_head := self._heads.pop(partial_piece.number, None):
-                self.table.finish()
+                self.table.free_completed_parcels()
             (on_head or self._on_piece)(partial_piece.number - self._parts, parcel, now)
         for liar in liars:
             self.pool.ban(liar, now)
 
     def _join(self, parts: list[PartialPiece]) -> bytes | None:
-        encoded = b"".join(part.parcel() for part in parts)
+        encoded = b"".join(part.assemble_parcel() for part in parts)
         return encoded if hashlib.sha256(encoded).digest() == self._uri.info_hash else None
 
     def _on_joined(self, parts: list[PartialPiece], encoded: bytes | None, now: float) -> None:
@@ -260,10 +262,10 @@ class Fetch:
             if not (self._deadline.is_overdue(received, now) and len(peers) > 1):
                 return
             self._turns = ManifestTurns()
-        holder = self._turns.choose(peers, received, now)
+        holder = self._turns.choose_current_peer(peers, received, now)
         if holder and holder is not self.table.only:
             self.table.only = holder
             self.want_manifest()
-        if next_up := self._turns.next_up(peers):
+        if next_up := self._turns.next_peer(peers):
             # The next peer's connection is marked as busy, so that it is not closed as idle before its turn.
             next_up.connections[0].had_work_at = now

@@ -32,15 +32,15 @@ class FirstPiece:
         self._shares += 1
         return FirstPieceShare(self._piece, self._shares) if self._shares <= FIRST_PIECE_SHARES else None
 
-    def hold(self, connection: DownloadConnection, chunk: Chunk) -> None:
+    def buffer_chunk(self, connection: DownloadConnection, chunk: Chunk) -> None:
         if len(self.waiting[connection]) < MAX_SHARE_CHUNKS:
             self.waiting[connection].append(chunk)
 
-    def enter(self, connection: DownloadConnection, manifest: Manifest, now: float) -> list[Chunk]:
+    def register_share(self, connection: DownloadConnection, manifest: Manifest, now: float) -> list[Chunk]:
         """Enters a connection's share in the request table, and returns the chunks that were held for it."""
         assert connection.share
         table = self._table
-        number, chunks = connection.share.resolve(manifest)
+        number, chunks = connection.share.parcel_and_chunks(manifest)
         if table.picker.unstarted >> number & 1:
             table.start(number)
         partial_piece = table.open.get(number)
@@ -51,6 +51,6 @@ class FirstPiece:
         if partial_piece and not partial_piece.failed_verification and not is_head:
             useful = chunks & (partial_piece.missing | partial_piece.unasked_parity)
             if useful:
-                table.ask(connection, partial_piece, useful, now)
-        connection.asked_in_hello(number, unwanted=chunks & ~useful)
+                table.request_chunks(connection, partial_piece, useful, now)
+        connection.record_handshake_request(number, unwanted=chunks & ~useful)
         return self.waiting.pop(connection)

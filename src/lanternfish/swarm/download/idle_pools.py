@@ -42,6 +42,6 @@ class IdlePools:
                 del self._pools[uri]
                 pool.close(now)
             else:
-                pool.rest(now)
+                pool.maintain_while_idle(now)
         if self._pools:
             self._timer.set(now + REVIEW_INTERVAL_S)

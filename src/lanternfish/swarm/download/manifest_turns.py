@@ -57,7 +57,9 @@ class ManifestTurns:
         self._heard_at = 0.0
         self._received = 0
 
-    def choose(self, connected: Sequence[PeerState], received: int, now: float) -> PeerState | None:
+    def choose_current_peer(
+        self, connected: Sequence[PeerState], received: int, now: float
+    ) -> PeerState | None:
         """Returns the peer whose turn it is to send the manifest.
 
         `received` counts the chunks accepted so far.
@@ -79,7 +81,7 @@ class ManifestTurns:
         trim(self._failures, MAX_PEERS)
         return self._holder
 
-    def next_up(self, connected: Sequence[PeerState]) -> PeerState | None:
+    def next_peer(self, connected: Sequence[PeerState]) -> PeerState | None:
         """Returns the peer that will get the next turn at sending the manifest."""
         return next((peer for peer in self._failures if peer in connected and peer is not self._holder), None)
 

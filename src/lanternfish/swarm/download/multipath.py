@@ -78,11 +78,11 @@ class Multipath:
     def age_s(self, now: float) -> float:
         return now - self._started_at
 
-    def resume(self, stored_chunks: int, now: float) -> None:
+    def set_age_from_stored_chunks(self, stored_chunks: int, now: float) -> None:
         """Gives a resumed download the age, and therefore the priority, that its stored chunks imply."""
         self._started_at = min(self._started_at, now - stored_chunks / RESUMED_CHUNKS_PER_S)
 
-    def update(
+    def update_connection_target(
         self, active: Sequence[DownloadConnection], chunks_left: int, backing_off: bool, now: float
     ) -> None:
         """Updates the target number of connections, which never rises while relays refuse our circuits."""
@@ -96,7 +96,7 @@ class Multipath:
             if not self.has_measured:
                 # The optimistic initial estimate would make each new connection overload its path.
                 self.typical_rate = tuning.min_connection_rate
-        rates = [connection.rate_when_heard for connection in active if connection.is_measured]
+        rates = [connection.rate_when_heard for connection in active if connection.has_measured_rate]
         if not rates:
             return
         # The typical rate decays slowly, because a sudden drop is more often a fault on this download's paths
@@ -119,7 +119,7 @@ class Multipath:
             if abs(self._smoothed_size - self.size) > SIZE_HYSTERESIS_CONNECTIONS:
                 self.size = round(self._smoothed_size)
 
-    def worst_surplus(
+    def connection_to_drop(
         self, active: Sequence[DownloadConnection], has_candidates: bool, now: float
     ) -> DownloadConnection | None:
         """Returns the least valuable active connection, if there are too many or it is time to resample.
@@ -132,29 +132,31 @@ class Multipath:
         if len(active) + resample <= self.size:
             # The total is within its target, but a saturated peer may have too many connections.
             counts = Counter(connection.peer for connection in active)
-            limit = self.peer_limit if has_candidates else self._useful_connections
+            limit = self.max_connections_to_peer if has_candidates else self._useful_connections
             active = [each for each in active if counts[each.peer] > limit(each.peer, now)]
         judged = [each for each in active if self._has_had_trial(each) and not each.is_irreplaceable]
         if len(judged) <= len(active) / 2:
             return None
         self._resampled_at = now
-        return min(judged, key=lambda connection: connection.rate * self.preference(connection.peer, now))
+        return min(
+            judged, key=lambda connection: connection.rate * self.peer_value_factor(connection.peer, now)
+        )
 
-    def preference(self, peer: PeerState, now: float) -> float:
+    def peer_value_factor(self, peer: PeerState, now: float) -> float:
         """Returns the value of a chunk from this peer, relative to a chunk from a hidden seeder.
 
         Public seeders are preferred because their chunks cross fewer relays. That saving hardly matters while
         relays have spare capacity, so a public seeder with a saturated uplink is then not preferred.
         """
-        cheap = peer.descriptor.public and not (self.relays_have_room and peer.is_full(now))
+        cheap = peer.descriptor.public and not (self.relays_have_room and peer.is_uplink_full(now))
         return self.tuning.public_preference if cheap else 1.0
 
-    def peer_limit(self, peer: PeerState, now: float) -> float:
+    def max_connections_to_peer(self, peer: PeerState, now: float) -> float:
         """Returns the most connections that the download may have to this peer.
 
         A peer with a saturated uplink never gets all of the connections, so that another peer can be tried.
         """
-        if self.fixed or not peer.is_full(now):
+        if self.fixed or not peer.is_uplink_full(now):
             return math.inf
         return max(1, min(self.size - 1, self._useful_connections(peer, now)))
 
@@ -164,14 +166,14 @@ class Multipath:
         peers = dict.fromkeys(connection.peer for connection in active)
         # A low rate from a peer with a saturated uplink is no sign of congested relays, so the download opens
         # connections to further peers.
-        full_peers = sum(peer.is_full(now) for peer in peers)
+        full_peers = sum(peer.is_uplink_full(now) for peer in peers)
         self.is_congested = rate < tuning.congested_download_rate and not full_peers
         wanted = target_size(tuning, rate, chunks_left, self.age_s(now))
         wanted = max(wanted, 1 + tuning.size_per_full_peer * full_peers)
         return min(wanted, tuning.max_size, 1 + sum(self._useful_connections(peer, now) for peer in peers))
 
     def _useful_connections(self, peer: PeerState, now: float) -> float:
-        if not peer.is_full(now):
+        if not peer.is_uplink_full(now):
             return math.inf
         tuning = self.tuning
         enough = (

@@ -53,31 +53,31 @@ class OnDemandFetcher:
         if manifest is None:
             self._fetch.want_manifest()
 
-    def want(self, pieces: Sequence[int], now: float) -> None:
+    def want_pieces(self, pieces: Sequence[int], now: float) -> None:
         """Fetches the given pieces next, in order.
 
         Pieces that are already cached are marked as recently used.
         """
         assert self.manifest
-        missing = [piece for piece in pieces if self.parcel(piece) is None]
+        missing = [piece for piece in pieces if self.cached_parcel(piece) is None]
         if new := [piece for piece in missing if piece not in self._asked]:
             self._asked.update(new)
-            self._fetch.want(self.manifest, bits.of(new), now)
-        self._fetch.prefer(missing)
+            self._fetch.want_pieces(self.manifest, bits.of(new), now)
+        self._fetch.prioritise_pieces(missing)
 
-    def give_up(self, pieces: Sequence[int]) -> None:
+    def drop_unrequested_pieces(self, pieces: Sequence[int]) -> None:
         """Stops wanting the given pieces, except those that have already been requested from a peer."""
-        self._asked.difference_update(bits.members(self._fetch.give_up(bits.of(pieces))))
+        self._asked.difference_update(bits.members(self._fetch.drop_unrequested_pieces(bits.of(pieces))))
 
-    def parcel(self, piece: int) -> bytes | None:
+    def cached_parcel(self, piece: int) -> bytes | None:
         """Returns a piece's verified parcel, or None if the piece is not in the cache."""
         if piece in self._cache:
             self._cache[piece] = self._cache.pop(piece)
         return self._cache.get(piece)
 
-    def waiting(self, now: float) -> WaitReason:
+    def wait_reason(self, now: float) -> WaitReason:
         """Returns the most likely reason why no data is arriving, for display to the user."""
-        return self._fetch.pool.waiting(now)
+        return self._fetch.pool.wait_reason(now)
 
     def close(self, now: float) -> None:
         self._fetch.close(now)
@@ -94,7 +94,7 @@ class OnDemandFetcher:
         self._on_news(now)
 
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
-        self._fetch.table.finish()
+        self._fetch.table.free_completed_parcels()
         self._asked.discard(piece)
         self._cache[piece] = parcel
         if len(self._cache) > MAX_CACHED_PIECES:

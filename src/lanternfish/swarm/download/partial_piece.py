@@ -59,7 +59,7 @@ class PartialPiece:
         self.suspects: list[tuple[int, PeerState, bytes]] = []
 
     @property
-    def untouched(self) -> bool:
+    def is_unstarted(self) -> bool:
         """Whether no chunk of this parcel has arrived, and none is currently requested."""
         asked = any(self.number in connection.asked for connection in self.connections)
         return not (asked or self.failed_verification or self.parity) and self.free == bits.first(
@@ -73,7 +73,7 @@ class PartialPiece:
         """
         return self.held_for.get(holder, 0) > 2 * self.held_for.get(successor, 0) + INITIAL_REFETCH_TIMEOUT_S
 
-    def parcel(self) -> bytes:
+    def assemble_parcel(self) -> bytes:
         """Returns the parcel's unverified bytes.
 
         This may decode parity chunks, so call it on a worker thread.
@@ -82,7 +82,7 @@ class PartialPiece:
         spares = {index - CHUNKS_IN_PARCEL: chunk for index, _, chunk in self.parity}
         return b"".join(parity.restore(self.chunks, spares) if spares else self.chunks)[: self.size]
 
-    def reject(self, wrong: list[range]) -> list[PeerState]:
+    def discard_corrupt_ranges(self, wrong: list[range]) -> list[PeerState]:
         """Discards the chunks that overlap the `wrong` byte ranges, and returns the peers certainly at fault.
 
         If several peers sent parts of one bad block, its chunks are kept as evidence until the correct bytes
@@ -105,9 +105,9 @@ class PartialPiece:
         self.lacking = self.missing.bit_count()
         return guilty
 
-    def liars(self) -> list[PeerState]:
+    def peers_with_corrupt_chunks(self) -> list[PeerState]:
         """Returns the peers whose earlier chunks differ from the parcel, which must now be verified."""
         right = dict(enumerate(self.chunks))
         if any(index not in right for index, _, _ in self.suspects):
-            right |= enumerate(parity.encode(self.parcel()), CHUNKS_IN_PARCEL)
+            right |= enumerate(parity.encode(self.assemble_parcel()), CHUNKS_IN_PARCEL)
         return [sender for index, sender, chunk in self.suspects if chunk != right[index]]

@@ -18,11 +18,11 @@ class PeerList:
         self.peers: dict[bytes, PeerState] = {}
         self.own_key = b""
 
-    def learn(self, descriptor: SeederDescriptor) -> PeerState | None:
+    def add_from_descriptor(self, descriptor: SeederDescriptor) -> PeerState | None:
         if descriptor.key == self.own_key:
             return None
         if peer := self.peers.get(descriptor.key):
-            peer.announced(descriptor)
+            peer.on_descriptor(descriptor)
             return peer
         if len(self.peers) >= MAX_PEERS:
             unused = [peer for peer in self.peers.values() if not peer.connections and not peer.invitations]
@@ -34,5 +34,5 @@ class PeerList:
                 self._on_forgotten(leaver.descriptor.key)
         return self.peers.setdefault(descriptor.key, PeerState(descriptor))
 
-    def available(self, stranded: bool, now: float) -> list[PeerState]:
+    def invitable_peers(self, stranded: bool, now: float) -> list[PeerState]:
         return [peer for peer in self.peers.values() if peer.is_available(stranded, now)]

@@ -22,7 +22,8 @@ def rank_peers(
     peers = [
         peer
         for peer in known
-        if peer.is_available(stranded, now) and peer.connections_counted_on < multipath.peer_limit(peer, now)
+        if peer.is_available(stranded, now)
+        and peer.connections_counted_on < multipath.max_connections_to_peer(peer, now)
     ]
     # In a young swarm, most peers that are still downloading have no pieces that we need. Each peer that
     # recently had none lowers the score of the other incomplete peers, so that the download does not connect
@@ -38,7 +39,7 @@ def rank_peers(
         # last. If the peer's uplink is full, further connections only divide it.
         sharing = 1 + len(peer.connections) + peer.invitations
         score = _expected_rate(peer, multipath.typical_rate) / (1 + peer.failures)
-        score /= sharing if peer.is_full(now) else math.sqrt(sharing)
+        score /= sharing if peer.is_uplink_full(now) else math.sqrt(sharing)
         if peer.descriptor.complete:
             score *= tuning.complete_preference
         elif not peer.connections:
@@ -46,7 +47,7 @@ def rank_peers(
         if hidden_tried_lately:
             # The preference for public seeders is squared, so that it outweighs the square-root penalty for a
             # peer's existing connections.
-            score *= multipath.preference(peer, now) ** 2
+            score *= multipath.peer_value_factor(peer, now) ** 2
         return score * random.uniform(1 - tuning.ranking_noise, 1 + tuning.ranking_noise)
 
     return sorted(peers, key=score, reverse=True)
@@ -54,7 +55,9 @@ def rank_peers(
 
 def _expected_rate(peer: PeerState, typical_rate: float) -> float:
     """Estimates the rate that one more connection to a peer would get."""
-    measured = [each for each in peer.connections if each.is_measured and each.state is not State.SUSPECT]
+    measured = [
+        each for each in peer.connections if each.has_measured_rate and each.state is not State.SUSPECT
+    ]
     if measured:
         return fmean(connection.rate_when_heard for connection in measured)
     return typical_rate if peer.last_rate is None else (peer.last_rate + typical_rate) / 2

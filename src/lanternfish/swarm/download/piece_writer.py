@@ -79,24 +79,24 @@ class PieceWriter:
         self._began_at = math.inf
         self._saved = False
         self._committed_at = -math.inf
-        self._timer = host.timer(self.proceed)
+        self._timer = host.timer(self.start_next_disk_job)
 
-    def keep(self, piece: int, parcel: bytes, now: float) -> None:
+    def queue_verified_piece(self, piece: int, parcel: bytes, now: float) -> None:
         self._checked[piece] = parcel
         self._began_at = min(self._began_at, now)
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
-    def hear_head(self, piece: int, head: bytes, now: float) -> None:
+    def on_block_hashes(self, piece: int, head: bytes, now: float) -> None:
         assert self._reuse
         self._reuse.queue_piece_head(piece, head)
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
-    def forget(self, piece: int, now: float) -> None:
+    def queue_recheck(self, piece: int, now: float) -> None:
         """Queues a piece for rechecking, because it failed verification while being served to a peer."""
         self._suspected.append(piece)
-        self._timer.set_by(now)
+        self._timer.set_no_later_than(now)
 
-    def proceed(self, now: float) -> None:
+    def start_next_disk_job(self, now: float) -> None:
         if self._disk_queue.busy:
             return
         urgent = len(self._checked) >= min(len(self._lacking), MAX_PIECES_PER_COMMIT)
@@ -118,11 +118,11 @@ class PieceWriter:
             # Every stored piece is audited again near the end, because a download can take days and the disk
             # may corrupt data meanwhile.
             self._audited, self._fresh_until = False, math.inf
-            self._disk_queue.run(self._store.mark_all_for_audit, lambda _, now: self.proceed(now))
+            self._disk_queue.run(self._store.mark_all_for_audit, lambda _, now: self.start_next_disk_job(now))
         elif not self._audited:
             self._disk_queue.run(self._audit, self._on_audited)
         elif self._checked:
-            self._timer.set_by(commit_at)
+            self._timer.set_no_later_than(commit_at)
         elif not self._lacking and not self._saved:
             self._disk_queue.run(self._publish, self._on_published)
 
@@ -144,12 +144,12 @@ class PieceWriter:
         self._audited &= now > self._fresh_until
         self._lacking.difference_update(pieces)
         self._owner.on_durable(pieces, now)
-        self.proceed(now)
+        self.start_next_disk_job(now)
 
     def _on_reused(self, step: PieceReuseBatchResult, now: float) -> None:
         self._lacking.difference_update(step.stored)
         self._owner.on_reused(step, now)
-        self.proceed(now)
+        self.start_next_disk_job(now)
 
     def _forget(self, suspects: list[int]) -> tuple[list[int], list[int]]:
         suspects = list(dict.fromkeys(suspects))
@@ -180,7 +180,7 @@ class PieceWriter:
             self._saved = False
             self._lacking.update(self._wanted.filter_members(pieces))
             self._owner.on_damaged(pieces, now)
-        self.proceed(now)
+        self.start_next_disk_job(now)
 
     def _publish(self) -> list[int]:
         try:

@@ -72,8 +72,8 @@ class Pinger:
         self._review_timer.set(now + REVIEW_INTERVAL_S)
         for connection in self._pool.connections:
             connection.had_work_at = now
-        self._pool.review(0, now)
-        waiting = None if self._pool.connections else self._pool.waiting(now)
+        self._pool.adjust_connections(0, now)
+        waiting = None if self._pool.connections else self._pool.wait_reason(now)
         if waiting and waiting != self._waiting:
             self._host.report("waiting", **asdict(waiting))
         self._waiting = waiting
@@ -85,7 +85,7 @@ class Pinger:
                 self._losses >= BROKEN_AFTER_LOST_PINGS
                 and now > connection.receiver.heard_at + BROKEN_AFTER_SILENCE_S
             ):
-                self._pool.drop(connection, now)
+                self._pool.drop_connection(connection, now)
                 return
             self._seq += 1
             self._losses += 1

@@ -48,10 +48,10 @@ class RequestTable:
         self.reopen(partial_piece := PartialPiece(number, self._size_of(number)))
         return partial_piece
 
-    def ask(
+    def request_chunks(
         self, connection: DownloadConnection, partial_piece: PartialPiece, chunks: int, now: float
     ) -> None:
-        connection.ask(partial_piece.number, chunks, now)
+        connection.request_chunks(partial_piece.number, chunks, now)
         self.throttle.spend(chunks.bit_count() * CHUNK)
         if connection not in partial_piece.connections:
             partial_piece.connections.append(connection)
@@ -65,12 +65,12 @@ class RequestTable:
     ) -> PartialPiece | None:
         """Stores a received chunk. Returns its parcel if that is now complete, or recoverable from parity.
 
-        After verifying the parcel, the caller must call `finish` or `reopen`.
+        After verifying the parcel, the caller must call `free_completed_parcels` or `reopen`.
         """
         bit = 1 << index
         if (asked_at := connection.asked_at.get(number, 0)) > connection.served_up_to:
             connection.served_up_to = asked_at
-        asked = connection.settle(number, bit)
+        asked = connection.remove_outstanding(number, bit)
         partial_piece = self.open.get(number)
         if partial_piece is None or not (asked or partial_piece.missing & bit):
             self.wasted_chunks += 1
@@ -103,7 +103,7 @@ class RequestTable:
         partial_piece.held_for.pop(connection.peer, None)
         return partial_piece
 
-    def finish(self, count: int = 1) -> None:
+    def free_completed_parcels(self, count: int = 1) -> None:
         """Records that `count` completed parcels are no longer held in memory."""
         self._in_memory -= count
 
@@ -115,22 +115,22 @@ class RequestTable:
         for number, chunks in connection.asked.items():
             self._set_free(self.open[number], chunks, connection)
 
-    def take_back(self, connection: DownloadConnection, number: int, chunks: int) -> None:
+    def cancel_chunk_requests(self, connection: DownloadConnection, number: int, chunks: int) -> None:
         partial_piece = self.open[number]
         connection.cancel(number, chunks)
         self._set_free(partial_piece, chunks, connection)
-        if partial_piece.untouched:
+        if partial_piece.is_unstarted:
             # A parcel with no received or requested chunks returns to the picker, because it may no longer be
             # the rarest when a connection next has room.
             del self.open[number], self.with_unrequested_chunks[number]
             self._in_memory -= 1
             self.picker.unstarted |= 1 << number
 
-    def release(self, connection: DownloadConnection, parcels: int = -1) -> None:
+    def cancel_parcel_requests(self, connection: DownloadConnection, parcels: int = -1) -> None:
         """Cancels a connection's requests for the given parcels, or by default for all parcels."""
         for number, chunks in list(connection.asked.items()):
             if parcels >> number & 1:
-                self.take_back(connection, number, chunks)
+                self.cancel_chunk_requests(connection, number, chunks)
 
     def start_over(self, parcels: int) -> None:
         """Cancels all outstanding requests, discards all incomplete parcels, and wants `parcels` instead."""

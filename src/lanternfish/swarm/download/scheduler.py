@@ -60,7 +60,7 @@ class RequestScheduler:
         """Adds or cancels requests, so that every connection has its target number outstanding."""
         healthy = []
         for connection in connections:
-            if connection.outstanding and connection.silence(now) > 1:
+            if connection.outstanding and connection.silence_ratio(now) > 1:
                 self._table.release_for_duplication(connection)
                 # A silent connection is not marked idle, because that would stop the download from opening
                 # other connections to its peer.
@@ -74,15 +74,15 @@ class RequestScheduler:
                 sorted(healthy, key=lambda connection: (not connection.delivered, -connection.rate)), now
             )
         for connection in connections:
-            connection.flush(now)
+            connection.flush_requests(now)
         self._assigned_at = now
 
     def _distribute_requests(self, connections: list[DownloadConnection], now: float) -> None:
         table = self._table
-        usual = connections[len(connections) // 4].pipeline_time
+        usual = connections[len(connections) // 4].request_pipeline_s
         for connection in connections:
             self._reclaim_excess_requests(
-                connection, REQUEST_TIMEOUT_PIPELINES * min(connection.pipeline_time, 2 * usual), now
+                connection, REQUEST_TIMEOUT_PIPELINES * min(connection.request_pipeline_s, 2 * usual), now
             )
         endgame.prioritise_playback(table, connections, self.awaited, now)
         for connection in connections:
@@ -112,16 +112,16 @@ class RequestScheduler:
         for holder in holders:
             successor = min(able, key=lambda each: piece.held_for.get(each.peer, 0), default=holder)
             if piece.is_turn_over(holder.peer, successor.peer):
-                self._table.ask(successor, piece, holder.asked[number], now)
+                self._table.request_chunks(successor, piece, holder.asked[number], now)
                 holder.cancel(number, holder.asked[number])
 
     def _reclaim_excess_requests(self, connection: DownloadConnection, timeout: float, now: float) -> None:
         for number, due_at in list(connection.due_at.items()):
             if now > due_at + timeout:
-                self._table.take_back(connection, number, connection.asked[number])
+                self._table.cancel_chunk_requests(connection, number, connection.asked[number])
                 # The connection's rate estimate is halved, so that a peer that withholds a few chunks is not
                 # given the same chunks again.
-                connection.demote()
+                connection.halve_rate_estimate()
         depth = _pipeline_depth(connection, now)
         if (
             connection.outstanding
@@ -129,11 +129,15 @@ class RequestScheduler:
         ):
             for number, chunks in reversed(list(connection.asked.items())):
                 if (excess := int(connection.outstanding - depth)) > 0:
-                    self._table.take_back(connection, number, bits.tail(chunks, excess))
+                    self._table.cancel_chunk_requests(connection, number, bits.tail(chunks, excess))
 
     def _top_up(self, connection: DownloadConnection, now: float) -> None:
-        table, depth = self._table, min(_pipeline_depth(connection, now), connection.max_outstanding)
-        while connection.outstanding < depth and connection.takes_requests and table.throttle.left(now) > 0:
+        table, depth = self._table, min(_pipeline_depth(connection, now), connection.max_outstanding_chunks)
+        while (
+            connection.outstanding < depth
+            and connection.takes_requests
+            and table.throttle.available_bytes(now) > 0
+        ):
             if (partial_piece := self._work_for(connection)) is None:
                 if table.has_room and (table.picker.unstarted or table.with_unrequested_chunks):
                     return  # The connection's peer has no piece that the download needs.
@@ -145,9 +149,9 @@ class RequestScheduler:
                 batch = max(
                     MIN_REQUEST_CHUNKS, depth - connection.outstanding, connection.rate * REQUEST_BATCH_TIME_S
                 )
-                batch = min(batch, connection.max_outstanding - connection.outstanding)
+                batch = min(batch, connection.max_outstanding_chunks - connection.outstanding)
                 chunks = bits.head(chunks, int(batch))
-            table.ask(connection, partial_piece, chunks, now)
+            table.request_chunks(connection, partial_piece, chunks, now)
         connection.had_work_at = now
 
     def _work_for(self, connection: DownloadConnection) -> PartialPiece | None:
@@ -179,7 +183,7 @@ class RequestScheduler:
         for number, partial_piece in self._table.open.items():
             unproven = not any(other.delivered for other in partial_piece.connections)
             if unproven and connection.peer.has >> number & 1 and not partial_piece.failed_verification:
-                self._table.ask(
+                self._table.request_chunks(
                     connection, partial_piece, bits.tail(partial_piece.missing, MIN_REQUEST_CHUNKS), now
                 )
                 return
@@ -195,11 +199,12 @@ class RequestScheduler:
             )
             if is_held_up and connection.peer.has >> number & 1:
                 room = (
-                    min(_pipeline_depth(connection, now), connection.max_outstanding) - connection.outstanding
+                    min(_pipeline_depth(connection, now), connection.max_outstanding_chunks)
+                    - connection.outstanding
                 )
                 unasked = partial_piece.missing & ~connection.asked.get(number, 0)
                 if chunks := bits.head(unasked, max(0, int(room))):
-                    self._table.ask(connection, partial_piece, chunks, now)
+                    self._table.request_chunks(connection, partial_piece, chunks, now)
 
     def _report_losses_early(self, connection: DownloadConnection, now: float) -> None:
         for number, asked_at in connection.asked_at.items():
@@ -207,7 +212,7 @@ class RequestScheduler:
                 asked_at < connection.served_up_to
                 and self._table.open[number].lacking <= EARLY_ACK_MISSING_CHUNKS
             ):
-                connection.receiver.report_losses(now)
+                connection.receiver.acknowledge_early(now)
                 return
 
 
@@ -218,7 +223,7 @@ def _pipeline_depth(connection: DownloadConnection, now: float, slack: float = 1
     alone already takes ten seconds to deliver.
     """
     young = now < connection.opened_at + STARTUP_RTTS * connection.circuit.rtt
-    in_transit = connection.rate * connection.pipeline_time - CHUNKS_PER_ACK
+    in_transit = connection.rate * connection.request_pipeline_s - CHUNKS_PER_ACK
     longest = max(MAX_PIPELINE_TIME_S, QUEUED_PIPELINE_RTTS * connection.receiver.rtt)
     in_transit = min(in_transit, connection.rate * longest)
     return in_transit * slack * (STARTUP_DEPTH_FACTOR if young else 1) + CHUNKS_PER_ACK

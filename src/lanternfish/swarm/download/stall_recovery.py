@@ -67,11 +67,13 @@ class StallRecovery:
         self._tried_at: dict[PeerState, float] = {}
         self._flowed_at = self._alone_at = self._sent_at = now
 
-    def note_trial(self, peer: PeerState, now: float) -> None:
+    def record_peer_trial(self, peer: PeerState, now: float) -> None:
         if len(self._tried_at) < PEERS_TRIED_BEFORE_ALARM:
             self._tried_at.setdefault(peer, now)
 
-    def review(self, peers: Iterable[PeerState], connections: list[DownloadConnection], now: float) -> None:
+    def check_for_stall(
+        self, peers: Iterable[PeerState], connections: list[DownloadConnection], now: float
+    ) -> None:
         peers = [peer for peer in peers if not peer.banned]
         if sum(each.delivered - self._delivered.get(each, 0) for each in connections) >= MIN_PROGRESS_CHUNKS:
             self._flowed_at, self._tried_at = now, {}
@@ -90,7 +92,7 @@ class StallRecovery:
             self._stop_search(now)
         self.alarmed = now >= self._flowed_at + ALARM_AFTER_S and self._tried_in_vain(peers, connections, now)
 
-    def rest(self, now: float) -> None:
+    def reset_while_idle(self, now: float) -> None:
         """Records that no pieces are wanted, so that the lack of data does not count as a stall."""
         self._flowed_at = now
         self._tried_at = {}
@@ -105,7 +107,7 @@ class StallRecovery:
         self, peers: list[PeerState], connections: list[DownloadConnection], now: float
     ) -> bool:
         for connection in connections:
-            self.note_trial(connection.peer, connection.opened_at)
+            self.record_peer_trial(connection.peer, connection.opened_at)
         in_vain = sum(now > then + PEER_TRIAL_TIMEOUT_S for then in self._tried_at.values())
         return in_vain >= min(PEERS_TRIED_BEFORE_ALARM, len(peers) // 2)
 
@@ -116,7 +118,7 @@ class StallRecovery:
         trials_per_second: float,
         now: float,
     ) -> None:
-        self._invited = [rendezvous for rendezvous in self._invited if rendezvous.is_pending]
+        self._invited = [rendezvous for rendezvous in self._invited if rendezvous.is_invitation_pending]
         waiting = [peer for peer in peers if not (peer.connections or peer.invitations) and now >= _due(peer)]
         # While some connection still delivers, only untried peers are invited. On crowded relays every peer
         # is slow, and retrying the same peers would add to the load. One known peer is still retried
@@ -137,7 +139,7 @@ class StallRecovery:
                     break
             self.searching = True
             self._sent_at = now
-            peer.tried(now)
+            peer.on_stall_trial(now)
             rendezvous = RendezvousCircuit(
                 self._host,
                 self._circuits,
@@ -167,7 +169,7 @@ class StallRecovery:
     def _stop_search(self, now: float) -> None:
         self.close(now)
         for rendezvous in self._invited:
-            if rendezvous.is_pending:
+            if rendezvous.is_invitation_pending:
                 self._give_up(rendezvous, now)
         self._invited = []
         self.searching = False

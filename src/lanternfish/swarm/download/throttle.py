@@ -14,11 +14,11 @@ class DownloadRateLimiter:
         self.rate: float | None = None
         self._bucket = TokenBucket(math.inf)
 
-    def left(self, now: float) -> float:
+    def available_bytes(self, now: float) -> float:
         if self.rate is None:
             return math.inf
         self._bucket.burst = self.rate * BURST_TIME_S
-        return self._bucket.left(self.rate, now)
+        return self._bucket.available_tokens(self.rate, now)
 
     def spend(self, size: int) -> None:
         self._bucket.spend(size if self.rate else 0)

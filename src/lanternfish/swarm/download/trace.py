@@ -26,17 +26,17 @@ class Trace:
         self._numbers: WeakKeyDictionary[DownloadConnection, int] = WeakKeyDictionary()
         self._next_number = count()
 
-    def opened(self, connection: DownloadConnection, now: float) -> None:
+    def log_connection_opened(self, connection: DownloadConnection, now: float) -> None:
         if self._host.trace:
             public = connection.peer.descriptor.public
             self._write("opened", now, connection=self._number(connection), public=public)
 
-    def transition(self, connection: DownloadConnection, signal: Signal, now: float) -> None:
+    def log_state_transition(self, connection: DownloadConnection, signal: Signal, now: float) -> None:
         if self._host.trace:
             number = self._number(connection)
             self._write("transition", now, connection=number, signal=signal.name, state=connection.state.name)
 
-    def review(
+    def log_controller_state(
         self,
         multipath: Multipath,
         connections: Sequence[DownloadConnection],

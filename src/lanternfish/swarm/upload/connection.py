@@ -83,7 +83,7 @@ class UploadConnection:
             host,
             established.keys,
             now,
-            wake=self.circuit.wake,
+            wake=self.circuit.notify_data_ready,
             supply=self._supply,
             on_message=self._on_message,
             on_dead=self.close,
@@ -91,25 +91,25 @@ class UploadConnection:
             rtt=min(hello.rtt, 3) + self.circuit.rtt,
         )
         self.circuit.source = self._poll
-        established.attach(self._sender.receive, self.close)
+        established.set_callbacks(self._sender.receive, self.close)
         if hello.wants_manifest:
             self._want([(0, bits.first(messages.CHUNKS_IN_PARCEL))])
         if hello.share and parity.AVAILABLE:
-            self._want(messages.split_parity(*hello.share.resolve(piece_reader.manifest)))
+            self._want(messages.split_parity(*hello.share.parcel_and_chunks(piece_reader.manifest)))
         self._refill(now)
-        self._sender.nudge(now)
+        self._sender.notify_data_ready(now)
 
     @property
-    def busy(self) -> bool:
+    def has_pending_requests(self) -> bool:
         return bool(self._wanted or self._ready)
 
     @property
-    def in_flight(self) -> int:
-        return self._sender.unacknowledged
+    def unacknowledged_chunks(self) -> int:
+        return self._sender.unacknowledged_messages
 
     @property
-    def delivery(self) -> float | None:
-        return self._sender.delivery
+    def delivery_fraction(self) -> float | None:
+        return self._sender.delivery_fraction
 
     def missed_acks(self, now: float) -> float:
         return self._sender.missed_acks(now)
@@ -124,7 +124,7 @@ class UploadConnection:
 
     def report_rate(self, now: float) -> None:
         """Tells path selection the rate since the last call, so that it can detect a congested lane."""
-        if self.busy and now > self._counted_at > self._opened_at + RATE_KNOWN_AFTER_S:
+        if self.has_pending_requests and now > self._counted_at > self._opened_at + RATE_KNOWN_AFTER_S:
             self.circuit.report_rate((self.sent_chunks - self._counted) / (now - self._counted_at), now)
         self._counted = self.sent_chunks
         self._counted_at = now
@@ -134,18 +134,18 @@ class UploadConnection:
             self._full_message_due = self._announcement_due = True
             self._said_full_at = now
 
-    def announce_changes(self, now: float) -> None:
-        wait = BUSY_HAVE_INTERVAL_S if self.busy else IDLE_HAVE_INTERVAL_S
+    def announce_holdings_changes(self, now: float) -> None:
+        wait = BUSY_HAVE_INTERVAL_S if self.has_pending_requests else IDLE_HAVE_INTERVAL_S
         changed = self._advertised != self._piece_reader.held or self._newly_taken()
         if self._watched and changed and now >= self._announced_at + wait:
             self._announcement_due = True
-            self._sender.nudge(now)
+            self._sender.notify_data_ready(now)
 
     def status(self) -> dict[str, Any]:
         return {
             "relays": [relay.id.hex()[:8] for relay in self.circuit.path],
-            "health": "flowing" if self.busy else "idle",
-            "rate": round(self._sender.rate * CHUNK) if self.busy else 0,
+            "health": "flowing" if self.has_pending_requests else "idle",
+            "rate": round(self._sender.rate * CHUNK) if self.has_pending_requests else 0,
             "rtt_ms": round(self._sender.rtt * 1000),
         }
 
@@ -173,13 +173,13 @@ class UploadConnection:
                     # other connections may have contradicted this one.
                     self._advertised &= ~self._piece_reader.held
                 case DownloaderMessage.INTRODUCE:
-                    self._on_introduction(reader.rest(), now)
+                    self._on_introduction(reader.read_remaining(), now)
         except Malformed:
             self._host.drops["malformed request"] += 1
             self.close(now)
         else:
             self._refill(now)
-            self._sender.nudge(now)
+            self._sender.notify_data_ready(now)
 
     def _want(self, spans: list[tuple[int, int]]) -> None:
         for number, chunks in spans:
@@ -197,7 +197,7 @@ class UploadConnection:
         for number, chunks in spans:
             self._cancelled[number] = self._cancelled.get(number, 0) | chunks
             self._remove_request(number, chunks)
-        self._purge_timer.set_by(now)
+        self._purge_timer.set_no_later_than(now)
 
     def _purge(self, now: float) -> None:
         """Removes cancelled chunks from the send queues.
@@ -211,7 +211,7 @@ class UploadConnection:
             return message[0] == SeederMessage.CHUNK and bool(chunks >> message[4] & 1)
 
         self._ready = deque(message for message in self._ready if not unwanted(message))
-        self._sender.withdraw(unwanted)
+        self._sender.cancel_messages(unwanted)
         self._refill(now)
 
     def _remove_request(self, number: int, chunks: int) -> None:
@@ -241,7 +241,7 @@ class UploadConnection:
             if parcel is not None:
                 self._queue_chunks(number, parcel)
             self._refill(now)
-            self._sender.nudge(now)
+            self._sender.notify_data_ready(now)
 
     def _queue_chunks(self, number: int, parcel: bytes) -> None:
         real = bits.first(messages.chunk_count(len(parcel)))
@@ -257,7 +257,7 @@ class UploadConnection:
         self._ready.extend(messages.chunk_messages(number, parcel, chunks))
 
     def _poll(self, now: float) -> bytes | None:
-        payload = self._sender.poll(now)
+        payload = self._sender.next_payload(now)
         self._turns += 1
         if payload is None:
             self._turns_passed += 1

@@ -60,19 +60,19 @@ class PieceReader:
         # The bitset of damaged parcels that the current round of rechecking has not read yet.
         self._unchecked = 0
         self._rechecking = False
-        self._recheck_timer = host.timer(self.recheck)
+        self._recheck_timer = host.timer(self.recheck_damaged_pieces)
         self._scrubbed = False
         self._closed = False
 
-    def gain(self, pieces: int) -> None:
+    def add_held_pieces(self, pieces: int) -> None:
         self.held |= pieces << self.parts
 
-    def lose(self, pieces: int) -> None:
+    def remove_held_pieces(self, pieces: int) -> None:
         self.held &= ~(pieces << self.parts)
         self._damaged &= ~(pieces << self.parts)
         self._unreadable &= ~(pieces << self.parts)
 
-    def recheck(self, now: float) -> None:
+    def recheck_damaged_pieces(self, now: float) -> None:
         """Rechecks every piece that was damaged or unreadable."""
         self._offer_unreadable(now)
         self._unchecked = self._damaged
@@ -128,12 +128,12 @@ class PieceReader:
             self.held &= ~(1 << number)
             if isinstance(error, DamagedPiecesError):
                 self._damaged |= 1 << number
-                self._recheck_timer.set_by(now + UNREADABLE_RETRY_S)
+                self._recheck_timer.set_no_later_than(now + UNREADABLE_RETRY_S)
                 self._on_damage(number - self.parts, now)
                 self._start_scrub(now)
             else:
                 self._unreadable |= 1 << number
-                self._retry.set_by(now + UNREADABLE_RETRY_S)
+                self._retry.set_no_later_than(now + UNREADABLE_RETRY_S)
         for then in self._waiting.pop(asked):
             then(None, now)
 

@@ -72,13 +72,13 @@ class Seeder:
         self._timer = host.timer(self._review)
 
     def has_room(self, token: bytes, now: float) -> bool:
-        if self._uplink.crowded(now):
+        if self._uplink.is_crowded(now):
             return False
         return len(self._connections) < MAX_CONNECTIONS or self._eviction_candidate(token, now) is not None
 
     def add(self, connection: UploadConnection, now: float) -> None:
         self._connections.append(connection)
-        self._timer.set_by(now + REVIEW_INTERVAL_S)
+        self._timer.set_no_later_than(now + REVIEW_INTERVAL_S)
         if len(self._connections) > MAX_CONNECTIONS:
             (self._eviction_candidate(connection.token, now) or connection).close(now)
 
@@ -94,10 +94,12 @@ class Seeder:
         return greediest if established[greediest.token] > established[token] + 1 else None
 
     def _review(self, now: float) -> None:
-        established = Counter(connection.token for connection in self._connections if connection.busy)
+        established = Counter(
+            connection.token for connection in self._connections if connection.has_pending_requests
+        )
         self._set_weights(now)
         for connection in self._connections:
-            connection.announce_changes(now)
+            connection.announce_holdings_changes(now)
             connection.report_rate(now)
         if now >= self._uplink_check_at:
             sent, self._sent_bytes = self._uplink.sent_bytes - self._sent_bytes, self._uplink.sent_bytes
@@ -105,8 +107,11 @@ class Seeder:
                 now - self._uplink_check_at + UPLINK_CHECK_INTERVAL_S
             )
             self._uplink_check_at = now + UPLINK_CHECK_INTERVAL_S
-            while sum(connection.in_flight for connection in self._connections) > MAX_CHUNKS_IN_FLIGHT:
-                max(self._connections, key=lambda connection: connection.in_flight).close(now)
+            while (
+                sum(connection.unacknowledged_chunks for connection in self._connections)
+                > MAX_CHUNKS_IN_FLIGHT
+            ):
+                max(self._connections, key=lambda connection: connection.unacknowledged_chunks).close(now)
             waited = Counter(
                 connection.token for connection in self._connections if connection.waited_for_uplink()
             )
@@ -126,7 +131,7 @@ class Seeder:
             total = sum(
                 relative_weight
                 for connection, relative_weight in zip(connections, weights, strict=True)
-                if connection.busy
+                if connection.has_pending_requests
             )
             for connection, relative_weight in zip(connections, weights, strict=True):
                 connection.circuit.weight = relative_weight / max(relative_weight, total)
@@ -134,7 +139,7 @@ class Seeder:
 
 def _relative_weights(connections: list[UploadConnection], now: float) -> list[float]:
     good = FULL_WEIGHT_DELIVERY_FRACTION * max(
-        (each.delivery for each in connections if each.delivery), default=1
+        (each.delivery_fraction for each in connections if each.delivery_fraction), default=1
     )
     tolerated = max(
         TOLERATED_MISSED_ACKS, TOLERATED_MISSED_ACKS_PER_LOSS * (1 - good / FULL_WEIGHT_DELIVERY_FRACTION)
@@ -143,8 +148,8 @@ def _relative_weights(connections: list[UploadConnection], now: float) -> list[f
     for connection in connections:
         relative_weight = (
             1
-            if connection.delivery is None
-            else min(1, connection.delivery / good) ** DELIVERY_WEIGHT_EXPONENT
+            if connection.delivery_fraction is None
+            else min(1, connection.delivery_fraction / good) ** DELIVERY_WEIGHT_EXPONENT
         )
         missed = max(0, connection.missed_acks(now) - tolerated)
         weights.append(
@@ -197,16 +202,16 @@ class Seeding:
         """The public key that signs this seeder's descriptor for the collection."""
         return self._offer.key
 
-    def gain(self, pieces: int, now: float) -> None:
-        self._piece_reader.gain(pieces)
+    def add_held_pieces(self, pieces: int, now: float) -> None:
+        self._piece_reader.add_held_pieces(pieces)
         if self._complete:
             self._offer.set_complete(True, now)
 
-    def lose(self, pieces: int) -> None:
-        self._piece_reader.lose(pieces)
+    def remove_held_pieces(self, pieces: int) -> None:
+        self._piece_reader.remove_held_pieces(pieces)
 
-    def recheck(self, now: float) -> None:
-        self._piece_reader.recheck(now)
+    def recheck_damaged_pieces(self, now: float) -> None:
+        self._piece_reader.recheck_damaged_pieces(now)
 
     def status(self, now: float) -> dict[str, Any]:
         chunks = self._chunks_of_closed + sum(connection.sent_chunks for connection in self._connections)
@@ -247,7 +252,7 @@ class Seeding:
 
     def _watch(self, now: float) -> None:
         self._watch_timer.set(now + ANNOUNCE_CHECK_INTERVAL_S)
-        before, self._trouble = self._trouble, self._offer.waiting
+        before, self._trouble = self._trouble, self._offer.wait_reason
         waiting = WaitReason("announcing", self._trouble) if before and self._trouble else None
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
@@ -271,7 +276,7 @@ class Seeding:
             established,
             self._piece_reader,
             now,
-            on_introduction=self._offer.introduce,
+            on_introduction=self._offer.answer_introduction,
             on_close=self._on_close,
         )
         if all(other.token != connection.token for other in self._connections):
@@ -290,7 +295,7 @@ class Seeding:
 
     def _damaged(self, piece: int, now: float) -> None:
         self._damaged_pieces += 1
-        self._damage_report.set_by(now + DAMAGE_REPORT_INTERVAL_S)
+        self._damage_report.set_no_later_than(now + DAMAGE_REPORT_INTERVAL_S)
         if self._on_damage:
             self._on_damage(piece, now)
 
