@@ -11,7 +11,7 @@ so only a signed pointer of 108 bytes is new.
   relays would learn each catalogue's key, and it would need its own replication, rotation and defence against floods.
 - *Ask a seeder over a connection.* No change to relays, but a whole rendezvous for each look, and one answer at a time.
 - **Put the pointer in an ordinary announcement slot.** Chosen: relays do not change, and it inherits the daily
-  positions, the encryption and the bidding for places. `SeederLookup` became a `Lookup` of any signed record.
+  positions, the encryption and the bidding for places. `SeederLookup` became a `DescriptorLookup` of any signed record.
 
 The price is that old pointers can sit beside the new. A reader asks three ring relays, waits four seconds after the
 first answer, and takes the highest. Versions are times and not a count, so a publisher who restores an old backup

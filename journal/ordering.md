@@ -162,4 +162,4 @@ raised the chunks delivered by 150 s from 72,000 to 91,000.
   1,003 and 1,124 s, against about 420 s for 200, so goodput is still 17-26% below its best. Their processes overloaded
   the machine. The run that crawled last time has not recurred. The waste above is our best guess at its cause.
 - **The controller is simpler, but not shorter.** A connection has one state and one table of transitions, only the pool
-  closes it, and the values are one `Tuning`. With the trace, its modules have grown from about 1,100 lines to 1,300.
+  closes it, and the values are one `MultipathParameters`. With the trace, its modules have grown from about 1,100 lines to 1,300.

@@ -10,7 +10,7 @@ each rule a switch, and ran the simulator without it.
     python -m pytest -p lab.experiments.rules_off --off youth tests/swarm
 
 The first plays a workload. The second shows the rule's test failing: every rule in `lab/experiments/switches.py` has
-one. The controller's rules have since become values of its `Tuning`, which `python -m lab.experiments.tuning` changes.
+one. The controller's rules have since become values of its `MultipathParameters`, which `python -m lab.experiments.tuning` changes.
 
 ## Results
 

@@ -20,7 +20,7 @@ from typing import Any
 from lab.internet import HEADERS, MBIT, Fifo, Route, Weather
 from lab.workload import Member
 from lanternfish.host import Host, Node
-from lanternfish.runtime.udp import Udp
+from lanternfish.runtime.udp import UdpSockets
 from lanternfish.wire import Address, sizes
 
 # Datagrams are released on a grid of this many seconds, because waking a process costs more than a cell.
@@ -67,10 +67,10 @@ class DelayLine:
         self._release(batch, now)
 
 
-class EmulatedUdp(Udp):
+class EmulatedUdp(UdpSockets):
     """Stands in for the driver's sockets. `attach` gives what must stand in for its node."""
 
-    datagram_bytes = sizes.CELL + STAMP.size
+    datagram_bytes = sizes.CELL_SIZE + STAMP.size
 
     def __init__(self, address: Address, member: Member, weather: Weather, seed: int) -> None:
         super().__init__(address)

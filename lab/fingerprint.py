@@ -21,13 +21,13 @@ def repeatable_kem() -> Iterator[None]:
     """
 
     def encapsulate(public: bytes) -> tuple[bytes, bytes]:
-        ciphertext = hashlib.shake_128(public).digest(hybrid.KEM_CIPHERTEXT)
+        ciphertext = hashlib.shake_128(public).digest(hybrid.KEM_CIPHERTEXT_SIZE)
         return decapsulate(b"", ciphertext), ciphertext
 
     def decapsulate(seed: bytes, ciphertext: bytes) -> bytes:
         return hashlib.sha256(ciphertext).digest()
 
-    with patch.multiple(hybrid, encapsulate=encapsulate, decapsulate=decapsulate):
+    with patch.multiple(hybrid, kem_encapsulate=encapsulate, kem_decapsulate=decapsulate):
         yield
 
 

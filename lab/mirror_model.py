@@ -16,13 +16,13 @@ from numpy.typing import NDArray
 from lab import MBIT
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
 from lanternfish.client.tasks.mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS
-from lanternfish.directory.periods import DAY, REAL
+from lanternfish.directory.periods import DAY, PRODUCTION_TIMINGS
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.rendezvous.relay.demand import noisy_count
-from lanternfish.rendezvous.topic import REPLICAS
+from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS
 
 GB = 10**9
-PERIOD = REAL.demand
+PERIOD = PRODUCTION_TIMINGS.demand
 PERIODS_PER_DAY = round(DAY / PERIOD)
 SIZES = 0.2 * GB, 20 * GB  # The range of collection sizes, which are spread evenly on a logarithmic scale.
 
@@ -126,7 +126,7 @@ def play(scenario: Scenario, seed: int) -> Outcome:
             wanted.append(downloads * size)
             served.append(_serve(wanted[-1], mirrors, upload))
 
-        counts = random.binomial(downloads, COUNTED, (REPLICAS, count)).T
+        counts = random.binomial(downloads, COUNTED, (DESCRIPTOR_REPLICAS, count)).T
         counts[faked] = 10_000
         told = [
             list(map(noisy_count, row, chances))

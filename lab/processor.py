@@ -29,9 +29,9 @@ CRYPTO_COSTS_S: dict[tuple[object, str], float] = {
     # The cost of a key exchange includes the hashing that Noise does after it.
     (PrivateKey, "exchange"): 40e-6,
     (hybrid.Initiator, "__init__"): 87e-6,  # Starting a hybrid handshake generates an ML-KEM key pair.
-    (hybrid, "encapsulate"): 32e-6,
+    (hybrid, "kem_encapsulate"): 32e-6,
     # Decapsulation is slower because it expands the private key from its seed again.
-    (hybrid, "decapsulate"): 113e-6,
+    (hybrid, "kem_decapsulate"): 113e-6,
     (SigningKey, "sign"): 22e-6,
 }
 

@@ -13,8 +13,8 @@ from lab.workload import Cast, Fault, Harm, Member, Outage, percentile, rounded
 from lab.world import SHARED, Original, User, World
 from lanternfish.directory import Side
 from lanternfish.host import Event
-from lanternfish.manifest import BLOCK
-from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
+from lanternfish.manifest import MERKLE_BLOCK_SIZE
+from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
 
 EXIT_AFTER = 0.2  # A simulated downloader exits this many seconds after saving, as the real command would.
 # A fault that targets the "busiest" nodes ranks them by their traffic over this many seconds.
@@ -24,7 +24,9 @@ TRAFFIC_WINDOW = 3
 class Rehearsal:
     """One simulated run of a workload, with its faults and its measurements."""
 
-    def __init__(self, cast: Cast, *taps: Tap, tuning: Tuning = DEFAULT_TUNING) -> None:
+    def __init__(
+        self, cast: Cast, *taps: Tap, tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS
+    ) -> None:
         """Builds and starts the network, up to the moment before the first download."""
         self.cast = cast
         self._tuning = tuning
@@ -177,7 +179,7 @@ class Rehearsal:
     def _rot(self, member: Member) -> None:
         for name in member.collections if member.corrupt_pct else []:
             for path, content in self.originals[name].files.items():
-                for at in range(0, len(content), BLOCK):
+                for at in range(0, len(content), MERKLE_BLOCK_SIZE):
                     if self.cast.random.random() * 100 < member.corrupt_pct:
                         self.users[member].disk.rot(SHARED / name / path, at)
 

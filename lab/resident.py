@@ -20,7 +20,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
-from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.store import DownloadDestination, SharedPath
 from lanternfish.wire import Address
@@ -55,7 +55,7 @@ class Resident:
         if member.role == "idler" and not memory.load():
             memory.queue_for_saving(_borrowed_list(site.homes))
             memory.save()
-        self._driver = Driver(self._udp, memory)
+        self._driver = EventLoopDriver(self._udp, memory)
         self._driver.listeners.append(self._hear)
         self._node = self._assemble(address, self._driver.now())
         self._sample_timer = self._driver.host.timer(self._sample, self._driver.now())

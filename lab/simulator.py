@@ -9,7 +9,7 @@ from random import Random
 from typing import Any, Literal, TypeVar
 
 from lab.internet import HEADERS, MBIT, Fifo, Route, Weather
-from lanternfish.host import Event, Host, Job, Node
+from lanternfish.host import BlockingJob, Event, Host, Node
 from lanternfish.wire import Address
 
 N = TypeVar("N", bound=Node)
@@ -201,7 +201,7 @@ class Machine:
         # The temporary source address, which is set only while an authority's reachability calls are being
         # sent.
         self._fresh_address: Address | None = None
-        self._queues: dict[str, deque[Job]] = {}
+        self._queues: dict[str, deque[BlockingJob]] = {}
         # The datagrams and finished jobs that arrived while the machine was paused.
         self._held: list[tuple[Callable[[Any], object], Any]] = []
         self._wake_at = math.inf
@@ -326,7 +326,7 @@ class Machine:
             self._wake_at = math.inf
             self._end_turn()
 
-    def _finish_job(self, queue: deque[Job]) -> None:
+    def _finish_job(self, queue: deque[BlockingJob]) -> None:
         job, now = queue[0], self._simulator.now
         if self._queues.get(job.queue) is not queue:
             return  # The node that submitted this job has since been killed.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.directory.periods import REAL, TESTING
+from lanternfish.directory.periods import PRODUCTION_TIMINGS, TEST_NETWORK_TIMINGS
 
 TEXT, TABLE = (Path(__file__).parents[1] / "docs/protocol.md").read_text("utf-8").split("## 10. Parameters")
 ROWS = [
@@ -15,7 +15,7 @@ ROWS = [
     for line in TABLE.splitlines()
     if line.startswith("| `")
 ]
-PERIODS = "directory.periods.REAL."
+PERIODS = "directory.periods.PRODUCTION_TIMINGS."
 UNITS = {
     **dict.fromkeys(["", "s", "a second", "bytes", "cells", "messages", "names", "parcels", "relays"], 1),
     "ms": 0.001,
@@ -50,7 +50,10 @@ def constant(name: str) -> object:
 def test_a_parameter_has_the_value_that_the_code_uses(row):
     _, real, testing, kind, name = row
     if name.startswith(PERIODS):
-        in_code = [getattr(periods, name.removeprefix(PERIODS)) for periods in (REAL, TESTING)]
+        in_code = [
+            getattr(periods, name.removeprefix(PERIODS))
+            for periods in (PRODUCTION_TIMINGS, TEST_NETWORK_TIMINGS)
+        ]
     else:
         in_code = [constant(name)] * 2
     assert written(real) == pytest.approx(in_code[0], rel=1e-12)

@@ -21,7 +21,7 @@ from lab.options import new_parser
 from lab.population import population
 from lab.rack import Rack
 from lab.workload import Cast, Group, Workload
-from lanternfish.link.cell import WIRE_BYTES
+from lanternfish.link.cell import CELL_WIRE_BYTES
 
 SWARM = Path(__file__).parents[2] / "yardstick" / "workloads" / "swarm.json"
 WARMUP = 15
@@ -69,7 +69,7 @@ def figures(folder: Path, cast: Cast) -> dict[str, object]:
         "cores": round(sum(cores.values()), 2),
         "s_per_gb": {role: round(used / gigabytes) for role, used in cores.items()},
         "all_s_per_gb": round(sum(cores.values()) / gigabytes),
-        "relay_us_per_cell": round(1e6 * cores["relay"] * WIRE_BYTES / relayed, 1),
+        "relay_us_per_cell": round(1e6 * cores["relay"] * CELL_WIRE_BYTES / relayed, 1),
         "relayed_per_byte": round(relayed / 1e9 / gigabytes, 2),
         "uplink_cuts": sum(last["status"]["links"]["uplink_cuts"] for last in last_samples),
         "late": round(rate("relay", "sample", "late") / rate("relay", "sample", "released"), 4),

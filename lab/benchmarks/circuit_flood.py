@@ -18,9 +18,9 @@ from lab.benchmarks.crowd import AMPLE
 from lab.benchmarks.emulated import emulated, judge, mbit_until, resident_mib
 from lab.options import new_parser
 from lanternfish.directory import Network, Side
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
+from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceRequest
 
 HOSTS = 10
 FLOOD_AT, NEWCOMER_AT = 30, 70
@@ -37,8 +37,15 @@ def attack(network: Network, ports: int, requests: int) -> None:
         for _ in range(round(requests * TURN_TIME)):
             circuits = random.choice(nodes)[0].circuit_manager(Side.DOWNLOAD)
             if path := circuits.paths.choose_path(now):
-                request = bytes([ServiceRequest.WAIT]) + random.randbytes(COOKIE_SIZE)
-                circuits.build(path, request, now, on_open=ignore, on_cell=ignore, on_close=ignore)
+                request = bytes([ServiceRequest.WAIT]) + random.randbytes(RENDEZVOUS_COOKIE_SIZE)
+                circuits.build(
+                    path,
+                    request,
+                    now,
+                    on_open=no_op_callback,
+                    on_cell=no_op_callback,
+                    on_close=no_op_callback,
+                )
         for node, sock in nodes:
             try:
                 while True:

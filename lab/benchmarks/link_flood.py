@@ -20,7 +20,7 @@ from lab.benchmarks.emulated import emulated, judge, mbit_until
 from lab.options import new_parser
 from lanternfish.crypto import PrivateKey, hybrid
 from lanternfish.host import Host
-from lanternfish.link import WIRE_BYTES, Links, handshake
+from lanternfish.link import CELL_WIRE_BYTES, Links, handshake
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.wire import sizes
 
@@ -32,19 +32,19 @@ PORTS = 200
 
 def forge(kind, victim, key, source, per_second):
     chance = random.Random(1)
-    payloads = [chance.randbytes(sizes.CELL) for _ in range(5000)]
+    payloads = [chance.randbytes(sizes.CELL_SIZE) for _ in range(5000)]
     for n in range(len(payloads) if kind == "hellos" else 0):
-        message = hybrid.Initiator(key, handshake.PROLOGUE, chance).message
-        payloads[n] = handshake.pad(handshake.hello(key, message, b""), chance)
+        message = hybrid.Initiator(key, handshake.LINK_NOISE_PROLOGUE, chance).message
+        payloads[n] = handshake.pad_to_cell_size(handshake.encode_link_hello(key, message, b""), chance)
     raw = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
     ip = struct.pack(
-        ">BBHIBBH4s4s", 0x45, 0, WIRE_BYTES, 0, 64, 17, 0, *map(socket.inet_aton, (source, victim))
+        ">BBHIBBH4s4s", 0x45, 0, CELL_WIRE_BYTES, 0, 64, 17, 0, *map(socket.inet_aton, (source, victim))
     )
     began, sent = time.monotonic(), 0
     while True:
         time.sleep(0.002)
         while sent < (time.monotonic() - began) * per_second:
-            udp = struct.pack(">4H", chance.randrange(1024, 65536), judge.PORT, sizes.CELL + 8, 0)
+            udp = struct.pack(">4H", chance.randrange(1024, 65536), judge.PORT, sizes.CELL_SIZE + 8, 0)
             raw.sendto(ip + udp + chance.choice(payloads), (victim, 0))
             sent += 1
 
@@ -121,7 +121,7 @@ def attack(kind, victim, key, framed, mbit):
     if kind == "links":
         open_links(victim, bytes.fromhex(key))
     else:
-        forge(kind, victim, bytes.fromhex(key), framed, float(mbit) * 1e6 / 8 / WIRE_BYTES)
+        forge(kind, victim, bytes.fromhex(key), framed, float(mbit) * 1e6 / 8 / CELL_WIRE_BYTES)
 
 
 if __name__ == "__main__":

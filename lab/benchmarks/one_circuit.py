@@ -12,8 +12,8 @@ import statistics
 
 from lab.benchmarks.emulated import YARDSTICK, emulated, judge
 from lab.options import new_parser
-from lanternfish.link import WIRE_BYTES
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.link import CELL_WIRE_BYTES
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 
 def measure(net: judge.Network, workload: dict) -> dict:
@@ -27,7 +27,9 @@ def measure(net: judge.Network, workload: dict) -> dict:
     end = node.saved_s or net.now()
     first = next(event for event in node.said("progress") if event["verified_bytes"])
     survives = (1 - statistics.mean(workload["links"]["loss_pct"]) / 100) ** (4 if seeder["public"] else 6)
-    limit = min(n.shape[0] for n in net.of("relay") + net.of("seeder")) * CHUNK / WIRE_BYTES * survives
+    limit = (
+        min(n.shape[0] for n in net.of("relay") + net.of("seeder")) * CHUNK_SIZE / CELL_WIRE_BYTES * survives
+    )
     mbit = (node.verified - first["verified_bytes"]) * 8e-6 / (end - first["t"])
     seeded = net.of("seeder")[0].host.stats()["up"]["bytes"]
     busiest = max(relay.host.stats()["up"]["bytes"] for relay in net.of("relay")) / seeded

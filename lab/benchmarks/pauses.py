@@ -16,9 +16,9 @@ import time
 from pathlib import Path
 
 from lab.options import new_parser
-from lanternfish.runtime import running_commands
+from lanternfish.runtime import running_command_statuses
 from lanternfish.runtime.home import Home
-from lanternfish.runtime.pauses import MIN_PAUSE_S
+from lanternfish.runtime.pauses import MIN_RECORDED_LOOP_PAUSE_S
 
 JUDGE = Path(__file__).parents[2] / "yardstick" / "judge.py"
 SLEEP_INTERVAL_S = 0.005
@@ -32,7 +32,7 @@ def watch_core(core: int, pauses: multiprocessing.Queue) -> None:
     os.sched_setaffinity(0, {core})
     due = time.time()
     while True:
-        if (late := time.time() - due) >= MIN_PAUSE_S:
+        if (late := time.time() - due) >= MIN_RECORDED_LOOP_PAUSE_S:
             pauses.put((due, late, core))
         due = time.time() + SLEEP_INTERVAL_S
         time.sleep(SLEEP_INTERVAL_S)
@@ -48,7 +48,7 @@ def recorded_pauses(run: Path, role: str, began: float) -> list[list]:
             pause["longest_step"],
         ]
         for home in run.glob(f"{role}*/home")
-        for status in running_commands(Home(home))
+        for status in running_command_statuses(Home(home))
         for pause in status.get("pauses", {}).get("longest", [])
         if pause["at"] > began
     ]

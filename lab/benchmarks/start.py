@@ -16,7 +16,7 @@ from lab.rigs.directory import NETWORK, ConsensusServer, Newcomer, consensus_of,
 from lab.workload import percentile
 from lab.world import Original, World
 from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
-from lanternfish.directory.relays import ONION_KEY_EXTENSION
+from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
 from lanternfish.link import uplink
 from lanternfish.wire.extensions import Extensions
 
@@ -39,7 +39,7 @@ def download(sizes: list[int], whole: bool, public: bool, new_seeder: bool, seed
     seeder = world.seeder(original, public=public, up=SEEDER_UPLINK).machine
     if not new_seeder:
         seeder.kill()
-        seeder.memory[uplink.SAVED_RATE_KEY] = round(SEEDER_UPLINK).to_bytes(8)
+        seeder.memory[uplink.SAVED_UPLINK_RATE_KEY] = round(SEEDER_UPLINK).to_bytes(8)
         seeder.restart()
     world.settle()
     world.sim.run(world.sim.random.uniform(0, 3))
@@ -48,7 +48,9 @@ def download(sizes: list[int], whole: bool, public: bool, new_seeder: bool, seed
 
 
 def first_lists(count: int) -> list[float]:
-    relays = [fake_relay(n, extensions=Extensions({ONION_KEY_EXTENSION: secret(-n)})) for n in range(3000)]
+    relays = [
+        fake_relay(n, extensions=Extensions({ONION_KEY_EXTENSION_TYPE: secret(-n)})) for n in range(3000)
+    ]
     document = consensus_of(relays).encode_document()
     sim = Simulator(1, WEATHER)
     for name in "abc":

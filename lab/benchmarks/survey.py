@@ -15,11 +15,11 @@ from lab.options import new_parser
 from lab.rigs.rendezvous import Downloader, uri_for
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
-from lanternfish.directory.periods import REAL
-from lanternfish.rendezvous.client import TallyQuery
+from lanternfish.directory.periods import PRODUCTION_TIMINGS
+from lanternfish.rendezvous.client import SwarmSizeQuery
 from lanternfish.rendezvous.client.tally_query import TALLY_CIRCUITS_PER_S
 from lanternfish.rendezvous.messages import MAX_TALLIES_PER_REQUEST
-from lanternfish.rendezvous.topic import REPLICAS
+from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS
 
 COLLECTIONS, RELAYS = 10_000, 3000
 
@@ -32,9 +32,11 @@ def bytes_per_circuit(seed: int, circuits: int = 400) -> float:
     def sent() -> int:
         return sum(relay.node.links.uplink.sent_bytes for relay in world.relays)
 
-    uris = map(uri_for, range(circuits * MAX_TALLIES_PER_REQUEST // REPLICAS))
+    uris = map(uri_for, range(circuits * MAX_TALLIES_PER_REQUEST // DESCRIPTOR_REPLICAS))
     began, before = sim.now, sent()
-    TallyQuery(user.host, user.circuits, user.node.directory_client, uris, sim.now, lambda *_: done.append(1))
+    SwarmSizeQuery(
+        user.host, user.circuits, user.node.directory_client, uris, sim.now, lambda *_: done.append(1)
+    )
     sim.run_until(lambda: done, circuits)
     busy, before = sent() - before, sent()
     sim.run(sim.now - began)
@@ -44,7 +46,7 @@ def bytes_per_circuit(seed: int, circuits: int = 400) -> float:
 def circuits_at_the_target(random: Random) -> int:
     ring = sorted(random.random() for _ in range(RELAYS))
     firsts = [bisect(ring, random.random()) for _ in range(COLLECTIONS)]
-    topics = Counter((first + step) % RELAYS for first in firsts for step in range(REPLICAS))
+    topics = Counter((first + step) % RELAYS for first in firsts for step in range(DESCRIPTOR_REPLICAS))
     return sum(math.ceil(count / MAX_TALLIES_PER_REQUEST) for count in topics.values())
 
 
@@ -52,7 +54,10 @@ def main() -> None:
     seed = new_parser(__doc__).parse_args().seed
     each, circuits = bytes_per_circuit(seed), circuits_at_the_target(Random(seed))
     print(f"{circuits} circuits of {each / 1e3:.1f} kB, in {circuits / TALLY_CIRCUITS_PER_S:.0f} s")
-    print(f"{circuits * each / 1e6:.0f} MB, or {8 * circuits * each / REAL.demand / 1e3:.0f} kbit/s in all")
+    print(
+        f"{circuits * each / 1e6:.0f} MB, or "
+        f"{8 * circuits * each / PRODUCTION_TIMINGS.demand / 1e3:.0f} kbit/s in all"
+    )
 
 
 if __name__ == "__main__":

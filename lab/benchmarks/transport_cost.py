@@ -7,10 +7,10 @@ import time
 from collections import deque
 from random import Random
 
-from lanternfish.crypto import Keys
-from lanternfish.host import Host, ignore
+from lanternfish.crypto import SessionKeys
+from lanternfish.host import Host, no_op_callback
 from lanternfish.transport import Receiver, Sender
-from lanternfish.wire.sizes import MESSAGE
+from lanternfish.wire.sizes import TRANSPORT_MESSAGE_SIZE
 
 RATE = 20_000  # The connection's rate in cells per second of virtual time.
 BATCH = 100
@@ -20,12 +20,23 @@ LOSS = 0.1
 
 def main() -> None:
     random = Random(1)
-    host, down, up, message = Host(random), random.randbytes(32), random.randbytes(32), bytes(MESSAGE)
-    common = {"wake": ignore, "on_message": ignore, "rtt": 0.05}
-    sender = Sender(
-        host, Keys(down, up), 0, supply=lambda _: message, on_dead=ignore, fair_rate=RATE, **common
+    host, down, up, message = (
+        Host(random),
+        random.randbytes(32),
+        random.randbytes(32),
+        bytes(TRANSPORT_MESSAGE_SIZE),
     )
-    receiver = Receiver(host, Keys(up, down), 0, **common)
+    common = {"wake": no_op_callback, "on_message": no_op_callback, "rtt": 0.05}
+    sender = Sender(
+        host,
+        SessionKeys(down, up),
+        0,
+        supply=lambda _: message,
+        on_dead=no_op_callback,
+        fair_rate=RATE,
+        **common,
+    )
+    receiver = Receiver(host, SessionKeys(up, down), 0, **common)
     acks: deque[list[bytes]] = deque([] for _ in range(DELAY_BATCHES))
     sending = receiving = 0.0
     sent = arrived = 0

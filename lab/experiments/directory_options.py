@@ -34,10 +34,10 @@ def fair_trains():
     def send_train(link, circuit_id, cells, now):
         flow_queue = link.create_flow_queue(circuit_id)
         with patch.object(link, "create_flow_queue", lambda _: flow_queue):
-            trains.send_train(link, circuit_id, cells, now)
+            trains.send_packet_train(link, circuit_id, cells, now)
         flow_queue.weight = 1
 
-    return patch.object(publisher, "send_train", send_train)
+    return patch.object(publisher, "send_packet_train", send_train)
 
 
 def even_guard_duty():
@@ -52,11 +52,11 @@ OPTIONS = {
     "ask one directory, and the next after a second": (one_source_at_a_time(), benchmarks.cold),
     "ask all directories, once each": (single_asks(), benchmarks.cold),
     "dead after 4 unanswered probes": (
-        patch.object(periods, "TESTING", replace(periods.TESTING, misses=4)),
+        patch.object(periods, "TEST_NETWORK_TIMINGS", replace(periods.TEST_NETWORK_TIMINGS, misses=4)),
         benchmarks.liveness,
     ),
     "two copies of votes and signatures": (
-        patch.object(gossip, "COPIES_PER_MESSAGE", 2),
+        patch.object(gossip, "GOSSIP_COPIES_PER_MESSAGE", 2),
         benchmarks.liveness,
     ),
     "the train queues like any circuit": (fair_trains(), benchmarks.ratings),
@@ -64,7 +64,7 @@ OPTIONS = {
         patch.object(bandwidth, "DOWNLINK_SATURATION_FRACTION", 9),
         benchmarks.ratings,
     ),
-    "one attempt": (patch.object(bandwidth, "MAX_TRAIN_ATTEMPTS", 1), benchmarks.ratings),
+    "one attempt": (patch.object(bandwidth, "MAX_PACKET_TRAIN_ATTEMPTS", 1), benchmarks.ratings),
     "every position by plain capacity": (
         patch.object(weights, "GUARD_TRAFFIC_FRACTION", 0),
         benchmarks.filling,

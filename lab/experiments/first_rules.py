@@ -20,12 +20,12 @@ from lab.experiments.rules_off import load
 from lab.options import new_parser
 from lab.rehearsal import Rehearsal
 from lab.workload import Cast
-from lanternfish.link import WIRE_BYTES
+from lanternfish.link import CELL_WIRE_BYTES
 from lanternfish.onion import Circuit
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool
-from lanternfish.swarm.download.multipath import Multipath
-from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
+from lanternfish.swarm.download.multipath import MultipathController
+from lanternfish.wire.sizes import CHUNK_SIZE, MAX_PARCEL_BYTES
 
 MIN_CIRCUITS, MAX_CIRCUITS = 4, 32
 FIRST_CIRCUITS, FIRST_CIRCUITS_WHEN_BUSY = 6, 15
@@ -70,7 +70,7 @@ def connections_to_one(rate: float, peers: int, rivals: float, its_uplink_is_ful
     return max(2, first_circuits(rivals) // max(1, peers)) + int(rate / THIN_CONNECTION)
 
 
-class FirstRules(Multipath):
+class FirstRules(MultipathController):
     """The earlier rules for a download's number of connections, in place of the multipath controller."""
 
     def __init__(self, pool: ConnectionPool, rivals_on: Callable[[Circuit], float], now: float) -> None:
@@ -89,7 +89,7 @@ class FirstRules(Multipath):
         pool, self.is_congested = self._pool, False
         if circuits := pool._in_use():
             self._rivals = geometric_mean(map(self._rivals_on, circuits))
-        pieces_left = round(chunks_left * CHUNK / MAX_PARCEL)
+        pieces_left = round(chunks_left * CHUNK_SIZE / MAX_PARCEL_BYTES)
         self._pieces = max(self._pieces, pieces_left)
         if self._pieces <= 1:  # The manifest has not arrived yet.
             self.size = first_circuits(self._rivals)
@@ -117,7 +117,7 @@ def play(name: str, seed: int) -> dict[str, object]:
 
     def rivals_on(circuit: Circuit) -> float:
         """Estimates how many bulk circuits a new circuit would compete with at this path's slowest relay."""
-        narrowest = min(relay.capacity for relay in circuit.path) / WIRE_BYTES
+        narrowest = min(relay.capacity for relay in circuit.path) / CELL_WIRE_BYTES
         running = [relays[relay.address] for relay in circuit.path if relays[relay.address].running]
         rates = [relay.node.links.uplink.fair_rate(rehearsal.sim.now) for relay in running]
         return max(1, narrowest / max(1, min(rates, default=narrowest)))

@@ -36,7 +36,7 @@ def download(option: str, seed: int) -> float:
     world = World(seed, Weather(rtt=RTT, loss=0.03, jitter=0.005), relays=36)
     seeder = world.seeder(original, up=SEEDER_UPLINK).machine
     seeder.kill()
-    seeder.memory[uplink.SAVED_RATE_KEY] = round(SEEDER_UPLINK).to_bytes(8)
+    seeder.memory[uplink.SAVED_UPLINK_RATE_KEY] = round(SEEDER_UPLINK).to_bytes(8)
     seeder.restart()
     world.settle()
     for machine in world.relays:

@@ -22,18 +22,18 @@ WORKLOADS = Path(__file__).parents[2] / "yardstick" / "workloads"
 WAYS = "small cells", "halves", "gathered tails"
 LARGE_CELL = 1372  # The cell size that would fit an MTU of 1,420 bytes.
 LABEL = 4  # The bytes of header on each fragment, which identify the cell and the part.
-HEAD = sizes.CELL - LABEL
-TAILS_TOGETHER = sizes.CELL // (LARGE_CELL - HEAD + LABEL)
+HEAD = sizes.CELL_SIZE - LABEL
+TAILS_TOGETHER = sizes.CELL_SIZE // (LARGE_CELL - HEAD + LABEL)
 # A cell's short second fragment waits at most this many seconds for others to share its datagram.
 TAIL_WAITS = 0.01
 
 
 def enlarge_cells() -> None:
     """Raises the cell size. This must run before any other module has imported the sizes."""
-    growth = LARGE_CELL - sizes.CELL
-    for name in "CELL", "BODY", "PAYLOAD", "MESSAGE", "CHUNK":
+    growth = LARGE_CELL - sizes.CELL_SIZE
+    for name in "CELL_SIZE", "CELL_BODY_SIZE", "CIRCUIT_PAYLOAD_SIZE", "TRANSPORT_MESSAGE_SIZE", "CHUNK_SIZE":
         setattr(sizes, name, getattr(sizes, name) + growth)
-    sizes.MAX_PARCEL = 256 * sizes.CHUNK
+    sizes.MAX_PARCEL_BYTES = 256 * sizes.CHUNK_SIZE
 
 
 def cut_cells(gather: bool) -> None:

@@ -15,7 +15,7 @@ import numpy as np
 from lab.experiments.outbound_exposure import draw_list
 from lab.options import new_parser
 from lanternfish.directory import Side
-from lanternfish.directory.anchors import Anchors
+from lanternfish.directory.anchors import AnchorGuardAssignment
 from lanternfish.directory.client.outbound_middles import MAX_OUTBOUND_MIDDLE_FRACTION
 from lanternfish.directory.client.weights import PathWeights
 
@@ -29,7 +29,7 @@ BINS = 1100  # Round trips are counted in bins of one millisecond.
 def run(seed: int, max_delay_ms: int) -> list[int]:
     """Returns the numbers of connections at which the attacker's best three included a true guard."""
     random, listed = np.random.default_rng(seed), draw_list(0.3, Random(seed))
-    anchors, candidates = Anchors(listed), PathWeights(listed).guards[Side.DOWNLOAD].relays
+    anchors, candidates = AnchorGuardAssignment(listed), PathWeights(listed).guards[Side.DOWNLOAD].relays
     number = {relay.id: index for index, relay in enumerate(listed.outbound)}
 
     def links(*shape: int) -> np.ndarray:

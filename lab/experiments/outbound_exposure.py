@@ -23,7 +23,7 @@ from lab.population import RELAY_KINDS
 from lab.rigs.directory import OfflineDirectoryClient, fake_outbound_relay, fake_relay
 from lab.workload import rounded
 from lanternfish.directory import Relay, RelayList, Side
-from lanternfish.directory.anchors import Anchors
+from lanternfish.directory.anchors import AnchorGuardAssignment
 from lanternfish.directory.client import PathSelector
 
 RELAYS = 3000
@@ -66,7 +66,7 @@ def as_middle(relays: tuple[Relay, ...], readers: list[list[tuple[Relay, ...]]])
 
 
 def as_last_hop(listed: RelayList, readers: list[list[tuple[Relay, ...]]]) -> dict[str, float]:
-    anchors = Anchors(listed)
+    anchors = AnchorGuardAssignment(listed)
     # For each outbound-only middle relay, by id: its anchor guards, and how much seeing that relay raises
     # each guard's log-likelihood.
     guards_of = defaultdict(list)

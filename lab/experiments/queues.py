@@ -11,7 +11,7 @@ from collections import deque
 from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lab.workload import percentile
-from lanternfish.link import Kind, Uplink, links
+from lanternfish.link import CellKind, Uplink, links
 
 MBITS = 50
 WARM_TIME, MEASURED_TIME = 30, 30
@@ -61,7 +61,7 @@ def poisson(rig, relay, other, per_second):
     end = rig.circuit(relay, other)
 
     def push(now):
-        end.flow_queue.push(Kind.DATA, round(now * 1e6).to_bytes(8), now)
+        end.flow_queue.push(CellKind.DATA, round(now * 1e6).to_bytes(8), now)
         timer.set(now + rig.random.expovariate(per_second))
 
     timer = relay.host.timer(push, 1 + rig.random.expovariate(per_second))

@@ -67,9 +67,14 @@ RULES: dict[str, Switch] = {
     ),
     "rarities": edit(PICKER, "PiecePicker.has_unique_pieces", "bool(self.in_swarm and", "bool(False and"),
     "taken": edit(UPLOAD, "UploadConnection._newly_taken", "self._watched", "False"),
-    "help": edit(ENDGAME, "end_game", "_steal_work(table, connection, slowest, now)", "pass"),
+    "help": edit(
+        ENDGAME, "rebalance_endgame_requests", "_steal_work(table, connection, slowest, now)", "pass"
+    ),
     "insurance": edit(
-        ENDGAME, "end_game", "_request_redundant_chunks(table, connections, partial_piece, now)", "pass"
+        ENDGAME,
+        "rebalance_endgame_requests",
+        "_request_redundant_chunks(table, connections, partial_piece, now)",
+        "pass",
     ),
     "make-way": edit(
         ENDGAME, "prioritise_playback", "_cancel_other_parcels(table, connection, awaited)", "pass"
@@ -81,7 +86,7 @@ RULES: dict[str, Switch] = {
     "merits": constant(SEEDING, "DELIVERY_WEIGHT_EXPONENT", 0),
     "missed-acks": constant(SEEDING, "MISSED_ACK_WEIGHT_FACTOR", 1),
     "strained-lookups": edit(
-        LOOKUP, "Lookup._should_save_traffic", "self._circuits.budget.is_backing_off(now)", "False"
+        LOOKUP, "DescriptorLookup._should_save_traffic", "self._circuits.budget.is_backing_off(now)", "False"
     ),
     "sparing-creates": edit(
         "onion.circuits", "CircuitManager.build", "low_retry=low_retry", "low_retry=False"

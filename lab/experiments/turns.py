@@ -17,7 +17,7 @@ from lab.rehearsal import Rehearsal
 from lab.workload import Cast
 from lanternfish.swarm.download import connection_pool
 from lanternfish.swarm.download.connection import DownloadConnection
-from lanternfish.swarm.download.multipath import Multipath
+from lanternfish.swarm.download.multipath import MultipathController
 
 MIN_TURN_RATE = 10.0  # A download takes a turn only if its probe achieves this many chunks per second.
 TURN_CHUNKS = 1500
@@ -25,7 +25,7 @@ PROBE_TIME = 6.0
 REST_TIME = 30.0
 
 
-class TakingTurns(Multipath):
+class TakingTurns(MultipathController):
     """A multipath controller that pauses a very slow download, so that downloads take turns."""
 
     min_turn_rate = MIN_TURN_RATE
@@ -50,7 +50,7 @@ class TakingTurns(Multipath):
 
 def install(min_turn_rate: float) -> None:
     TakingTurns.min_turn_rate = min_turn_rate
-    connection_pool.Multipath = TakingTurns
+    connection_pool.MultipathController = TakingTurns
     usual_limit = DownloadConnection.max_outstanding_chunks.fget
     DownloadConnection.resting = False
     DownloadConnection.max_outstanding_chunks = property(

@@ -16,8 +16,8 @@ from lab.weather import ROUGH
 from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.messages import MessageType
 from lanternfish.directory.periods import HOUR, MINUTE
-from lanternfish.link import Kind
-from lanternfish.link.cell import KIND_SHIFT
+from lanternfish.link import CellKind
+from lanternfish.link.cell import CELL_KIND_SHIFT
 from lanternfish.wire import sizes
 
 
@@ -32,7 +32,7 @@ def burst_when_tested(federation: Federation, relay: Machine) -> None:
             relay.up.rate, relay.up.idle_at = 1000 * MBIT, now
             federation.sim.after(0.2, lambda: setattr(relay.up, "rate", slow))
             for _ in range(cells):
-                link.transmit(Kind.DATA << KIND_SHIFT | circuit_id, bytes(sizes.BODY), now)
+                link.transmit(CellKind.DATA << CELL_KIND_SHIFT | circuit_id, bytes(sizes.CELL_BODY_SIZE), now)
 
     answered: set[object] = set()
     links.message_handlers[MessageType.GAUGE] = on_gauge

@@ -11,7 +11,7 @@ from collections import deque
 from dataclasses import dataclass
 from random import Random
 
-from lanternfish.crypto import Keys
+from lanternfish.crypto import SessionKeys
 from lanternfish.host import Host
 from lanternfish.transport import Receiver, Sender
 
@@ -223,7 +223,7 @@ class Connection:
         one, other = world.random.randbytes(32), world.random.randbytes(32)
         self.sender = Sender(
             world.host,
-            Keys(one, other),
+            SessionKeys(one, other),
             now,
             wake=self.down.wake,
             supply=self._supply,
@@ -233,7 +233,7 @@ class Connection:
         )
         self.receiver = Receiver(
             world.host,
-            Keys(other, one),
+            SessionKeys(other, one),
             now,
             wake=self.up.wake,
             on_message=self._arrive,

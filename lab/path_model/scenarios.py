@@ -5,7 +5,7 @@ import statistics
 from bisect import bisect
 
 from lab.path_model.model import MBIT, Connection, Fifo, Station, Wire, World
-from lanternfish.transport import Downlink
+from lanternfish.transport import DownlinkAllocator
 
 AMPLE = 1000 * MBIT
 
@@ -124,7 +124,7 @@ def downlink(seed, mbit=10, rationed=True, **options):
     """
     world = World(seed)
     fifo = Fifo(mbit * MBIT, 0.8)
-    rationing = Downlink(world.host, fifo.delay) if rationed else None
+    rationing = DownlinkAllocator(world.host, fifo.delay) if rationed else None
     connections, delays = [], []
 
     def add():

@@ -11,7 +11,7 @@ from lanternfish.daemon.api import Api
 from lanternfish.library import database
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
-from lanternfish.runtime.network_file import known_network
+from lanternfish.runtime.network_file import load_network_file
 
 _RUNNING: dict[Path, "SimulatedDaemon"] = {}  # The simulated daemons that are running, by folder.
 _lock, _open_database = system.lock_file, system.open_sqlite_database
@@ -48,7 +48,7 @@ class SimulatedDaemon:
 
     def start(self) -> None:
         def make(host, now):
-            network = self._network or known_network(library.home)
+            network = self._network or load_network_file(library.home)
             self.client = Client(host, network, library, Limits(), now, keep_circuits_ready_s=self._stand_by)
             self.client.listeners.append(lambda event, tasks: self.events.append(event_to_json(event)))
             self.api = Api(self.client, self.folder, now)

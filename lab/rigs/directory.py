@@ -9,13 +9,13 @@ from lab.simulator import UNIX_TIME_AT_START, Machine
 from lab.weather import ROUGH
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, RelayList, Side, format_address, relay_id
-from lanternfish.directory.addresses import subnet
+from lanternfish.directory.addresses import provider_subnet
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.consensus import NO_COMMITMENT, Consensus, ConsensusHeader, SignedHeader
+from lanternfish.directory.consensus import NO_RANDOM_COMMITMENT, Consensus, ConsensusHeader, SignedHeader
 from lanternfish.directory.enrolment import as_outbound_only
 from lanternfish.directory.records import digest_records, encode_relay
 from lanternfish.directory.relay import DirectoryCache
-from lanternfish.directory.relays import SUBNET_EXTENSION
+from lanternfish.directory.relays import SUBNET_EXTENSION_TYPE
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.node.authority import AuthorityNode
@@ -47,7 +47,7 @@ def fake_outbound_relay(number: int, capacity: int = 20 * MBIT) -> Relay:
 
 def seen_outbound(relay: Relay) -> Relay:
     """Returns a relay's record as outbound-only, with the subnet that the authorities would record for it."""
-    seen_at = {SUBNET_EXTENSION: subnet(relay.address, testing=False)}
+    seen_at = {SUBNET_EXTENSION_TYPE: provider_subnet(relay.address, testing=False)}
     return replace(as_outbound_only(relay), extensions=relay.extensions | seen_at)
 
 
@@ -56,7 +56,7 @@ def records_of(relays) -> tuple[bytes, ...]:
 
 
 def consensus_of(relays, serial=UNIX_TIME_AT_START, *, by="abc", network=NETWORK, successor=None, after=None):
-    commitments = (NO_COMMITMENT,) * len((successor or network).authorities)
+    commitments = (NO_RANDOM_COMMITMENT,) * len((successor or network).authorities)
     header = ConsensusHeader(serial, network, successor, commitments, digest_records(records_of(relays)))
     signers = [AuthoritySecret(secret(name)) for name in by]
     signatures = {
@@ -196,5 +196,5 @@ def saturate(federation, relay, towards, flow_queues=200) -> None:
     towards.node.links.on_unknown_circuit = lambda *_: None
     for circuit_id in range(1, flow_queues + 1):
         flow_queue = link.create_flow_queue(circuit_id)
-        flow_queue.source = lambda now: bytes(sizes.BODY)
+        flow_queue.source = lambda now: bytes(sizes.CELL_BODY_SIZE)
         flow_queue.wake(now)

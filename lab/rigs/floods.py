@@ -22,7 +22,7 @@ from lanternfish.directory import Relay, Side
 from lanternfish.onion import Circuit
 from lanternfish.rendezvous import SeederDescriptor, proof_of_work
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys, intro_circuit_id
-from lanternfish.rendezvous.introduction import Invitation, initiate_handshake, label
+from lanternfish.rendezvous.introduction import Invitation, collection_label, initiate_handshake
 from lanternfish.rendezvous.messages import (
     DESCRIPTORS_PER_CELL,
     Announcement,
@@ -32,11 +32,11 @@ from lanternfish.rendezvous.messages import (
     ServiceRequest,
 )
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
-from lanternfish.rendezvous.service import Listener
-from lanternfish.rendezvous.topic import day_of
+from lanternfish.rendezvous.service import SeederListener
+from lanternfish.rendezvous.topic import topic_day_number
 from lanternfish.swarm import messages
 from lanternfish.wire import Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 # The proof-of-work hash rate of one core of the machine that was measured, at 87 microseconds per hash.
 TRIES_PER_SECOND = 11_500
@@ -56,12 +56,14 @@ def fake_proof_nonce(target: int, random: Random) -> bytes:
 def modelled_work() -> Iterator[None]:
     def search(self, first):
         random = Random(first)
-        found = random.random() > (1 - 1 / self._target) ** proof_of_work.HASHES_PER_JOB
+        found = random.random() > (1 - 1 / self._target) ** proof_of_work.POW_HASHES_PER_JOB
         return fake_proof_nonce(self._target, random) if found else None
 
     with (
-        patch.object(proof_of_work, "score", lambda subject, salt, nonce: int.from_bytes(nonce[:4])),
-        patch.object(proof_of_work.ProofSearch, "_try_from", search),
+        patch.object(
+            proof_of_work, "proof_of_work_score", lambda subject, salt, nonce: int.from_bytes(nonce[:4])
+        ),
+        patch.object(proof_of_work.ProofOfWorkSearch, "_try_from", search),
     ):
         yield
 
@@ -121,9 +123,11 @@ class Attacker:
 
     def idle_seeders(self) -> Iterator[SeederDescriptor]:
         """Yields descriptors of fake seeders that connect and claim every piece, but send nothing."""
-        greeting = messages.write_greeting(messages.FULL_BITSET)
+        greeting = messages.encode_seeder_greeting(messages.FULL_BITSET)
         listeners = [
-            Listener(bot.host, bot.node.circuit_manager(Side.SEED), bot.node.directory_client, b"", False)
+            SeederListener(
+                bot.host, bot.node.circuit_manager(Side.SEED), bot.node.directory_client, b"", False
+            )
             for bot in self.bots
         ]
         for listener in listeners:
@@ -146,11 +150,11 @@ class Attacker:
         self,
         fakes: Iterator[SeederDescriptor],
         relays: list[Relay],
-        slots: int = descriptor_store.MAX_SLOTS_PER_TOPIC,
+        slots: int = descriptor_store.MAX_DESCRIPTORS_PER_TOPIC,
         cores: float = CORES,
     ):
         """Fills every descriptor slot with a different fake, and spreads the proof of work over them."""
-        salts = {relay.id: proof_of_work.NO_SALT for relay in relays}
+        salts = {relay.id: proof_of_work.NO_POW_SALT for relay in relays}
         places = [
             (
                 relay,
@@ -163,11 +167,11 @@ class Attacker:
         turns = count()
         # Each slot's bid is renewed once per salt period. Any slower, and a bid could expire before it was
         # replaced.
-        gap = proof_of_work.SALT_PERIOD_S / len(places)
+        gap = proof_of_work.POW_SALT_PERIOD_S / len(places)
 
         def place(target: int) -> None:
             relay, claim, sealed = places[next(turns) % len(places)]
-            proof = proof_of_work.Proof(salts[relay.id], fake_proof_nonce(target, self.random))
+            proof = proof_of_work.ProofOfWork(salts[relay.id], fake_proof_nonce(target, self.random))
 
             def hear(reply: bytes) -> None:
                 salts[relay.id] = AnnouncementReceipt.read(Reader(reply)).price.salt
@@ -185,7 +189,9 @@ class Attacker:
 
         def place() -> None:
             for relay in self.replicas:
-                proof = proof_of_work.Proof(proof_of_work.NO_SALT, fake_proof_nonce(16, self.random))
+                proof = proof_of_work.ProofOfWork(
+                    proof_of_work.NO_POW_SALT, fake_proof_nonce(16, self.random)
+                )
                 sealed = self.topic.encrypt_descriptor(next(fakes).encode(), self.random)
                 announcement = Announcement(self.topic.position, self.random.randbytes(16), 90, proof, sealed)
                 self.ask(relay, ServiceRequest.ANNOUNCE, announcement.encode())
@@ -197,16 +203,16 @@ class Attacker:
 
         All of the attacker's proof of work is spent on bids for these introductions.
         """
-        salts = dict.fromkeys(descriptor.intro_circuits, proof_of_work.NO_SALT)
+        salts = dict.fromkeys(descriptor.intro_circuits, proof_of_work.NO_POW_SALT)
         target = int(CORES * TRIES_PER_SECOND / per_second / len(descriptor.intro_circuits))
-        day = day_of(TALK.uri, self.bots[0].host.unix_time(self.sim.now))
+        day = topic_day_number(TALK.uri, self.bots[0].host.unix_time(self.sim.now))
 
         def post(intro_circuit: IntroCircuitAddress) -> None:
             def hear(reply: bytes) -> None:
                 if reply[0] != IntroduceStatus.NO_INTRO_CIRCUIT:
-                    salts[intro_circuit] = proof_of_work.BidQuote.read(Reader(reply[1:])).salt
+                    salts[intro_circuit] = proof_of_work.ProofOfWorkQuote.read(Reader(reply[1:])).salt
 
-            hello = messages.Hello(
+            hello = messages.DownloaderHello(
                 self.random.randbytes(messages.DOWNLOAD_TOKEN_SIZE), 100, 1.0, True, True, False
             ).encode()
             rendezvous_point = self.random.choice(self.listed.relays)
@@ -214,8 +220,12 @@ class Attacker:
             message = initiate_handshake(
                 TALK.uri, descriptor.key, descriptor.connection_key, invitation, self.random
             ).message
-            proof = proof_of_work.Proof(salts[intro_circuit], fake_proof_nonce(target, self.random))
-            body = intro_circuit.id + proof.encode() + sized(label(TALK.uri, descriptor.key) + message)
+            proof = proof_of_work.ProofOfWork(salts[intro_circuit], fake_proof_nonce(target, self.random))
+            body = (
+                intro_circuit.id
+                + proof.encode()
+                + length_prefixed(collection_label(TALK.uri, descriptor.key) + message)
+            )
             self.ask(self.listed.get_reachable(intro_circuit.relay_id), ServiceRequest.INTRODUCE, body, hear)
 
         self.every(
@@ -251,7 +261,7 @@ class Attacker:
 
 def real_seeder(world: World) -> User:
     seeder = world.seeder(TALK)
-    seeder.machine.job_seconds = proof_of_work.HASHES_PER_JOB / TRIES_PER_SECOND
+    seeder.machine.job_seconds = proof_of_work.POW_HASHES_PER_JOB / TRIES_PER_SECOND
     return seeder
 
 
@@ -326,7 +336,7 @@ def lying_replica(world: World, invents: bool) -> None:
     attacker.lie(attacker.silent_seeders() if invents else None)
 
 
-FULL_INTRO_CIRCUIT = 12 * introduction_point.INTRO_CELLS_PER_S
+FULL_INTRO_CIRCUIT = 12 * introduction_point.MAX_INTRODUCTIONS_PER_CIRCUIT_PER_S
 ATTACKS: dict[str, Callable[[World], None]] = {
     "none": quiet,
     "late announcements": late_announcements,
@@ -353,7 +363,7 @@ def newcomer_waits(attack: str, seed: int) -> float:
         world = World(seed, ROUGH_WITHOUT_JITTER, relays=16)
         ATTACKS[attack](world)
         newcomer = world.downloader(TALK)
-        newcomer.machine.job_seconds = proof_of_work.HASHES_PER_JOB / TRIES_PER_SECOND
+        newcomer.machine.job_seconds = proof_of_work.POW_HASHES_PER_JOB / TRIES_PER_SECOND
         try:
             return world.sim.run_until(lambda: newcomer.saved_at, 120, step=0.1)
         except TimeoutError:

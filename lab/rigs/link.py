@@ -4,7 +4,7 @@ import itertools
 
 from lab import MBIT, Simulator, Weather
 from lanternfish.crypto import PrivateKey
-from lanternfish.link import WIRE_BYTES, Kind, Links
+from lanternfish.link import CELL_WIRE_BYTES, CellKind, Links
 
 CELLS_PER_ACK = 16
 _circuit_ids = itertools.count(1)
@@ -40,10 +40,10 @@ class LinkCircuitEnd:
 
     def on_cell(self, kind, body, now):
         self.cells.append((now, int.from_bytes(body[:8])))
-        if kind is Kind.CREATE:
-            self.flow_queue.push(Kind.CREATED, b"", now)
+        if kind is CellKind.CREATE:
+            self.flow_queue.push(CellKind.CREATED, b"", now)
         elif self._acknowledges and len(self.cells) % CELLS_PER_ACK == 0:
-            self.flow_queue.push(Kind.DATA, b"", now)
+            self.flow_queue.push(CellKind.DATA, b"", now)
 
     def on_link_lost(self, now):
         self.lost_at = now
@@ -85,7 +85,7 @@ class LinkTestbed(Simulator):
 
         def push(now):
             for _ in range(batch):
-                end.flow_queue.push(Kind.DATA, round(now * 1e6).to_bytes(8), now)
+                end.flow_queue.push(CellKind.DATA, round(now * 1e6).to_bytes(8), now)
             end.timer.set(now + batch / per_second)
 
         end.timer = sender.host.timer(push, self.now + self.random.random() * batch / per_second)
@@ -108,13 +108,13 @@ def delays(end, receiver, since=0.0):
 
 
 def cells_per_second(mbit):
-    return mbit * MBIT / WIRE_BYTES
+    return mbit * MBIT / CELL_WIRE_BYTES
 
 
 def neighbours(rig, sender, count, **shape):
     """Adds relays to which `sender` has open, idle links, as it would before a transfer."""
     others = [rig.relay(100, **shape) for _ in range(count)]
     for other in others:
-        rig.circuit(sender, other).flow_queue.push(Kind.CREATE, b"", rig.now)
+        rig.circuit(sender, other).flow_queue.push(CellKind.CREATE, b"", rig.now)
     rig.run(3)
     return others

@@ -13,9 +13,9 @@ from dataclasses import dataclass
 from unittest.mock import patch
 
 from lab.simulator import Machine
-from lanternfish.crypto import Opener, noise
-from lanternfish.link import CircuitEndpoint, Kind
-from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
+from lanternfish.crypto import CellDecryptor, noise
+from lanternfish.link import CellKind, CircuitEndpoint
+from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceRequest
 from lanternfish.wire import Address, Reader
 
 AS_DOWNLOADER = {ServiceRequest.LOOK_UP, ServiceRequest.INTRODUCE, ServiceRequest.WAIT}
@@ -54,7 +54,7 @@ class TracedCircuit:
 
     @property
     def cookie(self) -> bytes:
-        return self.body[:COOKIE_SIZE]
+        return self.body[:RENDEZVOUS_COOKIE_SIZE]
 
 
 class _Timed:
@@ -65,7 +65,7 @@ class _Timed:
         self._hop = hop
         self._held = held
 
-    def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
+    def on_cell(self, kind: CellKind, body: bytes, now: float) -> None:
         self._held[1] = now
         self._hop.on_cell(kind, body, now)
 
@@ -93,7 +93,7 @@ class Auditor:
     @contextmanager
     def reading_everything(self) -> Iterator[None]:
         """Searches everything that any node decrypts, in any layer, which is more than relays alone see."""
-        open_cell, read_handshake = Opener.open, noise._read
+        open_cell, read_handshake = CellDecryptor.open, noise._read
 
         def cell(opener, sealed):
             plain = open_cell(opener, sealed)
@@ -107,7 +107,7 @@ class Auditor:
             self._search(result[1])
             return result
 
-        with patch.object(Opener, "open", cell), patch.object(noise, "_read", handshake):
+        with patch.object(CellDecryptor, "open", cell), patch.object(noise, "_read", handshake):
             yield
 
     def recruit(self, relay: Machine) -> None:
@@ -118,7 +118,7 @@ class Auditor:
         def on_unknown_circuit(link, kind, circuit_id, body, now):
             self._handshake = None
             honestly(link, kind, circuit_id, body, now)
-            if kind is Kind.CREATE and (plain := self._handshake) is not None:
+            if kind is CellKind.CREATE and (plain := self._handshake) is not None:
                 onward, request = (
                     (plain[16:48], None) if body[0] else (None, Reader(plain).read_length_prefixed())
                 )

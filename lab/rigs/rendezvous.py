@@ -12,8 +12,8 @@ from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.rendezvous.client import RendezvousCircuit, SeederLookup
-from lanternfish.rendezvous.service import Listener, Offer
-from lanternfish.rendezvous.topic import Topic, day_of
+from lanternfish.rendezvous.service import OfferedCollection, SeederListener
+from lanternfish.rendezvous.topic import Topic, topic_day_number
 
 
 def uri_for(name: object) -> ShareUri:
@@ -54,13 +54,15 @@ class Seeder(SimulatedUser):
     def _listen(self) -> None:
         self.circuits = self.node.circuit_manager(Side.SEED)
         secret = hashlib.sha256(self.machine.name.encode()).digest()
-        self.listener = Listener(self.host, self.circuits, self.node.directory_client, secret, self.public)
+        self.listener = SeederListener(
+            self.host, self.circuits, self.node.directory_client, secret, self.public
+        )
 
     def restart(self) -> None:
         self.node = self.machine.restart()
         self._listen()
 
-    def offer(self, uri: ShareUri = URI, complete: bool = True) -> Offer:
+    def offer(self, uri: ShareUri = URI, complete: bool = True) -> OfferedCollection:
         def admit(hello: bytes, now: float) -> bytes:
             self.hellos.append(hello)
             return b"welcome, " + hello
@@ -147,7 +149,7 @@ def machine_of(world: World, relay_id: bytes) -> Machine:
 
 
 def topic_of(world: World, uri: ShareUri = URI) -> Topic:
-    return Topic.for_day(uri, day_of(uri, world.authorities[0].host.unix_time(world.sim.now)))
+    return Topic.for_day(uri, topic_day_number(uri, world.authorities[0].host.unix_time(world.sim.now)))
 
 
 def ring_of(world: World, count: int = 4, uri: ShareUri = URI) -> list[Machine]:

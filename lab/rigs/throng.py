@@ -30,14 +30,16 @@ class SeederCrowd:
     def of(cls, origins: int, seed: int = 1, relays: int = 30) -> Iterator["SeederCrowd"]:
         throng = cls(seed, relays)
         with modelled_work():
-            search = proof_of_work.ProofSearch._try_from
+            search = proof_of_work.ProofOfWorkSearch._try_from
 
             def counted(self, first):
                 # Count the mean number of hashes in one job, which stops at its first success.
-                throng._tries += self._target * (1 - (1 - 1 / self._target) ** proof_of_work.HASHES_PER_JOB)
+                throng._tries += self._target * (
+                    1 - (1 - 1 / self._target) ** proof_of_work.POW_HASHES_PER_JOB
+                )
                 return search(self, first)
 
-            with patch.object(proof_of_work.ProofSearch, "_try_from", counted):
+            with patch.object(proof_of_work.ProofOfWorkSearch, "_try_from", counted):
                 kinds = [True] * origins + [False] * INCOMPLETE_SEEDERS
                 throng.world.sim.random.shuffle(kinds)
                 for origin in kinds:
@@ -47,7 +49,7 @@ class SeederCrowd:
 
     def add(self, origin: bool) -> None:
         seeder = Seeder(self.world)
-        seeder.machine.job_seconds = proof_of_work.HASHES_PER_JOB / TRIES_PER_SECOND
+        seeder.machine.job_seconds = proof_of_work.POW_HASHES_PER_JOB / TRIES_PER_SECOND
         seeder.offer(complete=origin)
         (self.origins if origin else self.guests).append(seeder)
 

@@ -28,12 +28,12 @@ from lanternfish.client.tasks.mirror import MAX_CONCURRENT_MIRROR_DOWNLOADS, Cat
 from lanternfish.client.tasks.subscriber import CatalogueSubscriber
 from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import SubscriptionTable
-from lanternfish.manifest import PIECE, ShareUri
+from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime import Home
 from lanternfish.store import SharedPath, StoreError
 from lanternfish.wire import Malformed
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 SECRET = bytes(range(32))
 URI = CatalogueUri.from_secret_key(SECRET)
@@ -190,7 +190,7 @@ def test_a_new_key_outranks_all_that_a_stolen_one_can_sign(world):
     assert reader.read().catalogue == Person(world).read().catalogue == listing(MAPS)
 
 
-@pytest.mark.parametrize("size", [1, PIECE - 1, PIECE, PIECE + 1, 3 * PIECE])
+@pytest.mark.parametrize("size", [1, PIECE_SIZE - 1, PIECE_SIZE, PIECE_SIZE + 1, 3 * PIECE_SIZE])
 def test_an_edition_in_memory_is_the_collection_that_its_file_would_be(size):
     disk, document = MemoryDisk(), Random(size).randbytes(size)
     disk.put(HOME, {documents.CATALOGUE_FILE_NAME: document})
@@ -271,7 +271,7 @@ def test_a_mirror_fetches_and_stores_only_what_a_new_edition_has_changed(world):
     publisher.announce(*signed(200, listing(new)))
     world.sim.run_until(lambda: mirror.has(new), 150)
     world.sim.run(1)
-    assert mirror.has(old) and 0 < sum(received) * CHUNK < 1_500_000
+    assert mirror.has(old) and 0 < sum(received) * CHUNK_SIZE < 1_500_000
     large = (mirrored_copy_folder(one.uri, HOME) / "tapes" / next(iter(one.files)) for one in (old, new))
     assert mirror.disk.is_same_file(*large)
 

@@ -8,10 +8,10 @@ from lab.world import Original, World
 from lanternfish.archive import mirror_policy
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import mirrored_copy_folder
-from lanternfish.directory.periods import TESTING
-from lanternfish.rendezvous.client import TallyQuery
+from lanternfish.directory.periods import TEST_NETWORK_TIMINGS
+from lanternfish.rendezvous.client import SwarmSizeQuery
 from lanternfish.rendezvous.messages import MAX_TALLIES_PER_REQUEST
-from lanternfish.rendezvous.topic import REPLICAS
+from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS
 from lanternfish.swarm import messages
 from lanternfish.swarm.download import availability_check
 from tests.archive.test_catalogues import HOME, Person, signed
@@ -19,7 +19,7 @@ from tests.archive.test_catalogues import HOME, Person, signed
 SIZE = 300_000
 MAPS, TALK = Original.make("maps", [SIZE]), Original.make("talk", [SIZE])
 ROOM_FOR_ONE = 2 * SIZE
-PERIOD = TESTING.demand
+PERIOD = TEST_NETWORK_TIMINGS.demand
 
 
 @pytest.fixture
@@ -96,7 +96,7 @@ def test_seeders_that_only_claim_to_have_a_collection_do_not_make_it_delete_the_
             MAPS.uri,
             True,
             world.sim.now,
-            admit=lambda hello, now: messages.write_greeting(messages.FULL_BITSET, b""),
+            admit=lambda hello, now: messages.encode_seeder_greeting(messages.FULL_BITSET, b""),
             on_open=lambda connection, now: None,
             on_findable=lambda now: None,
         )
@@ -145,7 +145,7 @@ def test_a_survey_asks_every_replica_and_many_collections_share_a_circuit(world,
     build = surveyor.circuits.build
     monkeypatch.setattr(surveyor.circuits, "build", lambda *a, **k: built.append(a) or build(*a, **k))
     uris = [uri_for(n) for n in range(300)]
-    TallyQuery(
+    SwarmSizeQuery(
         surveyor.host,
         surveyor.circuits,
         surveyor.node.directory_client,
@@ -154,8 +154,8 @@ def test_a_survey_asks_every_replica_and_many_collections_share_a_circuit(world,
         lambda tallies, now: done.append(tallies),
     )
     world.sim.run_until(lambda: done, 60)
-    assert len(built) <= len(uris) * REPLICAS / MAX_TALLIES_PER_REQUEST + len(world.relays)
-    assert all(REPLICAS - 1 <= len(done[0][uri]) <= REPLICAS for uri in uris)
+    assert len(built) <= len(uris) * DESCRIPTOR_REPLICAS / MAX_TALLIES_PER_REQUEST + len(world.relays)
+    assert all(DESCRIPTOR_REPLICAS - 1 <= len(done[0][uri]) <= DESCRIPTOR_REPLICAS for uri in uris)
     assert {(tally.seeders, tally.public) for tally in done[0][uris[0]]} == {(1, 1)}
     assert {tally.seeders for tally in done[0][uris[1]]} == {0}
     assert not surveyor.circuits.circuits_per_relay
@@ -168,7 +168,7 @@ def test_a_survey_slows_down_while_relays_refuse_and_still_asks_everything(world
     monkeypatch.setattr(circuits, "build", lambda *a, **k: built.append(a) or build(*a, **k))
     uris = [uri_for(n) for n in range(300)]
     client = surveyor.node.directory_client
-    TallyQuery(
+    SwarmSizeQuery(
         surveyor.host, circuits, client, uris, world.sim.now, lambda tallies, now: done.append(tallies)
     )
     for _ in range(50):
@@ -179,4 +179,4 @@ def test_a_survey_slows_down_while_relays_refuse_and_still_asks_everything(world
         world.sim.run(0.1)
     assert len(built) <= 3  # A client that ignored the refusals would have built twenty circuits.
     world.sim.run_until(lambda: done, 120)
-    assert all(len(done[0][uri]) >= REPLICAS - 1 for uri in uris)
+    assert all(len(done[0][uri]) >= DESCRIPTOR_REPLICAS - 1 for uri in uris)

@@ -14,15 +14,18 @@ from lanternfish.archive.invitation import (
 )
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.directory import Network, public_key_text
-from lanternfish.manifest.share_uri import write_uri
-from lanternfish.wire.reader import sized
+from lanternfish.manifest.share_uri import format_uri
+from lanternfish.wire.reader import length_prefixed
 
 HARBOUR = CatalogueUri.from_secret_key(bytes(range(32)))
 INVITATION = Invitation.create("Driftwood Federation", NETWORK, {HARBOUR: "Harbour Street"})
 
 
 def forged(name=b"x", network=NETWORK, catalogues=b"\0"):
-    return write_uri(INVITATION_PREFIX, sized(sized(name) + sized(network.encode()) + catalogues))
+    return format_uri(
+        INVITATION_PREFIX,
+        length_prefixed(length_prefixed(name) + length_prefixed(network.encode()) + catalogues),
+    )
 
 
 def test_the_link_is_found_in_a_file_and_in_a_quoted_message():

@@ -6,12 +6,12 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import mirrored_copy_folder
-from lanternfish.manifest import PIECE
+from lanternfish.manifest import PIECE_SIZE
 from lanternfish.store import SharedPath
 from lanternfish.swarm.download import availability_check
 from tests.archive.test_catalogues import HOME, Person, signed
 
-VOICES = Original.make("voices", [40 * PIECE, 1000])
+VOICES = Original.make("voices", [40 * PIECE_SIZE, 1000])
 TAPE, TRANSCRIPT = VOICES.files
 COPY = mirrored_copy_folder(VOICES.uri, HOME) / VOICES.name
 
@@ -34,16 +34,16 @@ def start_mirror(keeper, disk, also=lambda user, now: None):
 def keeper(world):
     """A mirror that holds the only copy of a collection."""
     origin, keeper = world.seeder(VOICES, public=True), Person(world)
-    item = CatalogueEntry(VOICES.name, str(VOICES.uri), 2, 40 * PIECE + 1000)
+    item = CatalogueEntry(VOICES.name, str(VOICES.uri), 2, 40 * PIECE_SIZE + 1000)
     Person(world).announce(*signed(100, Catalogue("Harbour", "The Trust", (item,))))
-    start_mirror(keeper, 1000 * PIECE)
+    start_mirror(keeper, 1000 * PIECE_SIZE)
     world.sim.run_until(lambda: keeper.has(VOICES), 200)
     origin.machine.kill()
     return keeper
 
 
 def keeps_its_copy(keeper, **options):
-    start_mirror(keeper, PIECE, **options)
+    start_mirror(keeper, PIECE_SIZE, **options)
     reported = keeper.machine.reported
     keeper.world.sim.run_until(lambda: reported("kept") or reported("released"), 300)
     return keeper.has(VOICES)
@@ -71,7 +71,7 @@ def test_a_seeder_that_has_a_lost_file_in_its_cache_is_no_witness(world, keeper)
 
 def test_seeders_that_each_have_one_rotten_piece_are_no_witnesses(world, keeper):
     for piece in 7, 31:
-        world.seeder(VOICES, public=True).disk.rot(SHARED / VOICES.name / TAPE, piece * PIECE)
+        world.seeder(VOICES, public=True).disk.rot(SHARED / VOICES.name / TAPE, piece * PIECE_SIZE)
     assert keeps_its_copy(keeper)
 
 

@@ -16,7 +16,7 @@ from lanternfish.archive.editions import MirrorEditionDeduplicator
 from lanternfish.archive.fixity import FixityLog, FixityResult, check_fixity, load_expected_collection
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.repair import CollectionRepair, files_possibly_edited_by_user
-from lanternfish.manifest import PIECE, Manifest
+from lanternfish.manifest import PIECE_SIZE, Manifest
 from lanternfish.store import (
     LOCAL_DISK,
     STAGING_FOLDER,
@@ -27,7 +27,12 @@ from lanternfish.store import (
 )
 from tests.store.rig import contents, edit, put, rot
 
-FILES = {"a 100%": b"0123456789", "data/empty": b"", "data/é.tif": Random(0).randbytes(4 * PIECE), "z": b"z"}
+FILES = {
+    "a 100%": b"0123456789",
+    "data/empty": b"",
+    "data/é.tif": Random(0).randbytes(4 * PIECE_SIZE),
+    "z": b"z",
+}
 
 
 class Archive:
@@ -72,7 +77,7 @@ def archive(tmp_path):
 @pytest.mark.parametrize("kind", [Archive.download, Archive.own_copy])
 def test_rot_is_found_at_the_first_check_and_costs_one_piece(archive, kind):
     path = kind(archive)
-    rot(path / "data/é.tif", 2 * PIECE)
+    rot(path / "data/é.tif", 2 * PIECE_SIZE)
     (path / "data/é.tif").chmod(0o440)
     rotten = (path / "data/é.tif").read_bytes()
     assert check_fixity(archive.expected(path)) == FixityResult([2], [], [])

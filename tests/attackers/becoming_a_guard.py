@@ -18,8 +18,8 @@ from lab.options import new_parser
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.authority.history import DOWNTIME_PENALTY_FACTOR
 from lanternfish.directory.client import PathSelector
-from lanternfish.directory.periods import DAY, HOUR, REAL
-from lanternfish.host import Host, ignore
+from lanternfish.directory.periods import DAY, HOUR, PRODUCTION_TIMINGS
+from lanternfish.host import Host, no_op_callback
 
 RELAYS, DAYS, STEP = 3000, 30, 2 * HOUR
 ATTACKER_MBIT = 150
@@ -75,7 +75,7 @@ def new_relay(random: Random) -> Relay:
 
 
 def exposure(
-    churn: Churn, seeders: int, stable_after: float = REAL.stable_after, seed: int = 1
+    churn: Churn, seeders: int, stable_after: float = PRODUCTION_TIMINGS.stable_after, seed: int = 1
 ) -> tuple[float, float]:
     """The parts of the seeders that used the attacker's relay as a guard, and as a lane's middle."""
     random = Random(seed)
@@ -84,9 +84,9 @@ def exposure(
     places = [Place(random, rate, churn.returning, stable_after) for rate in rates]
     client = SimpleNamespace(
         current=None,
-        periods=REAL,
+        periods=PRODUCTION_TIMINGS,
         on_answer=[],
-        note_path_selection=ignore,
+        note_path_selection=no_op_callback,
         network=SimpleNamespace(testing=False),
     )
     users = [PathSelector(Host(Random(f"{seed} {n}"), 1.8e9), client, Side.SEED) for n in range(seeders)]
@@ -105,7 +105,9 @@ def exposure(
 def main() -> None:
     parser = new_parser(__doc__, seeded=False)
     parser.add_argument("--seeders", type=int, default=4000, help="in all, over eight networks")
-    parser.add_argument("--stable-after-days", type=float, nargs="+", default=[REAL.stable_after / DAY])
+    parser.add_argument(
+        "--stable-after-days", type=float, nargs="+", default=[PRODUCTION_TIMINGS.stable_after / DAY]
+    )
     parser.add_argument(
         "--churns", type=int, nargs="+", default=range(len(CHURNS)), help="their numbers, from 0"
     )

@@ -13,17 +13,17 @@ from lab.rigs.floods import TALK, Attacker, fake_proof_nonce, modelled_work
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.directory import Relay
-from lanternfish.link import WIRE_BYTES, Kind
+from lanternfish.link import CELL_WIRE_BYTES, CellKind
 from lanternfish.onion import Circuit
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.descriptors import intro_circuit_id
 from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES
 from lanternfish.rendezvous.messages import Announcement, ServiceCommand, ServiceRequest
-from lanternfish.rendezvous.topic import SEALED_SIZE
-from lanternfish.wire.reader import sized
+from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE
+from lanternfish.wire.reader import length_prefixed
 
 UP, DOWN = 10 * MBIT, 40 * MBIT
-CELLS_PER_SECOND = DOWN / 2 / WIRE_BYTES
+CELLS_PER_SECOND = DOWN / 2 / CELL_WIRE_BYTES
 CELLS_PER_REQUEST = 3  # two CREATEs and a DESTROY
 TICK = 0.02
 WINDOW = 12.0
@@ -32,8 +32,10 @@ FULL_TOPIC = b"f" * 32
 
 def announcement(attacker: Attacker, position: bytes) -> bytes:
     random = attacker.random
-    proof = proof_of_work.Proof(proof_of_work.NO_SALT, fake_proof_nonce(16, random))
-    return Announcement(position, random.randbytes(16), 3600, proof, random.randbytes(SEALED_SIZE)).encode()
+    proof = proof_of_work.ProofOfWork(proof_of_work.NO_POW_SALT, fake_proof_nonce(16, random))
+    return Announcement(
+        position, random.randbytes(16), 3600, proof, random.randbytes(ENCRYPTED_DESCRIPTOR_SIZE)
+    ).encode()
 
 
 def repeat(attacker: Attacker, request: Callable[[], Circuit]) -> None:
@@ -85,8 +87,10 @@ def introductions(attacker: Attacker, victim: Relay) -> None:
         attacker.ask(victim, ServiceRequest.LISTEN, claim, hold=True)
 
     def introduce() -> Circuit:
-        body = intro_circuit_id(attacker.random.choice(claims)) + proof_of_work.Proof().encode()
-        return attacker.ask(victim, ServiceRequest.INTRODUCE, body + sized(bytes(MAX_INTRODUCTION_BYTES)))
+        body = intro_circuit_id(attacker.random.choice(claims)) + proof_of_work.ProofOfWork().encode()
+        return attacker.ask(
+            victim, ServiceRequest.INTRODUCE, body + length_prefixed(bytes(MAX_INTRODUCTION_BYTES))
+        )
 
     repeat(attacker, introduce)
 
@@ -103,7 +107,7 @@ def repeats(attacker: Attacker, victim: Relay) -> None:
             recent.append((circuit, circuit._handshake.create))
         admitted = [each for each in recent if each[0].is_open] or recent
         for circuit, create in attacker.random.choices(admitted, k=cells - cells // 10):
-            circuit._flow_queue.push(Kind.CREATE, create, attacker.sim.now)
+            circuit._flow_queue.push(CellKind.CREATE, create, attacker.sim.now)
 
     attacker.every(TICK, volley)
 

@@ -8,10 +8,10 @@ from lab import MBIT
 from lab.measurements.weights import burst_when_tested, is_guard_candidate, switch_scanners_off
 from lab.rigs.directory import Federation, advance_wall_clocks, listing
 from lanternfish.directory import Side, periods
-from lanternfish.directory.addresses import machine_prefix
+from lanternfish.directory.addresses import subscriber_ip_prefix
 from lanternfish.directory.authority import reachability, votes
 from lanternfish.directory.authority.reachability import MAX_LISTED_BYTES_PER_S
-from lanternfish.directory.periods import DAY, HOUR, MINUTE, REAL
+from lanternfish.directory.periods import DAY, HOUR, MINUTE, PRODUCTION_TIMINGS
 
 on_and_off = pytest.mark.parametrize("defended", [True, False])
 
@@ -37,7 +37,7 @@ def cheat_in(federation: Federation):
 @on_and_off
 def test_neighbouring_addresses_cannot_hold_both_sides(defended, monkeypatch):
     if not defended:
-        monkeypatch.setattr(votes, "subnet", machine_prefix)
+        monkeypatch.setattr(votes, "provider_subnet", subscriber_ip_prefix)
     federation = Federation(relays=0, testing=False)
     first = federation.relay(side=Side.DOWNLOAD, address=("45.1.1.10", 7000))
     federation.sim.run(MINUTE)
@@ -53,7 +53,7 @@ def test_a_relay_that_is_fast_only_when_tested_loses_its_weight(defended, monkey
     cheat = cheat_in(federation)
     if not defended:
         switch_scanners_off(federation)
-    assert listing(cheat, federation.a).capacity == REAL.unscanned
+    assert listing(cheat, federation.a).capacity == PRODUCTION_TIMINGS.unscanned
     federation.sim.run(18 * HOUR)
     assert (listing(cheat, federation.a).capacity < 6 * cheat.up.rate) is defended
     for honest in federation.relays[:-1]:
@@ -73,7 +73,7 @@ def test_not_even_a_founder_weighs_more_than_the_cap(defended, monkeypatch):
 @on_and_off
 def test_a_few_hours_make_nobody_a_guard(defended, monkeypatch):
     if not defended:
-        monkeypatch.setattr(periods, "REAL", replace(REAL, stable_after=2 * HOUR))
+        monkeypatch.setattr(periods, "PRODUCTION_TIMINGS", replace(PRODUCTION_TIMINGS, stable_after=2 * HOUR))
     federation = established(relays=12)
     cheat = cheat_in(federation)
     federation.sim.run(2.3 * HOUR)

@@ -10,7 +10,7 @@ from lab.world import Original, World
 from lanternfish.crypto import sealing, symmetric_state
 from lanternfish.link import incoming, outgoing
 from lanternfish.rendezvous import topic
-from lanternfish.runtime import Driver, SavedState, Udp
+from lanternfish.runtime import EventLoopDriver, SavedState, UdpSockets
 
 MANGLED = Weather(rtt=(0.05, 0.15), loss=0.03, garble=0.02, duplicate=0.05)
 TALK = Original.make("talk", [2_000_000])
@@ -53,7 +53,7 @@ def test_no_nonce_repeats_across_restarts_rekeys_and_repeated_handshakes(encrypt
 
 def test_the_check_fails_if_a_sealer_steps_back(encryptions, monkeypatch):
     monkeypatch.setattr(
-        sealing.Sealer, "skip_cell_number", lambda sealer: setattr(sealer, "count", sealer.count - 1)
+        sealing.CellEncryptor, "skip_cell_number", lambda sealer: setattr(sealer, "count", sealer.count - 1)
     )
     world = World(1, relays=6)
     world.seeder(TALK)
@@ -63,5 +63,5 @@ def test_the_check_fails_if_a_sealer_steps_back(encryptions, monkeypatch):
 
 
 def test_real_nodes_draw_on_the_operating_system(tmp_path):
-    driver = Driver(Udp(("127.0.0.1", 0)), SavedState(tmp_path / "memory.db"))
+    driver = EventLoopDriver(UdpSockets(("127.0.0.1", 0)), SavedState(tmp_path / "memory.db"))
     assert type(driver.host.random) is SystemRandom

@@ -8,7 +8,7 @@ from lab.rigs.rendezvous import Downloader
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.directory.client import path_bias
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.onion.handshake import HopVerdict
 from lanternfish.relay.circuit_table import CircuitTable
 from lanternfish.rendezvous.client import RendezvousCircuit
@@ -38,7 +38,12 @@ def attack(monkeypatch: pytest.MonkeyPatch, seed: int) -> tuple[float, set, list
     for _ in range(ATTEMPTS):
         held.append(
             RendezvousCircuit(
-                user.host, user.circuits, world.sim.now, seed_side=False, on_ready=ignore, on_failed=ignore
+                user.host,
+                user.circuits,
+                world.sim.now,
+                seed_side=False,
+                on_ready=no_op_callback,
+                on_failed=no_op_callback,
             )
         )
         first_hops.append(held[-1].circuit.path[0])

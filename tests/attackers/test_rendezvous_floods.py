@@ -15,9 +15,9 @@ from lanternfish.relay import admission
 from lanternfish.rendezvous.descriptors import intro_circuit_id
 from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES
 from lanternfish.rendezvous.messages import AnnouncementReceipt, ServiceRequest
-from lanternfish.rendezvous.proof_of_work import BidQuote, Proof
+from lanternfish.rendezvous.proof_of_work import ProofOfWork, ProofOfWorkQuote
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 from tests.attackers.flooded_relay import FLOODS, measure
 from tests.rendezvous.services_rig import ServicesRig
 
@@ -41,7 +41,7 @@ def test_one_ring_relay_cannot_set_a_seeder_to_work():
     with modelled_work():
         world = World(1, ROUGH_WITHOUT_JITTER, relays=8)
         services = ring_of(world, 1)[0].node.circuit_table._services
-        prices = (BidQuote(n.to_bytes(8), 10**9) for n in count(1))
+        prices = (ProofOfWorkQuote(n.to_bytes(8), 10**9) for n in count(1))
         services[ServiceRequest.ANNOUNCE] = lambda *_: AnnouncementReceipt(
             False, False, next(prices)
         ).encode()
@@ -66,13 +66,15 @@ def test_full_tables_weigh_little():
     random, relay = Random(1), ServicesRig()
     tracemalloc.start()
     with modelled_work():
-        for n in range(3 * descriptor_store.MAX_SLOTS):
+        for n in range(3 * descriptor_store.MAX_STORED_DESCRIPTORS):
             relay.announce(n, 16 << 32, position=random.randbytes(32))
-        for _ in range(admission.MAX_HOPS):
+        for _ in range(admission.MAX_CIRCUITS_PER_RELAY):
             relay.ask(ServiceRequest.LISTEN, claim := random.randbytes(16))
-            for _ in range(3 * introduction_point.MAX_QUEUED_INTRODUCTIONS // admission.MAX_HOPS):
-                letter = sized(random.randbytes(MAX_INTRODUCTION_BYTES))
-                relay.ask(ServiceRequest.INTRODUCE, intro_circuit_id(claim) + Proof().encode() + letter)
+            for _ in range(
+                3 * introduction_point.MAX_QUEUED_INTRODUCTIONS // admission.MAX_CIRCUITS_PER_RELAY
+            ):
+                letter = length_prefixed(random.randbytes(MAX_INTRODUCTION_BYTES))
+                relay.ask(ServiceRequest.INTRODUCE, intro_circuit_id(claim) + ProofOfWork().encode() + letter)
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     print(f"{peak >> 20} MiB")

@@ -27,7 +27,7 @@ def findings(links: dict[object, list[bytes]], secrets: list[bytes]) -> set[str]
     bulk = [datagrams for datagrams in links.values() if len(datagrams) >= BULK]
     stream = b"".join(everything)
     checks = {
-        "sizes differ": {len(datagram) for datagram in everything} != {sizes.CELL},
+        "sizes differ": {len(datagram) for datagram in everything} != {sizes.CELL_SIZE},
         "plaintext": any(secret in stream for secret in secrets),
         "bytes in common": _overlap([_windows(b"".join(datagrams)) for datagrams in links.values()]),
         "indexes in common": _overlap([_field(datagrams, 0) for datagrams in bulk]),
@@ -71,7 +71,7 @@ def _telltales(link: ShareUri, name: str, content: bytes) -> list[bytes]:
 )
 def test_the_observer_would_notice(leak, finding):
     random = Random(1)
-    links = {n: [random.randbytes(sizes.CELL) for _ in range(BULK)] for n in range(2)}
+    links = {n: [random.randbytes(sizes.CELL_SIZE) for _ in range(BULK)] for n in range(2)}
     assert findings(links, [b"secret"]) == set()
     links[0][7] = leak(links[0][7], links[1][9])
     assert findings(links, [b"secret"]) == {finding}
@@ -138,6 +138,6 @@ def test_a_real_packet_capture_shows_nothing(tmp_path, monkeypatch):
             headers.add((header[1], header[8], header[9]))  # type of service, time to live, protocol
     (content,) = (path.read_bytes() for path in (tmp_path / "originals").rglob("*.bin"))
     secrets = _telltales(ShareUri.parse(net.links["harbour-voices"]), "harbour-voices", content)
-    assert sum(map(len, links.values())) > 6 * len(content) / sizes.CELL
+    assert sum(map(len, links.values())) > 6 * len(content) / sizes.CELL_SIZE
     assert headers == {(0, 64, socket.IPPROTO_UDP)}
     assert findings(links, secrets) == set()

@@ -8,7 +8,7 @@ import socket
 import pytest
 
 from lanternfish.daemon.page.connection_limiter import MAX_CONNECTIONS
-from lanternfish.runtime import call_method
+from lanternfish.runtime import call_api_method
 from tests.cli.test_page import Visitor
 
 pytestmark = pytest.mark.slow
@@ -44,7 +44,7 @@ def test_a_figure_that_was_shown_outlasts_a_crash(reader, archivist):
     reader.ask("get", link, "--to", reader.folder / "disk", "--detach")
 
     def verified():
-        return call_method(reader.home / "run" / "daemon.sock", "summary", {"id": link})["verified_bytes"]
+        return call_api_method(reader.home / "run" / "daemon.sock", "summary", {"id": link})["verified_bytes"]
 
     shown = reader.wait_for(verified)
     daemon.kill()

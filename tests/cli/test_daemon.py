@@ -11,8 +11,8 @@ from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS
 from lanternfish.client.tasks.download import MISSING_DISK_RETRY_S
 from lanternfish.library.database import Database
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime import Refused, call_method
-from lanternfish.runtime.disks import remember_disk
+from lanternfish.runtime import Refused, call_api_method
+from lanternfish.runtime.disks import remember_mount_point
 from lanternfish.runtime.home import Home
 from lanternfish.store import mount_point, mounts
 
@@ -25,7 +25,7 @@ def link(archivist):
 
 
 def call(person, method, **params):
-    return call_method(person.home / "run" / "daemon.sock", method, params)
+    return call_api_method(person.home / "run" / "daemon.sock", method, params)
 
 
 def stored_choices(person):
@@ -189,7 +189,7 @@ def test_nor_does_a_get_that_works_alone_begin_where_its_disk_was(reader, link, 
     (point := reader.folder / "usb").mkdir()
     with monkeypatch.context() as mounted:
         mounted.setattr(mounts, "_listed", lambda: {str(point)})
-        remember_disk(Home(reader.home), point)
+        remember_mount_point(Home(reader.home), point)
     get = reader.start("get", link, "--to", point / "archive")
     assert str(point) in get.wait_for("waiting", is_for_the_disk)["cause"]
     assert not os.listdir(point)

@@ -11,12 +11,12 @@ from random import Random
 import pytest
 
 from lanternfish.api import Lanternfish, Refused
-from lanternfish.manifest import PIECE, ShareUri
+from lanternfish.manifest import PIECE_SIZE, ShareUri
 from tests.store.rig import contents, put
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
 
-TAPE = Random(0).randbytes(12 * PIECE + 5)
+TAPE = Random(0).randbytes(12 * PIECE_SIZE + 5)
 OLD = {"tapes/interview.wav": TAPE, "index": b"first", "letter": b"Dear Sir"}
 NEW = OLD | {"index": b"second", "tapes/interview.wav": TAPE[:-1] + b"!"}
 
@@ -42,12 +42,12 @@ def test_an_update_keeps_what_it_replaces_and_what_the_reader_wrote(archivist, r
 
 
 def test_an_update_that_is_killed_again_and_again_shows_one_whole_edition(archivist, reader):
-    first = {f"{number}.tif": Random(number).randbytes(2 * PIECE) for number in range(20)}
-    second = first | {f"{number}.tif": Random(-number - 99).randbytes(2 * PIECE) for number in range(10)}
+    first = {f"{number}.tif": Random(number).randbytes(2 * PIECE_SIZE) for number in range(20)}
+    second = first | {f"{number}.tif": Random(-number - 99).randbytes(2 * PIECE_SIZE) for number in range(10)}
     reader.ask("get", archivist.offer("1/scans", first), "--to", "out")
     arguments = "get", archivist.offer("2/scans", second), "--to", reader.folder / "out", "--update"
     confirmed = 0
-    while confirmed < 40 * PIECE:
+    while confirmed < 40 * PIECE_SIZE:
         update = reader.start(*arguments, "--download-limit", "8Mbit")
         update.wait_for("progress", lambda event, before=confirmed: event["verified_bytes"] > before)
         update.kill()
@@ -87,7 +87,10 @@ def test_a_remote_file_reads_like_a_local_one(archivist, reader, network_file, m
         with node.open(link, "box.zip") as remote:
             assert zipfile.ZipFile(remote).read("label") == b"label"
             for _ in range(20):
-                at, size = random.randrange(remote.size + 9), random.choice([0, 1, PIECE, 3 * PIECE])
+                at, size = (
+                    random.randrange(remote.size + 9),
+                    random.choice([0, 1, PIECE_SIZE, 3 * PIECE_SIZE]),
+                )
                 assert (remote.seek(at), remote.read(size)) == (box.seek(at), box.read(size))
                 assert remote.tell() == box.tell()
             assert (remote.seek(0), remote.read()) == (0, files["box.zip"])
@@ -97,7 +100,7 @@ def test_a_remote_file_reads_like_a_local_one(archivist, reader, network_file, m
         with pytest.raises(FileNotFoundError):
             node.open(link, "c")
         for folder in "here", "there":
-            assert contents(node.start_download(link, reader.folder / folder)) == files
+            assert contents(node.get(link, reader.folder / folder)) == files
         left_open = node.open(link, "a")
     with pytest.raises(Refused, match="closed"):
         left_open.read()
@@ -106,7 +109,7 @@ def test_a_remote_file_reads_like_a_local_one(archivist, reader, network_file, m
 def test_a_program_is_told_why_it_gets_nothing(reader, network_file):
     nowhere = str(ShareUri.for_manifest(b"x" * 100))
     with Lanternfish(reader.home, network_file, patience=1) as node:
-        for call in node.open, lambda link: node.start_download(link, reader.folder):
+        for call in node.open, lambda link: node.get(link, reader.folder):
             with pytest.raises(Refused):
                 call("nonsense")
             with pytest.raises(TimeoutError):
@@ -118,7 +121,7 @@ def test_a_program_is_told_why_it_gets_nothing(reader, network_file):
 def test_getting_again_does_not_end_the_seeding_that_a_program_asked_for(archivist, reader, network_file):
     link = archivist.offer("seeded", {"tape": b"side A, for a program"})
     with Lanternfish(reader.home, network_file) as node:
-        node.start_download(link, reader.folder, seed=True)
-        node.start_download(link, reader.folder)
+        node.get(link, reader.folder, seed=True)
+        node.get(link, reader.folder)
         archivist.close()
         archivist.ask("get", link, "--to", "back")

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.runtime.control_socket import call_method, daemon_socket
+from lanternfish.runtime.control_socket import call_api_method, daemon_socket_path
 from lanternfish.runtime.home import Home
 from lanternfish.store import DownloadDestination, SharedPath
 
@@ -32,7 +32,7 @@ def start_daemon(person, *options):
 
 
 def call(person, method, **params):
-    return call_method(daemon_socket(Home(person.home)), method, params)
+    return call_api_method(daemon_socket_path(Home(person.home)), method, params)
 
 
 def states(person):
@@ -96,7 +96,7 @@ def test_a_daemon_that_ran_out_of_descriptors_carries_on(archivist, reader):
     # This limit is below the number of descriptors already open, so nothing more can be opened.
     allow(daemon, 4)
     with socket.socket(socket.AF_UNIX) as caller:
-        caller.connect(str(daemon_socket(Home(reader.home))))
+        caller.connect(str(daemon_socket_path(Home(reader.home))))
         daemon.wait_for("waiting", lambda event: os.strerror(errno.EMFILE) in event["cause"])
     allow(daemon, DESCRIPTORS)
 

@@ -11,7 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from rich.console import Console
 
 from lanternfish.cli.monitor import render_status_table
-from lanternfish.operator.metrics import COUNTERS, GAUGES
+from lanternfish.operator.metrics import PROMETHEUS_COUNTERS, PROMETHEUS_GAUGES
 from tests.cli.conftest import free_addresses
 
 pytestmark = pytest.mark.slow
@@ -30,7 +30,7 @@ def test_a_relay_shows_aggregates_and_ends_gently(reader):
     with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as answer:
         text = answer.read().decode()
     families = {family.name: family for family in text_string_to_metric_families(text)}
-    assert {f"lanternfish_{name}" for name in GAUGES | COUNTERS} <= set(families)
+    assert {f"lanternfish_{name}" for name in PROMETHEUS_GAUGES | PROMETHEUS_COUNTERS} <= set(families)
     assert families["lanternfish_listed"].samples[0].value == 1
     assert {label for family in families.values() for s in family.samples for label in s.labels} <= {"reason"}
     assert "127." not in "".join(line.rpartition(" ")[0] for line in text.splitlines())

@@ -12,10 +12,10 @@ from lab.world import World
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client import events
 from lanternfish.directory import Side
-from lanternfish.manifest import PIECE, ShareUri
+from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.runtime import Refused
 from lanternfish.store import SharedPath
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 STAND_BY = 60
 
@@ -83,10 +83,10 @@ def test_one_client_shares_and_another_lists_and_gets(owner, reader):
 def test_an_update_survives_losing_its_seeder_and_rejects_false_piece_hashes(
     world, owner, reader, tmp_path, lies
 ):
-    tape, received = bytearray(Random(0).randbytes(40 * PIECE)), []
+    tape, received = bytearray(Random(0).randbytes(40 * PIECE_SIZE)), []
     (owner.folder / "tape").write_bytes(tape)
     reader.get(owner.add("share", path=str(owner.folder / "tape")).link)
-    tape[23 * PIECE] ^= 1
+    tape[23 * PIECE_SIZE] ^= 1
     (owner.folder / "tape").write_bytes(tape)
     shared = SharedPath.open(owner.folder / "tape")
     if lies:
@@ -103,7 +103,7 @@ def test_an_update_survives_losing_its_seeder_and_rejects_false_piece_hashes(
     Person(world, tmp_path / "other").add("share", path=str(owner.folder / "tape"))
     reader.follow(id)
     assert hash((reader.folder / "tape").read_bytes()) == hash(bytes(tape))
-    assert sum(received) * CHUNK < 10 * PIECE and list(reader.client.transfers.values()) == [update]
+    assert sum(received) * CHUNK_SIZE < 10 * PIECE_SIZE and list(reader.client.transfers.values()) == [update]
 
 
 def test_a_repairs_events_are_not_attributed_to_the_download_that_it_repairs(owner, reader):
@@ -233,7 +233,7 @@ def test_a_share_is_public_only_if_its_owner_asked_for_that(world, owner, reader
 def test_a_file_that_is_put_back_is_served_again_without_waiting_for_the_next_retry(
     owner, reader, monkeypatch
 ):
-    monkeypatch.setattr("lanternfish.swarm.upload.piece_reader.UNREADABLE_RETRY_S", 3600)
+    monkeypatch.setattr("lanternfish.swarm.upload.piece_reader.UNREADABLE_PIECE_RETRY_S", 3600)
     share = owner.share("tape")
     tape = owner.folder / "tape"
     original = tape.read_bytes()

@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PrivateKey, 
 from noise.connection import NoiseConnection
 from noise.state import SymmetricState
 
-from lanternfish.crypto import Keys, PrivateKey, hybrid
+from lanternfish.crypto import PrivateKey, SessionKeys, hybrid
 from lanternfish.wire import Malformed
 
 KEY, EPHEMERAL = PrivateKey(bytes(range(32))), PrivateKey(b"e" * 32)
@@ -36,7 +36,7 @@ def test_we_answer_another_noise_implementation():
     message = EPHEMERAL.public + state.encrypt_and_hash(e1.public_key().public_bytes_raw())
     message += state.encrypt_and_hash(b"")
 
-    keys, reply = hybrid.respond(KEY, b"prologue", message, b"welcome", Random(1))
+    keys, reply = hybrid.answer_hybrid_handshake(KEY, b"prologue", message, b"welcome", Random(1))
 
     state.mix_hash(reply[:32])
     state.mix_key(EPHEMERAL.exchange(reply[:32]))
@@ -44,7 +44,10 @@ def test_we_answer_another_noise_implementation():
     state.mix_key(EPHEMERAL.exchange(KEY.public))
     assert state.decrypt_and_hash(reply[1136:]) == b"welcome"
     assert split(state) == (keys.receive, keys.send)
-    assert (len(message), len(reply)) == (hybrid.MESSAGE_SIZE, hybrid.REPLY_OVERHEAD + len(b"welcome"))
+    assert (len(message), len(reply)) == (
+        hybrid.HYBRID_INITIATION_SIZE,
+        hybrid.HYBRID_REPLY_OVERHEAD_BYTES + len(b"welcome"),
+    )
 
 
 def test_another_noise_implementation_answers_us():
@@ -61,19 +64,19 @@ def test_another_noise_implementation_answers_us():
     state.mix_key(KEY.exchange(re))
     reply += state.encrypt_and_hash(b"welcome")
 
-    assert initiator.finish(reply) == (Keys(*split(state)), b"welcome")
+    assert initiator.finish(reply) == (SessionKeys(*split(state)), b"welcome")
 
 
 def test_every_x25519_secret_is_not_enough_to_find_the_keys():
     message = hybrid.Initiator(KEY.public, b"", Random(1)).message
-    one, other = (hybrid.respond(KEY, b"", message, b"", Random(2)) for _ in range(2))
+    one, other = (hybrid.answer_hybrid_handshake(KEY, b"", message, b"", Random(2)) for _ in range(2))
     assert one[1][:32] == other[1][:32]
     assert one[0] != other[0]
 
 
 def test_a_forged_reply_does_not_spoil_the_handshake():
     initiator = hybrid.Initiator(KEY.public, b"link", Random(1))
-    theirs, reply = hybrid.respond(KEY, b"link", initiator.message, b"", Random(2))
+    theirs, reply = hybrid.answer_hybrid_handshake(KEY, b"link", initiator.message, b"", Random(2))
     impostor = PrivateKey.generate(Random(3))
     impostor.public = KEY.public
     forgeries = [
@@ -81,18 +84,20 @@ def test_a_forged_reply_does_not_spoil_the_handshake():
         bytes(len(reply)),
         reply[:-1],
         *(reply[:at] + bytes([reply[at] ^ 1]) + reply[at + 1 :] for at in (0, 500, len(reply) - 1)),
-        hybrid.respond(impostor, b"link", initiator.message, b"", Random(2))[1],
-        hybrid.respond(KEY, b"rekey", initiator.message, b"", Random(2))[1],
+        hybrid.answer_hybrid_handshake(impostor, b"link", initiator.message, b"", Random(2))[1],
+        hybrid.answer_hybrid_handshake(KEY, b"rekey", initiator.message, b"", Random(2))[1],
     ]
     for forged in forgeries:
         with pytest.raises(Malformed):
             initiator.finish(forged)
-    assert initiator.finish(reply)[0] == Keys(theirs.receive, theirs.send)
+    assert initiator.finish(reply)[0] == SessionKeys(theirs.receive, theirs.send)
 
 
 def test_a_swapped_encapsulation_key_is_noticed():
     ours, other = (hybrid.Initiator(KEY.public, b"", Random(seed)) for seed in (1, 2))
-    _, reply = hybrid.respond(KEY, b"", ours.message[:32] + other.message[32:], b"", Random(3))
+    _, reply = hybrid.answer_hybrid_handshake(
+        KEY, b"", ours.message[:32] + other.message[32:], b"", Random(3)
+    )
     with pytest.raises(Malformed):
         ours.finish(reply)
 
@@ -101,4 +106,4 @@ def test_unusable_public_keys_are_refused():
     message = hybrid.Initiator(KEY.public, b"", Random(1)).message
     for bad in b"", message[:-1], bytes(32) + message[32:], message[:32] + b"\xff" * 1184:
         with pytest.raises(Malformed):
-            hybrid.respond(KEY, b"", bad, b"", Random(2))
+            hybrid.answer_hybrid_handshake(KEY, b"", bad, b"", Random(2))

@@ -3,7 +3,14 @@ from random import Random
 import pytest
 from noise.connection import Keypair, NoiseConnection
 
-from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, Opener, PrivateKey, Responder, Sealer
+from lanternfish.crypto import (
+    HANDSHAKE_OVERHEAD,
+    CellDecryptor,
+    CellEncryptor,
+    Initiator,
+    PrivateKey,
+    Responder,
+)
 from lanternfish.wire import Malformed, sizes
 
 KEY = PrivateKey(bytes(range(32)))
@@ -32,9 +39,9 @@ def test_we_answer_another_noise_implementation(psk):
 
     assert responder.payload == b"hello"
     assert other.read_message(reply) == b"welcome"
-    sealer = Sealer(keys.send)
+    sealer = CellEncryptor(keys.send)
     for text in (b"first", b"second"):
-        assert other.decrypt(sealer.seal(text)[sizes.COUNTER :]) == text
+        assert other.decrypt(sealer.seal(text)[sizes.NONCE_COUNTER_SIZE :]) == text
 
 
 @with_and_without_a_psk
@@ -49,8 +56,8 @@ def test_another_noise_implementation_answers_us(psk):
     keys, payload = initiator.finish(bytes(other.write_message(b"welcome")))
 
     assert payload == b"welcome"
-    counter = Sealer(keys.receive).seal(b"")[: sizes.COUNTER]
-    assert Opener(keys.receive).open(counter + other.encrypt(b"first")) == b"first"
+    counter = CellEncryptor(keys.receive).seal(b"")[: sizes.NONCE_COUNTER_SIZE]
+    assert CellDecryptor(keys.receive).open(counter + other.encrypt(b"first")) == b"first"
 
 
 def test_a_forged_reply_does_not_spoil_the_handshake():

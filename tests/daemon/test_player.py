@@ -17,7 +17,7 @@ from lanternfish.daemon.page.playback import (
     read_ahead_piece_count,
 )
 from lanternfish.daemon.player import ON_DEMAND_FETCHER_IDLE_TIMEOUT_S
-from lanternfish.manifest import PIECE, ShareUri
+from lanternfish.manifest import PIECE_SIZE, ShareUri
 from lanternfish.runtime import Refused
 from tests.store.rig import put
 
@@ -125,7 +125,9 @@ def test_a_collection_that_was_left_is_no_longer_sought_while_another_is_read(wo
 
 def test_what_was_fetched_ahead_for_a_slow_reader_is_kept_while_a_quick_one_reads(owner, reader, monkeypatch):
     monkeypatch.setattr("lanternfish.swarm.download.on_demand.MAX_CACHED_PIECES", 8)
-    link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(20 * PIECE)})))["link"]
+    link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(20 * PIECE_SIZE)})))[
+        "link"
+    ]
     player = reader.api.player
     manifest = reader.run(player.fetch_manifest(link))
     reader.run(player.fetch_piece(link, manifest, 0, [1]))
@@ -145,7 +147,7 @@ def test_responses_from_one_collection_share_the_lead():
             return Future()  # This future never completes.
 
     async def respond_thrice():
-        files, pieces = [(("a.pdf",), 200 * PIECE, None)], range(200)
+        files, pieces = [(("a.pdf",), 200 * PIECE_SIZE, None)], range(200)
         manifest = SimpleNamespace(uri="link", files=files, pieces_of_file=lambda file: pieces)
         playback = MediaRequestHandler(
             Bridge(), SimpleNamespace(fetch_piece=lambda *asked: leads.append(len(asked[-1])))
@@ -168,7 +170,9 @@ def test_responses_from_one_collection_share_the_lead():
 
 
 def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, reader):
-    link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(64 * PIECE)})))["link"]
+    link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": os.urandom(64 * PIECE_SIZE)})))[
+        "link"
+    ]
     player = reader.api.player
     manifest = reader.run(player.fetch_manifest(link))
     reading = reader.client.host.spawn(player.fetch_piece(link, manifest, 0, [*range(64)]))
@@ -176,7 +180,7 @@ def test_nothing_more_is_fetched_ahead_for_a_reader_that_has_left(world, owner, 
     reading.cancel(world.sim.now)
     world.sim.run(50)
     [seed] = owner.client.transfers.values()
-    assert seed.activity_status(world.sim.now)["sent_bytes"] < 16 * PIECE
+    assert seed.activity_status(world.sim.now)["sent_bytes"] < 16 * PIECE_SIZE
     assert reader.run(player.fetch_piece(link, manifest, 0, [63]))
 
 
@@ -195,7 +199,7 @@ def test_readers_who_jump_about_get_the_right_bytes_while_relays_and_the_seeder_
     world, dice = World(seed, relays=12), random.Random(seed)
     world.settle()
     owner = SimulatedDaemon(world, tmp_path / "owner")
-    film = dice.randbytes(24 * PIECE)
+    film = dice.randbytes(24 * PIECE_SIZE)
     link = owner.do("share", path=str(put(owner.folder / "film", {"a.mp4": film})))["link"]
     readers = [SimulatedDaemon(world, tmp_path / f"reader{n}") for n in range(4)]
     for reader in readers:
@@ -213,7 +217,7 @@ def test_readers_who_jump_about_get_the_right_bytes_while_relays_and_the_seeder_
             left.cancel(host.now)
             parcel = await player.fetch_piece(link, manifest, 0, [*range(piece, min(24, piece + 2))])
             [(span, content)] = manifest.unpack_parcel(piece, parcel)
-            assert content == film[span.offset : span.offset + PIECE]
+            assert content == film[span.offset : span.offset + PIECE_SIZE]
 
     for reader in readers * 2:  # Each user has two tabs open.
         reader.client.host.spawn(

@@ -7,10 +7,10 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.rigs.directory import Federation, directory_client, fake_relay, key_of, listing, records_of
-from lanternfish.crypto import verify
+from lanternfish.crypto import verify_signature
 from lanternfish.directory import Network, Side
 from lanternfish.directory.authority.bandwidth import (
-    CLAIM_TOLERANCE_FACTOR,
+    BANDWIDTH_CLAIM_TOLERANCE_FACTOR,
     SATURATED_CLAIM_TOLERANCE_FACTOR,
     PacketTrain,
 )
@@ -20,8 +20,8 @@ from lanternfish.directory.consensus import SignatureSubject, statement_to_sign
 from lanternfish.directory.enrolment import encode_any_address
 from lanternfish.directory.keys import AuthorityKey
 from lanternfish.directory.messages import (
+    CONSENSUS_PART_SIZE,
     DOCUMENT_ID_SIZE,
-    PART_SIZE,
     ConsensusPart,
     ConsensusRequest,
     MessageType,
@@ -29,7 +29,7 @@ from lanternfish.directory.messages import (
 )
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.directory.records import decode_relay
-from lanternfish.link import WIRE_BYTES, Kind
+from lanternfish.link import CELL_WIRE_BYTES, CellKind
 from lanternfish.wire import Reader
 
 
@@ -103,7 +103,7 @@ def test_signing_two_things_for_one_period_is_reported_with_proof_and_stops_noth
     for witness in federation.a, federation.b:
         report = witness.reported("equivocation")[0]
         one, other = ((bytes.fromhex(p["statement"]), bytes.fromhex(p["signature"])) for p in report["proof"])
-        assert verify(key.signing, *one) and verify(key.signing, *other)
+        assert verify_signature(key.signing, *one) and verify_signature(key.signing, *other)
         assert one[0] != other[0] and one[0][:-32] == other[0][:-32]
         assert witness.node.status(federation.sim.now)["caught_cheating"] == [key.as_text]
 
@@ -167,7 +167,8 @@ def test_the_nearest_authority_cannot_keep_a_new_client_from_a_large_list(trick)
     answers = {
         "nothing newer": lambda ask: [ConsensusPart(b"", 0)],
         "garbage": lambda ask: [
-            ConsensusPart(b"", 2**40, b"12345678", 9, n, random.randbytes(PART_SIZE)) for n in ask.parts
+            ConsensusPart(b"", 2**40, b"12345678", 9, n, random.randbytes(CONSENSUS_PART_SIZE))
+            for n in ask.parts
         ],
         "endless": lambda ask: [ConsensusPart(b"", 2**40, random.randbytes(8), 900, 0, b"x")],
     }
@@ -203,15 +204,15 @@ def test_a_relay_gains_little_by_claiming_bandwidth_that_it_lacks(real_mbit):
     assert (
         real_mbit * MBIT
         <= listing(liar, federation.a).capacity
-        <= 1.1 * CLAIM_TOLERANCE_FACTOR * real_mbit * MBIT
+        <= 1.1 * BANDWIDTH_CLAIM_TOLERANCE_FACTOR * real_mbit * MBIT
     )
 
 
 def test_a_few_cells_in_a_clump_prove_nothing():
     train = PacketTrain()
     for _ in range(10):
-        train.on_cell(Kind.DATA, b"", 5.0)
-    assert train.rate < 200 * WIRE_BYTES
+        train.on_cell(CellKind.DATA, b"", 5.0)
+    assert train.rate < 200 * CELL_WIRE_BYTES
 
 
 def test_a_relay_faster_than_the_authorities_links_is_believed_up_to_a_point():

@@ -5,7 +5,7 @@ import pytest
 from lab.rigs.directory import Federation, key_of, listing, secret
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret
-from lanternfish.directory.calls import call_secret
+from lanternfish.directory.calls import reachability_call_secret
 from lanternfish.wire import sizes
 
 
@@ -36,7 +36,7 @@ def test_a_flood_of_junk_does_not_make_a_relay_miss_its_calls():
     relay, sim = federation.relays[0], federation.sim
     for _ in range(8000):
         for _ in range(10):
-            sim.inject(sim.random.randbytes(sizes.CELL), ("99.0.0.1", 1), relay)
+            sim.inject(sim.random.randbytes(sizes.CELL_SIZE), ("99.0.0.1", 1), relay)
         sim.run(0.005)
         assert listing(relay, federation.a)
 
@@ -44,7 +44,7 @@ def test_a_flood_of_junk_does_not_make_a_relay_miss_its_calls():
 def calls_from(federation, name, relay, address, count):
     """The datagrams with which an authority calls that address in the relay's name."""
     authority = federation.machines[name]
-    shared = call_secret(PrivateKey(AuthoritySecret(secret(name)).link_secret), key_of(relay))
+    shared = reachability_call_secret(PrivateKey(AuthoritySecret(secret(name)).link_secret), key_of(relay))
     for _ in range(count):
         authority.node.authority.reachability.calls.call(address, shared, lambda now: None)
     datagrams = [datagram for datagram, _ in authority.host.fresh_port_outbox]

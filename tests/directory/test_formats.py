@@ -9,9 +9,9 @@ from hypothesis import strategies as st
 
 from lab.rigs.directory import NETWORK, consensus_of, fake_relay, network_of, records_of, secret
 from lanternfish.directory import Network, Relay, Side, parse_address, public_key_text, relay_id
-from lanternfish.directory.consensus import Consensus, SignedHeader, decode_records
-from lanternfish.directory.enrolment import encode_description, read_description
-from lanternfish.directory.records import apply_difference, decode_relay, encode_difference, encode_relay
+from lanternfish.directory.consensus import Consensus, SignedHeader, decode_relay_records
+from lanternfish.directory.enrolment import encode_relay_description, read_relay_description
+from lanternfish.directory.records import apply_records_diff, decode_relay, encode_records_diff, encode_relay
 from lanternfish.wire import Malformed, Reader
 
 RELAYS = [fake_relay(number) for number in range(5)]
@@ -76,14 +76,16 @@ lists = st.lists(relays, unique_by=lambda relay: relay.key)
 @settings(max_examples=60, deadline=None, derandomize=True)
 @given(lists, lists)
 def test_a_difference_turns_one_list_into_the_other(old, new):
-    records = apply_difference(records_of(old), Reader(encode_difference(records_of(old), records_of(new))))
+    records = apply_records_diff(
+        records_of(old), Reader(encode_records_diff(records_of(old), records_of(new)))
+    )
     assert list(map(decode_relay, records)) == sorted(new, key=lambda relay: relay.key)
 
 
 def test_a_difference_costs_only_what_changed():
     old = [fake_relay(number) for number in range(500)]
     new = [replace(old[0], capacity=1), *old[2:], fake_relay(500)]
-    assert len(encode_difference(records_of(old), records_of(new))) == 6 + 7 + 2 + 46
+    assert len(encode_records_diff(records_of(old), records_of(new))) == 6 + 7 + 2 + 46
 
 
 def test_a_list_needs_a_majority_of_our_own_authorities():
@@ -111,7 +113,7 @@ def test_no_damaged_document_yields_other_relays():
         for damaged in document[:at], document[:at] + bytes([document[at] ^ 1]) + document[at + 1 :]:
             with suppress(Malformed):
                 consensus = BLANK.parse_and_verify_next(damaged)
-                decode_records(consensus.records, {})
+                decode_relay_records(consensus.records, {})
                 assert consensus == genuine
 
 
@@ -150,9 +152,9 @@ def test_one_authority_cannot_appoint_successors():
 
 
 def test_nobody_joins_a_family_without_its_phrase():
-    description = encode_description(RELAYS[0], "our secret")
-    family = read_description(Reader(description)).family
-    assert family == read_description(Reader(encode_description(RELAYS[1], "our secret"))).family
+    description = encode_relay_description(RELAYS[0], "our secret")
+    family = read_relay_description(Reader(description)).family
+    assert family == read_relay_description(Reader(encode_relay_description(RELAYS[1], "our secret"))).family
     record = encode_relay(replace(RELAYS[2], family=family))
     with pytest.raises(Malformed):
-        read_description(Reader(description[:2] + record + description[2 + len(record) :]))
+        read_relay_description(Reader(description[:2] + record + description[2 + len(record) :]))

@@ -14,21 +14,21 @@ from lab.weather import ROUGH
 from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import RelayList, Side, relay_id
-from lanternfish.directory.anchors import MEAN_ANCHORS_PER_RELAY, Anchors
+from lanternfish.directory.anchors import TARGET_ANCHOR_GUARDS_PER_RELAY, AnchorGuardAssignment
 from lanternfish.directory.client import client
 from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.weights import MIDDLE_TRAFFIC_FRACTION
 from lanternfish.directory.enrolment import as_outbound_only
-from lanternfish.directory.identities import identity_message
+from lanternfish.directory.identities import encode_identity_message
 from lanternfish.directory.messages import MessageType
-from lanternfish.directory.periods import MINUTE, REAL
-from lanternfish.directory.relays import SUBNET_EXTENSION
-from lanternfish.directory.versions import Protocols
+from lanternfish.directory.periods import MINUTE, PRODUCTION_TIMINGS
+from lanternfish.directory.relays import SUBNET_EXTENSION_TYPE
+from lanternfish.directory.versions import ProtocolVersionRange
 from lanternfish.link import links
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.node.relay import RelayNode
-from lanternfish.relay.admission import RELAY_LIMITS
+from lanternfish.relay.admission import PER_RELAY_CIRCUIT_LIMITS
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.rendezvous.messages import ServiceRequest
 
@@ -132,12 +132,12 @@ def test_a_last_hop_gives_an_outbound_relay_the_ration_of_a_relay():
         for hop, source in relay.node.circuit_table._admission.hops.items()
         if hop._link.neighbour_key and not isinstance(hop, ForwardingHop)
     ]
-    assert rations and set(rations) == {RELAY_LIMITS}
+    assert rations and set(rations) == {PER_RELAY_CIRCUIT_LIMITS}
 
 
 def test_a_user_of_the_first_protocol_does_not_see_outbound_relays_and_finds_the_same_ring(monkeypatch):
     world, hidden = world_with_outbound_relays()
-    monkeypatch.setattr(client, "PROTOCOLS", Protocols(1, 1))
+    monkeypatch.setattr(client, "SUPPORTED_PROTOCOL_VERSIONS", ProtocolVersionRange(1, 1))
     reader = world.downloader(TALK)
     world.sim.run_until(lambda: reader.saved_at, 120)
     assert not directory_client(reader.machine).current.outbound and not any(map(admitted, hidden))
@@ -171,7 +171,7 @@ def test_nobody_else_can_take_the_place_of_an_outbound_relay():
     federation.settled()
     anchor, other_anchor, sim = federation.relays[0], federation.relays[2], federation.sim
     genuine = anchor.node.links.standing[key_of(hidden)]
-    seen_by_other = identity_message(PrivateKey(hidden.memory["identity"]), key_of(other_anchor), True)
+    seen_by_other = encode_identity_message(PrivateKey(hidden.memory["identity"]), key_of(other_anchor), True)
     link = other_anchor.node.links.connect(anchor.address, key_of(anchor), sim.now)
     link.send_message(MessageType.IDENTITY, seen_by_other, sim.now)
     sim.run(2)
@@ -235,7 +235,7 @@ def test_a_real_network_relists_relays_that_move_and_limits_those_that_share_an_
     crowd = [federation.relay(nat="firewall", address=("50.0.9.9", 7000 + port)) for port in range(3)]
     sim.run(30 * MINUTE)
     listed = [relay for relay in crowd if outbound_listing(relay, a)]
-    assert [outbound_listing(relay, a).extensions[SUBNET_EXTENSION] for relay in listed] == [
+    assert [outbound_listing(relay, a).extensions[SUBNET_EXTENSION_TYPE] for relay in listed] == [
         bytes([50, 0])
     ] * 2
     assert listing(seed_side, a) and listing(download_side, a)
@@ -243,7 +243,7 @@ def test_a_real_network_relists_relays_that_move_and_limits_those_that_share_an_
     before = listing(moves, a)
     moves.change_address()
     defects._move(("51.0.7.7", 7000))  # from the seed side into a subnet of the download side
-    sim.run(2 * REAL.consensus)
+    sim.run(2 * PRODUCTION_TIMINGS.consensus)
     assert before.stable and listing(moves, a) == replace(before, address=moves.address)
     assert outbound_listing(defects, a) and "other side" in defects.reported("reach")[-1]["message"]
 
@@ -260,15 +260,21 @@ def test_a_young_relay_is_relisted_within_two_periods_whenever_in_a_period_it_mo
         for relay, then in moved_at.items():
             if (listed := listing(relay, federation.a)) and listed.address == relay.address:
                 took.setdefault(relay, sim.now - then)
-    assert len(took) == 10 and max(took.values()) <= 2 * REAL.consensus - 2 * MINUTE
+    assert len(took) == 10 and max(took.values()) <= 2 * PRODUCTION_TIMINGS.consensus - 2 * MINUTE
 
 
 def test_anchors_are_few_and_a_relay_holds_all_that_an_older_list_names():
     reachable = [fake_relay(number, capacity=(5 + number % 40) * MBIT) for number in range(3000)]
     outbound = [as_outbound_only(fake_relay(number)) for number in range(3000, 3050)]
-    older, newer = (Anchors(RelayList(0, relays + outbound)) for relays in (reachable[150:], reachable))
+    older, newer = (
+        AnchorGuardAssignment(RelayList(0, relays + outbound)) for relays in (reachable[150:], reachable)
+    )
     held = {relay.id: newer.guards_for_relay(relay.id) for relay in outbound}
-    assert MEAN_ANCHORS_PER_RELAY < sum(map(len, held.values())) / len(held) < 1.2 * MEAN_ANCHORS_PER_RELAY
+    assert (
+        TARGET_ANCHOR_GUARDS_PER_RELAY
+        < sum(map(len, held.values())) / len(held)
+        < 1.2 * TARGET_ANCHOR_GUARDS_PER_RELAY
+    )
     assert {guard.side for guards in held.values() for guard in guards} == {Side.DOWNLOAD}
     assert all(
         guard in held[relay.id] for guard in reachable[150:] for relay in older.relays_anchored_at(guard)
@@ -276,9 +282,9 @@ def test_anchors_are_few_and_a_relay_holds_all_that_an_older_list_names():
 
 
 def test_a_guard_of_the_first_protocol_is_nobodys_anchor():
-    old = fake_relay(0, Side.DOWNLOAD, protocols=Protocols(1, 1))
+    old = fake_relay(0, Side.DOWNLOAD, protocols=ProtocolVersionRange(1, 1))
     outbound = as_outbound_only(fake_relay(1))
-    anchors = Anchors(RelayList(0, [old, fake_relay(2, Side.DOWNLOAD), outbound]))
+    anchors = AnchorGuardAssignment(RelayList(0, [old, fake_relay(2, Side.DOWNLOAD), outbound]))
     assert not anchors.relays_anchored_at(old) and old not in anchors.guards_for_relay(outbound.id)
 
 
@@ -334,10 +340,10 @@ def test_with_real_periods_a_relay_that_loses_its_open_port_soon_says_so_and_ser
     sim, relay = federation.sim, federation.relays[0]
     sim.run((10 + 3 * seed) * MINUTE)
     relay.hide("firewall")
-    sim.run(REAL.consensus + 2 * MINUTE)
+    sim.run(PRODUCTION_TIMINGS.consensus + 2 * MINUTE)
     status = relay.node.status(sim.now)["registration"]
     assert status["outbound_only"] or not status["listed"]
-    sim.run(REAL.consensus + 3 * MINUTE)
+    sim.run(PRODUCTION_TIMINGS.consensus + 3 * MINUTE)
     assert outbound_listing(relay, federation.a) and relay.reported("reach")
 
 
@@ -381,9 +387,9 @@ def test_a_relay_that_misses_its_calls_several_times_in_a_day_is_reachable_again
     sim, relay = federation.sim, federation.relays[0]
     for _ in range(6):
         relay.hide("firewall")
-        sim.run_until(lambda: outbound_listing(relay, federation.a), 3 * REAL.consensus, 10)
+        sim.run_until(lambda: outbound_listing(relay, federation.a), 3 * PRODUCTION_TIMINGS.consensus, 10)
         relay.hide("")
-        sim.run_until(lambda: listing(relay, federation.a), 3 * REAL.consensus, 10)
+        sim.run_until(lambda: listing(relay, federation.a), 3 * PRODUCTION_TIMINGS.consensus, 10)
 
 
 def test_doubts_about_some_outbound_relays_move_circuits_to_the_others_of_their_kind():
@@ -435,15 +441,15 @@ def test_a_nonce_that_was_heard_at_one_address_does_not_vouch_for_a_link_from_an
     def answer_over_the_old_link(link, probe, now):
         old = old_links[link.address]
         standing._identify(old, old.key, now)
-        sim.after(REAL.retry + 1, lambda: answer(old, probe, sim.now))
-        sim.after(REAL.retry + 2, lambda: standing._identify(link, link.key, sim.now))
+        sim.after(PRODUCTION_TIMINGS.retry + 1, lambda: answer(old, probe, sim.now))
+        sim.after(PRODUCTION_TIMINGS.retry + 2, lambda: standing._identify(link, link.key, sim.now))
 
     table.message_handlers[MessageType.PROBE] = answer_over_the_old_link
     relay.node.publisher._knock = lambda *_: None
     relay._move(("99.0.0.1", 7000))
-    sim.run(3 * REAL.consensus)
+    sim.run(3 * PRODUCTION_TIMINGS.consensus)
     listed = outbound_listing(relay, federation.a)
-    assert not listed or listed.extensions[SUBNET_EXTENSION] == bytes([99, 0])
+    assert not listed or listed.extensions[SUBNET_EXTENSION_TYPE] == bytes([99, 0])
 
 
 @pytest.mark.parametrize("way", ["reachable", "outbound-only", "moved there"])

@@ -9,10 +9,16 @@ from lab.rigs.rendezvous import URI, Downloader, Seeder, ring_of, uri_for
 from lab.weather import ROUGH
 from lab.world import World
 from lanternfish.directory import RelayList
-from lanternfish.directory.periods import DAY, HOUR, REAL
+from lanternfish.directory.periods import DAY, HOUR, PRODUCTION_TIMINGS
 from lanternfish.directory.relays import MIN_RING_RELAYS
-from lanternfish.directory.shared_random import MIN_LEAD_TIME_S, NO_SHARED_RANDOM, SharedRandom
-from lanternfish.rendezvous.topic import MAX_CLOCK_SKEW_S, REPLICAS, RESERVE_REPLICAS, Topic, day_of
+from lanternfish.directory.shared_random import MIN_SHARED_RANDOM_LEAD_TIME_S, NO_SHARED_RANDOM, SharedRandom
+from lanternfish.rendezvous.topic import (
+    DESCRIPTOR_REPLICAS,
+    MAX_CLOCK_SKEW_S,
+    RESERVE_DESCRIPTOR_REPLICAS,
+    Topic,
+    topic_day_number,
+)
 
 TODAY = 20_000
 HONEST = [fake_relay(number) for number in range(100)]
@@ -31,18 +37,22 @@ def test_the_ring_wraps_and_a_departure_moves_nothing_else():
 def test_relays_that_are_not_stable_only_make_up_the_number():
     relays = [replace(relay, stable=number < 3) for number, relay in enumerate(HONEST)]
     ring = RelayList(1, relays).ring_successors(TODAY, b"", 100)
-    assert len(ring) == MIN_RING_RELAYS >= REPLICAS + RESERVE_REPLICAS and set(ring) > set(relays[:3])
+    assert len(ring) == MIN_RING_RELAYS >= DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS and set(
+        ring
+    ) > set(relays[:3])
 
 
 def replicas_taken(foreseen: SharedRandom, drawn: SharedRandom, stable: bool) -> int:
     """By an attacker who makes 20,000 keys, and lists the four that suit the value which it expects."""
     candidates = RelayList(1, map(fake_relay, range(100, 20_100)), foreseen).ring_successors(
-        TODAY, TOPIC.position, REPLICAS
+        TODAY, TOPIC.position, DESCRIPTOR_REPLICAS
     )
     hostile = [replace(relay, stable=stable) for relay in candidates]
     return len(
         set(hostile)
-        & set(RelayList(1, HONEST + hostile, drawn).ring_successors(TODAY, TOPIC.position, REPLICAS))
+        & set(
+            RelayList(1, HONEST + hostile, drawn).ring_successors(TODAY, TOPIC.position, DESCRIPTOR_REPLICAS)
+        )
     )
 
 
@@ -51,8 +61,8 @@ def test_nobody_can_place_relays_at_a_collection_in_advance():
     assert replicas_taken(NO_SHARED_RANDOM, drawn, stable=True) == 0  # early enough, but in ignorance
     assert replicas_taken(drawn, drawn, stable=False) == 0  # knowing the value, but too late
     # And with either defence taken away:
-    assert replicas_taken(NO_SHARED_RANDOM, NO_SHARED_RANDOM, stable=True) == REPLICAS
-    assert replicas_taken(drawn, drawn, stable=True) == REPLICAS
+    assert replicas_taken(NO_SHARED_RANDOM, NO_SHARED_RANDOM, stable=True) == DESCRIPTOR_REPLICAS
+    assert replicas_taken(drawn, drawn, stable=True) == DESCRIPTOR_REPLICAS
 
 
 @pytest.mark.parametrize("outage", [0, 7, 23, 30, 49, 200])
@@ -65,14 +75,18 @@ def test_lists_hours_apart_agree_on_every_ring_in_use_whenever_the_authorities_r
             shared = shared.with_next_value(secret(hour)[:16], time)
             drawn_at.setdefault(shared.values[-1][1], time)
         lists.append(shared)
-        older = lists[max(0, hour - (MIN_LEAD_TIME_S - MAX_CLOCK_SKEW_S) // HOUR)]
+        older = lists[max(0, hour - (MIN_SHARED_RANDOM_LEAD_TIME_S - MAX_CLOCK_SKEW_S) // HOUR)]
         for uri in map(uri_for, range(20)):
-            for day in day_of(uri, time - MAX_CLOCK_SKEW_S), day_of(uri, time + MAX_CLOCK_SKEW_S):
+            for day in (
+                topic_day_number(uri, time - MAX_CLOCK_SKEW_S),
+                topic_day_number(uri, time + MAX_CLOCK_SKEW_S),
+            ):
                 assert older.value_for_day(day) == shared.value_for_day(day)
                 assert (
                     outage
                     or hour < 60
-                    or time - drawn_at[shared.value_for_day(day)] < REAL.stable_after - 12 * HOUR
+                    or time - drawn_at[shared.value_for_day(day)]
+                    < PRODUCTION_TIMINGS.stable_after - 12 * HOUR
                 )
 
 

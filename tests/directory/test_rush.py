@@ -19,9 +19,14 @@ from lab.rigs.directory import (
 from lanternfish.directory import periods
 from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.consensus import Consensus
-from lanternfish.directory.messages import MAX_PARTS_ASKED, NO_DOCUMENT_ID, ConsensusRequest, MessageType
-from lanternfish.directory.relays import ONION_KEY_EXTENSION
-from lanternfish.link import WIRE_BYTES, Links
+from lanternfish.directory.messages import (
+    MAX_PARTS_PER_REQUEST,
+    NO_DOCUMENT_ID,
+    ConsensusRequest,
+    MessageType,
+)
+from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
+from lanternfish.link import CELL_WIRE_BYTES, Links
 from lanternfish.wire import NO_EXTENSIONS
 
 
@@ -31,7 +36,7 @@ class Glutton:
     def __init__(self, network, host, now):
         self.host, self._network, self._tables = host, network, [Links(host) for _ in range(8)]
         self._ask = ConsensusRequest(
-            0, Consensus.empty(network).header.digest, NO_DOCUMENT_ID, (0,) * MAX_PARTS_ASKED
+            0, Consensus.empty(network).header.digest, NO_DOCUMENT_ID, (0,) * MAX_PARTS_PER_REQUEST
         ).encode()
         self._timer = host.timer(self._ask_all, now)
 
@@ -83,7 +88,7 @@ def rush(users, mbit, over_s, seed=1):
 
     def all_served():
         queues.extend(
-            machine.node.links.uplink.queued * WIRE_BYTES / machine.up.rate for machine in authorities
+            machine.node.links.uplink.queued * CELL_WIRE_BYTES / machine.up.rate for machine in authorities
         )
         return len(served) == users
 
@@ -117,7 +122,7 @@ def test_a_long_first_list_comes_in_growing_windows_that_a_thin_modem_can_bear(m
     federation = Federation(1, Weather(rtt=0.19, loss=0.03), relays=0)
     sim, network = federation.sim, federation.network
     relays = [
-        fake_relay(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION: secret(-n)}) for n in range(3000)
+        fake_relay(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION_TYPE: secret(-n)}) for n in range(3000)
     ]
     for name in "abc":
         federation.machines[name].memory = {
@@ -130,7 +135,9 @@ def test_a_long_first_list_comes_in_growing_windows_that_a_thin_modem_can_bear(m
 
 
 def test_many_relays_get_fewer_lists_but_newcomers_need_not_wait_for_one(monkeypatch):
-    monkeypatch.setattr(periods, "TESTING", replace(periods.TESTING, large_network=1))
+    monkeypatch.setattr(
+        periods, "TEST_NETWORK_TIMINGS", replace(periods.TEST_NETWORK_TIMINGS, large_network=1)
+    )
     federation, serials = Federation(relays=10).settled(), set()
     directory_client(federation.a).on_consensus.append(lambda consensus, now: serials.add(consensus.serial))
     federation.sim.run(90)
@@ -165,7 +172,7 @@ def test_a_first_list_of_3000_relays_with_onion_keys_costs_under_400_kb(more):
     federation = Federation(relays=0)
     sim, network = federation.sim, federation.network
     relays = [
-        fake_relay(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION: secret(-n)}, **more)
+        fake_relay(n, extensions=NO_EXTENSIONS | {ONION_KEY_EXTENSION_TYPE: secret(-n)}, **more)
         for n in range(3000)
     ]
     document = consensus_of(relays, network=network).encode_document()

@@ -12,26 +12,26 @@ from lanternfish.archive.covers import is_cover_safe_to_decode
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.archive.search import SearchIndex, count_facets
-from lanternfish.crypto import Initiator, Opener, PrivateKey, Responder, Sealer
-from lanternfish.crypto.sealing import REPLAY_WINDOW
+from lanternfish.crypto import CellDecryptor, CellEncryptor, Initiator, PrivateKey, Responder
+from lanternfish.crypto.sealing import REPLAY_WINDOW_CELLS
 from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.addresses import format_address, parse_address
 from lanternfish.directory.authority.votes import Vote, merge_votes
-from lanternfish.directory.consensus import Consensus, SignedHeader, decode_records
-from lanternfish.directory.enrolment import encode_description, read_description
+from lanternfish.directory.consensus import Consensus, SignedHeader, decode_relay_records
+from lanternfish.directory.enrolment import encode_relay_description, read_relay_description
 from lanternfish.directory.messages import ConsensusPart, ConsensusRequest
 from lanternfish.directory.records import decode_relay, encode_relay
 from lanternfish.link import handshake
 from lanternfish.link.meters import DelayMeter
 from lanternfish.manifest import BadManifest, Manifest, ShareUri, verify_piece
-from lanternfish.manifest.encoding import File, encode
+from lanternfish.manifest.encoding import ManifestFile, encode_manifest
 from lanternfish.manifest.names import shown
 from lanternfish.onion import handshake as onion
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederDescriptor, SeederKeys
 from lanternfish.rendezvous.introduction import Invitation
 from lanternfish.rendezvous.messages import Announcement, AnnouncementReceipt, DescriptorPage
-from lanternfish.rendezvous.proof_of_work import BidQuote, Proof
-from lanternfish.rendezvous.topic import SEALED_SIZE, Topic
+from lanternfish.rendezvous.proof_of_work import ProofOfWork, ProofOfWorkQuote
+from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, Topic
 from lanternfish.swarm import bits, messages
 from lanternfish.transport.frames import Ack
 from lanternfish.wire import Malformed, Reader, sizes
@@ -96,7 +96,7 @@ def _document(data: bytes) -> None:
     assert consensus.recency_key in (CONSENSUS.recency_key, HANDOVER.recency_key, LATER.recency_key), (
         "a forged list was believed"
     )
-    decode_records(consensus.records, {})
+    decode_relay_records(consensus.records, {})
 
 
 def _vote(data: bytes) -> None:
@@ -105,7 +105,9 @@ def _vote(data: bytes) -> None:
         CONSENSUS, {0: honest, 1: honest, 2: Vote.decode(data, CONSENSUS)}, CONSENSUS.serial + 1
     )
     assert records == CONSENSUS.records, "one vote changed the list"
-    decode_records(merge_votes(CONSENSUS, dict.fromkeys((0, 1), Vote.decode(data, CONSENSUS)), 1)[1], {})
+    decode_relay_records(
+        merge_votes(CONSENSUS, dict.fromkeys((0, 1), Vote.decode(data, CONSENSUS)), 1)[1], {}
+    )
 
 
 def _descriptor(data: bytes) -> None:
@@ -115,13 +117,14 @@ def _descriptor(data: bytes) -> None:
 
 
 def _set(data: bytes) -> None:
-    assert messages.read_greeting(data).bit_length() <= 1 << 22
+    assert messages.read_seeder_greeting(data).bit_length() <= 1 << 22
 
 
 def _spans(data: bytes) -> None:
-    spans = messages.read_spans(Reader(data))
+    spans = messages.read_chunk_ranges(Reader(data))
     written = b"".join(
-        message[1:] for message in messages.span_messages(messages.DownloaderMessage.WANT, spans)
+        message[1:]
+        for message in messages.encode_chunk_range_messages(messages.DownloaderMessage.WANT, spans)
     )
     assert written == data
 
@@ -146,7 +149,7 @@ directory_formats = _formats(
     (_stable(Network), NETWORK.encode()),
     (_stable(SignedHeader), HANDOVER.signed.encode()),
     *((_record, encode_relay(relay)) for relay in RELAYS),
-    (lambda data: read_description(Reader(data)), encode_description(RELAYS[0], "a family")),
+    (lambda data: read_relay_description(Reader(data)), encode_relay_description(RELAYS[0], "a family")),
     (_document, LATER.encode_document(CONSENSUS.serial, CONSENSUS.records)),
     (lambda data: Consensus.empty(NETWORK).parse_and_verify_next(data), CONSENSUS.encode_document()),
     (_vote, VOTE.encode(CONSENSUS)),
@@ -159,9 +162,12 @@ texts = _formats(
     refusal=ValueError,
 )
 rendezvous_formats = _formats(
-    (_stable(Announcement), Announcement(bytes(32), bytes(16), 9, Proof(), bytes(SEALED_SIZE)).encode()),
-    (_stable(AnnouncementReceipt), AnnouncementReceipt(True, False, BidQuote(bytes(8), 3)).encode()),
-    (_stable(DescriptorPage), DescriptorPage(0, 1, 2, False, (bytes(SEALED_SIZE),)).encode()),
+    (
+        _stable(Announcement),
+        Announcement(bytes(32), bytes(16), 9, ProofOfWork(), bytes(ENCRYPTED_DESCRIPTOR_SIZE)).encode(),
+    ),
+    (_stable(AnnouncementReceipt), AnnouncementReceipt(True, False, ProofOfWorkQuote(bytes(8), 3)).encode()),
+    (_stable(DescriptorPage), DescriptorPage(0, 1, 2, False, (bytes(ENCRYPTED_DESCRIPTOR_SIZE),)).encode()),
     (_stable(Invitation), Invitation(1, bytes(16), bytes(16), b"hello").encode()),
     (_descriptor, PEER.encode()),
     (TOPIC.decrypt_descriptor, TOPIC.encrypt_descriptor(PEER.encode(), Random(1))),
@@ -170,8 +176,8 @@ transport_formats = _formats(
     (Ack.parse, Ack(True, 1, 5, b"\x1f", ((4, 0.5),), 9, 0, (b"abc",)).encode()[:64])
 )
 swarm_formats = _formats(
-    (messages.Hello.decode, messages.Hello(bytes(8), 1, 0.2, True, True, True).encode()),
-    (_set, messages.write_greeting(bits.of([1, 70, 900]))),
+    (messages.DownloaderHello.decode, messages.DownloaderHello(bytes(8), 1, 0.2, True, True, True).encode()),
+    (_set, messages.encode_seeder_greeting(bits.bitset_of([1, 70, 900]))),
     (_spans, b"\0\0\1\2\3"),
 )
 archive_formats = _formats(
@@ -188,18 +194,20 @@ archive_formats = _formats(
 
 def link_formats(script: Script) -> None:
     """The datagrams outside a session, and the delay reports inside."""
-    hello = handshake.hello(KEY.public, bytes(handshake.NOISE_MESSAGE_SIZE), bytes(handshake.COOKIE_SIZE))
+    hello = handshake.encode_link_hello(
+        KEY.public, bytes(handshake.NOISE_MESSAGE_SIZE), bytes(handshake.COOKIE_SIZE)
+    )
     genuine = script.pick(
         (
             hello,
-            handshake.cookie_reply(hello, bytes(handshake.COOKIE_SIZE)),
-            handshake.reset(bytes(4), bytes(16)),
+            handshake.encode_cookie_reply(hello, bytes(handshake.COOKIE_SIZE)),
+            handshake.encode_link_reset(bytes(4), bytes(16)),
         )
     )
-    datagram = script.spoil(genuine).ljust(sizes.CELL, b"\0")
-    handshake.read_hello(KEY.public, datagram)
-    handshake.read_cookie(hello, datagram)
-    handshake.read_reset(datagram)
+    datagram = script.spoil(genuine).ljust(sizes.CELL_SIZE, b"\0")
+    handshake.read_link_hello(KEY.public, datagram)
+    handshake.read_cookie_reply(hello, datagram)
+    handshake.read_link_reset(datagram)
     meter, loop = DelayMeter(Random(1)), [0.0]
 
     def report() -> None:
@@ -212,14 +220,14 @@ def link_formats(script: Script) -> None:
 
 def replay_window(script: Script) -> None:
     """Against a model: a genuine cell opens once, if it is not too late, and no other cell opens."""
-    sealer, opener, opened = Sealer(KEY.secret), Opener(KEY.secret), {-1}
+    sealer, opener, opened = CellEncryptor(KEY.secret), CellDecryptor(KEY.secret), {-1}
 
     def send() -> None:
-        step = script.pick((1, 1, 31, -31, REPLAY_WINDOW, -REPLAY_WINDOW, 2**31 - 200))
+        step = script.pick((1, 1, 31, -31, REPLAY_WINDOW_CELLS, -REPLAY_WINDOW_CELLS, 2**31 - 200))
         number = sealer.count = max(0, max(opened) + step + script.byte() % 64 - 32)
         cell = sealer.seal(b"cell")
         sent = script.spoil(cell)
-        fresh = sent == cell and number not in opened and number > max(opened) - REPLAY_WINDOW
+        fresh = sent == cell and number not in opened and number > max(opened) - REPLAY_WINDOW_CELLS
         assert (opener.open(sent) == b"cell") == fresh
         if fresh:
             opened.add(number)
@@ -227,9 +235,10 @@ def replay_window(script: Script) -> None:
     script.play(send)
 
 
-_PATH = [Relay(KEY.public, ("192.0.2.1", 1), Side.SEED, 1)] * sizes.HOPS
+_PATH = [Relay(KEY.public, ("192.0.2.1", 1), Side.SEED, 1)] * sizes.HOPS_PER_CIRCUIT
 _PROPOSALS = [
-    onion.OriginatorHandshake(_PATH[: depth + 1], b"request", Random(1)) for depth in range(sizes.HOPS)
+    onion.OriginatorHandshake(_PATH[: depth + 1], b"request", Random(1))
+    for depth in range(sizes.HOPS_PER_CIRCUIT)
 ]
 
 
@@ -240,23 +249,27 @@ def nested_answer(script: Script, create: bytes, keys: Sequence[PrivateKey], ran
     if request.depth:
         later, inner = nested_answer(script, request.inner, keys[1:], random)
     report = bytes([script.number(1)]) + script.number(4).to_bytes(4) + script.number(2).to_bytes(2)
-    size = onion.reply_size(request.depth) - 48
+    size = onion.created_reply_size(request.depth) - 48
     own, reply = request._responder.reply((report + inner).ljust(size, b"\0")[:size], random)
     return [own, *later], reply
 
 
 def onion_formats(script: Script) -> None:
-    depth, random = script.byte() % sizes.HOPS, Random(1)
+    depth, random = script.byte() % sizes.HOPS_PER_CIRCUIT, Random(1)
     if script.flag():
         proposal = _PROPOSALS[depth]
-        proposal.read(script.spoil(nested_answer(script, proposal.create, [KEY] * sizes.HOPS, random)[1]))
+        proposal.read(
+            script.spoil(nested_answer(script, proposal.create, [KEY] * sizes.HOPS_PER_CIRCUIT, random)[1])
+        )
         return
     payload = script.blob().ljust(onion._first_message_size(depth) - 48, b"\0")
     message = Initiator(KEY.public, onion._prologue(depth), payload, random).message
     with suppress(Malformed):
-        create = script.spoil(depth.to_bytes() + message, sizes.BODY).ljust(sizes.BODY, b"\0")
+        create = script.spoil(depth.to_bytes() + message, sizes.CELL_BODY_SIZE).ljust(
+            sizes.CELL_BODY_SIZE, b"\0"
+        )
         request = onion.HopHandshake(KEY, create)
-        assert len(request.answer(onion.HopVerdict.ACCEPTED, 1, b"", random)[1]) <= sizes.BODY
+        assert len(request.answer(onion.HopVerdict.ACCEPTED, 1, b"", random)[1]) <= sizes.CELL_BODY_SIZE
     with suppress(Malformed):
         Responder(KEY, b"", script.rest())
 
@@ -268,24 +281,26 @@ def manifest(script: Script) -> None:
     def name() -> str:
         return script.blob().decode(errors="replace") if script.flag() else script.pick(_NAMES)
 
-    def file() -> File:
+    def file() -> ManifestFile:
         size = script.number(8, script.pick((0, 1, 1 << 14, 1 << 18, 1 << 20, 1 << 38)))
-        return File(tuple(name() for _ in range(1 + script.byte() % 4)), size, bytes(32))
+        return ManifestFile(tuple(name() for _ in range(1 + script.byte() % 4)), size, bytes(32))
 
     if script.flag():
         encoded = script.rest()
     else:
-        encoded = script.spoil(encode(name(), [file() for _ in range(script.byte() % 5)], script.flag()))
+        encoded = script.spoil(
+            encode_manifest(name(), [file() for _ in range(script.byte() % 5)], script.flag())
+        )
     try:
         parsed = Manifest(encoded)
     except BadManifest as refusal:
         assert shown(refusal) == str(refusal)
         return
-    assert encode(parsed.name, parsed.files, parsed.is_folder) == encoded
+    assert encode_manifest(parsed.name, parsed.files, parsed.is_folder) == encoded
     for part in (part for file in parsed.files for part in (parsed.name, *file.path)):
         assert part.strip(". ") and "/" not in part and shown(part) == part
     if parsed.piece_count:
         piece = script.number(3) % parsed.piece_count
-        assert parsed.parcel_size(piece) <= sizes.MAX_PARCEL
+        assert parsed.parcel_size(piece) <= sizes.MAX_PARCEL_BYTES
         assert sum(span.size for span in parsed.file_spans(piece)) == parsed.piece_bytes(piece)
         assert verify_piece(parsed, piece, bytes(parsed.parcel_size(piece))), "a forged parcel passed"

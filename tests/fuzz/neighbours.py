@@ -5,13 +5,17 @@ from dataclasses import replace
 from random import Random
 
 from lab.rigs.directory import consensus_of, network_of, records_of, secret
-from lanternfish.crypto import PrivateKey, Sealer, hybrid
+from lanternfish.crypto import CellEncryptor, PrivateKey, hybrid
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side
 from lanternfish.directory.authority.gossip import _bytes_to_sign
 from lanternfish.directory.authority.votes import Vote
 from lanternfish.directory.client import client as following
 from lanternfish.directory.consensus import SignatureSubject, statement_to_sign
-from lanternfish.directory.enrolment import credential_statement, encode_any_address, encode_description
+from lanternfish.directory.enrolment import (
+    authority_credential_to_sign,
+    encode_any_address,
+    encode_relay_description,
+)
 from lanternfish.directory.messages import (
     NO_DOCUMENT_ID,
     ConsensusPart,
@@ -20,12 +24,12 @@ from lanternfish.directory.messages import (
     document_id,
 )
 from lanternfish.host import Host
-from lanternfish.link import MAX_MESSAGE_BYTES, Kind, Link, Links, handshake
-from lanternfish.link.cell import KIND_SHIFT, TIMESTAMP_FLAG
+from lanternfish.link import MAX_MESSAGE_BYTES, CellKind, Link, Links, handshake
+from lanternfish.link.cell import CELL_KIND_SHIFT, TIMESTAMP_FLAG
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
-from lanternfish.onion.handshake import MAX_REQUEST_BYTES, OriginatorHandshake
+from lanternfish.onion.handshake import MAX_SERVICE_REQUEST_BYTES, OriginatorHandshake
 from lanternfish.onion.layers import encode_cell_plaintext
 from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.wire import Address, Malformed, sizes
@@ -60,8 +64,8 @@ class Siege:
         self.random = Random(2)
         self.foes = {at: Links(Host(self.random), identity=own, ceiling=1e7) for at, own in FOES.items()}
         self.loop = Loop(self.host, *(foe.host for foe in self.foes.values()), carry=self._carry)
-        self.cells: list[tuple[Link, Kind, int, bytes]] = []  # that the victim sent
-        self.sent = [bytes(sizes.CELL)]
+        self.cells: list[tuple[Link, CellKind, int, bytes]] = []  # that the victim sent
+        self.sent = [bytes(sizes.CELL_SIZE)]
         self.deaf = False
         for foe in self.foes.values():
             foe.on_unknown_circuit = lambda *cell: self.cells.append(cell[:4])
@@ -72,7 +76,7 @@ class Siege:
         outbox = self.host.outbox.copy()
         self.host.outbox.clear()
         for datagram, address in outbox:
-            assert len(datagram) == sizes.CELL
+            assert len(datagram) == sizes.CELL_SIZE
             if address in self.foes and not self.deaf:
                 self.foes[address].receive(datagram, self.address, now)
         for address, foe in self.foes.items():
@@ -94,7 +98,7 @@ class Siege:
 
     def send(self, link: Link | None, kind: int, circuit_id: int, body: bytes) -> None:
         if link and link.is_open:
-            link.transmit(kind << KIND_SHIFT | circuit_id, body[: sizes.BODY], self.loop.now)
+            link.transmit(kind << CELL_KIND_SHIFT | circuit_id, body[: sizes.CELL_BODY_SIZE], self.loop.now)
 
     def say(self, heading: MessageType, genuine: bytes) -> None:
         if link := self.link():
@@ -113,7 +117,7 @@ class Siege:
     def any_cell(self) -> None:
         script = self.script
         if link := self.link():
-            head = script.byte() % 14 << KIND_SHIFT | script.number(3) | TIMESTAMP_FLAG * script.flag()
+            head = script.byte() % 14 << CELL_KIND_SHIFT | script.number(3) | TIMESTAMP_FLAG * script.flag()
             link.meter.report = script.number(4, link.meter.report)
             link._host.outbox.append((link._seal(head, script.blob()), self.address))
 
@@ -122,18 +126,18 @@ class Siege:
         self.victim.receive(self.script.spoil(self.script.pick(self.sent)), source, self.loop.now)
 
     def hello(self) -> None:
-        message = hybrid.Initiator(self.key, handshake.PROLOGUE, self.random).message
+        message = hybrid.Initiator(self.key, handshake.LINK_NOISE_PROLOGUE, self.random).message
         message = self.script.spoil(message, handshake.NOISE_MESSAGE_SIZE).ljust(
             handshake.NOISE_MESSAGE_SIZE, b"\0"
         )
-        self.sent.append(handshake.hello(self.key, message, b"").ljust(sizes.CELL, b"\0"))
+        self.sent.append(handshake.encode_link_hello(self.key, message, b"").ljust(sizes.CELL_SIZE, b"\0"))
         self.victim.receive(self.sent[-1], THEIRS.address, self.loop.now)
 
     def rekey(self) -> None:
         if (link := self.link()) and link.outgoing:
             link._initiator = link._initiator or link._initiate(handshake.REKEY_PROLOGUE)
-            for body in handshake.rekey_bodies(link._initiator.message):
-                self.send(link, Kind.REKEY, 0, self.script.spoil(body))
+            for body in handshake.split_rekey_message(link._initiator.message):
+                self.send(link, CellKind.REKEY, 0, self.script.spoil(body))
 
     def forget(self) -> None:
         if link := self.link():
@@ -161,26 +165,26 @@ class Siege:
         if not self.cells:
             return
         script = self.script
-        creates = [cell for cell in self.cells if cell[1] is Kind.CREATE]
+        creates = [cell for cell in self.cells if cell[1] is CellKind.CREATE]
         link, kind, circuit_id, body = script.pick(
             (self.cells if script.flag() else creates or self.cells)[::-1]
         )
         keys = []
-        if kind is Kind.CREATE and script.byte() < 200:
+        if kind is CellKind.CREATE and script.byte() < 200:
             try:
-                keys, answer = nested_answer(script, body, [KEYS[1]] * sizes.HOPS, self.random)
+                keys, answer = nested_answer(script, body, [KEYS[1]] * sizes.HOPS_PER_CIRCUIT, self.random)
             except Malformed:
                 return
-            self.send(link, Kind.CREATED, circuit_id, script.spoil(b"\0" + answer))
+            self.send(link, CellKind.CREATED, circuit_id, script.spoil(b"\0" + answer))
         else:
             self.send(link, script.byte() % 4, circuit_id, script.blob())
-        self._send_layered(link, circuit_id, [Sealer(each.send) for each in reversed(keys)])
+        self._send_layered(link, circuit_id, [CellEncryptor(each.send) for each in reversed(keys)])
 
-    def _send_layered(self, link: Link, circuit_id: int, sealers: list[Sealer]) -> None:
+    def _send_layered(self, link: Link, circuit_id: int, sealers: list[CellEncryptor]) -> None:
         body = encode_cell_plaintext(self.script.pick((0, 1, 2, 16, 17, 18, 19)), self.script.blob())
         for sealer in sealers:
             body = sealer.seal(body)
-        self.send(link, Kind.DATA, circuit_id, self.script.spoil(body))
+        self.send(link, CellKind.DATA, circuit_id, self.script.spoil(body))
 
 
 def _relay(script: Script) -> Siege:
@@ -205,7 +209,7 @@ def link(script: Script) -> None:
 
 def relay(script: Script) -> None:
     siege = _relay(script)
-    made: list[tuple[Link, int, OriginatorHandshake, list[Sealer]]] = []
+    made: list[tuple[Link, int, OriginatorHandshake, list[CellEncryptor]]] = []
 
     def meet() -> None:
         create(bytes([ServiceRequest.WAIT]) + bytes(16))
@@ -213,26 +217,30 @@ def relay(script: Script) -> None:
 
     def create(asked: bytes = b"") -> None:
         path = [OURS] + [script.pick(RELAYS) for _ in range(script.byte() % 3)]
-        proposal = OriginatorHandshake(path, asked or request(script)[:MAX_REQUEST_BYTES], siege.random)
+        proposal = OriginatorHandshake(
+            path, asked or request(script)[:MAX_SERVICE_REQUEST_BYTES], siege.random
+        )
         if link := siege.link():
             made.append((link, script.number(3, len(made) + 1), proposal, []))
-            siege.send(link, Kind.CREATE, made[-1][1], script.spoil(proposal.create))
+            siege.send(link, CellKind.CREATE, made[-1][1], script.spoil(proposal.create))
 
     def use() -> None:
         if not made:
             return
         link, circuit_id, proposal, sealers = script.pick(made)
-        kind = script.pick((Kind.DATA,) * 3 + (Kind.CREATE, Kind.CREATED, Kind.DESTROY))
-        if kind is not Kind.DATA:
+        kind = script.pick((CellKind.DATA,) * 3 + (CellKind.CREATE, CellKind.CREATED, CellKind.DESTROY))
+        if kind is not CellKind.DATA:
             siege.send(link, kind, circuit_id, proposal.create)
             return
         for cell in siege.cells:
-            if not sealers and cell[:3] == (link, Kind.CREATED, circuit_id):
-                sealers += [Sealer(report.keys.send) for report in reversed(proposal.read(cell[3][1:]))]
+            if not sealers and cell[:3] == (link, CellKind.CREATED, circuit_id):
+                sealers += [
+                    CellEncryptor(report.keys.send) for report in reversed(proposal.read(cell[3][1:]))
+                ]
         siege._send_layered(link, circuit_id, sealers)
 
     def as_authority() -> None:
-        badge = bytes([SEAT]) + SECRETS["c"].sign(credential_statement(OURS.key))
+        badge = bytes([SEAT]) + SECRETS["c"].sign(authority_credential_to_sign(OURS.key))
         heading = script.pick((MessageType.PROBE, MessageType.GAUGE, MessageType.RULING))
         siege.say(heading, badge * (heading is not MessageType.RULING) + script.take(8))
 
@@ -255,13 +263,13 @@ def authority(script: Script) -> None:
         address6 = script.pick((None, ("2001:db8::1", 1)))
         relay = replace(relay, capacity=script.number(4, 9), side=script.pick(list(Side)), address6=address6)
         heading = script.pick((MessageType.KNOCK, MessageType.DESCRIPTION))
-        siege.say(heading, name + encode_description(relay, None) * (script.byte() < 230))
+        siege.say(heading, name + encode_relay_description(relay, None) * (script.byte() < 230))
 
     def train() -> None:
         link = siege.link()
         for outgoing in list(siege.victim.links._outgoing.values()):
             for circuit_id in list(outgoing.circuits) * (script.byte() % 20):
-                siege.send(link, Kind.DATA, circuit_id, b"")
+                siege.send(link, CellKind.DATA, circuit_id, b"")
 
     def gossip() -> None:
         """Two seats' keys, so that lists get signed too."""

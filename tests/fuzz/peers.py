@@ -12,17 +12,17 @@ from random import Random
 from lab.memory_disk import MemoryDisk
 from lab.rigs.directory import NETWORK, consensus_of, fake_relay
 from lab.world import OUT, SHARED, Original
-from lanternfish.crypto import Initiator, Keys, Opener, Responder, Sealer
+from lanternfish.crypto import CellDecryptor, CellEncryptor, Initiator, Responder, SessionKeys
 from lanternfish.directory.client import client as following
 from lanternfish.host import Host
 from lanternfish.node.user import UserNode
-from lanternfish.onion import CARRY, Circuit, CloseReason, circuits
+from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit, CloseReason, circuits
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederKeys
 from lanternfish.rendezvous.introduction import (
-    LABEL_SIZE,
+    COLLECTION_LABEL_SIZE,
     Invitation,
+    collection_label,
     initiate_handshake,
-    label,
     respond_to_handshake,
 )
 from lanternfish.rendezvous.messages import (
@@ -31,14 +31,14 @@ from lanternfish.rendezvous.messages import (
     ServiceCommand,
     ServiceRequest,
 )
-from lanternfish.rendezvous.proof_of_work import BidQuote
-from lanternfish.rendezvous.topic import Topic, day_of
+from lanternfish.rendezvous.proof_of_work import ProofOfWorkQuote
+from lanternfish.rendezvous.topic import Topic, topic_day_number
 from lanternfish.store import DownloadDestination, SharedPath
 from lanternfish.swarm import messages
-from lanternfish.swarm.messages import DownloaderMessage, FirstPieceShare, Hello, SeederMessage
+from lanternfish.swarm.messages import DownloaderHello, DownloaderMessage, FirstPieceShare, SeederMessage
 from lanternfish.transport import Receiver, Sender, frames
 from lanternfish.wire import Malformed, Reader, sizes
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 from tests.fuzz.script import PAUSES, Loop, Script
 from tests.fuzz.services import changed, cheap_work
 
@@ -47,7 +47,7 @@ RELAYS = [fake_relay(number) for number in range(10)]
 LIST = consensus_of(RELAYS, START).encode_document()
 ORIGINAL = Original.make("talk", [270_000, 20_000, 0, 900])
 URI = ORIGINAL.uri
-DAY = day_of(URI, START)
+DAY = topic_day_number(URI, START)
 TOPIC = Topic.for_day(URI, DAY)
 PERSONAS = [SeederKeys(bytes([number]) * 32, URI) for number in range(3)]
 
@@ -65,17 +65,21 @@ PARCELS = [SOURCE.manifest.encoded, *map(SOURCE.read_piece, range(SOURCE.manifes
 class Foe:
     """The hostile end of a connection."""
 
-    def __init__(self, script: Script, keys: Keys) -> None:
-        self._script, self._sealer, self._opener = script, Sealer(keys.send), Opener(keys.receive)
+    def __init__(self, script: Script, keys: SessionKeys) -> None:
+        self._script, self._sealer, self._opener = (
+            script,
+            CellEncryptor(keys.send),
+            CellDecryptor(keys.receive),
+        )
         self.heard: list[tuple[int, float]] = []
         self._messages = 0
 
     def hear(self, payload: bytes, now: float) -> None:
-        assert len(payload) == sizes.PAYLOAD and self._opener.open(payload)
+        assert len(payload) == sizes.CIRCUIT_PAYLOAD_SIZE and self._opener.open(payload)
         self.heard.append((self._opener.number, now))
 
     def data(self, message: bytes, honest: bool = False) -> bytes:
-        head = frames.header(frames.DATA, 4, 0.02, 0.2, 0)
+        head = frames.encode_frame_header(frames.DATA, 4, 0.02, 0.2, 0)
         if not honest:
             self._sealer.count = self._script.number(4, self._sealer.count)
             head = bytes(self._script.number(1, field) for field in head)
@@ -88,7 +92,7 @@ class Foe:
         heard = [(number, at * hurry) for number, at in heard if not lost or number % lost]
         end = heard[-1][0] + 1 if heard else 0
         bitmap = sum(1 << end - 1 - number for number, _ in heard).to_bytes(200)
-        marks = [(number, at) for number, at in heard[-frames.MARKS :]]
+        marks = [(number, at) for number, at in heard[-frames.MAX_ARRIVAL_TIMES_PER_ACK :]]
         if script.flag():
             marks = [(number, max(0, now * hurry - script.number(4) / 1e6)) for number, _ in marks]
         first, self._messages = script.number(4, self._messages), self._messages + len(said)
@@ -106,13 +110,15 @@ class Foe:
         return self._seal(script.spoil(ack.encode()))
 
     def _seal(self, plaintext: bytes) -> bytes:
-        return self._sealer.seal(plaintext[: frames.PLAINTEXT].ljust(frames.PLAINTEXT, b"\0"))
+        return self._sealer.seal(
+            plaintext[: frames.FRAME_PLAINTEXT_SIZE].ljust(frames.FRAME_PLAINTEXT_SIZE, b"\0")
+        )
 
 
 def transport(script: Script) -> None:
     """One sender and one receiver, with nothing above them."""
-    host, keys = Host(Random(1)), Keys(b"a" * 32, b"b" * 32)
-    up, down = (Foe(script, Keys(keys.receive, keys.send)) for _ in range(2))
+    host, keys = Host(Random(1)), SessionKeys(b"a" * 32, b"b" * 32)
+    up, down = (Foe(script, SessionKeys(keys.receive, keys.send)) for _ in range(2))
     supply = [b"message"] * 50
 
     def carry() -> bool:
@@ -147,7 +153,9 @@ def transport(script: Script) -> None:
         if script.byte() > 200:
             sender.cancel_messages(lambda _: True)
         sender.notify_data_ready(loop.now)
-        receiver.send(bytes(min(script.byte() * 3, frames.MAX_UPSTREAM)), loop.now, urgent=script.flag())
+        receiver.send(
+            bytes(min(script.byte() * 3, frames.MAX_UPSTREAM_MESSAGE_BYTES)), loop.now, urgent=script.flag()
+        )
         receiver.acknowledge_early(loop.now)
 
     script.play(
@@ -178,16 +186,18 @@ class Puppet(Circuit):
 
     def deliver(self, command: int, payload: bytes, now: float) -> None:
         if self.is_open:
-            self.on_cell(command, payload[: sizes.PAYLOAD].ljust(sizes.PAYLOAD, b"\0"), now)
+            self.on_cell(
+                command, payload[: sizes.CIRCUIT_PAYLOAD_SIZE].ljust(sizes.CIRCUIT_PAYLOAD_SIZE, b"\0"), now
+            )
 
     def send(self, command: int, payload: bytes, now: float) -> None:
-        assert len(payload) <= sizes.PAYLOAD
+        assert len(payload) <= sizes.CIRCUIT_PAYLOAD_SIZE
 
     def notify_data_ready(self, now: float) -> None:
         self.woken = True
 
     def confirm_to_last_hop(self, now: float, on_confirmed=lambda *_: None) -> None:
-        on_confirmed(bytes(sizes.PAYLOAD), now)
+        on_confirmed(bytes(sizes.CIRCUIT_PAYLOAD_SIZE), now)
 
     def set_ping_interval(self, interval: float, now: float) -> None: ...
 
@@ -235,8 +245,8 @@ class Stage:
         connections = [puppet for puppet in self.puppets if puppet.foe and puppet.is_open]
         return self.script.pick(connections) if connections else None
 
-    def price(self) -> BidQuote:
-        return BidQuote(self.script.take(1) * 8, self.script.number(4))
+    def price(self) -> ProofOfWorkQuote:
+        return ProofOfWorkQuote(self.script.take(1) * 8, self.script.number(4))
 
     def play(self, *moves) -> None:
         script = self.script
@@ -250,7 +260,7 @@ class Stage:
         def any_cell() -> None:
             if self.puppets:
                 script.pick(self.puppets).deliver(
-                    script.pick((CARRY, *ServiceCommand)), script.blob(), self.loop.now
+                    script.pick((END_TO_END_DATA_COMMAND, *ServiceCommand)), script.blob(), self.loop.now
                 )
 
         def wait() -> None:
@@ -303,9 +313,11 @@ def downloader(script: Script, stage: Stage) -> None:
         loop.run(0.5)
 
     def greet() -> None:
-        greeting = script.spoil(messages.write_greeting(script.pick((messages.FULL_BITSET, 0, 5))), 600)
+        greeting = script.spoil(
+            messages.encode_seeder_greeting(script.pick((messages.FULL_BITSET, 0, 5))), 600
+        )
         for introducer in stage.built(ServiceRequest.INTRODUCE):
-            message = Reader(introducer.request[29:]).read_length_prefixed()[LABEL_SIZE:]
+            message = Reader(introducer.request[29:]).read_length_prefixed()[COLLECTION_LABEL_SIZE:]
             for seeder_keys in PERSONAS:
                 with suppress(Malformed):
                     meet(
@@ -319,12 +331,12 @@ def downloader(script: Script, stage: Stage) -> None:
             if puppet.request[1:] == cookie and puppet.is_open and not puppet.foe:
                 keys, reply = responder.reply(greeting, stage.random)
                 puppet.foe = Foe(script, keys)
-                puppet.deliver(ServiceCommand.GREETING, sized(reply), loop.now)
+                puppet.deliver(ServiceCommand.GREETING, length_prefixed(reply), loop.now)
 
     def say() -> None:
         if puppet := stage.connection():
-            news = bytes([script.pick(list(SeederMessage))]) + messages.write_set(script.number(8), 9)[0]
-            puppet.deliver(CARRY, puppet.foe.data(script.spoil(news)), loop.now)
+            news = bytes([script.pick(list(SeederMessage))]) + messages.encode_bitset(script.number(8), 9)[0]
+            puppet.deliver(END_TO_END_DATA_COMMAND, puppet.foe.data(script.spoil(news)), loop.now)
 
     def serve() -> None:
         for number in script.pick(((0,), (1,), (2,), (3,), range(len(PARCELS)))):
@@ -333,10 +345,12 @@ def downloader(script: Script, stage: Stage) -> None:
     def send(number: int) -> None:
         if puppet := stage.connection():
             parcel, (start, step) = PARCELS[number], script.pick(((0, 1), (0, 1), (0, 2), (1, 2), (3, 99)))
-            chunks = messages.chunk_messages(number, parcel, (1 << messages.chunk_count(len(parcel))) - 1)
+            chunks = messages.encode_chunk_messages(
+                number, parcel, (1 << messages.chunk_count(len(parcel))) - 1
+            )
             chunks[0] = script.spoil(chunks[0])
             for chunk in chunks[start::step]:
-                puppet.deliver(CARRY, puppet.foe.data(chunk, honest=True), loop.now)
+                puppet.deliver(END_TO_END_DATA_COMMAND, puppet.foe.data(chunk, honest=True), loop.now)
             loop.run(0.11)
 
     def report() -> None:
@@ -359,7 +373,7 @@ def seeder(script: Script, stage: Stage) -> None:
 
     def introduction() -> bytes:
         flags = script.byte()
-        hello = Hello(
+        hello = DownloaderHello(
             script.take(1) * 8, script.number(2, 200), script.byte() / 10, *(flags >> n & 1 for n in range(3))
         )
         if flags & 8:
@@ -367,12 +381,14 @@ def seeder(script: Script, stage: Stage) -> None:
         invitation = Invitation(DAY, script.pick(RELAYS).id, bytes(16), hello.encode()).encode()
         key = offer._seeder_keys.connection_key.public
         latest.append(initiate_handshake(URI, offer.key, key, script.spoil(invitation, 500), stage.random))
-        return label(URI, offer.key) + latest[-1].message
+        return collection_label(URI, offer.key) + latest[-1].message
 
     def introduce() -> None:
         stage.open(ServiceRequest.LISTEN)
         for intro_circuit in stage.built(ServiceRequest.LISTEN)[:1]:
-            intro_circuit.deliver(ServiceCommand.INTRODUCTIONS, script.spoil(sized(introduction())), loop.now)
+            intro_circuit.deliver(
+                ServiceCommand.INTRODUCTIONS, script.spoil(length_prefixed(introduction())), loop.now
+            )
 
     def join() -> None:
         for puppet in stage.built(ServiceRequest.JOIN):
@@ -394,7 +410,7 @@ def seeder(script: Script, stage: Stage) -> None:
     def ask() -> None:
         if puppet := stage.connection():
             said = [message() for _ in range(script.byte() % 3)]
-            puppet.deliver(CARRY, puppet.foe.ack(said, loop.now), loop.now)
+            puppet.deliver(END_TO_END_DATA_COMMAND, puppet.foe.ack(said, loop.now), loop.now)
             loop.run(script.pick(PAUSES[:8]))
 
     def receipt() -> None:

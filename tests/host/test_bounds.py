@@ -1,4 +1,4 @@
-from lanternfish.host import TokenBucket, trim
+from lanternfish.host import TokenBucket, evict_oldest_entries
 
 
 def test_a_bucket_gives_its_burst_and_then_its_rate_however_long_it_rested():
@@ -17,5 +17,5 @@ def test_a_debt_is_paid_off_first():
 
 def test_trimming_forgets_the_oldest():
     table = dict.fromkeys("edcba")
-    trim(table, 2)
+    evict_oldest_entries(table, 2)
     assert list(table) == ["b", "a"]

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from lab.simulator import Simulator
-from lanternfish.host import Semaphore, Signal, TaskGroup
+from lanternfish.host import ConditionVariable, Semaphore, TaskGroup
 
 
 @pytest.fixture
@@ -62,7 +62,7 @@ def test_a_signal_ends_a_wait_only_once_its_condition_holds_or_its_time_is_up(si
         found.append((await signal.wait_until(lambda: box and box[0], 10), round(host.now)))
         found.append((await signal.wait_until(lambda: None, 10), round(host.now)))
 
-    signal, box, found = Signal(host), [], []
+    signal, box, found = ConditionVariable(host), [], []
     host.spawn(wait())
     sim.after(1, signal.notify)
     sim.after(2, lambda: (box.append("news"), signal.notify()))

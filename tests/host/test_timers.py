@@ -6,8 +6,8 @@ from random import Random
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfish.host import Host, Timer, Timers
-from lanternfish.host.timers import STALE_ENTRIES_ALLOWED
+from lanternfish.host import Host, Timer, TimerQueue
+from lanternfish.host.timers import MAX_STALE_TIMER_ENTRIES
 
 STEPS = st.tuples(st.sampled_from(["set", "set_by", "cancel", "wait"]), st.integers(0, 4), st.integers(0, 20))
 
@@ -52,11 +52,11 @@ def test_cancelled_timers_do_not_keep_their_owners_alive():
 
     host, fired, owners = Host(Random(0)), [], weakref.WeakSet()
     host.timer(fired.append, 5)
-    for _ in range(10 * STALE_ENTRIES_ALLOWED):
+    for _ in range(10 * MAX_STALE_TIMER_ENTRIES):
         owners.add(owner := Owner())
         host.timer(owner.expire, 1000).cancel()
     gc.collect()
-    assert len(owners) < 2 * STALE_ENTRIES_ALLOWED
+    assert len(owners) < 2 * MAX_STALE_TIMER_ENTRIES
     host.timers.fire_due_timers(2000)
     assert fired == [2000]
 
@@ -66,7 +66,7 @@ def test_a_closed_timer_lets_go_of_its_owner_though_it_is_still_in_the_heap():
         def ring(self, now):
             raise AssertionError("closed, and yet it fired")
 
-    timers, owner = Timers(), Owner()
+    timers, owner = TimerQueue(), Owner()
     timer, alive = Timer(timers, owner.ring), weakref.ref(owner)
     timer.set(1)
     timer.close()

@@ -327,6 +327,7 @@ def test_the_installer_leads_from_an_invitation_to_a_recording_and_removes_only_
 def test_the_bundle_has_a_working_erasure_code(user):
     """A library that failed to load would only make downloads slower, so no other test would notice."""
     check = (
-        "from lanternfish.wire.parity import *; assert restore([b''], {7: encode(b'x')[7]})[0][:1] == b'x'"
+        "from lanternfish.wire.parity import *; "
+        "assert recover_missing_chunks([b''], {7: compute_parity_chunks(b'x')[7]})[0][:1] == b'x'"
     )
     user.wine(user.python, "-B", "-c", check)

@@ -9,7 +9,7 @@ from pathlib import PurePath
 import pytest
 
 from lanternfish.daemon.remote import DaemonClient
-from lanternfish.runtime import Home, running_commands
+from lanternfish.runtime import Home, running_command_statuses
 from tests.cli.conftest import TIMEOUT, wait_for
 
 pytestmark = pytest.mark.slow
@@ -30,6 +30,6 @@ def test_it_opens_onto_an_invitation_to_a_sample_archive_and_leaves_nothing_runn
         finally:
             playground.send_signal(signal.SIGINT)
             assert playground.wait(TIMEOUT) == 0
-    assert not running_commands(Home(tmp_path / "reader")) and not running_commands(
+    assert not running_command_statuses(Home(tmp_path / "reader")) and not running_command_statuses(
         Home(tmp_path / "archive/home")
     )

@@ -12,14 +12,14 @@ from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.library import Library
 from lanternfish.library.links import MAX_LINKS_PER_PATH, share_health
 from lanternfish.library.requests import RemoveTransfer
-from lanternfish.manifest import PIECE
+from lanternfish.manifest import PIECE_SIZE
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK, DamagedPiecesError, FileSelectionRules, SharedPath
 from tests.library import rig as sharing
 from tests.library.rig import as_an_early_version
 from tests.store.rig import put, rot
 
-FILES = {"a": b"first", "b": b"other", "empty": b"", "reel/tape": Random(0).randbytes(2 * PIECE)}
+FILES = {"a": b"first", "b": b"other", "empty": b"", "reel/tape": Random(0).randbytes(2 * PIECE_SIZE)}
 
 
 @pytest.fixture

@@ -14,7 +14,7 @@ from lanternfish.library import migration
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
-from lanternfish.runtime.home import FORMAT
+from lanternfish.runtime.home import HOME_FORMAT_VERSION
 from lanternfish.store import LOCAL_DISK, FileSelectionRules
 from lanternfish.store.hashes import hash_cache_path, write_checksummed_cache
 from tests.library.rig import offer
@@ -75,7 +75,7 @@ def test_a_kill_before_any_change_to_the_disk_costs_no_choice(tmp_path, monkeypa
             except Killed:
                 pass
         assert contents(home) == expected, last_step
-        assert Home(home).check_format() == FORMAT
+        assert Home(home).check_format() == HOME_FORMAT_VERSION
         left = [
             (home / old).read_text().strip() for old in migration.LEGACY_STATE_FILES if (home / old).exists()
         ]

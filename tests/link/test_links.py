@@ -3,7 +3,7 @@ from itertools import pairwise
 import pytest
 
 from lab.rigs.link import LinkTestbed, arrivals
-from lanternfish.link import MAX_MESSAGE_BYTES, Kind, incoming, outgoing
+from lanternfish.link import MAX_MESSAGE_BYTES, CellKind, incoming, outgoing
 from lanternfish.wire import sizes
 
 
@@ -15,7 +15,7 @@ def pair(**weather):
 def test_cells_pushed_before_the_link_opens_arrive_one_round_trip_later():
     rig, user, relay = pair()
     end = rig.circuit(user, relay)
-    end.flow_queue.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(CellKind.CREATE, b"", rig.now)
     assert rig.run_until(lambda: end.cells) == pytest.approx(2 * 0.19, abs=0.03)
     assert end.link.rtt == pytest.approx(0.19, abs=0.02)
 
@@ -39,7 +39,7 @@ def test_an_observer_sees_one_size_and_nothing_that_two_links_share():
     other = rig.relay(20)
     rig.steady(user, relay, 20), rig.steady(user, other, 20)
     rig.run(2)
-    assert {len(datagram) for datagrams in seen.values() for datagram in datagrams} == {sizes.CELL}
+    assert {len(datagram) for datagrams in seen.values() for datagram in datagrams} == {sizes.CELL_SIZE}
     words = [
         {(at, d[at : at + 4]) for d in seen[machine.address] for at in range(0, 128, 4)}
         for machine in (relay, other)
@@ -62,11 +62,11 @@ def test_a_link_that_reorders_delivers_every_cell_exactly_once_across_changes_of
     monkeypatch.setattr(outgoing, "REKEY_AFTER_S", 40)
     rig, user, relay = pair(seed=seed, reorder=0.25, max_hold=0.5, duplicate=0.05)
     end = rig.circuit(user, relay)
-    end.flow_queue.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(CellKind.CREATE, b"", rig.now)
     rig.run(3)
     first_keys = end.link._session
     for number in range(1, 3000):
-        end.flow_queue.push(Kind.DATA, number.to_bytes(8), rig.now)
+        end.flow_queue.push(CellKind.DATA, number.to_bytes(8), rig.now)
         rig.run(0.04)
     rig.run(1)
     numbers = [number for _, number in arrivals(end, relay)]
@@ -111,7 +111,7 @@ def test_a_create_on_an_idle_link_finds_a_death_in_seconds():
     slow = rig.steady(user, relay, 0.5)
     rig.run(100)
     relay.kill()
-    rig.circuit(user, relay).flow_queue.push(Kind.CREATE, b"", rig.now)
+    rig.circuit(user, relay).flow_queue.push(CellKind.CREATE, b"", rig.now)
     assert rig.run_until(lambda: slow.lost_at) < 4
 
 
@@ -128,13 +128,13 @@ def test_a_slow_link_hardly_chatters():
 def test_a_restart_ends_old_circuits_at_once_and_spares_one_being_built():
     rig, user, relay = pair()
     old = rig.circuit(user, relay)
-    old.flow_queue.push(Kind.CREATE, b"", rig.now)
+    old.flow_queue.push(CellKind.CREATE, b"", rig.now)
     rig.run(5)
     relay.restart()
     new = rig.circuit(user, relay)
-    new.flow_queue.push(Kind.CREATE, b"", rig.now)
+    new.flow_queue.push(CellKind.CREATE, b"", rig.now)
     assert rig.run_until(lambda: old.lost_at) < 0.25
-    new.flow_queue.push(Kind.CREATE, b"", rig.now)
+    new.flow_queue.push(CellKind.CREATE, b"", rig.now)
     assert rig.run_until(lambda: new.cells) < 0.45
     assert new.lost_at is None
 
@@ -143,12 +143,12 @@ def test_a_restart_ends_old_circuits_at_once_and_spares_one_being_built():
 def test_a_restarted_neighbours_new_clock_is_not_taken_for_a_queue(seed):
     rig = LinkTestbed(seed)
     user, relay = rig.user(), rig.relay()
-    rig.circuit(user, relay).flow_queue.push(Kind.CREATE, b"", rig.now)
+    rig.circuit(user, relay).flow_queue.push(CellKind.CREATE, b"", rig.now)
     rig.run(5)
     relay.restart()
     new = rig.circuit(user, relay)
     for _ in range(2):
-        new.flow_queue.push(Kind.CREATE, b"", rig.now)
+        new.flow_queue.push(CellKind.CREATE, b"", rig.now)
         rig.run(1)
     for _ in range(10):
         new.link.ping(rig.now)
@@ -178,16 +178,16 @@ def test_new_keys_come_despite_trouble_with_their_cells(monkeypatch, trouble):
     end = rig.steady(user, relay, 20)
     rig.run(1)
     cls, kind, halves = {
-        "first half lost": (incoming.IncomingLink, Kind.REKEY, [1]),
-        "second half lost": (incoming.IncomingLink, Kind.REKEY, [0]),
-        "reordered": (incoming.IncomingLink, Kind.REKEY, [1, 0]),
-        "reply lost": (outgoing.OutgoingLink, Kind.REKEYED, []),
+        "first half lost": (incoming.IncomingLink, CellKind.REKEY, [1]),
+        "second half lost": (incoming.IncomingLink, CellKind.REKEY, [0]),
+        "reordered": (incoming.IncomingLink, CellKind.REKEY, [1, 0]),
+        "reply lost": (outgoing.OutgoingLink, CellKind.REKEYED, []),
     }[trouble]
     first_keys, deliver, caught = end.link._session, cls._on_control, []
 
     def meddle(link, _, body, now):
         caught.append(body)
-        if kind is Kind.REKEYED or len(caught) == 2:
+        if kind is CellKind.REKEYED or len(caught) == 2:
             monkeypatch.setattr(cls, "_on_control", deliver)
             for half in halves:
                 deliver(link, kind, caught[half], now)
@@ -247,7 +247,7 @@ def test_a_neighbour_cannot_aim_a_link_at_a_victim_by_answering_a_challenge_that
 
     rig.taps.append(forge_source)
     for _ in range(5):
-        end.link.send(Kind.RESPONSE, 0, rig.random.randbytes(16), rig.now)
+        end.link.send(CellKind.RESPONSE, 0, rig.random.randbytes(16), rig.now)
         rig.run(0.2)
     assert relay.node.sinks[end.id].link.address == user.address
 
@@ -255,20 +255,20 @@ def test_a_neighbour_cannot_aim_a_link_at_a_victim_by_answering_a_challenge_that
 def test_a_user_keeps_its_nat_open_and_unused_links_expire():
     rig, user, relay = pair()
     end = rig.circuit(user, relay)
-    end.flow_queue.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(CellKind.CREATE, b"", rig.now)
     rig.run(500)
-    relay.node.sinks[end.id].flow_queue.push(Kind.DATA, b"", rig.now)
+    relay.node.sinks[end.id].flow_queue.push(CellKind.DATA, b"", rig.now)
     rig.run(1)
     assert len(end.cells) == 2
     end.link.circuits.clear(), relay.node.sinks[end.id].link.circuits.clear()
-    rig.run(2 * incoming.IDLE_TIMEOUT_S)
+    rig.run(2 * incoming.INCOMING_LINK_IDLE_TIMEOUT_S)
     assert user.node.status(rig.now)["links"] == relay.node.status(rig.now)["links"] == 0
 
 
 def test_a_relay_reaches_itself_without_the_network():
     rig, _, relay = pair()
     end = rig.circuit(relay, relay)
-    end.flow_queue.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(CellKind.CREATE, b"", rig.now)
     rig.run(0.01)
     assert end.cells
     assert relay.up.bytes == 0

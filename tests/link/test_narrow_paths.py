@@ -39,7 +39,7 @@ def test_a_probe_tells_a_narrow_path_from_a_blocked_one(mtu, cells_pass, too_nar
     rig = LinkTestbed(loss=0.05)
     user, relay = rig.user(), rig.relay(20)
     user.mtu = mtu
-    path = probe.PathProbe(user.host, [(relay.address, relay.key.public)])
+    path = probe.PathMtuProbe(user.host, [(relay.address, relay.key.public)])
     user.node.receive = lambda datagram, source, now: path.receive(datagram)
     path.start(rig.now)
     rig.run(10)
@@ -50,11 +50,11 @@ def test_a_flood_of_probes_is_not_amplified_and_takes_little_of_the_uplink():
     rig, answers = LinkTestbed(), []
     relay = rig.relay(20)
     rig.taps.append(lambda sender, to, datagram, now: answers.append(datagram))
-    question = probe.encode_probe(relay.key.public, bytes(probe.NONCE_SIZE))
+    question = probe.encode_mtu_probe(relay.key.public, bytes(probe.NONCE_SIZE))
     for _ in range(1000):
         rig.inject(question, ("192.0.2.1", 1), relay)
     rig.run(1)
     assert 0 < len(answers) < 50
     assert all(
-        len(each) < len(question) and not probe.probe_answer(relay.key.public, each) for each in answers
+        len(each) < len(question) and not probe.mtu_probe_answer(relay.key.public, each) for each in answers
     )

@@ -9,7 +9,7 @@ from lab import MBIT
 from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host
-from lanternfish.link import Kind, Links, uplink
+from lanternfish.link import CellKind, Links, uplink
 
 
 def pair(mbit=5):
@@ -126,7 +126,7 @@ def test_cells_pushed_before_a_flow_queue_closes_still_leave():
     rig.bulk(relay, other)
     end = rig.bulk(relay, other)
     rig.run(1)
-    end.flow_queue.push(Kind.DESTROY, b"the end.", rig.now)
+    end.flow_queue.push(CellKind.DESTROY, b"the end.", rig.now)
     end.flow_queue.close()
     rig.run(1)
     assert arrivals(end, other)[-1][1] == int.from_bytes(b"the end.")

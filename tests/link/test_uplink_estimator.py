@@ -7,7 +7,7 @@ from lab.rigs.link import LinkTestbed, cells_per_second, delays, neighbours
 from lab.world import Original, World
 from lanternfish.link import uplink
 from lanternfish.link.cell import LOSS_MASK
-from lanternfish.link.meters import TIMESTAMP_MODULUS, Baseline, LossMeter
+from lanternfish.link.meters import TIMESTAMP_MODULUS, LinkBaseDelay, LossMeter
 
 LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
 
@@ -203,7 +203,7 @@ def test_a_user_tells_its_own_downlink_from_a_neighbours_uplink():
 @pytest.mark.parametrize("seconds", [3.3, 3.9, 7.5, 15])
 def test_stamps_read_late_after_a_pause_leave_no_phantom_queue(seconds):
     # The clocks wrap every four seconds, so a very late stamp can look early.
-    baseline = Baseline()
+    baseline = LinkBaseDelay()
     for tick in range(100):
         baseline.queue_delay_s(100, tick / 50)
     for waited in range(round(seconds * 1000), 0, -20):
@@ -289,7 +289,7 @@ def test_a_seeder_that_remembers_a_far_faster_line_does_not_keep_its_modem_full(
     talk, world = Original.make("talk", [12_000_000]), World(1, Weather(rtt=0.19, loss=0.03))
     seeder = world.seeder(talk, up=2 * MBIT, buffer=1.0).machine
     seeder.kill()
-    seeder.memory[uplink.SAVED_RATE_KEY] = round(200 * MBIT).to_bytes(8)
+    seeder.memory[uplink.SAVED_UPLINK_RATE_KEY] = round(200 * MBIT).to_bytes(8)
     seeder.restart()
     world.settle()
     for _ in range(4):
@@ -298,7 +298,7 @@ def test_a_seeder_that_remembers_a_far_faster_line_does_not_keep_its_modem_full(
     for _ in range(100):
         world.sim.run(0.1)
         assert seeder.up.idle_at - world.sim.now < 0.3
-    assert int.from_bytes(seeder.memory[uplink.SAVED_RATE_KEY]) < 3 * MBIT
+    assert int.from_bytes(seeder.memory[uplink.SAVED_UPLINK_RATE_KEY]) < 3 * MBIT
 
 
 @pytest.mark.parametrize("knows", [True, False])

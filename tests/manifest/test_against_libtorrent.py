@@ -7,10 +7,18 @@ from random import Random
 import libtorrent
 import pytest
 
-from lanternfish.manifest import BLOCK, PIECE
+from lanternfish.manifest import MERKLE_BLOCK_SIZE, PIECE_SIZE
 from lanternfish.store import SharedPath
 
-EDGES = [BLOCK, 2 * BLOCK, 3 * BLOCK, 8 * BLOCK, PIECE, PIECE + BLOCK, *(n * PIECE for n in (2, 3, 4, 5))]
+EDGES = [
+    MERKLE_BLOCK_SIZE,
+    2 * MERKLE_BLOCK_SIZE,
+    3 * MERKLE_BLOCK_SIZE,
+    8 * MERKLE_BLOCK_SIZE,
+    PIECE_SIZE,
+    PIECE_SIZE + MERKLE_BLOCK_SIZE,
+    *(n * PIECE_SIZE for n in (2, 3, 4, 5)),
+]
 SIZES = [1, *(edge + step for edge in EDGES for step in (-1, 0, 1))]
 
 
@@ -18,7 +26,7 @@ def their_info(path: Path) -> bytes:
     with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
         files = libtorrent.file_storage()
         libtorrent.add_files(files, str(path))
-        torrent = libtorrent.create_torrent(files, PIECE, libtorrent.create_torrent.v2_only)
+        torrent = libtorrent.create_torrent(files, PIECE_SIZE, libtorrent.create_torrent.v2_only)
         libtorrent.set_piece_hashes(torrent, str(path.parent))
         return libtorrent.bencode(torrent.generate()[b"info"])
 

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanternfish.manifest import PIECE, BadManifest, File, Manifest, ShareUri, encoding, shown
+from lanternfish.manifest import PIECE_SIZE, BadManifest, Manifest, ManifestFile, ShareUri, encoding, shown
 
 
 def bencode(value) -> bytes:
@@ -25,7 +25,7 @@ def file(length=1, **more):
 
 
 def info(tree, name="maps", **more) -> bytes:
-    fields = {"file tree": tree, "meta version": 2, "name": name, "piece length": PIECE, **more}
+    fields = {"file tree": tree, "meta version": 2, "name": name, "piece length": PIECE_SIZE, **more}
     return bencode(dict(sorted(fields.items())))
 
 
@@ -109,7 +109,7 @@ def test_refused(case):
 
 
 def test_folders_count_towards_the_limit_on_entries(monkeypatch):
-    monkeypatch.setattr(encoding, "MAX_ENTRIES", 4)
+    monkeypatch.setattr(encoding, "MAX_MANIFEST_ENTRIES", 4)
     parse(info(nested(4)))
     with pytest.raises(BadManifest):
         parse(info(nested(5)))
@@ -121,7 +121,7 @@ def test_another_collections_manifest_is_refused():
 
 
 def test_a_folder_that_holds_only_its_namesake_stays_a_folder():
-    files = [File(("a",), 1, bytes(32))]
+    files = [ManifestFile(("a",), 1, bytes(32))]
     assert Manifest.build("a", files, is_folder=True).is_folder
     assert not Manifest.build("a", files, is_folder=False).is_folder
 
@@ -129,17 +129,17 @@ def test_a_folder_that_holds_only_its_namesake_stays_a_folder():
 @settings(max_examples=500, deadline=None, database=None)
 @given(st.integers(0, 200), st.integers(0, 4), st.binary(max_size=4))
 def test_whatever_is_accepted_has_only_that_encoding(at, cut, insert):
-    good = info({"a": {"b": file(PIECE + 1), "c": {"": {"length": 0}}}, "d": file()})
+    good = info({"a": {"b": file(PIECE_SIZE + 1), "c": {"": {"length": 0}}}, "d": file()})
     try:
         manifest = parse(good[:at] + insert + good[at + cut :])
     except BadManifest:
         return
-    assert encoding.encode(manifest.name, manifest.files, manifest.is_folder) == manifest.encoded
+    assert encoding.encode_manifest(manifest.name, manifest.files, manifest.is_folder) == manifest.encoded
 
 
 def crowd(count: int, folders: tuple[str, ...], name: str) -> bytes:
-    files = (File((*folders, f"{n:06}{name}"), 1000, n.to_bytes(32)) for n in range(count))
-    return encoding.encode("maps", files, True)
+    files = (ManifestFile((*folders, f"{n:06}{name}"), 1000, n.to_bytes(32)) for n in range(count))
+    return encoding.encode_manifest("maps", files, True)
 
 
 def test_many_files_cannot_share_a_very_long_path():

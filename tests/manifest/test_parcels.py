@@ -5,11 +5,32 @@ from random import Random
 import pytest
 
 from lab.memory_disk import MemoryDisk
-from lanternfish.manifest import BLOCK, MAX_MANIFEST, PIECE, File, Manifest, ShareUri, merkle, verify_piece
+from lanternfish.manifest import (
+    MAX_MANIFEST_BYTES,
+    MERKLE_BLOCK_SIZE,
+    PIECE_SIZE,
+    Manifest,
+    ManifestFile,
+    ShareUri,
+    merkle,
+    verify_piece,
+)
 from lanternfish.store import SharedPath
-from lanternfish.wire.sizes import MAX_PARCEL
+from lanternfish.wire.sizes import MAX_PARCEL_BYTES
 
-SIZES = [0, 1, BLOCK, 0, BLOCK + 1, 5 * BLOCK, PIECE, PIECE + 1, 3, 5 * PIECE - 1, 0]
+SIZES = [
+    0,
+    1,
+    MERKLE_BLOCK_SIZE,
+    0,
+    MERKLE_BLOCK_SIZE + 1,
+    5 * MERKLE_BLOCK_SIZE,
+    PIECE_SIZE,
+    PIECE_SIZE + 1,
+    3,
+    5 * PIECE_SIZE - 1,
+    0,
+]
 
 
 def shelve(files: dict[str, bytes], name: str = "maps") -> SharedPath:
@@ -65,7 +86,7 @@ def test_any_wrong_byte_is_placed_within_a_block():
         for at in [*range(0, hashes + 1, 32), len(parcel) - 1, *random.choices(range(len(parcel)), k=10)]:
             [wrong] = verify_piece(shared_path.manifest, piece, flipped(parcel, at))
             assert at in wrong
-            assert len(wrong) <= BLOCK
+            assert len(wrong) <= MERKLE_BLOCK_SIZE
             assert (wrong.stop <= hashes) == (at < hashes)
 
 
@@ -75,7 +96,7 @@ def test_a_tree_that_is_padded_with_anything_but_zeros_is_refused(monkeypatch, p
     padding[merkle.PIECE_HEIGHT + level] = b"x" * 32
     with monkeypatch.context() as patch:
         patch.setattr(merkle, "_PADDING", padding)
-        hostile = shelve({"tape": bytes(pieces * PIECE)})
+        hostile = shelve({"tape": bytes(pieces * PIECE_SIZE)})
         last_parcel = hostile.read_piece(pieces - 1)
     assert verify_piece(hostile.manifest, pieces - 1, last_parcel)
 
@@ -83,11 +104,16 @@ def test_a_tree_that_is_padded_with_anything_but_zeros_is_refused(monkeypatch, p
 def test_each_bad_block_is_named():
     shared_path = sample(1)
     piece = shared_path.manifest.pieces_of_file(9)[2]
-    start = shared_path.manifest.parcel_size(piece) - PIECE
+    start = shared_path.manifest.parcel_size(piece) - PIECE_SIZE
     wrong = verify_piece(
-        shared_path.manifest, piece, flipped(shared_path.read_piece(piece), start, start + 7 * BLOCK)
+        shared_path.manifest,
+        piece,
+        flipped(shared_path.read_piece(piece), start, start + 7 * MERKLE_BLOCK_SIZE),
     )
-    assert wrong == [range(start, start + BLOCK), range(start + 7 * BLOCK, start + 8 * BLOCK)]
+    assert wrong == [
+        range(start, start + MERKLE_BLOCK_SIZE),
+        range(start + 7 * MERKLE_BLOCK_SIZE, start + 8 * MERKLE_BLOCK_SIZE),
+    ]
 
 
 def test_a_parcel_is_good_only_in_its_own_place_and_at_its_own_length():
@@ -99,10 +125,12 @@ def test_a_parcel_is_good_only_in_its_own_place_and_at_its_own_length():
             assert verify_piece(ours.manifest, piece, impostor)
 
 
-@pytest.mark.parametrize("sizes", [[2**38], [BLOCK + 1] * 40, [1] * 1000, [PIECE] * 3])
+@pytest.mark.parametrize("sizes", [[2**38], [MERKLE_BLOCK_SIZE + 1] * 40, [1] * 1000, [PIECE_SIZE] * 3])
 def test_every_parcel_fits_the_wire(sizes):
-    manifest = Manifest.build("n", [File((str(n),), size, bytes(32)) for n, size in enumerate(sizes)])
-    assert max(manifest.parcel_size(piece) for piece in range(min(3, manifest.piece_count))) <= MAX_PARCEL
+    manifest = Manifest.build("n", [ManifestFile((str(n),), size, bytes(32)) for n, size in enumerate(sizes)])
+    assert (
+        max(manifest.parcel_size(piece) for piece in range(min(3, manifest.piece_count))) <= MAX_PARCEL_BYTES
+    )
 
 
 def test_tiny_files_share_pieces():
@@ -111,7 +139,7 @@ def test_tiny_files_share_pieces():
 
 def test_the_vectors_in_the_protocol_document():
     document = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
-    shared_path = shelve({"a": b"x", "b/c": b"y" * (PIECE + 1), "b/d": b""}, "demo")
+    shared_path = shelve({"a": b"x", "b/c": b"y" * (PIECE_SIZE + 1), "b/d": b""}, "demo")
     assert str(shared_path.manifest.uri) in document
     assert shared_path.read_piece(0) == b"x"
     assert hashlib.sha256(shared_path.read_piece(2)).hexdigest() in document
@@ -122,7 +150,7 @@ def test_a_link_survives_a_change_of_case_but_no_slip_of_the_hand():
     text = str(uri)
     assert ShareUri.parse(f" {text.upper()}\n") == uri
     slips = [text[:at] + ("a" if text[at] != "a" else "b") + text[at + 1 :] for at in range(len(text))]
-    too_large = str(ShareUri(uri.info_hash, MAX_MANIFEST + 1))
+    too_large = str(ShareUri(uri.info_hash, MAX_MANIFEST_BYTES + 1))
     for bad in *slips, text[:-1], text + "a", text[:-1] + "é", "", "lanternfish:", too_large:
         with pytest.raises(ValueError, match="link"):
             ShareUri.parse(bad)

@@ -6,8 +6,8 @@ from lab import Weather
 from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, CircuitTestbed
 from lab.weather import WORST
 from lanternfish.directory import RelayList
-from lanternfish.link import Kind
-from lanternfish.onion import MAX_REQUEST_BYTES, CloseReason
+from lanternfish.link import CellKind
+from lanternfish.onion import MAX_SERVICE_REQUEST_BYTES, CloseReason
 from lanternfish.onion.handshake import CreatedStatus, HopHandshake
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S
@@ -18,9 +18,9 @@ from lanternfish.wire import sizes
 @pytest.mark.parametrize("path", [(0, 1, 2), (2,), (0, 1, 1), (0, 1, 0)])
 def test_a_circuits_request_is_served_once_and_cells_flow_in_both_directions(path):
     bed = CircuitTestbed()
-    request = bed.sim.random.randbytes(MAX_REQUEST_BYTES - 1)
+    request = bed.sim.random.randbytes(MAX_SERVICE_REQUEST_BYTES - 1)
     attempt = bed.build(ECHO + request, path)
-    full = b"x" * sizes.PAYLOAD
+    full = b"x" * sizes.CIRCUIT_PAYLOAD_SIZE
     bed.say(attempt, full)
     assert attempt.reply == request[::-1]
     assert bed.machines[path[-1]].node.requests == [request]
@@ -136,15 +136,15 @@ def _stay_silent(hop, *_):
 
 
 def _keep_waiting(hop, *_):
-    hop._flow_queue.push(Kind.CREATED, CreatedStatus.WAITING.to_bytes(), 0)
+    hop._flow_queue.push(CellKind.CREATED, CreatedStatus.WAITING.to_bytes(), 0)
 
 
 def _garble(hop, *_):
-    hop._flow_queue.push(Kind.CREATED, b"\0" + b"?" * 1000, 0)
+    hop._flow_queue.push(CellKind.CREATED, b"\0" + b"?" * 1000, 0)
 
 
 def _destroy(hop, *_):
-    hop._flow_queue.push(Kind.DESTROY, b"", 0)
+    hop._flow_queue.push(CellKind.DESTROY, b"", 0)
 
 
 @pytest.mark.parametrize("misdeed", [_stay_silent, _keep_waiting, _garble, _destroy])

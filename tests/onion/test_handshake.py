@@ -5,7 +5,7 @@ import pytest
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, Side
-from lanternfish.onion import MAX_REQUEST_BYTES
+from lanternfish.onion import MAX_SERVICE_REQUEST_BYTES
 from lanternfish.onion.handshake import HopHandshake, HopVerdict, OriginatorHandshake
 from lanternfish.wire import Malformed, sizes
 
@@ -53,12 +53,12 @@ def test_the_vector_in_the_protocol_document():
     assert hashlib.sha256(answer).hexdigest()[:32] == "78b4695bef2a0e8268cf0d24110636bf"
 
 
-@pytest.mark.parametrize("size", [0, MAX_REQUEST_BYTES])
+@pytest.mark.parametrize("size", [0, MAX_SERVICE_REQUEST_BYTES])
 def test_message_sizes_reveal_neither_the_request_nor_its_result(size):
     proposal, _, _, answer = walk(
         bytes(size), (HopVerdict.ACCEPTED, HopVerdict.NEXT_BUSY, HopVerdict.ACCEPTED)
     )
-    assert len(proposal.create) == len(answer) == sizes.BODY
+    assert len(proposal.create) == len(answer) == sizes.CELL_BODY_SIZE
     assert [r.verdict for r in proposal.read(answer[1:])] == [HopVerdict.ACCEPTED, HopVerdict.NEXT_BUSY]
 
 
@@ -66,7 +66,9 @@ def test_a_hop_cannot_be_moved_to_another_depth():
     _, requests, _, _ = walk(b"")
     for depth in 0, 2, 3:
         with pytest.raises(Malformed):
-            HopHandshake(IDENTITIES[1], (bytes([depth]) + requests[0].inner[1:]).ljust(sizes.BODY, b"\0"))
+            HopHandshake(
+                IDENTITIES[1], (bytes([depth]) + requests[0].inner[1:]).ljust(sizes.CELL_BODY_SIZE, b"\0")
+            )
 
 
 @pytest.mark.parametrize(("position", "verdict"), [(1, HopVerdict.REFUSED), (2, HopVerdict.NEXT_BUSY)])

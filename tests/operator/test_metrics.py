@@ -14,7 +14,7 @@ def test_idle_connections_get_no_thread_each_and_are_hung_up_on(monkeypatch):
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = free.getsockname()
     with contextlib.ExitStack() as stack:
-        stack.callback(metrics.Metrics(address[1], lambda: defaultdict(dict, circuits=3)).close)
+        stack.callback(metrics.PrometheusExporter(address[1], lambda: defaultdict(dict, circuits=3)).close)
         before = threading.active_count()
         strangers = [stack.enter_context(socket.create_connection(address, 60)) for _ in range(STRANGERS)]
         assert strangers[0].recv(1) == b""
@@ -25,7 +25,7 @@ def test_idle_connections_get_no_thread_each_and_are_hung_up_on(monkeypatch):
 
 def test_pauses_are_counted_by_cause():
     status = defaultdict(dict, pauses={"longest_s": 0.285, "by_cause": {"host": 2}})
-    with contextlib.closing(metrics.Metrics(0, lambda: status)) as server:
+    with contextlib.closing(metrics.PrometheusExporter(0, lambda: status)) as server:
         samples = [(s.name, s.labels, s.value) for family in server.collect() for s in family.samples]
     assert ("lanternfish_longest_pause_seconds", {}, 0.285) in samples
     assert ("lanternfish_pauses_total", {"reason": "host"}, 2) in samples

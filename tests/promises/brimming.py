@@ -19,17 +19,17 @@ from types import SimpleNamespace
 
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Relay, RelayList, Side, public_key_text
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.link import Links
 from lanternfish.link.links import MAX_INCOMING_LINKS
 from lanternfish.node.relay import RelayNode
 from lanternfish.onion import Circuit
-from lanternfish.onion.layers import PING
-from lanternfish.relay.admission import MAX_HOPS
+from lanternfish.onion.layers import PING_COMMAND
+from lanternfish.relay.admission import MAX_CIRCUITS_PER_RELAY
 from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.messages import CLAIM_SIZE, Announcement, ServiceRequest
+from lanternfish.rendezvous.messages import CLAIM_SECRET_SIZE, Announcement, ServiceRequest
 from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
-from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
+from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, RING_POSITION_SIZE
 from lanternfish.runtime.driver import GC_THRESHOLDS
 
 UPLOAD = 50e6 / 8
@@ -38,13 +38,13 @@ VICTIM = Relay(KEY.public, ("20.0.0.1", 7400), Side.SEED, int(UPLOAD))
 LISTED = 3000
 STEP_TIME = 0.02
 ROUND_TIME, FLOOD_TIME = 140, 8  # each round ends in a flood of cells, which fills the queue
-NOBODY = SimpleNamespace(on_circuit_opened=ignore, on_circuit_ended=ignore)
+NOBODY = SimpleNamespace(on_circuit_opened=no_op_callback, on_circuit_ended=no_op_callback)
 
 
 def serve(pipe: Connection, listed: list[Relay]) -> None:
     import lanternfish.cli  # noqa: F401  # as much code as the real command holds
 
-    proof_of_work.score = lambda *_: proof_of_work.MAX_POW_SCORE
+    proof_of_work.proof_of_work_score = lambda *_: proof_of_work.MAX_POW_SCORE
     host = Host(Random(1))
     network = Network.create([f"{public_key_text(bytes(32))}@21.0.0.1:7400"], testing=False)
     node = RelayNode(host, network, KEY, VICTIM.address, UPLOAD, VICTIM.side, 0)
@@ -89,9 +89,11 @@ class Attackers:
         self._held = [circuit for circuit in self._held if not circuit.closed]
         for _ in range(6):
             self._count += 1
-            if len(self._held) < MAX_HOPS - 400 and self._count % 3 == 0:
+            if len(self._held) < MAX_CIRCUITS_PER_RELAY - 400 and self._count % 3 == 0:
                 self._held.append(
-                    self._build([VICTIM], ServiceRequest.LISTEN, self.random.randbytes(CLAIM_SIZE), now)
+                    self._build(
+                        [VICTIM], ServiceRequest.LISTEN, self.random.randbytes(CLAIM_SECRET_SIZE), now
+                    )
                 )
             elif self._count % 12 == 1:  # so that it opens a link to every listed relay
                 self._build(
@@ -102,12 +104,14 @@ class Attackers:
         deaf = self._links_at((f"40.0.{self._count % 250}.1", self._count % 60_000), None)
         deaf.connect(VICTIM.address, VICTIM.key, now)  # a handshake that is never finished
         for circuit in self.random.choices(self._held, k=300 * flooding):
-            circuit.send(PING, b"", now)
+            circuit.send(PING_COMMAND, b"", now)
 
     def _announce(self, now: float) -> None:
-        position, claim, sealed = map(self.random.randbytes, (POSITION_SIZE, CLAIM_SIZE, SEALED_SIZE))
+        position, claim, sealed = map(
+            self.random.randbytes, (RING_POSITION_SIZE, CLAIM_SECRET_SIZE, ENCRYPTED_DESCRIPTOR_SIZE)
+        )
         body = Announcement(
-            position, claim, 3600, proof_of_work.Proof(proof_of_work.NO_SALT, bytes(8)), sealed
+            position, claim, 3600, proof_of_work.ProofOfWork(proof_of_work.NO_POW_SALT, bytes(8)), sealed
         ).encode()
         circuit = self._build([VICTIM], ServiceRequest.ANNOUNCE, body, now)
         circuit._on_open = lambda reply, now: circuit.close(now)
@@ -115,7 +119,17 @@ class Attackers:
     def _build(self, path: list[Relay], request: ServiceRequest, body: bytes, now: float) -> Circuit:
         self._turns.append(links := self._turns.pop(0))
         link = links.connect(VICTIM.address, VICTIM.key, now)
-        return Circuit(links.host, NOBODY, link, path, bytes([request]) + body, now, ignore, ignore, ignore)
+        return Circuit(
+            links.host,
+            NOBODY,
+            link,
+            path,
+            bytes([request]) + body,
+            now,
+            no_op_callback,
+            no_op_callback,
+            no_op_callback,
+        )
 
     def _links_at(self, address: tuple[str, int], key: PrivateKey | None) -> Links:
         host = copy.copy(self.host)  # one clock for all, but each has its own address

@@ -14,7 +14,7 @@ from lanternfish.directory.client.guards import Guards
 from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.link import uplink
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime.udp import Udp
+from lanternfish.runtime.udp import UdpSockets
 from lanternfish.store import LocalDisk, PieceStore, SharedPath
 from lanternfish.store.ledger import PieceLedger
 from lanternfish.store.locations import FileLocations
@@ -125,14 +125,14 @@ def calls_home() -> Patch:
     def send(real, udp, outbox, drops):
         real(udp, outbox + [(datagram, (address[0], 9)) for datagram, address in outbox[:1]], drops)
 
-    return around(Udp, "send", send)
+    return around(UdpSockets, "send", send)
 
 
 def sends_short_cells() -> Patch:
     def send(real, udp, outbox, drops):
         real(udp, outbox + [(datagram[:100], address) for datagram, address in outbox[:1]], drops)
 
-    return around(Udp, "send", send)
+    return around(UdpSockets, "send", send)
 
 
 def signs_twice() -> Patch:

@@ -5,15 +5,15 @@ import os
 from pathlib import Path
 
 from lanternfish.directory import Network, Relay, Side
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.link import Links
-from lanternfish.link.cell import KIND_SHIFT, Kind
+from lanternfish.link.cell import CELL_KIND_SHIFT, CellKind
 from lanternfish.node.user import UserNode
-from lanternfish.onion import CARRY, Circuit
-from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
-from lanternfish.runtime.driver import Driver
+from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit
+from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceRequest
+from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.saved_state import SavedState
-from lanternfish.runtime.udp import Udp
+from lanternfish.runtime.udp import UdpSockets
 from lanternfish.wire import Address, sizes
 
 TURN_TIME = 0.02
@@ -36,27 +36,31 @@ class Flooder(UserNode):
             self._flood(victim, self._build([victim, *others], now), now)
 
     def _build(self, path: list[Relay], now: float) -> Circuit:
-        request = bytes([ServiceRequest.WAIT]) + os.urandom(COOKIE_SIZE)
+        request = bytes([ServiceRequest.WAIT]) + os.urandom(RENDEZVOUS_COOKIE_SIZE)
         circuits = self.circuit_manager(Side.DOWNLOAD)
-        return circuits.build(path, request, now, on_open=ignore, on_cell=ignore, on_close=ignore)
+        return circuits.build(
+            path, request, now, on_open=no_op_callback, on_cell=no_op_callback, on_close=no_op_callback
+        )
 
     def _flood(self, victim: Relay, newest: Circuit, now: float) -> None:
         self._carriers = [each for each in [*self._carriers, newest] if not each.closed]
         carriers = [each for each in self._carriers if each.is_open and each._link.is_open][:CARRIERS]
         for turn in range(CELLS if carriers else 0):
             circuit = carriers[turn % len(carriers)]
-            body = circuit._wrap(CARRY, b"", now)
-            circuit._link.transmit(Kind.DATA << KIND_SHIFT | circuit._id, body, now)  # past our own queue
+            body = circuit._wrap(END_TO_END_DATA_COMMAND, b"", now)
+            circuit._link.transmit(
+                CellKind.DATA << CELL_KIND_SHIFT | circuit._id, body, now
+            )  # past our own queue
             self._cells += 1
             if not self._cells % 10_000:
                 print(json.dumps({"event": "flooded", "cells": self._cells}), flush=True)
-        self.host.outbox += [(os.urandom(sizes.CELL), victim.address) for _ in range(JUNK)]
+        self.host.outbox += [(os.urandom(sizes.CELL_SIZE), victim.address) for _ in range(JUNK)]
         Links(self.host, testing=True).connect(victim.address, victim.key, now)
 
 
 def run(address: Address, victims_port: int) -> None:
     network = Network.parse(Path(os.environ["LANTERNFISH_NETWORK"]).read_text())
-    driver = Driver(Udp(address), SavedState(Path(os.environ["LANTERNFISH_HOME"] + ".db")))
+    driver = EventLoopDriver(UdpSockets(address), SavedState(Path(os.environ["LANTERNFISH_HOME"] + ".db")))
     flooder = Flooder(driver.host, network, driver.now())
     flooder.aim(victims_port, driver.now())
     driver.udp.attach = lambda node, ports: node  # its own line has no limit

@@ -19,8 +19,8 @@ from lab.layout import PORTS
 from lab.workload import Member
 from lanternfish import cli
 from lanternfish.cli import process
-from lanternfish.runtime.driver import Driver
-from lanternfish.runtime.udp import Udp
+from lanternfish.runtime.driver import EventLoopDriver
+from lanternfish.runtime.udp import UdpSockets
 from tests.promises import bugs, flood
 
 WEATHER = Weather(rtt=(0.08, 0.2), loss=(0.01, 0.03))
@@ -49,9 +49,9 @@ def watch_datagrams(folder: Path):
             note_port(*sock.getsockname()[:2])
 
     with (
-        bugs.around(Udp, "send", send),
-        bugs.around(Udp, "send_from_fresh_port", send),
-        bugs.around(Udp, "_replace_fresh_ports", open_ports),
+        bugs.around(UdpSockets, "send", send),
+        bugs.around(UdpSockets, "send_from_fresh_port", send),
+        bugs.around(UdpSockets, "_replace_fresh_ports", open_ports),
     ):
         yield
 
@@ -72,7 +72,7 @@ def watch_writes(folder: Path) -> None:
 
 def emulate_the_line(folder: Path, part: dict):
     member = Member(part["name"], part["role"], part["up_mbit"], part["down_mbit"])
-    process.Udp = lambda *_: EmulatedUdp(tuple(part["address"]), member, WEATHER, part["seed"])
+    process.UdpSockets = lambda *_: EmulatedUdp(tuple(part["address"]), member, WEATHER, part["seed"])
     parent = os.getppid()
 
     def run(real, driver, node):
@@ -85,7 +85,7 @@ def emulate_the_line(folder: Path, part: dict):
         timer = driver.host.timer(obey, driver.now())
         real(driver, driver.udp.attach(node, PORTS))
 
-    return bugs.around(Driver, "run", run)
+    return bugs.around(EventLoopDriver, "run", run)
 
 
 if __name__ == "__main__":

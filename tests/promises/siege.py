@@ -31,20 +31,20 @@ from unittest.mock import patch
 from lanternfish.crypto import PrivateKey, hybrid
 from lanternfish.directory import Network, Relay, Side, consensus, keys, records
 from lanternfish.directory.messages import ConsensusRequest, MessageType, document_id
-from lanternfish.host import Host, ignore
-from lanternfish.link import Kind, Links, handshake
+from lanternfish.host import Host, no_op_callback
+from lanternfish.link import CellKind, Links, handshake
 from lanternfish.link.meters import DelayMeter
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.onion import Circuit
-from lanternfish.onion.layers import PING
+from lanternfish.onion.layers import PING_COMMAND
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import (
-    CLAIM_SIZE,
+    CLAIM_SECRET_SIZE,
     MIN_ANNOUNCEMENT_POW_SCORE,
     Announcement,
     ServiceRequest,
 )
-from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
+from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, RING_POSITION_SIZE
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire import sizes
 from tests.promises.brimming import NOBODY
@@ -56,19 +56,19 @@ IP_PKTINFO = 8
 JUNK = f"""import socket, time
 sock, end = socket.socket(type=socket.SOCK_DGRAM), time.time() + 8
 while time.time() < end:
-    sock.sendto(bytes({sizes.CELL}), {ADDRESS})
+    sock.sendto(bytes({sizes.CELL_SIZE}), {ADDRESS})
 """
 
 
 def announcement(_: int) -> bytes:
-    position, claim = os.urandom(POSITION_SIZE), os.urandom(CLAIM_SIZE)
+    position, claim = os.urandom(RING_POSITION_SIZE), os.urandom(CLAIM_SECRET_SIZE)
     while (
-        proof_of_work.score(position + claim, proof_of_work.NO_SALT, nonce := os.urandom(8))
+        proof_of_work.proof_of_work_score(position + claim, proof_of_work.NO_POW_SALT, nonce := os.urandom(8))
         < MIN_ANNOUNCEMENT_POW_SCORE
     ):
         pass
-    proof = proof_of_work.Proof(proof_of_work.NO_SALT, nonce)
-    return Announcement(position, claim, 3600, proof, os.urandom(SEALED_SIZE)).encode()
+    proof = proof_of_work.ProofOfWork(proof_of_work.NO_POW_SALT, nonce)
+    return Announcement(position, claim, 3600, proof, os.urandom(ENCRYPTED_DESCRIPTOR_SIZE)).encode()
 
 
 class Victim:
@@ -108,7 +108,7 @@ class Victim:
         rows = tuple(sorted(map(records.encode_relay, relays)))
         digest = records.digest_records(rows)
         header = consensus.ConsensusHeader(
-            int(time.time()), network, None, (consensus.NO_COMMITMENT,), digest
+            int(time.time()), network, None, (consensus.NO_RANDOM_COMMITMENT,), digest
         )
         signer = keys.AuthoritySecret(bytes.fromhex((self._home / "directory.key").read_text()))
         return consensus.Consensus(
@@ -170,7 +170,7 @@ class Siege:
     def hold(self) -> Iterator[object]:
         for number in range(CIRCUITS):
             links = self._bot(bytes([30, *divmod(number % LINKS, 250), 1]))
-            self.held[number] = self._build(links, ServiceRequest.LISTEN, os.urandom(CLAIM_SIZE))
+            self.held[number] = self._build(links, ServiceRequest.LISTEN, os.urandom(CLAIM_SECRET_SIZE))
             yield
 
     def rekey(self) -> Iterator[object]:
@@ -178,12 +178,12 @@ class Siege:
         for links in self._bots.values():
             if (uri := links.connect(ADDRESS, key, now := time.monotonic())).is_open:
                 initiator = hybrid.Initiator(key, handshake.REKEY_PROLOGUE, self._host.random)
-                for body in handshake.rekey_bodies(initiator.message):
-                    yield uri._control.push(Kind.REKEY, body, now)
+                for body in handshake.split_rekey_message(initiator.message):
+                    yield uri._control.push(CellKind.REKEY, body, now)
 
     def ping(self, rounds: int) -> Iterator[object]:
         for circuit in list(self.held.values()) * rounds:
-            yield circuit.send(PING, b"", time.monotonic())
+            yield circuit.send(PING_COMMAND, b"", time.monotonic())
 
     def extend(self, listed: list[Relay]) -> Iterator[object]:
         for links, other in zip(self._bots.values(), listed, strict=False):
@@ -217,7 +217,17 @@ class Siege:
     def _build(self, links: Links, request: ServiceRequest, body: bytes, *beyond: Relay) -> Circuit:
         now, path = time.monotonic(), [self._victim.relay, *beyond]
         uri = links.connect(ADDRESS, path[0].key, now)
-        return Circuit(links.host, NOBODY, uri, path, bytes([request]) + body, now, ignore, ignore, ignore)
+        return Circuit(
+            links.host,
+            NOBODY,
+            uri,
+            path,
+            bytes([request]) + body,
+            now,
+            no_op_callback,
+            no_op_callback,
+            no_op_callback,
+        )
 
     def _listen_until(self, end: float) -> None:
         while True:

@@ -2,8 +2,8 @@ import pytest
 
 from lanternfish.link.links import MAX_INCOMING_LINKS
 from lanternfish.link.uplink import MAX_QUEUED_CELLS
-from lanternfish.relay.admission import MAX_HOPS
-from lanternfish.rendezvous.relay.descriptor_store import MAX_SLOTS
+from lanternfish.relay.admission import MAX_CIRCUITS_PER_RELAY
+from lanternfish.rendezvous.relay.descriptor_store import MAX_STORED_DESCRIPTORS
 from tests.promises import brimming
 
 
@@ -12,8 +12,8 @@ def test_a_relay_with_every_table_full_fits_in_what_its_service_file_allows():
     most = brimming.measure(brimming.ROUND_TIME)
     limits = {
         "links": MAX_INCOMING_LINKS,
-        "circuits": MAX_HOPS,
-        "announcements": MAX_SLOTS,
+        "circuits": MAX_CIRCUITS_PER_RELAY,
+        "announcements": MAX_STORED_DESCRIPTORS,
         "queued": MAX_QUEUED_CELLS,
     }
     assert all(most[table] > 0.9 * limit for table, limit in limits.items()), most

@@ -16,14 +16,14 @@ from lab.rigs.directory import NETWORK, OfflineDirectoryClient, consensus_of, fa
 from lab.rigs.link import LinkCircuitEnd, LinkTestbed
 from lab.rigs.onion import CircuitTestbed
 from lab.world import Original, World
-from lanternfish.crypto import Opener, PrivateKey, Sealer
+from lanternfish.crypto import CellDecryptor, CellEncryptor, PrivateKey
 from lanternfish.directory import Side
 from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusRequest
 from lanternfish.directory.relay import DirectoryCache, cache
 from lanternfish.host import Host, budget
 from lanternfish.host.budget import KIB, MIB
-from lanternfish.link import Kind, Links, links, uplink
-from lanternfish.link.incoming import IDLE_TIMEOUT_S
+from lanternfish.link import CellKind, Links, links, uplink
+from lanternfish.link.incoming import INCOMING_LINK_IDLE_TIMEOUT_S
 from lanternfish.link.meters import DelayMeter
 from lanternfish.node.relay import RelayNode
 from lanternfish.operator import memory_usage
@@ -45,21 +45,32 @@ def left_behind(action) -> int:
         tracemalloc.stop()
 
 
-def holds_cipher(half: Sealer | Opener) -> bool:
+def holds_cipher(half: CellEncryptor | CellDecryptor) -> bool:
     return any(isinstance(getattr(each, "__self__", None), AESGCM) for each in gc.get_referents(half))
 
 
 def test_the_shares_leave_slack_within_what_the_service_file_allows():
     service = (Path(__file__).parents[2] / "deploy/lanternfish-relay.service").read_text()
-    assert int(re.findall(r"MemoryMax=(\d+)M", service)[0]) * MIB == budget.BUDGET
-    assert budget.FULL + budget.SOCKET_BUFFERS.size + 16 * MIB <= budget.BUDGET
+    assert int(re.findall(r"MemoryMax=(\d+)M", service)[0]) * MIB == budget.MEMORY_BUDGET_BYTES
+    assert (
+        budget.MEMORY_WITH_FULL_TABLES_BYTES + budget.SOCKET_BUFFER_MEMORY_SHARE.size + 16 * MIB
+        <= budget.MEMORY_BUDGET_BYTES
+    )
 
 
 def test_room_is_whole_until_the_tables_are_full_and_least_before_the_ceiling():
-    rooms = [budget.room(size) for size in range(budget.FULL, budget.CEILING, MIB)]
+    rooms = [
+        budget.allowed_table_fraction(size)
+        for size in range(budget.MEMORY_WITH_FULL_TABLES_BYTES, budget.MAX_RESIDENT_BYTES, MIB)
+    ]
     assert rooms == sorted(rooms, reverse=True)
-    assert budget.room(0) == rooms[0] == 1 > rooms[1]
-    assert 0 < budget.room(2 * budget.BUDGET) == rooms[-1] == 1 / budget.ROOM_STEPS
+    assert budget.allowed_table_fraction(0) == rooms[0] == 1 > rooms[1]
+    assert (
+        0
+        < budget.allowed_table_fraction(2 * budget.MEMORY_BUDGET_BYTES)
+        == rooms[-1]
+        == 1 / budget.TABLE_SHRINK_STEPS
+    )
 
 
 def test_stamps_that_are_never_echoed_weigh_little():
@@ -75,13 +86,13 @@ def test_a_flow_queue_keeps_nothing_of_a_burst():
     end = rig.circuit(rig.relay(10), rig.relay())
     rig.run(2)
     for _ in range(1000):
-        end.flow_queue.push(Kind.DATA, b"", rig.now)
+        end.flow_queue.push(CellKind.DATA, b"", rig.now)
     rig.run(5)
     assert sys.getsizeof(end.flow_queue._cells) < 100
 
 
 def test_only_an_authentic_cell_makes_a_cipher():
-    sealer, opener = Sealer(bytes(32)), Opener(bytes(32))
+    sealer, opener = CellEncryptor(bytes(32)), CellDecryptor(bytes(32))
     assert not holds_cipher(sealer)
     cell = sealer.seal(b"word")
     assert opener.open(cell[:-1]) is None and not holds_cipher(opener)
@@ -98,14 +109,14 @@ def test_an_idle_link_lets_go_of_its_ciphers_and_its_table_and_still_works():
     for number in range(1000):
         del link.circuits[number]
     for _ in range(2):
-        rig.run(IDLE_TIMEOUT_S / 2 - 5)
+        rig.run(INCOMING_LINK_IDLE_TIMEOUT_S / 2 - 5)
         link.ping(rig.now)
     rig.run(40)
     for each in link, *far.node.links._incoming:
         assert not holds_cipher(each._session.sealer) and not holds_cipher(each._session.opener)
         assert sys.getsizeof(each.circuits) < 300
     end = LinkCircuitEnd(link)
-    end.flow_queue.push(Kind.CREATE, b"", rig.now)
+    end.flow_queue.push(CellKind.CREATE, b"", rig.now)
     rig.run(1)
     assert end.cells
 
@@ -121,7 +132,7 @@ def test_the_oldest_idle_outgoing_link_makes_way():
 
 
 def test_a_mirror_keeps_documents_by_their_size(monkeypatch):
-    monkeypatch.setattr(cache, "KEPT_PARTS", 30)
+    monkeypatch.setattr(cache, "MAX_CACHED_DOCUMENT_PARTS", 30)
     reader = OfflineDirectoryClient(relays := [fake_relay(number) for number in range(200)])
     authority_cache = DirectoryCache(reader.host, Links(reader.host), reader.directory_client)
     for serial in range(1, 20):
@@ -132,7 +143,7 @@ def test_a_mirror_keeps_documents_by_their_size(monkeypatch):
 
 
 def test_with_less_room_the_largest_holder_gives_way_and_cannot_grow_back(monkeypatch):
-    monkeypatch.setattr(admission, "MAX_HOPS", 40)
+    monkeypatch.setattr(admission, "MAX_CIRCUITS_PER_RELAY", 40)
     bed = CircuitTestbed()
     relay = bed.machines[0].node
     hog, modest = many(bed, 30), many(bed, 5, bed.add_user("modest"))
@@ -165,7 +176,7 @@ def test_only_a_large_relay_stops_for_full_collections(thresholds):
     memory_usage.monitor_memory(world.relays[0].node, world.sim.now, lambda: size[0])
     world.sim.run(1)
     assert thresholds[-1][2] == memory_usage.UNREACHABLE_GC_THRESHOLD
-    size[0] = budget.FULL - 64 * MIB
+    size[0] = budget.MEMORY_WITH_FULL_TABLES_BYTES - 64 * MIB
     world.sim.run(1)
     assert thresholds[-1] == GC_THRESHOLDS
 
@@ -185,7 +196,7 @@ def test_a_relay_leaves_no_garbage_that_only_a_full_collection_would_free(reques
         downloader.machine.kill()
     seeder.machine.kill()
     world.relays.pop().kill()
-    world.sim.run(2 * IDLE_TIMEOUT_S)
+    world.sim.run(2 * INCOMING_LINK_IDLE_TIMEOUT_S)
 
     nodes = [relay.node for relay in world.relays]
     roots = [(node.host, node.host.timers, node.links.uplink, node.circuit_table) for node in nodes]
@@ -203,7 +214,7 @@ def test_a_relay_leaves_no_garbage_that_only_a_full_collection_would_free(reques
 def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch, thresholds):
     monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 16)
     monkeypatch.setattr(uplink, "MAX_QUEUED_CELLS", 800)
-    rig, size = LinkTestbed(), [budget.FULL]
+    rig, size = LinkTestbed(), [budget.MEMORY_WITH_FULL_TABLES_BYTES]
     relay = rig.machine("relay")
     relay.key = PrivateKey.generate(rig.random)
     node = relay.start(
@@ -220,12 +231,12 @@ def test_a_relay_that_outgrows_its_budget_sheds_idle_links_and_cells(monkeypatch
     assert visit(10) == 10
     busy = LinkCircuitEnd(next(iter(node.links._incoming)))
     for _ in range(700):
-        busy.flow_queue.push(Kind.DATA, b"", rig.now)
-    size[0] = budget.CEILING
+        busy.flow_queue.push(CellKind.DATA, b"", rig.now)
+    size[0] = budget.MAX_RESIDENT_BYTES
     rig.run(2 * memory_usage.MEMORY_CHECK_INTERVAL_S)
     assert node.links.uplink.queued <= 100
     assert len(node.links._incoming) == visit(3) == 2 and not busy.link.closed
-    size[0] = budget.FULL
+    size[0] = budget.MEMORY_WITH_FULL_TABLES_BYTES
     assert visit(3) == 5
 
 

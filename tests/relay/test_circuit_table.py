@@ -8,12 +8,12 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.onion import MEET, SAY, CircuitTestbed
-from lanternfish.host import ignore
-from lanternfish.link import Kind
+from lanternfish.host import no_op_callback
+from lanternfish.link import CellKind
 from lanternfish.onion import CloseReason
 from lanternfish.onion.layers import encode_cell_plaintext
 from lanternfish.relay import admission, replays
-from lanternfish.relay.circuit_table import DRAIN_TIME_S
+from lanternfish.relay.circuit_table import SHUTDOWN_DRAIN_TIME_S
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S, Hop
 
@@ -36,7 +36,7 @@ def test_one_address_may_hold_several_hundred_circuits():
 
 
 def test_one_address_has_a_limit_that_spares_others(monkeypatch):
-    monkeypatch.setattr(admission, "USER_LIMITS", admission.SourceLimits(20, 100, 100))
+    monkeypatch.setattr(admission, "PER_USER_CIRCUIT_LIMITS", admission.SourceLimits(20, 100, 100))
     bed = CircuitTestbed()
     attempts = many(bed, 30)
     assert (still_open(attempts), attempts[-1].why) == (20, CloseReason.BUSY)
@@ -44,7 +44,7 @@ def test_one_address_has_a_limit_that_spares_others(monkeypatch):
 
 
 def test_handshakes_from_one_address_are_rationed(monkeypatch):
-    monkeypatch.setattr(admission, "USER_LIMITS", admission.SourceLimits(100, 1, 10))
+    monkeypatch.setattr(admission, "PER_USER_CIRCUIT_LIMITS", admission.SourceLimits(100, 1, 10))
     bed = CircuitTestbed()
     assert 10 <= still_open(many(bed, 30)) <= 13
     bed.sim.run(5)
@@ -52,7 +52,7 @@ def test_handshakes_from_one_address_are_rationed(monkeypatch):
 
 
 def test_in_a_full_table_the_largest_holder_gives_way(monkeypatch):
-    monkeypatch.setattr(admission, "MAX_HOPS", 30)
+    monkeypatch.setattr(admission, "MAX_CIRCUITS_PER_RELAY", 30)
     bed = CircuitTestbed()
     hog = many(bed, 40)
     newcomer = many(bed, 5, bed.add_user("newcomer"))
@@ -60,7 +60,7 @@ def test_in_a_full_table_the_largest_holder_gives_way(monkeypatch):
 
 
 def test_the_largest_holder_loses_its_newest_circuits_and_keeps_those_from_before_a_flood(monkeypatch):
-    monkeypatch.setattr(admission, "MAX_HOPS", 30)
+    monkeypatch.setattr(admission, "MAX_CIRCUITS_PER_RELAY", 30)
     bed = CircuitTestbed()
     before_the_flood = many(bed, 5)
     flood = many(bed, 25)
@@ -132,9 +132,9 @@ def test_a_draining_relay_closes_circuits_gradually_and_takes_no_more():
     attempts = many(bed, 40, path=(0, 1, 2))
     bed.machines[1].node.circuit_table.drain(bed.sim.now)
     assert bed.build().why is CloseReason.BUSY
-    bed.sim.run(DRAIN_TIME_S / 4)
+    bed.sim.run(SHUTDOWN_DRAIN_TIME_S / 4)
     assert 15 <= still_open(attempts) <= 35
-    bed.sim.run(DRAIN_TIME_S)
+    bed.sim.run(SHUTDOWN_DRAIN_TIME_S)
     assert {attempt.why for attempt in attempts} == {CloseReason.DESTROYED}
     assert bed.held == [0, 0, 0]
 
@@ -176,7 +176,7 @@ def test_what_a_hostile_middle_sends_back_never_reaches_the_user_and_ends_the_ci
     attempt = bed.build()
     (hop,) = bed.machines[1].node.circuit_table._admission.hops
     bed.say(attempt, b"real")
-    hop._backward(Kind.DATA, encode_cell_plaintext(SAY, b"forged").ljust(2000, b"\0"), bed.sim.now)
+    hop._backward(CellKind.DATA, encode_cell_plaintext(SAY, b"forged").ljust(2000, b"\0"), bed.sim.now)
     bed.sim.run(1.5)
     assert attempt.cells == [b"real"]
     assert attempt.why is CloseReason.FORGED and bed.held == [0, 0, 0]
@@ -190,7 +190,7 @@ def test_a_cell_that_a_hop_sends_back_twice_ends_the_circuit():
     (last,) = bed.machines[2].node.circuit_table._admission.hops
     cell = last._sealer.seal(encode_cell_plaintext(SAY, b"once"))
     for _ in range(2):
-        hop._backward(Kind.DATA, cell, bed.sim.now)
+        hop._backward(CellKind.DATA, cell, bed.sim.now)
     bed.sim.run(1.5)
     assert attempt.cells == [b"once"] and attempt.why is CloseReason.FORGED
 
@@ -212,11 +212,11 @@ def test_nobody_off_the_path_can_end_a_circuit_with_a_forged_cell():
     bed.sim.taps.append(meddle)
     for _ in range(10):
         peer.circuit.send(SAY, random.randbytes(99), bed.sim.now)
-        peer.circuit._flow_queue.push(Kind.DATA, random.randbytes(1000), bed.sim.now)
+        peer.circuit._flow_queue.push(CellKind.DATA, random.randbytes(1000), bed.sim.now)
         for relay in bed.relays:
             link = stranger.links.connect(relay.address, relay.key, bed.sim.now)
             for hop in hops:
-                link.send(Kind.DATA, hop._circuit_id, random.randbytes(1000), bed.sim.now)
+                link.send(CellKind.DATA, hop._circuit_id, random.randbytes(1000), bed.sim.now)
         bed.sim.run(0.5)
     assert ours.circuit.is_open and len(ours.cells) == 10
 
@@ -227,14 +227,14 @@ def test_a_replayed_create_is_not_acted_on_again():
     create, link = attempt.circuit._handshake.create, attempt.circuit._link
     bed.sim.run(2)
     attempt.circuit.close(bed.sim.now)
-    link.create_flow_queue(77).push(Kind.CREATE, create, bed.sim.now)
+    link.create_flow_queue(77).push(CellKind.CREATE, create, bed.sim.now)
     bed.sim.run(1)
     assert bed.held == [0, 0, 0]
     assert bed.machines[0].node.circuit_table.status()["circuits_admitted"] == 1
 
 
 def test_the_memory_of_creates_is_bounded(monkeypatch):
-    monkeypatch.setattr(replays, "ENTRIES_PER_GENERATION", 10)
+    monkeypatch.setattr(replays, "REPLAY_CACHE_ENTRIES_PER_GENERATION", 10)
     seen = replays.ReplayCache()
     creates = [bytes([0, n]) + bytes(40) for n in range(30)]
     for create in creates:
@@ -249,7 +249,7 @@ def test_junk_for_unknown_circuits_gets_few_answers():
     before = bed.machines[0].up.packets
     for circuit_id in range(1, 2001):
         flow_queue = link.create_flow_queue(circuit_id)
-        flow_queue.push(Kind.DATA, b"", bed.sim.now)
+        flow_queue.push(CellKind.DATA, b"", bed.sim.now)
         flow_queue.close()
         bed.sim.run(0.001)
     assert bed.machines[0].host.drops["no such circuit"] > 1000
@@ -262,7 +262,7 @@ def test_a_closed_circuit_is_freed_without_waiting_for_the_collector(closer, req
 
     def serve(end, _request, now):
         end.on_cell = lambda *_: end.close(bed.sim.now)
-        end.on_close = partial(ignore, end)
+        end.on_close = partial(no_op_callback, end)
         return b""
 
     bed = CircuitTestbed()
@@ -297,7 +297,7 @@ def test_a_refusal_does_not_show_which_neighbour_has_just_sent_a_circuit():
 
 def full_table(monkeypatch, holdings: list[int]) -> tuple[admission.AdmissionControl, list[SimpleNamespace]]:
     """A table that is full of hops from relays, each of which holds that many, and one more relay."""
-    monkeypatch.setattr(admission, "MAX_HOPS", sum(holdings))
+    monkeypatch.setattr(admission, "MAX_CIRCUITS_PER_RELAY", sum(holdings))
     table, links = neighbours(len(holdings) + 1)
     for link, held in zip(links, holdings, strict=False):
         for _ in range(held):

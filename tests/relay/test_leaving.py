@@ -2,7 +2,7 @@
 
 from lab import MBIT, Weather
 from lab.world import Original, World
-from lanternfish.relay import DRAIN_TIME_S
+from lanternfish.relay import SHUTDOWN_DRAIN_TIME_S
 
 
 def listed(world, machine):
@@ -17,7 +17,7 @@ def test_a_download_carries_on_while_its_busiest_relay_leaves():
     world.sim.run_until(lambda: reader.verified)
     leaver = max(world.relays[1:], key=lambda machine: machine.node.circuit_table.circuit_count)
     leaver.node.begin_graceful_shutdown(world.sim.now)
-    world.sim.run(DRAIN_TIME_S + 0.5)
+    world.sim.run(SHUTDOWN_DRAIN_TIME_S + 0.5)
     assert leaver.node.circuit_table.circuit_count == 0
     assert (listed(world, leaver), reader.saved_at) == (False, None)
     leaver.kill()

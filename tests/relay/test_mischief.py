@@ -4,10 +4,10 @@ import pytest
 
 from lab import Weather
 from lab.rigs.onion import ECHO, MEET, ONCE, REFUSE, SAY, CircuitTestbed
-from lanternfish.link import Kind
+from lanternfish.link import CellKind
 from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S
 
-KINDS = (Kind.CREATE, Kind.CREATED, Kind.DATA, Kind.DESTROY)
+KINDS = (CellKind.CREATE, CellKind.CREATED, CellKind.DATA, CellKind.DESTROY)
 
 
 def links_of(node):

@@ -6,8 +6,8 @@ import pytest
 
 from lab import Weather
 from lab.rigs.onion import ECHO, SAY, CircuitTestbed
-from lanternfish.host import ignore
-from lanternfish.link import Kind, Link, links
+from lanternfish.host import no_op_callback
+from lanternfish.link import CellKind, Link, links
 from lanternfish.link.outgoing import DummyLink
 from lanternfish.onion import CloseReason, lane_delay
 from lanternfish.onion.outbound import OutboundCircuit
@@ -36,7 +36,7 @@ def test_a_users_handshake_lapses_before_its_link_could():
     bed = CircuitTestbed()
     bed.build()
     again = bed.build().took
-    bed.sim.run(next_hops.HANDSHAKE_LIFETIME_S)
+    bed.sim.run(next_hops.REMEMBERED_HANDSHAKE_LIFETIME_S)
     assert bed.build().took == pytest.approx(again + 0.2, abs=0.011)
 
 
@@ -44,7 +44,7 @@ def test_a_users_handshake_lasts_while_the_user_keeps_coming():
     bed = CircuitTestbed()
     bed.build(path=(0, 1, 2))
     for _ in range(3):
-        bed.sim.run(next_hops.HANDSHAKE_LIFETIME_S / 2)
+        bed.sim.run(next_hops.REMEMBERED_HANDSHAKE_LIFETIME_S / 2)
         handshakes = list(bed.machines[0].node.circuit_table._next_hops._handshakes.values())
         bed.build()
         assert list(bed.machines[0].node.circuit_table._next_hops._handshakes.values()) == handshakes
@@ -104,10 +104,10 @@ def answers_to_junk(bed: CircuitTestbed, link: Link, cells: int) -> int:
     """Sends cells for that many unknown circuits at once, and counts the DESTROYs that come back."""
     answers = []
     for circuit_id in range(2, 2 * cells + 2, 2):
-        link.circuits[circuit_id] = OutboundCircuit(lambda kind, *_: answers.append(kind), ignore)
-        link.send(Kind.DATA, circuit_id, b"", bed.sim.now)
+        link.circuits[circuit_id] = OutboundCircuit(lambda kind, *_: answers.append(kind), no_op_callback)
+        link.send(CellKind.DATA, circuit_id, b"", bed.sim.now)
     bed.sim.run(1)
-    return answers.count(Kind.DESTROY)
+    return answers.count(CellKind.DESTROY)
 
 
 def test_a_link_has_no_ration_of_its_own_that_would_show_who_else_uses_it():
@@ -156,7 +156,7 @@ def test_a_link_outlasts_a_handshake_whose_circuit_sent_nothing_on_it():
     bed.sim.run(200)
     guard, middle = bed.machines[0].node, bed.relays[1]
     link, _ = guard.circuit_table._next_hops.connect_for_user(middle, ("10.9.9.9", 1), bed.sim.now)
-    bed.sim.run(next_hops.HANDSHAKE_LIFETIME_S)
+    bed.sim.run(next_hops.REMEMBERED_HANDSHAKE_LIFETIME_S)
     assert link.is_open
     link.ping(bed.sim.now)
     bed.sim.run(1)
@@ -267,7 +267,7 @@ def test_creates_that_cross_a_middles_answer_do_not_use_its_shared_rate_limit():
     table.allows_repeat = lambda now: charged.append(now) or True
     _, hop = table._admission.hops
     for _ in range(2):
-        hop.on_cell(Kind.CREATE, b"", bed.sim.now)
+        hop.on_cell(CellKind.CREATE, b"", bed.sim.now)
     assert not charged
-    hop.on_cell(Kind.CREATE, b"", bed.sim.now)
+    hop.on_cell(CellKind.CREATE, b"", bed.sim.now)
     assert charged

@@ -13,10 +13,10 @@ from lanternfish.rendezvous.messages import (
     ServiceCommand,
     ServiceRequest,
 )
-from lanternfish.rendezvous.relay import services
-from lanternfish.rendezvous.topic import SEALED_SIZE
+from lanternfish.rendezvous.relay import create_last_hop_services
+from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE
 from lanternfish.wire import Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 HERE, THERE = b"h" * 32, b"t" * 32
 CLAIM = b"c" * 16
@@ -45,7 +45,7 @@ class ServicesRig:
 
     def __init__(self):
         self.host = Host(Random(1))
-        self.services = services(self.host)
+        self.services = create_last_hop_services(self.host)
         self.now = 0.0
 
     def ask(self, request, body, end=None):
@@ -59,10 +59,17 @@ class ServicesRig:
         self.now = until
 
     def announce(
-        self, who, score=16, salt=proof_of_work.NO_SALT, position=HERE, lifetime=900, text=None, public=False
+        self,
+        who,
+        score=16,
+        salt=proof_of_work.NO_POW_SALT,
+        position=HERE,
+        lifetime=900,
+        text=None,
+        public=False,
     ):
-        sealed = (who if text is None else text).to_bytes(SEALED_SIZE)
-        proof = proof_of_work.Proof(salt, score.to_bytes(8))
+        sealed = (who if text is None else text).to_bytes(ENCRYPTED_DESCRIPTOR_SIZE)
+        proof = proof_of_work.ProofOfWork(salt, score.to_bytes(8))
         reply = self.ask(
             ServiceRequest.ANNOUNCE,
             Announcement(position, who.to_bytes(16), lifetime, proof, sealed, public).encode(),
@@ -83,7 +90,11 @@ class ServicesRig:
         end.on_close(self.now)
         return [int.from_bytes(descriptor) for descriptor in found]
 
-    def introduce(self, number, score=0, salt=proof_of_work.NO_SALT):
-        proof = proof_of_work.Proof(salt, score.to_bytes(8))
-        body = intro_circuit_id(CLAIM) + proof.encode() + sized(number.to_bytes(MIN_INTRODUCTION_BYTES))
+    def introduce(self, number, score=0, salt=proof_of_work.NO_POW_SALT):
+        proof = proof_of_work.ProofOfWork(salt, score.to_bytes(8))
+        body = (
+            intro_circuit_id(CLAIM)
+            + proof.encode()
+            + length_prefixed(number.to_bytes(MIN_INTRODUCTION_BYTES))
+        )
         return self.ask(ServiceRequest.INTRODUCE, body)

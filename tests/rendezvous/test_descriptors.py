@@ -5,7 +5,7 @@ import pytest
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous import SeederDescriptor, proof_of_work
 from lanternfish.rendezvous.descriptors import DESCRIPTOR_SIZE, IntroCircuitAddress, SeederKeys
-from lanternfish.rendezvous.topic import SEALED_SIZE, Topic, day_of
+from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, Topic, topic_day_number
 from lanternfish.wire import Malformed
 
 URI, OTHER = ShareUri(b"\1" * 32, 1), ShareUri(b"\2" * 32, 1)
@@ -14,11 +14,11 @@ INTRO_CIRCUITS = [IntroCircuitAddress(b"r" * 16, b"m" * 12), IntroCircuitAddress
 
 
 def test_the_vectors_of_the_protocol_document():
-    assert (DESCRIPTOR_SIZE, SEALED_SIZE) == (225, 253)
-    assert day_of(URI, 1_800_000_000) == 20833
+    assert (DESCRIPTOR_SIZE, ENCRYPTED_DESCRIPTOR_SIZE) == (225, 253)
+    assert topic_day_number(URI, 1_800_000_000) == 20833
     position = "b931ca8107f5e4d7a1283e60cb66b9d280fdfa6a96a942397d322c15b1dae260"
     assert Topic.for_day(URI, 20833).position.hex() == position
-    assert proof_of_work.score(b"subject", b"saltsalt", (0x74).to_bytes(8)) == 1698
+    assert proof_of_work.proof_of_work_score(b"subject", b"saltsalt", (0x74).to_bytes(8)) == 1698
 
 
 def test_a_descriptor_verifies_when_forwarded_but_not_when_altered():

@@ -3,12 +3,12 @@ import threading
 
 import pytest
 
-from lanternfish.runtime import ControlServer, Home, Refused, call_method
+from lanternfish.runtime import ControlServer, Home, Refused, call_api_method
 from lanternfish.runtime.control_socket import (
     MAX_CONTROL_CONNECTIONS,
-    MAX_STREAMS,
-    daemon_socket,
-    stream_method,
+    MAX_EVENT_STREAMS,
+    call_streaming_api_method,
+    daemon_socket_path,
 )
 
 
@@ -26,14 +26,14 @@ def test_streams_leave_room_for_questions_and_end_with_their_readers(tmp_path):
             ended.release()
 
     with contextlib.closing(ControlServer(home, "daemon", lambda m, _: "yes" if m == "ask" else stream(m))):
-        path = daemon_socket(home)
-        readers = [stream_method(path, "endless", {}) for _ in range(MAX_STREAMS)]
+        path = daemon_socket_path(home)
+        readers = [call_streaming_api_method(path, "endless", {}) for _ in range(MAX_EVENT_STREAMS)]
         assert all([next(one), next(one)] == [{"n": 0}, {"n": 1}] for one in readers)
         for _ in range(MAX_CONTROL_CONNECTIONS + 1):
-            assert list(stream_method(path, "endless", {})) == [{"n": 0}, {"n": 1}]
-        assert call_method(path, "ask") == "yes"
+            assert list(call_streaming_api_method(path, "endless", {})) == [{"n": 0}, {"n": 1}]
+        assert call_api_method(path, "ask") == "yes"
         with pytest.raises(Refused, match="no more"):
-            list(stream_method(path, "short", {}))
+            list(call_streaming_api_method(path, "short", {}))
         for reader in readers:
             reader.close()
-        assert all(ended.acquire(timeout=60) for _ in range(MAX_STREAMS + MAX_CONTROL_CONNECTIONS + 2))
+        assert all(ended.acquire(timeout=60) for _ in range(MAX_EVENT_STREAMS + MAX_CONTROL_CONNECTIONS + 2))

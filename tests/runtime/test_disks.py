@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_disk
+from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_mount_point
 from lanternfish.runtime.home import Home
 from lanternfish.store import mounts
 
@@ -11,7 +11,7 @@ def test_a_disk_that_was_saved_to_is_missed_until_it_returns_or_its_place_is_use
     point.mkdir()
     assert not missing_disk_message(home, point / "tapes")
     mounted.add(str(point))
-    remember_disk(home, point / "tapes")
+    remember_mount_point(home, point / "tapes")
     assert not missing_disk_message(home, point / "tapes")
     mounted.clear()
     assert str(point) in missing_disk_message(home, point / "maps")

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from lanternfish import system
-from lanternfish.runtime import Driver, Refused, SavedState, Udp
+from lanternfish.runtime import EventLoopDriver, Refused, SavedState, UdpSockets
 from lanternfish.wire import sizes
 
 TIMEOUT = 20
@@ -31,7 +31,7 @@ class Echo:
 
 @pytest.fixture
 def driver(tmp_path):
-    with contextlib.closing(Driver(Udp(), SavedState(tmp_path / "memory.db"))) as driver:
+    with contextlib.closing(EventLoopDriver(UdpSockets(), SavedState(tmp_path / "memory.db"))) as driver:
         yield driver
 
 
@@ -61,8 +61,8 @@ def test_datagrams_come_and_go_with_plain_addresses(driver, family, address):
         except OSError:
             pytest.skip("no such loopback address here")
         for number in range(50):
-            other.sendto(bytes([number]) * sizes.CELL, (address, port(driver, family)))
-        assert [other.recv(2000) for _ in range(50)] == [bytes([n]) * sizes.CELL for n in range(50)]
+            other.sendto(bytes([number]) * sizes.CELL_SIZE, (address, port(driver, family)))
+        assert [other.recv(2000) for _ in range(50)] == [bytes([n]) * sizes.CELL_SIZE for n in range(50)]
         assert {source for _, source in node.heard} == {(address, other.getsockname()[1])}
 
 
@@ -71,7 +71,7 @@ def test_an_overlong_datagram_is_not_cut_down_to_a_cell(driver):
     with running(driver), socket.socket(type=socket.SOCK_DGRAM) as other:
         other.settimeout(TIMEOUT)
         other.sendto(bytes(5000), ("127.0.0.1", port(driver, socket.AF_INET)))
-        assert len(other.recv(9000)) > sizes.CELL
+        assert len(other.recv(9000)) > sizes.CELL_SIZE
 
 
 def test_what_follows_an_overlong_datagram_is_read_in_the_same_turn(driver):
@@ -197,4 +197,4 @@ def test_a_port_in_use_is_refused_with_advice():
     with socket.socket(type=socket.SOCK_DGRAM) as holder:
         holder.bind(("127.0.0.1", 0))
         with pytest.raises(Refused, match="choose another port"):
-            Udp(holder.getsockname())
+            UdpSockets(holder.getsockname())

@@ -6,7 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from lanternfish import system
-from lanternfish.runtime import ControlServer, Home, Refused, SavedState, call_method, running_commands
+from lanternfish.runtime import (
+    ControlServer,
+    Home,
+    Refused,
+    SavedState,
+    call_api_method,
+    running_command_statuses,
+)
 from lanternfish.system.sockets import ControlChannelListener, connect_control_channel
 from tests.store.rig import posix_only
 
@@ -56,8 +63,8 @@ def test_values_outlast_a_failing_disk_and_newer_ones_win(tmp_path):
 def test_control_works_in_a_home_whose_path_is_too_long_for_a_socket_address(tmp_path):
     home = Home(tmp_path / ("deep" * 40))
     with contextlib.closing(ControlServer(home, "get-1", lambda method, params: {"asked": method})):
-        assert running_commands(home) == [{"asked": "status"}]
-    assert running_commands(home) == []
+        assert running_command_statuses(home) == [{"asked": "status"}]
+    assert running_command_statuses(home) == []
 
 
 @posix_only
@@ -65,7 +72,7 @@ def test_the_socket_of_a_killed_process_is_swept_away(tmp_path, monkeypatch):
     monkeypatch.chdir(Home(tmp_path).ensure_folder("run"))
     with socket.socket(socket.AF_UNIX) as dead:
         dead.bind("relay-1.sock")
-    assert running_commands(Home(tmp_path)) == []
+    assert running_command_statuses(Home(tmp_path)) == []
     assert not list((tmp_path / "run").iterdir())
 
 
@@ -77,7 +84,7 @@ def test_a_bad_request_gets_an_error_and_the_next_an_answer(tmp_path, line):
         with contextlib.closing(connect_control_channel(tmp_path / "run" / "daemon.sock", 30)) as channel:
             channel.send(line + b"\n")
             assert channel.receive(1000).startswith(b'{"error"')
-        assert call_method(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == {"a": 1}
+        assert call_api_method(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == {"a": 1}
 
 
 def test_a_key_restored_with_a_loose_mode_is_made_private(tmp_path):
@@ -98,5 +105,5 @@ def test_control_outlives_a_lack_of_descriptors_and_a_fault_in_one_answer(tmp_pa
     monkeypatch.setattr(ControlChannelListener, "accept", unreliable)
     with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda method, params: params["a"])):
         with pytest.raises(Refused, match="KeyError"):
-            call_method(tmp_path / "run" / "daemon.sock", "echo")
-        assert call_method(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == 1
+            call_api_method(tmp_path / "run" / "daemon.sock", "echo")
+        assert call_api_method(tmp_path / "run" / "daemon.sock", "echo", {"a": 1}) == 1

@@ -9,7 +9,7 @@ import pytest
 
 from lanternfish.host import Host
 from lanternfish.runtime import pauses
-from lanternfish.runtime.pauses import STEP_RECEIVING, STEP_REPORTING, PauseLog
+from lanternfish.runtime.pauses import LOOP_STEP_RECEIVING, LOOP_STEP_WRITING_EVENTS, LoopPauseLog
 
 
 class Loop:
@@ -18,13 +18,13 @@ class Loop:
     def __init__(self):
         self.now = self.loop_cpu_time = self.threads_cpu_time = 0.0
         self.page_faults = 0
-        self.log = PauseLog(Host(Random(1), unix_offset=1000))
+        self.log = LoopPauseLog(Host(Random(1), unix_offset=1000))
 
     def compute(self, seconds):
         self.now += seconds
         self.loop_cpu_time += seconds
 
-    def turn(self, step=STEP_RECEIVING, *, late=0.0, computing=0.0, waiting=0.0):
+    def turn(self, step=LOOP_STEP_RECEIVING, *, late=0.0, computing=0.0, waiting=0.0):
         self.now += late
         self.log.begin_iteration(late, self.now)
         self.compute(computing)
@@ -69,15 +69,15 @@ def test_long_work_is_named_without_its_arguments(loop):
 def test_time_in_which_the_process_did_not_run_is_put_down_to_the_host(loop):
     loop.turn(late=0.285, computing=0.002)
     loop.turn(computing=0.002, waiting=0.05)
-    assert loop.longest() == [(0.287, "host", "waking up"), (0.052, "host", STEP_RECEIVING)]
+    assert loop.longest() == [(0.287, "host", "waking up"), (0.052, "host", LOOP_STEP_RECEIVING)]
     assert loop.log.status(loop.now)["longest"][0]["at"] == 1000
 
 
 def test_waiting_for_output_or_for_swapped_memory_is_put_down_to_the_disk(loop):
-    loop.turn(STEP_REPORTING, waiting=0.2)
+    loop.turn(LOOP_STEP_WRITING_EVENTS, waiting=0.2)
     loop.page_faults += 1
     loop.turn(waiting=0.1)
-    assert loop.longest() == [(0.2, "disk", STEP_REPORTING), (0.1, "disk", STEP_RECEIVING)]
+    assert loop.longest() == [(0.2, "disk", LOOP_STEP_WRITING_EVENTS), (0.1, "disk", LOOP_STEP_RECEIVING)]
 
 
 def test_waiting_while_another_thread_computes_is_put_down_to_that_thread(loop):
@@ -94,9 +94,9 @@ def test_a_garbage_collection_is_not_blamed_on_the_step_that_set_it_off(loop):
     gc.callbacks.append(take_time)
     gc.collect(0)
     gc.callbacks.remove(take_time)
-    loop.log.end_step(STEP_RECEIVING)
+    loop.log.end_step(LOOP_STEP_RECEIVING)
     loop.log.end_iteration(loop.now)
-    assert loop.longest() == [(0.06, "garbage collector", STEP_RECEIVING)]
+    assert loop.longest() == [(0.06, "garbage collector", LOOP_STEP_RECEIVING)]
 
 
 def test_only_the_longest_pauses_of_the_last_day_are_kept_but_all_are_counted(loop):

@@ -3,7 +3,7 @@ import contextlib
 
 import pytest
 
-from lanternfish.runtime import Driver, Home, Udp
+from lanternfish.runtime import EventLoopDriver, Home, UdpSockets
 from lanternfish.runtime.traffic_meter import DATAGRAM_BYTES, TrafficMeter
 
 LAST_MINUTE_OF_A_YEAR = calendar.timegm((2030, 12, 31, 23, 59, 0))
@@ -15,7 +15,7 @@ def metered(tmp_path):
     with contextlib.ExitStack() as stack:
 
         def make(datagrams_allowed):
-            driver = Driver(Udp(), Home(tmp_path).open_saved_state("user"))
+            driver = EventLoopDriver(UdpSockets(), Home(tmp_path).open_saved_state("user"))
             stack.callback(driver.close)
             start = driver.now()
             driver.host.unix_offset = LAST_MINUTE_OF_A_YEAR - start

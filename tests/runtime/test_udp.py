@@ -11,7 +11,7 @@ from lanternfish.runtime import udp
 from lanternfish.wire import sizes
 
 TIMEOUT = 20
-SIZES = [sizes.CELL] * 20 + [0, 1, sizes.CELL - 1, sizes.CELL + 1, 5000]
+SIZES = [sizes.CELL_SIZE] * 20 + [0, 1, sizes.CELL_SIZE - 1, sizes.CELL_SIZE + 1, 5000]
 
 
 @pytest.fixture(params=["in C", "in Python"])
@@ -21,7 +21,7 @@ def new_socket(request, monkeypatch):
     elif not udp._batches:
         pytest.skip("the C module is not built")
     with contextlib.ExitStack() as stack:
-        yield lambda: stack.enter_context(contextlib.closing(udp.Udp(("127.0.0.1", 0))))
+        yield lambda: stack.enter_context(contextlib.closing(udp.UdpSockets(("127.0.0.1", 0))))
 
 
 def address_of(end):
@@ -41,7 +41,7 @@ def test_each_neighbour_gets_its_own_in_order_and_the_refused_are_counted(new_so
     random, sender, drops = Random(seed), new_socket(), Counter()
     neighbours = {address_of(end): end for end in (new_socket() for _ in range(1 + seed))}
     addresses = [*neighbours, ("127.0.0.1", 0)]
-    lengths = SIZES if seed % 2 else [sizes.CELL]
+    lengths = SIZES if seed % 2 else [sizes.CELL_SIZE]
     outbox = [
         (random.randbytes(random.choice(lengths)), address)
         for address in random.choices(addresses, k=40 * len(addresses))
@@ -49,7 +49,7 @@ def test_each_neighbour_gets_its_own_in_order_and_the_refused_are_counted(new_so
     sender.send(outbox, drops)
     for address, end in neighbours.items():
         expected = [
-            (datagram[: sizes.CELL + 1], address_of(sender)) for datagram, to in outbox if to == address
+            (datagram[: sizes.CELL_SIZE + 1], address_of(sender)) for datagram, to in outbox if to == address
         ]
         assert read(end, len(expected)) == expected
     assert sender.sent == sum(end.received for end in neighbours.values()) == len(outbox) - drops.total()
@@ -58,7 +58,7 @@ def test_each_neighbour_gets_its_own_in_order_and_the_refused_are_counted(new_so
 def test_more_cells_than_one_call_takes_all_arrive_and_are_read_a_batch_at_a_time(new_socket, monkeypatch):
     monkeypatch.setattr(udp, "MAX_RECEIVE_BATCH", 70)
     sender, end = new_socket(), new_socket()
-    cells, address = [bytes([n]) * sizes.CELL for n in range(75)], address_of(end)
+    cells, address = [bytes([n]) * sizes.CELL_SIZE for n in range(75)], address_of(end)
     sender.send([(cell, address) for cell in cells], Counter())
     first = end.receive(end._v4.fileno())
     assert len(first) <= 70
@@ -68,6 +68,6 @@ def test_more_cells_than_one_call_takes_all_arrive_and_are_read_a_batch_at_a_tim
 def test_sources_are_told_apart_however_many(new_socket):
     end = new_socket()
     for number in range(2500):
-        with contextlib.closing(udp.Udp((f"127.0.{number // 250}.{1 + number % 250}", 0))) as other:
+        with contextlib.closing(udp.UdpSockets((f"127.0.{number // 250}.{1 + number % 250}", 0))) as other:
             other.send([(b"hello", address_of(end))], Counter())
             assert read(end, 1) == [(b"hello", address_of(other))]

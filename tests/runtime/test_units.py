@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfish.runtime.units import parse_rate, parse_size, show_size
+from lanternfish.runtime.units import format_size, parse_rate, parse_size
 
 
 @pytest.mark.parametrize(
@@ -19,7 +19,7 @@ def test_a_rate_that_might_be_misread_is_refused(text):
 
 def test_sizes():
     assert parse_size("1.5TB") == 1_500_000_000_000
-    assert [show_size(size) for size in (0, 999, 999_999, 12_340_000)] == [
+    assert [format_size(size) for size in (0, 999, 999_999, 12_340_000)] == [
         "0 B",
         "999 B",
         "1.0 MB",

@@ -4,7 +4,7 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.directory import Federation, advance_wall_clocks, key_of, listing, saturate
-from lanternfish.directory.periods import DAY, HOUR, MINUTE, REAL
+from lanternfish.directory.periods import DAY, HOUR, MINUTE, PRODUCTION_TIMINGS
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.scanner import scanner
 
@@ -58,8 +58,8 @@ def test_a_fast_newcomer_grows_into_its_weight():
     federation.periods(2)
     newcomer = federation.relay(30 * MBIT)
     federation.settled(30 * MINUTE).sim.run(2 * MINUTE)
-    assert listing(newcomer, federation.a).capacity == REAL.unscanned
-    assert scan(federation, newcomer) > 1.4 * REAL.unscanned
+    assert listing(newcomer, federation.a).capacity == PRODUCTION_TIMINGS.unscanned
+    assert scan(federation, newcomer) > 1.4 * PRODUCTION_TIMINGS.unscanned
 
 
 def test_a_trial_through_helpers_that_refuse_is_held_against_nobody(monkeypatch):

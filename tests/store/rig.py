@@ -11,7 +11,7 @@ from random import Random
 
 import pytest
 
-from lanternfish.manifest import PIECE
+from lanternfish.manifest import PIECE_SIZE
 from lanternfish.store import STAGING_FOLDER, DownloadDestination, PieceStore, SharedPath, staging_folder_name
 
 posix_only = pytest.mark.skipif(sys.platform == "win32", reason="Windows has no such thing")
@@ -68,7 +68,7 @@ def edit(path: Path) -> None:
     os.utime(path, (path.stat().st_atime, path.stat().st_mtime + 60))
 
 
-SIZES = {"a": 10, "b/c": 20_000, "b/empty": 0, "b/large": 3 * PIECE + 1, "d": 7}
+SIZES = {"a": 10, "b/c": 20_000, "b/empty": 0, "b/large": 3 * PIECE_SIZE + 1, "d": 7}
 FILES = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
 
 

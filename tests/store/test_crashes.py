@@ -13,15 +13,15 @@ from random import Random
 import pytest
 
 from lab.memory_disk import MemoryDisk
-from lanternfish.manifest import PIECE
+from lanternfish.manifest import PIECE_SIZE
 from lanternfish.store import DamagedPiecesError, DownloadDestination, SharedPath
 from tests.store.rig import Stopped, twice
 
 OUT = Path("/home/out")
 FINAL = OUT / "maps"
-SIZES = {"a": 10, "b/empty": 0, "b/c/d": 20_000, "b/large": 2 * PIECE + 1, "e/f": 5000}
+SIZES = {"a": 10, "b/empty": 0, "b/c/d": 20_000, "b/large": 2 * PIECE_SIZE + 1, "e/f": 5000}
 FOLDER = {name: Random(name).randbytes(size) for name, size in SIZES.items()}
-LONE = {"": Random(0).randbytes(PIECE + 9)}
+LONE = {"": Random(0).randbytes(PIECE_SIZE + 9)}
 
 
 class Story:

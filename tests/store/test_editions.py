@@ -9,8 +9,8 @@ from random import Random
 import pytest
 
 from lab.memory_disk import MemoryDisk
-from lanternfish.manifest import PIECE, merkle
-from lanternfish.manifest.merkle import BLOCK
+from lanternfish.manifest import PIECE_SIZE, merkle
+from lanternfish.manifest.merkle import MERKLE_BLOCK_SIZE
 from lanternfish.store import (
     REPLACED_FILES_FOLDER,
     STAGING_FOLDER,
@@ -74,14 +74,15 @@ class Edition:
         return sorted(fetched)
 
 
-SAME = {"a/same": noise(1, 2 * PIECE + 5), "a/small": b"small", "edited": b"theirs", "empty": b""}
-FIRST = Edition(SAME | {"gone": b"gone", "tape": noise(2, 3 * PIECE), "z/was": noise(3, PIECE + 1)})
+SAME = {"a/same": noise(1, 2 * PIECE_SIZE + 5), "a/small": b"small", "edited": b"theirs", "empty": b""}
+FIRST = Edition(SAME | {"gone": b"gone", "tape": noise(2, 3 * PIECE_SIZE), "z/was": noise(3, PIECE_SIZE + 1)})
 SECOND = Edition(
-    SAME | {"new": b"new", "tape": changed(noise(2, 3 * PIECE), PIECE), "z/is": noise(3, PIECE + 1)}
+    SAME
+    | {"new": b"new", "tape": changed(noise(2, 3 * PIECE_SIZE), PIECE_SIZE), "z/is": noise(3, PIECE_SIZE + 1)}
 )
 ADDED = {"notes/mine": b"notes", "a/too": b"too"}
 MINE = ADDED | {"edited": b"my own", "new": b"in the way"}
-LONE = Edition({"": noise(4, PIECE + 9)}), Edition({"": changed(noise(4, PIECE + 9), PIECE)})
+LONE = Edition({"": noise(4, PIECE_SIZE + 9)}), Edition({"": changed(noise(4, PIECE_SIZE + 9), PIECE_SIZE)})
 
 # Each case has the two editions, the files that the user wrote in between, which of those stay in place, and
 # which files are moved aside.
@@ -190,23 +191,23 @@ def test_a_small_file_costs_its_own_piece_though_it_shifts_all_the_others():
     assert fetched_by_update(old, old | {"000": b"x" * 30_000}) == [0]
 
 
-TAPE = noise(5, 37 * PIECE + 7)
+TAPE = noise(5, 37 * PIECE_SIZE + 7)
 
 
 @pytest.mark.parametrize("piece", [0, 1, 21, 31, 36, 37])
 def test_a_change_in_a_large_file_costs_only_its_piece(piece):
-    fetched = fetched_by_update({"tape": TAPE}, {"tape": changed(TAPE, piece * PIECE + 3)})
+    fetched = fetched_by_update({"tape": TAPE}, {"tape": changed(TAPE, piece * PIECE_SIZE + 3)})
     assert fetched == [piece]
 
 
 @pytest.mark.parametrize("sizes", [(16, 37), (37, 20), (2, 33), (1, 3), (3, 1)])
 def test_a_file_that_has_grown_or_shrunk_keeps_most_of_its_start(sizes):
-    old, new = ({"tape": TAPE[: size * PIECE]} for size in sizes)
+    old, new = ({"tape": TAPE[: size * PIECE_SIZE]} for size in sizes)
     assert len(fetched_by_update(old, new)) <= max(0, sizes[1] - sizes[0]) + 3
 
 
 def test_a_rotten_file_is_fetched_and_not_copied():
-    old = {"tape": TAPE[: 3 * PIECE], "z": b"z"}
+    old = {"tape": TAPE[: 3 * PIECE_SIZE], "z": b"z"}
 
     def spoil(disk):
         disk.rot(FINAL / "tape", 9)
@@ -216,8 +217,8 @@ def test_a_rotten_file_is_fetched_and_not_copied():
 
 
 def test_a_seeder_cannot_probe_for_other_collections_or_for_the_readers_own_files():
-    secrets = {name: noise(name, 2 * PIECE) for name in ("leak", "diary", "edit")}
-    old = {"edit": noise(0, 2 * PIECE)}
+    secrets = {name: noise(name, 2 * PIECE_SIZE) for name in ("leak", "diary", "edit")}
+    old = {"edit": noise(0, 2 * PIECE_SIZE)}
 
     def has_them(disk):
         Edition({"leak": secrets["leak"]}, "leaks").get(disk)
@@ -270,8 +271,12 @@ def test_going_back_and_forth_and_choosing_some_files_loses_nothing():
 
 
 def test_a_file_that_only_shares_a_root_does_not_stand_in_for_the_earlier_one():
-    tape = noise(6, 2 * BLOCK)
-    disk, original, forgery = MemoryDisk(), Edition({"tape": tape}), Edition({"tape": merkle.leaves(tape)})
+    tape = noise(6, 2 * MERKLE_BLOCK_SIZE)
+    disk, original, forgery = (
+        MemoryDisk(),
+        Edition({"tape": tape}),
+        Edition({"tape": merkle.leaf_hashes(tape)}),
+    )
     assert original.manifest.files[0].root == forgery.manifest.files[0].root
     original.get(disk)
     forgery.get(disk, "maps")

@@ -10,7 +10,7 @@ from random import Random
 
 import pytest
 
-from lanternfish.manifest import PIECE, verify_piece
+from lanternfish.manifest import PIECE_SIZE, verify_piece
 from lanternfish.store import (
     DamagedPiecesError,
     LocalDisk,
@@ -67,9 +67,9 @@ def test_only_the_chosen_files_appear(fetch):
 @pytest.mark.parametrize(
     ("harm", "lost"),
     [
-        (lambda path: rot(path, PIECE), [2]),
-        (lambda path: os.truncate(path, 2 * PIECE + 5), [3, 4]),
-        (lambda path: os.truncate(path, 9 * PIECE), [4]),
+        (lambda path: rot(path, PIECE_SIZE), [2]),
+        (lambda path: os.truncate(path, 2 * PIECE_SIZE + 5), [3, 4]),
+        (lambda path: os.truncate(path, 9 * PIECE_SIZE), [4]),
         (Path.unlink, [1, 2, 3, 4]),
     ],
 )
@@ -271,7 +271,7 @@ def test_a_vanished_disk_is_waited_for_and_nothing_is_written_in_its_place(fetch
     assert contents(fetch.fill(store).verify_and_move_into_place()) == FILES
 
 
-@pytest.mark.parametrize(("room", "piece"), [(PIECE + 100, 2), (100, 5)], ids=["content", "ledger"])
+@pytest.mark.parametrize(("room", "piece"), [(PIECE_SIZE + 100, 2), (100, 5)], ids=["content", "ledger"])
 def test_a_disk_with_no_room_loses_nothing(fetch, room, piece):
     resource = pytest.importorskip("resource")
     store = fetch.fill(fetch.start(), [0, 1])
@@ -305,7 +305,7 @@ def test_a_read_that_meets_a_rename_still_succeeds(fetch):
 def test_a_rotted_shared_path_keeps_its_link_and_serves_the_rest(fetch, tmp_path):
     root, cache = fetch.shared_path.path, tmp_path / "home/hashes"
     SharedPath.open(root, cache)
-    rot(root / "b/large", PIECE)
+    rot(root / "b/large", PIECE_SIZE)
     (root / "b/large").chmod(0o444)
     shared_path = SharedPath.open(root, cache)
     assert shared_path.manifest.uri == fetch.shared_path.manifest.uri
@@ -354,9 +354,9 @@ def test_what_cannot_be_shared_is_explained(fetch, spoil, reason):
 
 @pytest.mark.parametrize("at", [0, 3, 17, 21, 39, 40])
 def test_rot_in_any_piece_of_this_run_is_found_before_it_is_published(tmp_path, at):
-    fetch = Fetch(tmp_path, files := {"": Random(0).randbytes(40 * PIECE + 1)})
+    fetch = Fetch(tmp_path, files := {"": Random(0).randbytes(40 * PIECE_SIZE + 1)})
     store = fetch.fill(fetch.fill(fetch.start(), [3, 20, 21]))
-    rot(fetch.inside("draft"), at * PIECE)
+    rot(fetch.inside("draft"), at * PIECE_SIZE)
     with pytest.raises(DamagedPiecesError) as error:
         store.verify_and_move_into_place()
     assert error.value.pieces == [at]

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from lanternfish.manifest import PIECE
+from lanternfish.manifest import PIECE_SIZE
 from lanternfish.store import (
     DamagedPiecesError,
     DownloadDestination,
@@ -119,7 +119,7 @@ def test_a_bad_sector_costs_its_piece_and_no_more(fetch):
     bad = (fetch.fill(fetch.start()).verify_and_move_into_place() / "b/large").stat().st_ino
     store = fetch.start(disk=(disk := Faulty()))
     disk.fails = lambda path, at, size: (
-        path.exists() and path.stat().st_ino == bad and at <= PIECE < at + size
+        path.exists() and path.stat().st_ino == bad and at <= PIECE_SIZE < at + size
     )
     with pytest.raises(DamagedPiecesError) as error:
         patiently(store.verify_and_move_into_place)

@@ -5,8 +5,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lab.memory_disk import MemoryDisk
-from lanternfish.manifest import PIECE, File, Manifest
-from lanternfish.manifest.manifest import MAX_PIECES
+from lanternfish.manifest import PIECE_SIZE, Manifest, ManifestFile
+from lanternfish.manifest.manifest import MAX_PIECES_PER_COLLECTION
 from lanternfish.store import DownloadDestination, PieceSet
 
 pieces = st.lists(st.integers(0, 40))
@@ -25,7 +25,11 @@ def test_it_agrees_with_a_set(first, added, removed):
 
 
 def test_a_manifest_that_claims_a_vast_file_costs_little():
-    manifest = Manifest.build("vast", [File(("vast",), MAX_PIECES // 4 * PIECE, bytes(32))], is_folder=False)
+    manifest = Manifest.build(
+        "vast",
+        [ManifestFile(("vast",), MAX_PIECES_PER_COLLECTION // 4 * PIECE_SIZE, bytes(32))],
+        is_folder=False,
+    )
     store = DownloadDestination(manifest.uri, Path("/"), disk=MemoryDisk()).open_piece_store(manifest)
     tracemalloc.start()
     assert len(store.wanted_pieces() - store.pieces()) == manifest.piece_count

@@ -124,8 +124,8 @@ def test_the_search_finds_each_way_of_destroying_a_file(source):
 
 OUT = Path("/out")
 ASIDE = OUT / STAGING_FOLDER / REPLACED_FILES_FOLDER / "1/tape"
-TAPE = b"a" * merkle.BLOCK + b"b" * merkle.BLOCK
-ROOT = merkle.piece_hash(merkle.leaves(TAPE), len(TAPE))
+TAPE = b"a" * merkle.MERKLE_BLOCK_SIZE + b"b" * merkle.MERKLE_BLOCK_SIZE
+ROOT = merkle.piece_hash(merkle.leaf_hashes(TAPE), len(TAPE))
 EDITED = TAPE[:-1] + b"c"
 
 
@@ -139,11 +139,15 @@ EDITED = TAPE[:-1] + b"c"
         ({"tape": TAPE}, DuplicateFileEvidence(len(TAPE), ROOT, OUT / "tape"), True),
         ({"tape": TAPE, "copy": EDITED}, DuplicateFileEvidence(len(TAPE), ROOT, OUT / "copy"), True),
         (
-            {"tape": TAPE, "copy": merkle.leaves(TAPE)},
+            {"tape": TAPE, "copy": merkle.leaf_hashes(TAPE)},
             DuplicateFileEvidence(len(TAPE), ROOT, OUT / "copy"),
             True,
         ),
-        ({"tape": TAPE, "copy": merkle.leaves(TAPE)}, DuplicateFileEvidence(64, ROOT, OUT / "copy"), True),
+        (
+            {"tape": TAPE, "copy": merkle.leaf_hashes(TAPE)},
+            DuplicateFileEvidence(64, ROOT, OUT / "copy"),
+            True,
+        ),
         ({"tape": EDITED, "copy": TAPE}, DuplicateFileEvidence(len(TAPE), ROOT, OUT / "copy"), True),
         ({"tape": EDITED}, OtherSeederEvidence(len(TAPE), ROOT), True),
     ],

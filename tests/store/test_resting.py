@@ -5,7 +5,7 @@ import errno
 
 import pytest
 
-from lanternfish.manifest import PIECE
+from lanternfish.manifest import PIECE_SIZE
 from lanternfish.store import (
     DamagedPiecesError,
     DownloadDestination,
@@ -18,7 +18,7 @@ from tests.store.rig import rot
 
 @pytest.fixture
 def resting(tmp_path):
-    (tmp_path / "film").write_bytes(bytes(range(256)) * (3 * PIECE // 256))
+    (tmp_path / "film").write_bytes(bytes(range(256)) * (3 * PIECE_SIZE // 256))
     shared_path = SharedPath.open(tmp_path / "film")
     parcels = {piece: shared_path.read_piece(piece) for piece in shared_path.pieces()}
     with contextlib.closing(
@@ -50,7 +50,7 @@ def test_it_is_served_but_not_changed_while_another_command_has_the_lock(resting
 
 def test_it_does_not_wake_to_a_ledger_that_another_command_has_changed(resting):
     destination, store, _ = resting
-    rot(store.path, PIECE)
+    rot(store.path, PIECE_SIZE)
     with another_command(destination) as other:
         other.open_piece_store(store.manifest).drop_damaged_pieces(1)
     with pytest.raises(StoreError, match="has changed"):

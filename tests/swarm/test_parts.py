@@ -10,48 +10,50 @@ from hypothesis import strategies as st
 from lanternfish.swarm import bits, messages
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
-from lanternfish.swarm.messages import DownloaderMessage, Hello
+from lanternfish.swarm.messages import DownloaderHello, DownloaderMessage
 from lanternfish.wire import Malformed, Reader
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 numbers = st.sets(st.integers(0, 20_000), max_size=60)
 
 
 @given(numbers, st.integers(0, 70))
 def test_bits_behave_like_a_sorted_set(members, count):
-    packed, ordered = bits.of(members), sorted(members)
-    assert list(bits.members(packed)) == ordered
-    assert [bits.nth(packed, rank) for rank in range(len(ordered))] == ordered
-    assert bits.head(packed, count) == bits.of(ordered[:count])
-    assert bits.tail(packed, count) == bits.of(ordered[::-1][:count])
+    packed, ordered = bits.bitset_of(members), sorted(members)
+    assert list(bits.set_bit_indexes(packed)) == ordered
+    assert [bits.nth_set_bit(packed, rank) for rank in range(len(ordered))] == ordered
+    assert bits.keep_lowest_bits(packed, count) == bits.bitset_of(ordered[:count])
+    assert bits.keep_highest_bits(packed, count) == bits.bitset_of(ordered[::-1][:count])
 
 
 @given(numbers, st.integers(1, 20))
 def test_a_set_too_large_for_one_message_loses_nothing(members, words):
-    encoded, left = messages.write_set(bits.of(members), words)
+    encoded, left = messages.encode_bitset(bits.bitset_of(members), words)
     assert len(encoded) <= 1 + 10 * words
-    assert messages.read_set(Reader(encoded)) + left == bits.of(members)
+    assert messages.read_bitset(Reader(encoded)) + left == bits.bitset_of(members)
 
 
 def test_the_vectors_of_the_protocol_document():
-    (want,) = messages.span_messages(DownloaderMessage.WANT, [(5, bits.of([0, 1, 2, 7]))])
+    (want,) = messages.encode_chunk_range_messages(
+        DownloaderMessage.WANT, [(5, bits.bitset_of([0, 1, 2, 7]))]
+    )
     assert want == bytes.fromhex("01 0000050002 0000050700")
     have = bytes.fromhex("02 0000 0000000000000001 0001 0000000000000002")
-    assert messages.write_set(bits.of([0, 65]), 110) == (have, 0)
+    assert messages.encode_bitset(bits.bitset_of([0, 65]), 110) == (have, 0)
 
 
 def test_a_span_cannot_leave_its_parcel():
     with pytest.raises(Malformed):
-        messages.read_spans(Reader(bytes.fromhex("000000 ff 01")))
+        messages.read_chunk_ranges(Reader(bytes.fromhex("000000 ff 01")))
 
 
 def test_hello_survives_the_wire():
-    hello = Hello(b"8 bytes!", 300, 1.2, watch=True, wants_manifest=False, seeds=True)
-    assert Hello.decode(hello.encode()) == hello
+    hello = DownloaderHello(b"8 bytes!", 300, 1.2, watch=True, wants_manifest=False, seeds=True)
+    assert DownloaderHello.decode(hello.encode()) == hello
 
 
 def filled(senders: list[Any]) -> PartialPiece:
-    partial_piece = PartialPiece(0, len(senders) * CHUNK)
+    partial_piece = PartialPiece(0, len(senders) * CHUNK_SIZE)
     partial_piece.chunks = [b"right"] * len(senders)
     partial_piece.senders = list(senders)
     partial_piece.missing = partial_piece.free = 0
@@ -60,14 +62,14 @@ def filled(senders: list[Any]) -> PartialPiece:
 
 def test_a_wrong_block_from_one_sender_names_it_and_costs_only_that_block():
     partial_piece = filled(["honest", "liar", "liar", "honest"])
-    assert partial_piece.discard_corrupt_ranges([range(CHUNK + 1, 3 * CHUNK)]) == ["liar"]
-    assert list(bits.members(partial_piece.missing)) == [1, 2]
+    assert partial_piece.discard_corrupt_ranges([range(CHUNK_SIZE + 1, 3 * CHUNK_SIZE)]) == ["liar"]
+    assert list(bits.set_bit_indexes(partial_piece.missing)) == [1, 2]
 
 
 def test_a_wrong_block_from_two_senders_is_settled_by_the_right_one():
     partial_piece = filled(["honest", "liar"])
     partial_piece.chunks[1] = b"wrong"
-    assert partial_piece.discard_corrupt_ranges([range(2 * CHUNK)]) == []
+    assert partial_piece.discard_corrupt_ranges([range(2 * CHUNK_SIZE)]) == []
     partial_piece.chunks[1] = b"right"
     assert partial_piece.peers_with_corrupt_chunks() == ["liar"]
 
@@ -75,9 +77,11 @@ def test_a_wrong_block_from_two_senders_is_settled_by_the_right_one():
 @pytest.mark.parametrize("seed", range(5))
 def test_the_rarest_piece_comes_first_unless_one_is_preferred(seed):
     picker = PiecePicker(Random(seed), seeding=True)
-    picker.unstarted = bits.first(4)
-    picker.count_availability([messages.FULL_BITSET, bits.of([0, 1, 3]), bits.of([0, 3]), bits.of([3])])
-    picker.preferred = bits.of([3])
+    picker.unstarted = bits.lowest_n_bits(4)
+    picker.count_availability(
+        [messages.FULL_BITSET, bits.bitset_of([0, 1, 3]), bits.bitset_of([0, 3]), bits.bitset_of([3])]
+    )
+    picker.preferred = bits.bitset_of([3])
     for expected in 3, 2, 1, 0:
         assert picker.choose(messages.FULL_BITSET) == expected
         picker.unstarted ^= 1 << expected
@@ -85,7 +89,7 @@ def test_the_rarest_piece_comes_first_unless_one_is_preferred(seed):
 
 
 def test_a_greetings_length_tells_the_rendezvous_point_relay_nothing():
-    holdings = [messages.FULL_BITSET, 0, 1, bits.first(3200)]
-    greetings = list(map(messages.write_greeting, holdings))
-    assert list(map(messages.read_greeting, greetings)) == holdings
+    holdings = [messages.FULL_BITSET, 0, 1, bits.lowest_n_bits(3200)]
+    greetings = list(map(messages.encode_seeder_greeting, holdings))
+    assert list(map(messages.read_seeder_greeting, greetings)) == holdings
     assert len(set(map(len, greetings))) == 1

@@ -11,7 +11,7 @@ import pytest
 
 from lanternfish import system
 from lanternfish.archive import fixity
-from lanternfish.runtime import ControlServer, Home, call_method, running_commands
+from lanternfish.runtime import ControlServer, Home, call_api_method, running_command_statuses
 from lanternfish.store import LOCAL_DISK, SharedPath, download_saved_at_path
 from lanternfish.system.sockets import ControlChannelListener, monotonic
 from tests.store.rig import FILES, Fetch, contents, put, rot
@@ -69,14 +69,14 @@ def test_keys_and_the_control_channel_are_private_even_in_a_home_that_is_not(tmp
     home.load_or_create_secret("relay")
     with contextlib.closing(ControlServer(home, "daemon", lambda method, params: params)):
         assert all(system.is_owner_only(home.path / name) for name in ("relay.key", "run", "run/daemon.sock"))
-        assert call_method(home.path / "run/daemon.sock", "echo", large := {"a": "b" * 999_999}) == large
+        assert call_api_method(home.path / "run/daemon.sock", "echo", large := {"a": "b" * 999_999}) == large
 
 
 def test_a_channel_whose_listener_has_gone_is_swept_and_a_silent_one_times_out(tmp_path):
     run = Home(tmp_path).ensure_folder("run")
     with contextlib.closing(ControlChannelListener(run / "get-1.sock")), pytest.raises(TimeoutError):
-        call_method(run / "get-1.sock", "status", timeout=0.1)
-    assert running_commands(Home(tmp_path)) == []
+        call_api_method(run / "get-1.sock", "status", timeout=0.1)
+    assert running_command_statuses(Home(tmp_path)) == []
     assert not os.listdir(run)
 
 
@@ -144,5 +144,5 @@ def test_a_pipe_that_is_somebody_elses_is_told_nothing(tmp_path, monkeypatch):
     with contextlib.closing(ControlServer(Home(tmp_path), "daemon", lambda *said: heard.append(said))):
         monkeypatch.setattr("lanternfish.system.win32.is_owned_by_current_user", lambda handle: False)
         with pytest.raises(ConnectionRefusedError):
-            call_method(tmp_path / "run/daemon.sock", "get", {"link": "secret"})
+            call_api_method(tmp_path / "run/daemon.sock", "get", {"link": "secret"})
     assert not heard

@@ -11,9 +11,9 @@ from lab.path_model import scenarios
 from lab.path_model.model import MBIT, Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between
 from lanternfish.crypto import sealing
-from lanternfish.transport import MAX_UPSTREAM, receiver, sender
+from lanternfish.transport import MAX_UPSTREAM_MESSAGE_BYTES, receiver, sender
 from lanternfish.transport.frames import Ack
-from lanternfish.wire.sizes import PAYLOAD
+from lanternfish.wire.sizes import CIRCUIT_PAYLOAD_SIZE
 
 
 class Path:
@@ -251,7 +251,7 @@ def test_a_connection_ends_when_its_key_has_sealed_too_many_cells(monkeypatch):
 
 def test_a_receiver_that_reports_nothing_new_cannot_make_the_flight_grow_without_limit(lie, monkeypatch):
     """Withdrawn messages leave room for new ones, although their cells are still remembered."""
-    monkeypatch.setattr(sender, "MAX_IN_FLIGHT", 50)
+    monkeypatch.setattr(sender, "MAX_CELLS_IN_FLIGHT", 50)
     lie(lambda ack: {"end": 0, "bitmap": bytes(len(ack.bitmap)), "marks": ()})
     path = Path()
     for _ in range(300):
@@ -265,8 +265,8 @@ def test_a_silent_receiver_is_given_up():
     path = Path()
     path.run(2)
     path.receiver.close()
-    path.run(2 * sender.DEAD_AFTER_S)
-    assert path.deaths == [pytest.approx(2 + sender.DEAD_AFTER_S, abs=1)]
+    path.run(2 * sender.CONNECTION_DEAD_AFTER_S)
+    assert path.deaths == [pytest.approx(2 + sender.CONNECTION_DEAD_AFTER_S, abs=1)]
 
 
 def test_an_idle_connection_stays_alive_on_a_few_cells():
@@ -298,7 +298,7 @@ def test_upstream_messages_arrive_once_and_in_order(stock):
     sent = []
     for _ in range(8):
         for _ in range(random.choice([1, 30, 400])):
-            sent.append(random.randbytes(random.choice([0, 5, 5, 5, 5, MAX_UPSTREAM])))
+            sent.append(random.randbytes(random.choice([0, 5, 5, 5, 5, MAX_UPSTREAM_MESSAGE_BYTES])))
             path.receiver.send(sent[-1], path.world.now, urgent=random.random() < 0.1)
         path.run(1)
     path.run(120)
@@ -329,7 +329,7 @@ def test_a_ping_is_echoed_at_once_and_never_repeated():
 
 def test_forged_cells_are_dropped_and_counted():
     path = Path(stock=10)
-    for junk in b"", b"short", bytes(PAYLOAD):
+    for junk in b"", b"short", bytes(CIRCUIT_PAYLOAD_SIZE):
         path.sender.receive(junk, 0)
         path.receiver.receive(junk, 0)
     path.run(2)

@@ -6,7 +6,7 @@ import statistics
 
 from lab.path_model.model import Connection, Fifo, Station, Wire, World
 from lab.path_model.scenarios import AMPLE, between, watch
-from lanternfish.transport import Downlink
+from lanternfish.transport import DownlinkAllocator
 
 LINE = 600
 
@@ -15,7 +15,7 @@ class Household:
     def __init__(self, fair_rates=(400,) * 6):
         self.world = world = World(1)
         self.line = Fifo(LINE, 0.8)
-        self.downlink = Downlink(world.host, self.line.delay)
+        self.downlink = DownlinkAllocator(world.host, self.line.delay)
         wires = functools.cache(lambda a, b: Wire(0.2, 0.05))
         home = Station(world, AMPLE, self.line)
         self.connections = [
@@ -106,7 +106,7 @@ def test_many_connections_are_held_to_a_thin_line():
         rtt, rate, heard_at = 1.0, 0.4, math.inf
 
     world, members = World(1), [Crawling() for _ in range(50)]
-    downlink = Downlink(world.host, lambda now: 1.0)
+    downlink = DownlinkAllocator(world.host, lambda now: 1.0)
     for member in members:
         downlink.add_connection(member)
     for tenth in range(1, 50):

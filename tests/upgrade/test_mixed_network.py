@@ -13,12 +13,18 @@ from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.directory.enrolment import ListingRuling
 from lanternfish.directory.messages import MessageType
 from lanternfish.directory.records import decode_relay, encode_relay
-from lanternfish.directory.versions import NO_ADVICE, RELEASE, Protocols, Release, UpgradeAdvice
+from lanternfish.directory.versions import (
+    CURRENT_RELEASE,
+    NO_UPGRADE_ADVICE,
+    ProtocolVersionRange,
+    ReleaseVersion,
+    UpgradeAdvice,
+)
 from lanternfish.rendezvous import descriptors
 from lanternfish.wire import Reader
 
 TALK = Original.make("talk", [1_500_000])
-NEXT = Release(RELEASE.major + 1)
+NEXT = ReleaseVersion(CURRENT_RELEASE.major + 1)
 CLAIM, VERDICT, FLAG, NEWS = 120, 250, 128, 99
 
 
@@ -65,7 +71,7 @@ def test_downloads_go_on_while_the_network_upgrades_and_an_authority_fails(seed)
     readers = [world.downloader(TALK, down=MBIT / 4) for _ in range(3)]
     upgrade_authority(first)
     for relay in world.relays[::3]:
-        upgrade_relay(relay, Protocols(1, 3))
+        upgrade_relay(relay, ProtocolVersionRange(1, 3))
     world.sim.run(15)
     listed = listing(world.relays[0], readers[0].machine)
     assert (listed.protocols, listed.extensions[CLAIM], listed.unknown_flags) == ((1, 3), b"new", 0)
@@ -91,7 +97,7 @@ def test_no_circuit_goes_through_a_relay_with_no_protocol_in_common():
     world = World(1)
     strangers = [world.relay(up=60 * MBIT) for _ in range(4)]
     for relay in strangers:
-        upgrade_relay(relay, Protocols(3, 4))
+        upgrade_relay(relay, ProtocolVersionRange(3, 4))
     world.settle()
     world.seeder(TALK)
     reader = world.downloader(TALK)
@@ -102,7 +108,7 @@ def test_no_circuit_goes_through_a_relay_with_no_protocol_in_common():
 
 
 def test_a_seeder_with_no_protocol_in_common_is_passed_over_and_the_reader_is_told(monkeypatch):
-    monkeypatch.setattr(descriptors, "PROTOCOLS", Protocols(3, 3))
+    monkeypatch.setattr(descriptors, "SUPPORTED_PROTOCOL_VERSIONS", ProtocolVersionRange(3, 3))
     world = World(1)
     world.seeder(TALK)
     world.settle()
@@ -144,7 +150,7 @@ def test_a_required_upgrade_stops_old_software_which_says_why_and_loses_nothing(
     assert seeder.machine.reported("upgrade")[-1]["required"]
     assert seeder.machine.memory["entries-seed"] == guards
 
-    advise(world.authorities, NO_ADVICE)  # it was a mistake
+    advise(world.authorities, NO_UPGRADE_ADVICE)  # it was a mistake
     world.sim.run_until(lambda: reader.saved_at, 300)
 
 

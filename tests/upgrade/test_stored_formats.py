@@ -12,14 +12,19 @@ from random import Random
 
 import pytest
 
-from lanternfish.directory import ID_SIZE, Network
+from lanternfish.directory import RELAY_ID_SIZE, Network
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import ControlServer, Home, Refused, home
 from lanternfish.store import STAGING_FOLDER, DownloadDestination, StoreError, saved, staging_folder_name
-from lanternfish.wire.stamps import STAMP_FILE, UNSTAMPED, read_stamp, write_stamp
+from lanternfish.wire.stamps import (
+    FORMAT_VERSION_FILE_NAME,
+    UNKNOWN_FORMAT_VERSION,
+    encode_format_stamp,
+    parse_format_stamp,
+)
 from tests.cli.conftest import Person, wait_for
 from tests.upgrade.make_fixture import DIRECTORY, FILES, HOST, RELAYS
 
@@ -60,7 +65,7 @@ def guards(path):
     memory = Home(path).open_saved_state("user").load()
     samples = {name: rows for name, rows in memory.items() if name.startswith(("entries-", "middles"))}
     return {
-        name: [rows[at : at + ID_SIZE] for at in range(8, len(rows), ID_SIZE + 8)]
+        name: [rows[at : at + RELAY_ID_SIZE] for at in range(8, len(rows), RELAY_ID_SIZE + 8)]
         for name, rows in samples.items()
     }
 
@@ -81,7 +86,8 @@ def test_old_downloads_keep_their_verified_pieces(old, tmp_path):
             store = destination.open_piece_store(destination.stored_manifest())
             assert sum(map(store.manifest.piece_bytes, store.pieces())) >= old["verified"][name]
         assert (
-            read_stamp((staging_of(tmp_path, link) / STAMP_FILE).read_bytes()) == saved.STAGING_FORMAT_VERSION
+            parse_format_stamp((staging_of(tmp_path, link) / FORMAT_VERSION_FILE_NAME).read_bytes())
+            == saved.STAGING_FORMAT_VERSION
         )
 
 
@@ -142,15 +148,17 @@ def test_a_whole_network_comes_back_from_its_old_homes(old_addresses, old, owner
 
 
 def test_an_old_home_is_stamped_when_it_is_first_used(old, owner, tmp_path):
-    assert Home(tmp_path / "reader").check_format() == UNSTAMPED
+    assert Home(tmp_path / "reader").check_format() == UNKNOWN_FORMAT_VERSION
     owner("reader").daemon()
     owner("seeder").ask("verify", tmp_path / "facts.json")
-    assert [Home(tmp_path / name).check_format() for name in ("reader", "seeder")] == [home.FORMAT] * 2
+    assert [Home(tmp_path / name).check_format() for name in ("reader", "seeder")] == [
+        home.HOME_FORMAT_VERSION
+    ] * 2
 
 
 def test_a_newer_home_is_refused_untouched(old, owner, tmp_path):
     newer, person = tmp_path / "daemon", owner("daemon")
-    (newer / STAMP_FILE).write_bytes(write_stamp(home.FORMAT + 1))
+    (newer / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(home.HOME_FORMAT_VERSION + 1))
     for name in "library.json", "library.db", "user.db", "user-usage.db", "catalogues.db", "settings.toml":
         (newer / name).write_text("in a form that only the future knows")
     before = snapshot(newer)
@@ -170,7 +178,7 @@ def test_a_newer_home_is_refused_untouched(old, owner, tmp_path):
 def test_a_newer_download_is_refused_untouched_and_its_neighbour_is_not(old, owner, tmp_path):
     link, downloads, person = old["links"]["alone"], tmp_path / "downloads", owner("reader")
     staging = staging_of(tmp_path, link)
-    (staging / STAMP_FILE).write_bytes(write_stamp(saved.STAGING_FORMAT_VERSION + 1))
+    (staging / FORMAT_VERSION_FILE_NAME).write_bytes(encode_format_stamp(saved.STAGING_FORMAT_VERSION + 1))
     for name in "pieces.sqlite", "saved":
         (staging / name).write_text("in a form that only the future knows")
     (downloads / "alone").write_bytes(FILES["alone"])
@@ -189,16 +197,21 @@ def test_a_resting_download_that_a_newer_release_has_taken_over_stays_at_rest(ol
     link = old["links"]["alone"]
     with contextlib.closing(DownloadDestination(ShareUri.parse(link), tmp_path / "downloads")) as destination:
         destination.release_lock_and_files()
-        (staging_of(tmp_path, link) / STAMP_FILE).write_bytes(write_stamp(saved.STAGING_FORMAT_VERSION + 1))
+        (staging_of(tmp_path, link) / FORMAT_VERSION_FILE_NAME).write_bytes(
+            encode_format_stamp(saved.STAGING_FORMAT_VERSION + 1)
+        )
         with pytest.raises(StoreError, match="newer Lanternfish"):
             destination.discard_partial_data()
     assert (staging_of(tmp_path, link) / "draft").exists()
 
 
 def test_no_flipped_bit_passes_for_a_newer_format():
-    stamp = write_stamp(1)
+    stamp = encode_format_stamp(1)
     for bit in range(8 * len(stamp)):
-        assert read_stamp((int.from_bytes(stamp) ^ 1 << bit).to_bytes(len(stamp))) == UNSTAMPED
+        assert (
+            parse_format_stamp((int.from_bytes(stamp) ^ 1 << bit).to_bytes(len(stamp)))
+            == UNKNOWN_FORMAT_VERSION
+        )
 
 
 def test_network_files_of_every_age(old, tmp_path):

@@ -5,26 +5,34 @@ from dataclasses import replace
 import pytest
 
 from lab.rigs.directory import NETWORK, consensus_of, fake_relay, records_of, secret
-from lanternfish.crypto import SIGNATURE_SIZE, SigningKey, derive
+from lanternfish.crypto import SIGNATURE_SIZE, SigningKey, derive_key
 from lanternfish.directory import AuthoritySecret
 from lanternfish.directory.authority.votes import Vote, merge_votes
 from lanternfish.directory.consensus import Consensus, SignedHeader
-from lanternfish.directory.enrolment import encode_description, read_description
+from lanternfish.directory.enrolment import encode_relay_description, read_relay_description
 from lanternfish.directory.records import (
     FIRST_AUTHORITY_EXTENSION_TYPE,
     MAX_CLAIMS_SIZE,
     MAX_EXTENSIONS_SIZE,
     decode_relay,
 )
-from lanternfish.directory.versions import NO_ADVICE, Protocols, Release, UpgradeAdvice
+from lanternfish.directory.versions import (
+    NO_UPGRADE_ADVICE,
+    ProtocolVersionRange,
+    ReleaseVersion,
+    UpgradeAdvice,
+)
 from lanternfish.manifest import ShareUri
-from lanternfish.rendezvous.descriptors import RESERVED_SIZE, SeederDescriptor, SeederKeys
+from lanternfish.rendezvous.descriptors import DESCRIPTOR_RESERVED_BYTES, SeederDescriptor, SeederKeys
 from lanternfish.wire import Extensions, Malformed, Reader
 
 CLAIM, VERDICT = FIRST_AUTHORITY_EXTENSION_TYPE - 1, 255
 PLAIN = fake_relay(0)
 LATER = replace(
-    PLAIN, protocols=Protocols(1, 3), unknown_flags=128, extensions=Extensions({CLAIM: b"a", VERDICT: b"b"})
+    PLAIN,
+    protocols=ProtocolVersionRange(1, 3),
+    unknown_flags=128,
+    extensions=Extensions({CLAIM: b"a", VERDICT: b"b"}),
 )
 BLANK = Consensus.empty(NETWORK)
 
@@ -79,15 +87,15 @@ def test_unknown_fields_cannot_be_changed_or_stripped():
 
 
 def test_a_relay_can_make_claims_but_award_itself_no_verdict():
-    heard = read_description(Reader(encode_description(LATER, "a family") + b"more to come"))
+    heard = read_relay_description(Reader(encode_relay_description(LATER, "a family") + b"more to come"))
     assert (heard.protocols, heard.unknown_flags, dict(heard.extensions)) == ((1, 3), 0, {CLAIM: b"a"})
     greedy = replace(PLAIN, extensions=Extensions({CLAIM: bytes(MAX_CLAIMS_SIZE - 1)}))
     with pytest.raises(Malformed):
-        read_description(Reader(encode_description(greedy, None)))
+        read_relay_description(Reader(encode_relay_description(greedy, None)))
 
 
 def advice(major):
-    return UpgradeAdvice(Release(major + 1), Release(major))
+    return UpgradeAdvice(ReleaseVersion(major + 1), ReleaseVersion(major))
 
 
 def test_a_majority_adds_or_removes_what_it_likes_and_a_minority_nothing():
@@ -103,7 +111,7 @@ def test_a_majority_adds_or_removes_what_it_likes_and_a_minority_nothing():
     ]:
         header, relay = merged(base, *opinions)
         assert relay == expected[0]
-        assert header.advice == expected[1].get("advice", NO_ADVICE)
+        assert header.advice == expected[1].get("advice", NO_UPGRADE_ADVICE)
         assert header.extensions == expected[1].get("extensions", Extensions())
 
 
@@ -129,7 +137,7 @@ def test_a_descriptor_may_use_its_reserved_bytes_and_flags():
     keys = SeederKeys(bytes(32), ShareUri(bytes(32), 1))
     body = bytearray(keys.sign(True, False, [], 0).encode()[:-SIGNATURE_SIZE])
     body[70] |= 128
-    body[-RESERVED_SIZE:] = b"\xff" * RESERVED_SIZE
-    encoded = bytes(body) + SigningKey(derive(keys.secret, b"signing")).sign(b"lanternfish peer" + body)
+    body[-DESCRIPTOR_RESERVED_BYTES:] = b"\xff" * DESCRIPTOR_RESERVED_BYTES
+    encoded = bytes(body) + SigningKey(derive_key(keys.secret, b"signing")).sign(b"lanternfish peer" + body)
     descriptor = SeederDescriptor.decode(encoded)
     assert (descriptor.public, descriptor.complete, descriptor.encode()) == (True, False, encoded)

@@ -14,7 +14,7 @@ from lanternfish.node.relay import RelayNode
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import SeederLookup
-from lanternfish.rendezvous.service import Listener, Offer
+from lanternfish.rendezvous.service import OfferedCollection, SeederListener
 
 SLOWEST, FASTEST, PARETO_SHAPE = 5 * MBIT, 150 * MBIT, 0.8
 
@@ -92,9 +92,9 @@ class User:
         self.node = self.machine.start(lambda host, now: UserNode(host, population.network, now))
         self.started = population.sim.now
 
-    def listen(self, public: bool) -> Listener:
+    def listen(self, public: bool) -> SeederListener:
         host = self.machine.host
-        return Listener(
+        return SeederListener(
             host,
             self.node.circuit_manager(Side.SEED),
             self.node.directory_client,
@@ -113,7 +113,7 @@ class User:
         )
 
 
-def offer(listener: Listener, uri: ShareUri, complete: bool, now: float) -> Offer:
+def offer(listener: SeederListener, uri: ShareUri, complete: bool, now: float) -> OfferedCollection:
     """Offers a collection that accepts every downloader, and closes each connection after ten seconds."""
 
     def on_open(connection, now: float) -> None:
@@ -125,7 +125,7 @@ def offer(listener: Listener, uri: ShareUri, complete: bool, now: float) -> Offe
     )
 
 
-def is_live(descriptor: SeederDescriptor, offer: Offer, population: Population) -> bool:
+def is_live(descriptor: SeederDescriptor, offer: OfferedCollection, population: Population) -> bool:
     """Whether a descriptor names an introduction circuit that is still open, at a running relay."""
     return any(
         box in offer.descriptor.intro_circuits and box.relay_id in population.relays

@@ -13,7 +13,7 @@ from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side, format_address
 from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.relay import onion_keys
-from lanternfish.directory.relays import ONION_KEY_EXTENSION
+from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
 from lanternfish.host import Host, Node
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
@@ -103,7 +103,7 @@ class PrelistedNetwork:
         side = random.choice(list(Side))
         onion_key = PrivateKey.generate(random)
         machine.memory[onion_keys.SAVED_ONION_KEYS_KEY] = bytes(16) + onion_key.secret
-        extensions = NO_EXTENSIONS | {ONION_KEY_EXTENSION: onion_key.public}
+        extensions = NO_EXTENSIONS | {ONION_KEY_EXTENSION_TYPE: onion_key.public}
         self.relays[machine] = Relay(key.public, machine.address, side, round(up), extensions=extensions)
         return machine
 

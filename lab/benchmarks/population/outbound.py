@@ -30,9 +30,9 @@ from lab.shards import Shard, in_shards
 from lab.weather import ROUGH
 from lab.workload import rounded
 from lanternfish.directory.relay import publisher
-from lanternfish.directory.trains import send_train
+from lanternfish.directory.trains import send_packet_train
 from lanternfish.host import Host
-from lanternfish.link import WIRE_BYTES, Link
+from lanternfish.link import CELL_WIRE_BYTES, Link
 from lanternfish.store import SharedPath
 
 PEAK_FROM, PEAK = 90, 40
@@ -77,10 +77,10 @@ def play_idle(options, sim: Shard) -> Iterator[list[tuple[float, float, float, i
     trains: Counter[Host] = Counter()
 
     def count_train(link: Link, circuit_id: int, cells: int, now: float) -> None:
-        trains[link._host] += cells * WIRE_BYTES
-        send_train(link, circuit_id, cells, now)
+        trains[link._host] += cells * CELL_WIRE_BYTES
+        send_packet_train(link, circuit_id, cells, now)
 
-    with patch.object(publisher, "send_train", count_train):
+    with patch.object(publisher, "send_packet_train", count_train):
         sim.run(IDLE)
     yield [
         (

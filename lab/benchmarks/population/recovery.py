@@ -34,7 +34,7 @@ from lab.world import OUT, SHARED
 from lanternfish.host import Event
 from lanternfish.node.user import UserNode
 from lanternfish.store import DownloadDestination, SharedPath
-from lanternfish.swarm.messages import CHUNK
+from lanternfish.swarm.messages import CHUNK_SIZE
 
 STEP = 5
 DOWNLOADS_FROM, RAMP = 40, 25
@@ -99,7 +99,7 @@ class Peak:
         return counts
 
     def _totals(self) -> Counter[str]:
-        totals = Counter({"goodput": CHUNK * sum(table.received_chunks for table in self._tables)})
+        totals = Counter({"goodput": CHUNK_SIZE * sum(table.received_chunks for table in self._tables)})
         for machine in self.relays:
             totals["sent"] += machine.up.bytes
             totals["overflowed"] += machine.overflowed

@@ -9,7 +9,7 @@ from cryptography.exceptions import InvalidTag
 
 from lab.fingerprint import repeatable_kem
 from lanternfish.crypto import KEY_SIZE, hybrid, keys, sealing
-from lanternfish.wire.sizes import TAG
+from lanternfish.wire.sizes import AEAD_TAG_SIZE
 
 
 class _Key:
@@ -26,7 +26,7 @@ class _Key:
 
     @classmethod
     def from_seed_bytes(cls, seed: bytes) -> "_Key":
-        return cls(seed.ljust(hybrid.MESSAGE_SIZE - KEY_SIZE))
+        return cls(seed.ljust(hybrid.HYBRID_INITIATION_SIZE - KEY_SIZE))
 
     def public_key(self) -> "_Key":
         return self
@@ -44,7 +44,7 @@ class _Cipher:
     __slots__ = ("_tag",)
 
     def __init__(self, key: bytes) -> None:
-        self._tag = key[:TAG]
+        self._tag = key[:AEAD_TAG_SIZE]
 
     def encrypt(self, nonce: bytes, plaintext: bytes, associated: None) -> bytes:
         return plaintext + self._tag
@@ -52,7 +52,7 @@ class _Cipher:
     def decrypt(self, nonce: bytes, ciphertext: bytes, associated: None) -> bytes:
         if not ciphertext.endswith(self._tag):
             raise InvalidTag
-        return ciphertext[:-TAG]
+        return ciphertext[:-AEAD_TAG_SIZE]
 
 
 @contextmanager

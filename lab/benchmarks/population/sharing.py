@@ -10,7 +10,7 @@ from functools import lru_cache
 from lanternfish.directory.client import client, path_selection
 from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.consensus import Consensus
-from lanternfish.host import trim
+from lanternfish.host import evict_oldest_entries
 
 KEPT = 512
 
@@ -23,7 +23,7 @@ def _cached(function: Callable, key: Callable) -> Callable:
         if name not in results:
             # The arguments are stored too, so that Python cannot reuse their `id` values for other objects.
             results[name] = function(*arguments), arguments
-            trim(results, KEPT)
+            evict_oldest_entries(results, KEPT)
         return results[name][0]
 
     return wrapper
@@ -36,6 +36,6 @@ def share_lists() -> None:
     Consensus.encode_document = _cached(
         Consensus.encode_document, lambda held, since=0, base=None: (id(held), since, id(base))
     )
-    client.decode_records = _cached(client.decode_records, lambda records, known: id(records))
+    client.decode_relay_records = _cached(client.decode_relay_records, lambda records, known: id(records))
     client.RelayList = _cached(client.RelayList, lambda serial, *_: serial)
     path_selection._weigh = lru_cache(KEPT)(PathWeights)

@@ -7,15 +7,19 @@ published parameters.
 import math
 from collections import deque
 
-from lanternfish.transport.backlog import MAX_INITIAL_RATE, MIN_RATE, BacklogController
-from lanternfish.transport.signals import Baseline
+from lanternfish.transport.backlog import (
+    MAX_INITIAL_CELLS_PER_S,
+    MIN_ESTIMATED_CELLS_PER_S,
+    BacklogCongestionController,
+)
+from lanternfish.transport.signals import PathBaseDelay
 
 
 class Paced:
     """The base class of the rejected controllers, which paces cells at a rate that subclasses set."""
 
     def __init__(self, fair_rate, rtt):
-        self.rate = min(MAX_INITIAL_RATE, max(1.0, fair_rate / 2))
+        self.rate = min(MAX_INITIAL_CELLS_PER_S, max(1.0, fair_rate / 2))
         self.window = 2 * self.rate * rtt + 16
         self.pace = self.rate
         self.count = 0
@@ -23,7 +27,7 @@ class Paced:
 
     def on_cell_sent(self, now):
         self.count += 1
-        return 1 / max(MIN_RATE, min(self.pace, self.max_rate))
+        return 1 / max(MIN_ESTIMATED_CELLS_PER_S, min(self.pace, self.max_rate))
 
     def on_app_limited(self):
         pass
@@ -45,7 +49,7 @@ class Ledbat(Paced):
     def __init__(self, fair_rate, rtt):
         super().__init__(fair_rate, rtt)
         self.cwnd = max(2.0, self.rate * rtt)
-        self.baseline = Baseline()
+        self.baseline = PathBaseDelay()
         self.recent = deque(maxlen=4)
         self.slow_start = True
         self.ordinal = self.received = self.recovery_ends = 0
@@ -99,7 +103,7 @@ class Bbr(Paced):
             delivered = last.received - first.received
             seconds = max(last.arrived - first.arrived, last.sent - first.sent)
             self.best[-1] = max(self.best[-1], delivered / seconds)
-        self.rate = max(MIN_RATE, *self.best)
+        self.rate = max(MIN_ESTIMATED_CELLS_PER_S, *self.best)
         if last.ordinal > self.round_ends:
             self.round_ends = self.count
             self.best.append(0.0)
@@ -140,7 +144,7 @@ class Hybrid(Paced):
 
     def __init__(self, fair_rate, rtt):
         super().__init__(fair_rate, rtt)
-        self.baseline = Baseline()
+        self.baseline = PathBaseDelay()
         self.history = deque(maxlen=1024)
         self.min_rtt = math.inf
         self.starting = True
@@ -170,13 +174,17 @@ class Hybrid(Paced):
             self.queued_at = now
         search = min(0.25, 0.02 * ((now - self.queued_at) / loop) ** 2)
         wanted = progress * (3 if self.starting else max(0.5, 1 + 0.7 * (target - queue) / loop + search))
-        self.rate = max(self.rate, wanted) if self.starting or queue < 0.7 * target else max(MIN_RATE, wanted)
+        self.rate = (
+            max(self.rate, wanted)
+            if self.starting or queue < 0.7 * target
+            else max(MIN_ESTIMATED_CELLS_PER_S, wanted)
+        )
         self.pace = self.rate
         self.window = 1.5 * self.rate * self.min_rtt + 8
 
 
 CONTROLLERS = {
-    "ours": BacklogController,
+    "ours": BacklogCongestionController,
     "hybrid": Hybrid,
     "bbr": Bbr,
     "bbr-compensated": CompensatedBbr,

@@ -21,8 +21,8 @@ from lab.options import new_parser
 from lab.rigs.lanes import lasting_middles
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.client import PathSelector
-from lanternfish.directory.periods import HOUR, REAL
-from lanternfish.host import Host, ignore
+from lanternfish.directory.periods import HOUR, PRODUCTION_TIMINGS
+from lanternfish.host import Host, no_op_callback
 
 RELAYS = 3000
 # The numbers of circuits of each kind that a hostile seeder can provoke in an hour, as measured by the attack
@@ -74,9 +74,7 @@ class OneRelay:
         self._victim, self._own = victim, own
 
     def hunt(self, hour: int, _listed: RelayList) -> float | None:
-        return next(
-            (at for at, path in self._victim.circuit_manager(hour, self._own) if path[1] == self._own), None
-        )
+        return next((at for at, path in self._victim.circuits(hour, self._own) if path[1] == self._own), None)
 
 
 class Orders:
@@ -110,7 +108,7 @@ class Orders:
 
     def _watch(self, hour: int) -> None:
         watched, self._middles = set(self._watched), set()
-        for _, path in self._victim.circuit_manager(hour, self._watched[-1]):
+        for _, path in self._victim.circuits(hour, self._watched[-1]):
             if path[1] in watched:
                 self._guards.append(path[0])
                 return
@@ -137,9 +135,9 @@ def hours_until_found(options) -> tuple[list[float], list[int]]:
     own, honest = relay(options.mbit, Side.SEED), [relay() for _ in range(RELAYS - 1)]
     directory_client = SimpleNamespace(
         current=None,
-        periods=REAL,
+        periods=PRODUCTION_TIMINGS,
         on_answer=[],
-        note_path_selection=ignore,
+        note_path_selection=no_op_callback,
         network=SimpleNamespace(testing=False),
     )
     victims = [Victim(number, directory_client) for number in range(options.victims)]

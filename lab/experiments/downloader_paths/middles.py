@@ -7,7 +7,7 @@ from functools import partial
 from unittest.mock import patch
 
 from lab.rigs.lanes import mesh
-from lanternfish.crypto import derive
+from lanternfish.crypto import derive_key
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector, path_selection, weights
 from lanternfish.directory.client.lanes import Lanes
@@ -48,8 +48,8 @@ def lanes() -> Iterator[None]:
     get, build = UserNode.start_download, CircuitManager.build
 
     def get_along_lanes(self, uri, destination, now, **options):
-        circuits = self.circuits(Side.DOWNLOAD)
-        name = "lanes-" + derive(self.host.persistent_secret("lanes"), uri.info_hash, 8).hex()
+        circuits = self.circuit_manager(Side.DOWNLOAD)
+        name = "lanes-" + derive_key(self.host.persistent_secret("lanes"), uri.info_hash, 8).hex()
         circuits.paths._lanes = Lanes(self.host, name, self.directory_client.periods)
         circuits.paths._review_at = -math.inf
         LaneTester(self.host, circuits).start(now)

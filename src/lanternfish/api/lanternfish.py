@@ -16,9 +16,9 @@ from lanternfish.client.task import TransferTask
 from lanternfish.library.library import Library
 from lanternfish.library.requests import DownloadRequest, RemoveTransfer, ShareRequest, seeder_visibility_of
 from lanternfish.library.validation import normalise_share_link
-from lanternfish.runtime import Driver, Home, Refused, Udp
+from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
 from lanternfish.runtime.bridge import ThreadBridge
-from lanternfish.runtime.network_file import reaches_by_ipv4, read_network
+from lanternfish.runtime.network_file import reaches_by_ipv4, require_network_file
 
 # Seconds to keep running after `close`, so that the cells that close circuits are sent.
 SHUTDOWN_DELAY_S = 0.05
@@ -47,17 +47,17 @@ class Lanternfish:
         home = home or os.environ.get("LANTERNFISH_HOME")
         network = network or os.environ.get("LANTERNFISH_NETWORK")
         library = Library(Home(Path(home) if home else None))
-        named = read_network(library.home, Path(network)) if network else None
+        named = require_network_file(library.home, Path(network)) if network else None
         if invitation:  # Imported here, so that programs that do not use an invitation start faster.
             from lanternfish.library.joining import join_by_invitation, open_invitation
 
             join_by_invitation(library, open_invitation(invitation), named)
-        joined = named or read_network(library.home, None)
+        joined = named or require_network_file(library.home, None)
         library.home.write_format_version()
         with contextlib.ExitStack() as undo:
-            udp = undo.enter_context(contextlib.closing(Udp(None, None)))
+            udp = undo.enter_context(contextlib.closing(UdpSockets(None, None)))
             self._driver = driver = undo.enter_context(
-                contextlib.closing(Driver(udp, library.home.open_saved_state("user")))
+                contextlib.closing(EventLoopDriver(udp, library.home.open_saved_state("user")))
             )
             driver.host.has_ipv4 = reaches_by_ipv4(joined)
             self._bridge = undo.enter_context(

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from lanternfish.client.client import Client
 from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
-from lanternfish.manifest import PIECE, Manifest
+from lanternfish.manifest import PIECE_SIZE, Manifest
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused
 
@@ -87,8 +87,8 @@ class RemoteFile(io.RawIOBase):
     def _load(self, at: int, stop: int) -> None:
         is_sequential = self._content and at == self._content_at + len(self._content)
         self._read_ahead = min(MAX_READ_AHEAD_PIECES, 2 * self._read_ahead or 1) if is_sequential else 0
-        first = at // PIECE
-        count = min(MAX_READ_AHEAD_PIECES, max((stop - 1) // PIECE - first, self._read_ahead)) + 1
+        first = at // PIECE_SIZE
+        count = min(MAX_READ_AHEAD_PIECES, max((stop - 1) // PIECE_SIZE - first, self._read_ahead)) + 1
         pieces = self._manifest.pieces_of_file(self._file)[first : first + count]
         parcel = self._bridge.run(self._viewer.fetch_piece(pieces, self._timeout_s))
         for span, content in self._manifest.unpack_parcel(pieces[0], parcel):

@@ -6,7 +6,7 @@ from lanternfish.client.client import Client, Limits
 from lanternfish.client.events import WaitingEvent
 from lanternfish.directory import Network
 from lanternfish.library.library import Library
-from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.traffic_meter import TrafficMeter
 
 
@@ -18,7 +18,7 @@ class ClientRunner:
 
     def __init__(
         self,
-        driver: Driver,
+        driver: EventLoopDriver,
         library: Library,
         network: Network | None,
         limits: Limits,

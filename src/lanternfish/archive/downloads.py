@@ -9,8 +9,8 @@ import contextlib
 import unicodedata
 from pathlib import Path
 
-from lanternfish.manifest import MAX_MANIFEST, Manifest, shown
-from lanternfish.manifest.encoding import recover_name
+from lanternfish.manifest import MAX_MANIFEST_BYTES, Manifest, shown
+from lanternfish.manifest.encoding import recover_collection_name
 from lanternfish.store import (
     LOCAL_DISK,
     STAGING_FOLDER,
@@ -77,7 +77,9 @@ def _refuse_unless_elsewhere(damaged: DownloadRecord) -> None:
     """
     require_supported_staging_format(LOCAL_DISK, damaged.path)
     folder = damaged.path.parent.parent
-    name = recover_name(read_or_empty_if_damaged(LOCAL_DISK, damaged.path / "manifest", 0, MAX_MANIFEST))
+    name = recover_collection_name(
+        read_or_empty_if_damaged(LOCAL_DISK, damaged.path / "manifest", 0, MAX_MANIFEST_BYTES)
+    )
     others = (
         manifest.name for record in download_records_in_folder(folder) if (manifest := record.manifest())
     )

@@ -19,8 +19,16 @@ from lanternfish.archive.downloads import (
     find_download_at_path,
     refuse_path_overlapping_download,
 )
-from lanternfish.manifest import HASH, MAX_MANIFEST, BadManifest, File, Manifest, Tree, shown
-from lanternfish.manifest.names import collision_key
+from lanternfish.manifest import (
+    HASH_SIZE,
+    MAX_MANIFEST_BYTES,
+    BadManifest,
+    Manifest,
+    ManifestFile,
+    MerkleTree,
+    shown,
+)
+from lanternfish.manifest.names import file_name_collision_key
 from lanternfish.store import (
     LOCAL_DISK,
     STAGING_FOLDER,
@@ -205,15 +213,15 @@ def _save_baseline(record: Path, manifest: Manifest) -> None:
 
 
 def _load_baseline(record: Path) -> Manifest:
-    stored = LOCAL_DISK.read(record, 0, HASH + MAX_MANIFEST)
-    if hashlib.sha256(stored[HASH:]).digest() != stored[:HASH]:
+    stored = LOCAL_DISK.read(record, 0, HASH_SIZE + MAX_MANIFEST_BYTES)
+    if hashlib.sha256(stored[HASH_SIZE:]).digest() != stored[:HASH_SIZE]:
         raise StoreError(
             "the record of this path's checksums is itself damaged; make a new one with --accept"
         )
-    return Manifest(stored[HASH:])
+    return Manifest(stored[HASH_SIZE:])
 
 
-def _extended(baseline: Manifest, more: Iterable[File]) -> Manifest:
+def _extended(baseline: Manifest, more: Iterable[ManifestFile]) -> Manifest:
     """Returns the baseline plus the files whose paths it lacks, or unchanged if those paths conflict."""
     files = {file.path: file for file in baseline.files}
     for file in more:
@@ -224,12 +232,12 @@ def _extended(baseline: Manifest, more: Iterable[File]) -> Manifest:
     return baseline
 
 
-def _left_out_as_they_are(old: LocalCollection, rules: FileSelectionRules) -> Iterator[File]:
+def _left_out_as_they_are(old: LocalCollection, rules: FileSelectionRules) -> Iterator[ManifestFile]:
     """Yields the baseline's excluded files that still exist, with their present sizes and hashes."""
     for index, file in enumerate(old.manifest.files):
         entry = LOCAL_DISK.stat(path := old.path_of(index)) if rules.omits_path(file.path) else None
         if entry and entry.kind is EntryKind.FILE:
-            yield File(file.path, entry.size, _root(path, entry.size) or file.root)
+            yield ManifestFile(file.path, entry.size, _root(path, entry.size) or file.root)
 
 
 def _expected_before_accepting(
@@ -295,7 +303,7 @@ def _baseline(path: Path, baselines: Path) -> Path:
     if LOCAL_DISK.stat(proper) or download_saved_at_path(as_spelled_on_disk(path)):
         return proper
     real = _key(LOCAL_DISK.resolve(as_spelled_on_disk(path)), baselines)
-    alias = read_or_empty_if_damaged(LOCAL_DISK, real.with_suffix(".alias"), 0, HASH)
+    alias = read_or_empty_if_damaged(LOCAL_DISK, real.with_suffix(".alias"), 0, HASH_SIZE)
     others = typed, real, *([baselines / alias.decode()] if alias.isalnum() else [])
     return next(filter(LOCAL_DISK.stat, others), proper)
 
@@ -320,7 +328,8 @@ def check_fixity(collection: LocalCollection) -> FixityResult:
         if entry.kind is not EntryKind.FOLDER
     }
     spellings = {
-        tuple(map(collision_key, parts)): parts for parts in found.keys() - {f.path for f in manifest.files}
+        tuple(map(file_name_collision_key, parts)): parts
+        for parts in found.keys() - {f.path for f in manifest.files}
     }
     damaged, missing = [], []
     for index in collection.files:
@@ -329,7 +338,7 @@ def check_fixity(collection: LocalCollection) -> FixityResult:
         if listed not in found and LOCAL_DISK.stat(collection.path_of(index)):
             # A file system that ignores case or Unicode normalisation may list the file under another
             # spelling.
-            listed = spellings.get(tuple(map(collision_key, listed)), listed)
+            listed = spellings.get(tuple(map(file_name_collision_key, listed)), listed)
         if not (entry := found.pop(listed, None)):
             missing.append(index)
         elif (
@@ -342,7 +351,7 @@ def check_fixity(collection: LocalCollection) -> FixityResult:
 
 def _root(path: Path, size: int) -> bytes | None:
     try:
-        return Tree(hash_pieces(LOCAL_DISK, path, size)).root
+        return MerkleTree(hash_pieces(LOCAL_DISK, path, size)).root
     except OSError as error:
         if error.errno not in FILE_DAMAGE_ERRORS:
             raise

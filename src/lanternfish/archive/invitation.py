@@ -13,9 +13,9 @@ from lanternfish.archive.pointer import CatalogueUri, readable_fingerprint
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory import Network
 from lanternfish.manifest import shown
-from lanternfish.manifest.share_uri import CHECKSUM, read_uri, write_uri
+from lanternfish.manifest.share_uri import URI_CHECKSUM_SIZE, format_uri, parse_uri_body
 from lanternfish.wire import Malformed, Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 # Invitations use the same URI scheme as collection links, so that one URI handler opens both.
 INVITATION_PREFIX = "lanternfish:invitation-"
@@ -55,12 +55,12 @@ class Invitation:
                 f"the federation's name may have {MAX_INVITATION_NAME_BYTES} bytes at most;"
                 " choose a shorter one"
             )
-        body = sized(encoded_name) + sized(network.encode()) + bytes([len(catalogues)])
+        body = length_prefixed(encoded_name) + length_prefixed(network.encode()) + bytes([len(catalogues)])
         for uri, title in catalogues.items():
-            body += uri.key + sized(
+            body += uri.key + length_prefixed(
                 shown(title).encode()[:MAX_INVITATION_NAME_BYTES].decode(errors="ignore").encode()
             )
-        return cls.decode(sized(body))
+        return cls.decode(length_prefixed(body))
 
     @classmethod
     def parse(cls, text: str) -> "Invitation":
@@ -79,8 +79,8 @@ class Invitation:
             size = 2 + int.from_bytes(base64.b32decode(letters[:8], casefold=True)[:2])
         except ValueError:
             size = 0
-        encoded = read_uri(
-            INVITATION_PREFIX + letters[: ((size + CHECKSUM) * 8 + 4) // 5], INVITATION_PREFIX, size
+        encoded = parse_uri_body(
+            INVITATION_PREFIX + letters[: ((size + URI_CHECKSUM_SIZE) * 8 + 4) // 5], INVITATION_PREFIX, size
         )
         try:
             return cls.decode(encoded)
@@ -109,7 +109,7 @@ class Invitation:
         return readable_fingerprint(_CONTEXT + self._encoded)
 
     def __str__(self) -> str:
-        return write_uri(INVITATION_PREFIX, self._encoded)
+        return format_uri(INVITATION_PREFIX, self._encoded)
 
     def to_file_text(self) -> str:
         """The text of an invitation file, which explains itself to somebody who opens it in an editor."""

@@ -5,9 +5,9 @@ import hashlib
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 
-from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive, verify
-from lanternfish.manifest import MAX_MANIFEST, ShareUri
-from lanternfish.manifest.share_uri import read_uri, write_uri
+from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, SigningKey, derive_key, verify_signature
+from lanternfish.manifest import MAX_MANIFEST_BYTES, ShareUri
+from lanternfish.manifest.share_uri import format_uri, parse_uri_body
 from lanternfish.rendezvous import DESCRIPTOR_SIZE
 from lanternfish.wire import Malformed, Reader
 
@@ -55,14 +55,14 @@ class CatalogueUri:
 
     @classmethod
     def parse(cls, text: str) -> "CatalogueUri":
-        return cls(read_uri(text, CATALOGUE_URI_SCHEME, KEY_SIZE))
+        return cls(parse_uri_body(text, CATALOGUE_URI_SCHEME, KEY_SIZE))
 
     @classmethod
     def from_secret_key(cls, secret: bytes) -> "CatalogueUri":
         return cls(SigningKey(secret).public)
 
     def __str__(self) -> str:
-        return write_uri(CATALOGUE_URI_SCHEME, self.key)
+        return format_uri(CATALOGUE_URI_SCHEME, self.key)
 
     @property
     def fingerprint(self) -> str:
@@ -71,7 +71,7 @@ class CatalogueUri:
     @property
     def announcement_uri(self) -> ShareUri:
         """A synthetic share URI, derived from the key, under which the catalogue's pointers are announced."""
-        return ShareUri(derive(self.key, _CONTEXT), 0)
+        return ShareUri(derive_key(self.key, _CONTEXT), 0)
 
 
 @dataclass(frozen=True, slots=True)
@@ -98,13 +98,13 @@ class SignedEditionPointer:
         signature, signer = reader.take(SIGNATURE_SIZE), uri.key
         if generation := key_generation_of_version(version):
             signer = reader.take(KEY_SIZE)
-            if not verify(
+            if not verify_signature(
                 uri.key, key_certificate_bytes_to_sign(generation, signer), reader.take(SIGNATURE_SIZE)
             ):
                 raise Malformed("a deed is not signed by the catalogue's key")
-        if not verify(signer, _CONTEXT + record[:_STATED], signature):
+        if not verify_signature(signer, _CONTEXT + record[:_STATED], signature):
             raise Malformed("a pointer is not signed by the catalogue's key")
-        if version > MAX_EDITION_VERSION or not 0 < edition.manifest_size <= MAX_MANIFEST:
+        if version > MAX_EDITION_VERSION or not 0 < edition.manifest_size <= MAX_MANIFEST_BYTES:
             raise Malformed("a pointer is out of range")
         return cls(uri.key, version, edition, record[: len(record) - reader.remaining])
 

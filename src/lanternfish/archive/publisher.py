@@ -3,7 +3,7 @@
 from lanternfish.archive.catalogue import CATALOGUE_FILE_NAME, MAX_CATALOGUE_BYTES
 from lanternfish.archive.pointer import SignedEditionPointer, key_generation_of_version
 from lanternfish.archive.signer import CatalogueSigner
-from lanternfish.manifest import PIECE, File, Manifest, Tree, merkle, verified_parcel
+from lanternfish.manifest import PIECE_SIZE, Manifest, ManifestFile, MerkleTree, build_verified_parcel, merkle
 from lanternfish.store import DamagedPiecesError, StoreError
 
 
@@ -12,10 +12,14 @@ class InMemoryEditionSource:
 
     def __init__(self, document: bytes) -> None:
         size = len(document)
-        self._pieces = [document[at : at + PIECE] for at in range(0, size, PIECE)]
-        self._tree = Tree(b"".join(merkle.piece_hash(merkle.leaves(piece), size) for piece in self._pieces))
+        self._pieces = [document[at : at + PIECE_SIZE] for at in range(0, size, PIECE_SIZE)]
+        self._tree = MerkleTree(
+            b"".join(merkle.piece_hash(merkle.leaf_hashes(piece), size) for piece in self._pieces)
+        )
         self.manifest = Manifest.build(
-            CATALOGUE_FILE_NAME, [File((CATALOGUE_FILE_NAME,), size, self._tree.root)], is_folder=False
+            CATALOGUE_FILE_NAME,
+            [ManifestFile((CATALOGUE_FILE_NAME,), size, self._tree.root)],
+            is_folder=False,
         )
 
     def pieces(self) -> set[int]:
@@ -23,7 +27,7 @@ class InMemoryEditionSource:
 
     def read_piece(self, piece: int) -> bytes:
         proof = self._tree.proof(piece) if len(self._pieces) > 1 else b""
-        if (parcel := verified_parcel(self.manifest, piece, proof, [self._pieces[piece]])) is None:
+        if (parcel := build_verified_parcel(self.manifest, piece, proof, [self._pieces[piece]])) is None:
             raise DamagedPiecesError([piece])
         return parcel
 

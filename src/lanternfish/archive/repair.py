@@ -13,7 +13,7 @@ from pathlib import Path
 
 from lanternfish import system
 from lanternfish.archive.downloads import find_download_at_path
-from lanternfish.manifest import ShareUri, Tree, shown
+from lanternfish.manifest import MerkleTree, ShareUri, shown
 from lanternfish.store import (
     LOCAL_DISK,
     REPLACED_FILES_FOLDER,
@@ -64,7 +64,7 @@ def files_possibly_edited_by_user(
         if collection.downloaded:
             return not dates.looks_edited(index, entry)
         old = known.get("/".join(file.path) if manifest.is_folder else "")
-        if not old or (old.size, Tree(old.piece_hashes).root) != (file.size, file.root):
+        if not old or (old.size, MerkleTree(old.piece_hashes).root) != (file.size, file.root):
             return False
         return is_unmodified_since_hashing(LOCAL_DISK, path, old)
 

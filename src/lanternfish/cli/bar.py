@@ -14,7 +14,7 @@ from lanternfish.cli.output import (
     replace_control_characters,
 )
 from lanternfish.host import Event
-from lanternfish.runtime.units import show_duration, show_size
+from lanternfish.runtime.units import format_duration, format_size
 
 # The displayed download rate is averaged over this many seconds.
 RATE_WINDOW_S = 5
@@ -76,10 +76,10 @@ class ProgressBar:
         while len(samples) > 2 and samples[1][0] < now - RATE_WINDOW_S:
             samples.popleft()
         since, before = samples[0]
-        detail = f"{show_size(verified)} of {show_size(total)}"
+        detail = f"{format_size(verified)} of {format_size(total)}"
         if before < verified < total and since < now - 1:
             rate = (verified - before) / (now - since)
-            detail += f", {show_size(rate)}/s, {show_duration((total - verified) / rate)} left"
+            detail += f", {format_size(rate)}/s, {format_duration((total - verified) / rate)} left"
         self._progress.update(self._task, completed=verified, total=total, detail=detail)
         if not self._drawing and now >= self._logged_at + LOG_INTERVAL_S:
             self._logged_at = now

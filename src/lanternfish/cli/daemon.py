@@ -18,10 +18,10 @@ from lanternfish.cli.output import (
 )
 from lanternfish.cli.process import NodeProcess
 from lanternfish.daemon.remote import DaemonClient
-from lanternfish.host import Event, ignore
-from lanternfish.runtime import Home, Refused, call_method
-from lanternfish.runtime.control_socket import daemon_socket
-from lanternfish.runtime.units import show_duration, show_size
+from lanternfish.host import Event, no_op_callback
+from lanternfish.runtime import Home, Refused, call_api_method
+from lanternfish.runtime.control_socket import daemon_socket_path
+from lanternfish.runtime.units import format_duration, format_size
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
@@ -76,7 +76,7 @@ def daemon(
         server = ApiServer(api, driver, common.home, client, page_port)
         process.enter_context(server.maintain_bookmark_file())
         process.host.report("ready", **({"page": server.start_page_and_get_url()} if page else {}))
-        process.show = ignore
+        process.show = no_op_callback
         show = print_event_json if common.json else _log
         client.listeners.append(lambda event, _: show(event_to_json(event), driver.now()))
         process.run(client, on_signal=stop, answer=server.handle_call)
@@ -120,8 +120,8 @@ def list_(common: CommonOptions, links: bool) -> None:
         row("ID", "STATE", "VERIFIED", "SPEED", "LEFT", "NAME") if overview["transfers"] else "Nothing yet."
     )
     for one in overview["transfers"]:
-        speed = f"{show_size(one['rate'])}/s" if one["rate"] else ""
-        left = show_duration(one["left_s"]) if one["left_s"] else ""
+        speed = f"{format_size(one['rate'])}/s" if one["rate"] else ""
+        left = format_duration(one["left_s"]) if one["left_s"] else ""
         part = one.get("part")
         state = "partly saved" if part and one["state"] == "saved" else one["state"]
         print_result(row(one["id"], state, _amount(one), speed, left, one["name"] or ""))
@@ -137,8 +137,8 @@ def list_(common: CommonOptions, links: bool) -> None:
     for warning in overview.get("warnings", ()):
         print_result(warning)
     month = overview["month"]
-    limit = f" of {show_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
-    print_notice(f"Traffic this month: {show_size(month['used_bytes'])}{limit}.")
+    limit = f" of {format_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
+    print_notice(f"Traffic this month: {format_size(month['used_bytes'])}{limit}.")
 
 
 def _check(transfer: dict[str, Any]) -> str | None:
@@ -156,12 +156,12 @@ def _amount(transfer: dict[str, Any]) -> str:
         verified, total = part["bytes"], part["total_bytes"]
     if total is None:
         return ""
-    return show_size(total) if verified == total else f"{show_size(verified)} of {show_size(total)}"
+    return format_size(total) if verified == total else f"{format_size(verified)} of {format_size(total)}"
 
 
 def _complete(ctx: click.Context, _: click.Parameter, start: str) -> list[str]:
     try:
-        transfers = call_method(daemon_socket(ctx.params.get("home") or Home()), "list", timeout=1)
+        transfers = call_api_method(daemon_socket_path(ctx.params.get("home") or Home()), "list", timeout=1)
     except (OSError, Refused):
         return []
     return [one["id"] for one in transfers["transfers"] if one["id"].startswith(start)]

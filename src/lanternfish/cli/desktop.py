@@ -19,8 +19,8 @@ from lanternfish.cli.options import (
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.work import ensure_daemon_uses_same_network
 from lanternfish.daemon.remote import NO_DAEMON_ERRORS, DaemonClient
-from lanternfish.runtime import Home, Refused, call_method
-from lanternfish.runtime.control_socket import daemon_socket
+from lanternfish.runtime import Home, Refused, call_api_method
+from lanternfish.runtime.control_socket import daemon_socket_path
 
 # The file in the home that receives the daemon's error output. Each start overwrites it.
 DAEMON_LOG_FILE = "daemon.log"
@@ -33,10 +33,10 @@ def _parse_target(argument: str) -> object:
     """Parses the argument of `open`: a collection's link, an invitation link, or an invitation file."""
     from lanternfish.archive.invitation import INVITATION_PREFIX
     from lanternfish.library.joining import open_invitation
-    from lanternfish.manifest.share_uri import SCHEME
+    from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
 
     text = read_link_argument(argument)
-    is_file = not text.lower().startswith(SCHEME) and os.path.isfile(text)
+    is_file = not text.lower().startswith(SHARE_URI_SCHEME) and os.path.isfile(text)
     if not (is_file or text.lower().startswith(INVITATION_PREFIX)):
         return SHARE_LINK_PARAM_TYPE.convert(text, None, None)
     try:
@@ -139,7 +139,7 @@ def stop(common: CommonOptions) -> None:
     running = DaemonClient(common.home).get_network_file_text() is not None
     if running:
         with contextlib.suppress(*NO_DAEMON_ERRORS):  # The daemon may exit before its reply arrives.
-            call_method(daemon_socket(common.home), "stop")
+            call_api_method(daemon_socket_path(common.home), "stop")
         deadline = time.monotonic() + DAEMON_TIMEOUT_S
         while _daemon_holds_lock(common.home):
             if time.monotonic() > deadline:

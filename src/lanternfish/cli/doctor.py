@@ -18,10 +18,10 @@ from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import RelayList, Side
-from lanternfish.host import ignore
-from lanternfish.link.probe import PathProbe
-from lanternfish.runtime import Refused, Udp, describe_os_error
-from lanternfish.runtime.units import show_duration, show_size
+from lanternfish.host import no_op_callback
+from lanternfish.link.probe import PathMtuProbe
+from lanternfish.runtime import Refused, UdpSockets, describe_os_error
+from lanternfish.runtime.units import format_duration, format_size
 from lanternfish.wire import Address, sizes
 
 POLL_INTERVAL_S = 0.1
@@ -103,7 +103,7 @@ def check_folder_is_usable(check: str, path: Path, private: bool = False) -> Dia
             check, "problem", found, "Make room, correct its permissions, or name another folder."
         )
     free = shutil.disk_usage(nearest).free
-    found = f"{path} can be written, and has {show_size(free)} free"
+    found = f"{path} can be written, and has {format_size(free)} free"
     if private and nearest == path and not system.is_owner_only(path):
         return DiagnosticResult(
             check,
@@ -140,7 +140,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         user.links.receive(datagram, source, now)
 
     with NodeProcess(common, "doctor") as process:
-        process.show = ignore
+        process.show = no_op_callback
         began = process.driver.now()
         user = UserNode(process.host, process.require_network, began)
         user.directory_client.on_answer.append(lambda address, now: answered.add(address))
@@ -148,7 +148,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         user.receive = receive
         # Start probing the directory authorities halfway through the wait. By then the directory client has
         # contacted them too, so the probe reveals our address to nobody new.
-        probe = PathProbe(process.host, user.directory_client.listed_authorities())
+        probe = PathMtuProbe(process.host, user.directory_client.listed_authorities())
         probe.start(began + patience / 2)
         timer = process.host.timer(look, began)
         process.run(user)
@@ -194,9 +194,9 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         yield DiagnosticResult("circuits", "problem", f"none could be built within {patience:g} s", advice)
 
 
-def check_udp_buffer_sizes(udp: Udp) -> DiagnosticResult:
+def check_udp_buffer_sizes(udp: UdpSockets) -> DiagnosticResult:
     size = min(sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) for sock in udp.sockets.values())
-    found = f"the system holds {show_size(size)} of waiting datagrams"
+    found = f"the system holds {format_size(size)} of waiting datagrams"
     if size < SMALL_UDP_BUFFER_BYTES:
         advice = "For more than about 50 Mbit/s, have root run: sysctl -w net.core.rmem_max=4194304"
         return DiagnosticResult("UDP buffer", "warning", found, advice)
@@ -208,10 +208,10 @@ def check_clock_skew(list_age: float) -> DiagnosticResult:
     advice = "Turn on automatic time, for example with: timedatectl set-ntp true"
     if list_age < -MAX_RELAY_LIST_FUTURE_S:
         return DiagnosticResult(
-            "clock", "problem", f"is {show_duration(-list_age)} behind the directories'", advice
+            "clock", "problem", f"is {format_duration(-list_age)} behind the directories'", advice
         )
     if list_age > MAX_RELAY_LIST_AGE_S:
-        found = f"is {show_duration(list_age)} ahead, or else the directories have stopped signing"
+        found = f"is {format_duration(list_age)} ahead, or else the directories have stopped signing"
         return DiagnosticResult("clock", "problem", found, advice)
     return DiagnosticResult("clock", "ok", "agrees with the newest relay list")
 

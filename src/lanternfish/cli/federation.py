@@ -18,7 +18,7 @@ from lanternfish.cli.options import (
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import Network, public_key_text
-from lanternfish.directory.versions import Release, UpgradeAdvice
+from lanternfish.directory.versions import ReleaseVersion, UpgradeAdvice
 from lanternfish.runtime import Refused
 from lanternfish.wire import Address
 
@@ -75,8 +75,8 @@ def run(
     listen: Address,
     listen6: Address | None,
     bandwidth: float,
-    recommend: Release,
-    require: Release,
+    recommend: ReleaseVersion,
+    require: ReleaseVersion,
 ) -> None:
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode

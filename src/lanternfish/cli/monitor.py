@@ -9,8 +9,8 @@ import click
 
 from lanternfish.cli.options import CommonOptions, common
 from lanternfish.cli.output import print_json, print_result
-from lanternfish.runtime import Refused, running_commands
-from lanternfish.runtime.units import show_duration, show_size
+from lanternfish.runtime import Refused, running_command_statuses
+from lanternfish.runtime.units import format_duration, format_size
 
 if TYPE_CHECKING:
     from rich.table import Table
@@ -55,7 +55,7 @@ def monitor(common: CommonOptions) -> None:
 
 
 def _relay_status(common: CommonOptions) -> dict[str, Any] | None:
-    return next((one for one in running_commands(common.home) if one.get("role") == "relay"), None)
+    return next((one for one in running_command_statuses(common.home) if one.get("role") == "relay"), None)
 
 
 def _sending(status: dict[str, Any]) -> float:
@@ -66,10 +66,10 @@ def render_status_table(status: dict[str, Any], history: list[float]) -> "Table"
     from rich.table import Table
 
     links, month, upload = status["links"], status["month"], status["upload"]
-    limit = f" of {show_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
+    limit = f" of {format_size(month['limit_bytes'])}" if month["limit_bytes"] else ""
     shaped = f"; your line is busy, so {_mbit(links['uplink_rate'])} for now"
     rows = {
-        "State": f"{_state(status)}; up for {show_duration(status['uptime_s'])}",
+        "State": f"{_state(status)}; up for {format_duration(status['uptime_s'])}",
         "Directories": ", ".join(status["registration"]["directories"]),
         "Circuits": f"{status['circuits']}, over {links['links']} links",
         "Sending": f"{_mbit(_sending(status))} of {_mbit(upload)}"
@@ -81,7 +81,7 @@ def render_status_table(status: dict[str, Any], history: list[float]) -> "Table"
             for rate in history
         ),
         "Processor": f"{status['load']:.0%} of one core",
-        "This month": f"{show_size(month['used_bytes'])}{limit}, sent and received",
+        "This month": f"{format_size(month['used_bytes'])}{limit}, sent and received",
         "Turned away": _commonest(status["circuits_refused"]),
         "Dropped": _commonest(status["drops"]),
     }
@@ -93,7 +93,7 @@ def render_status_table(status: dict[str, Any], history: list[float]) -> "Table"
 
 
 def _line(status: dict[str, Any]) -> str:
-    sending, used = _mbit(_sending(status)), show_size(status["month"]["used_bytes"])
+    sending, used = _mbit(_sending(status)), format_size(status["month"]["used_bytes"])
     return f"{_state(status)}; {status['circuits']} circuits; sending {sending}; {used} this month"
 
 

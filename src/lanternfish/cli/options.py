@@ -19,9 +19,9 @@ from click.core import ParameterSource
 
 from lanternfish.cli.output import print_notice
 from lanternfish.directory import Network, parse_address
-from lanternfish.directory.versions import Release
+from lanternfish.directory.versions import ReleaseVersion
 from lanternfish.runtime import Home, Refused, units
-from lanternfish.runtime.network_file import NETWORK_FILE, known_network, read_network
+from lanternfish.runtime.network_file import NETWORK_FILE_NAME, load_network_file, require_network_file
 
 if TYPE_CHECKING:
     from lanternfish.manifest import ShareUri
@@ -66,7 +66,7 @@ def read_link_argument(argument: str) -> str:
 
 def _parse_seconds(text: str) -> float:
     try:
-        if 0.01 <= (seconds := float(text)) <= units.MAX_DURATION_S:
+        if 0.01 <= (seconds := float(text)) <= units.MAX_PARSED_DURATION_S:
             return seconds
     except ValueError:
         pass
@@ -77,7 +77,7 @@ ADDRESS_PARAM_TYPE = ParsedParamType("host:port", parse_address)
 DURATION_PARAM_TYPE = ParsedParamType("duration", units.parse_duration)
 SHARE_LINK_PARAM_TYPE = ParsedParamType("link", _parse_link)
 RATE_PARAM_TYPE = ParsedParamType("rate", units.parse_rate)
-RELEASE_PARAM_TYPE = ParsedParamType("release", Release.parse)
+RELEASE_PARAM_TYPE = ParsedParamType("release", ReleaseVersion.parse)
 SECONDS_PARAM_TYPE = ParsedParamType("seconds", _parse_seconds)
 SIZE_PARAM_TYPE = ParsedParamType("size", units.parse_size)
 
@@ -111,21 +111,21 @@ class CommonOptions:
     json: bool
 
     def require_network(self) -> Network:
-        return self.network_if_configured or read_network(self.home, None)
+        return self.network_if_configured or require_network_file(self.home, None)
 
     @functools.cached_property
     def network_if_configured(self) -> Network | None:
         """The network from the named or saved network file. It is cached, since the file may be a pipe."""
-        return known_network(self.home, self.network_file)
+        return load_network_file(self.home, self.network_file)
 
     def save_network_file(self) -> None:
         """Saves the network file in the home, so that later commands need no `--network`. Blocks."""
         path, text = (
-            self.home.path / NETWORK_FILE,
+            self.home.path / NETWORK_FILE_NAME,
             self.network_if_configured and self.network_if_configured.to_toml(),
         )
         if text and (not path.exists() or path.read_bytes() != text.encode()):
-            self.home.write_file_atomically(NETWORK_FILE, text)
+            self.home.write_file_atomically(NETWORK_FILE_NAME, text)
 
 
 def common(function: CommandFunction) -> CommandFunction:

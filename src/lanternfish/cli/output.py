@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from lanternfish.host import Event
-from lanternfish.runtime.units import show_duration, show_size
+from lanternfish.runtime.units import format_duration, format_size
 
 
 def print_json(value: Any) -> None:
@@ -39,16 +39,16 @@ def _is_space_or_joiner(character: str) -> bool:
 
 
 def describe_size(files: int, size: int) -> str:
-    return f"{files:,} {'file' if files == 1 else 'files'}, {show_size(size)}"
+    return f"{files:,} {'file' if files == 1 else 'files'}, {format_size(size)}"
 
 
 def describe_partial_copy(part: Mapping[str, int]) -> str:
     files = f"{part['files']:,} of {part['total_files']:,} files"
-    return f"{files}, {show_size(part['bytes'])} of {show_size(part['total_bytes'])}"
+    return f"{files}, {format_size(part['bytes'])} of {format_size(part['total_bytes'])}"
 
 
 def describe_wait_reason(wait: dict[str, Any]) -> str:
-    retry = f"; trying again in {show_duration(max(1, wait['retry_s']))}" if wait.get("retry_s") else ""
+    retry = f"; trying again in {format_duration(max(1, wait['retry_s']))}" if wait.get("retry_s") else ""
     return f"Waiting ({wait['stage']}): {wait['cause']}{retry}."
 
 

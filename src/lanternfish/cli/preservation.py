@@ -24,7 +24,7 @@ from lanternfish.cli.work import connect_to_running_daemon, run_on_in_process_no
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
-from lanternfish.runtime.units import show_duration
+from lanternfish.runtime.units import format_duration
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
@@ -101,7 +101,7 @@ def verify(
             print_json({"event": "scheduled", "paths": places, "every_s": every})
         else:
             print_notice(
-                f"The daemon checks these every {show_duration(every)}, until `verify --unschedule PATH`."
+                f"The daemon checks these every {format_duration(every)}, until `verify --unschedule PATH`."
             )
     elif every:
         checker.check_periodically(places, every, record.last_check_times())
@@ -127,7 +127,7 @@ class _FixityCheckRunner:
         while True:
             path = min(due, key=due.__getitem__)
             if not self._common.json and due[path] > time.time():
-                print_notice(f"The next check is of {path}, in {show_duration(due[path] - time.time())}.")
+                print_notice(f"The next check is of {path}, in {format_duration(due[path] - time.time())}.")
             while (left := due[path] - time.time()) > 0:
                 time.sleep(min(left, MAX_SLEEP_S))
             self.daemon = connect_to_running_daemon(self._common, needs_network=False)

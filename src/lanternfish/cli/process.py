@@ -11,8 +11,8 @@ from lanternfish import system
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import EventPrinter, print_event_json
 from lanternfish.directory import Network
-from lanternfish.host import Event, Node, ignore
-from lanternfish.runtime import ControlServer, Driver, Refused, Udp
+from lanternfish.host import Event, Node, no_op_callback
+from lanternfish.runtime import ControlServer, EventLoopDriver, Refused, UdpSockets
 from lanternfish.runtime.control_socket import RequestHandler
 from lanternfish.runtime.network_file import reaches_by_ipv4
 from lanternfish.wire import Address
@@ -44,11 +44,11 @@ class NodeProcess(contextlib.ExitStack):
         # A daemon may start without a network, and join one later through an invitation.
         network = common.network_if_configured if command == "daemon" else common.require_network()
         with contextlib.ExitStack() as undo:
-            udp = Udp(listen, listen6)
+            udp = UdpSockets(listen, listen6)
             undo.callback(udp.close)
             if role != "user":
                 undo.enter_context(common.home.lock_role(role))
-            self.driver = Driver(udp, common.home.open_saved_state(role))
+            self.driver = EventLoopDriver(udp, common.home.open_saved_state(role))
             undo.callback(self.driver.close)
             self.enter_context(undo.pop_all())
         self.host = self.driver.host
@@ -104,7 +104,7 @@ class NodeProcess(contextlib.ExitStack):
         self.host.run(
             "memory",
             self._common.save_network_file,
-            ignore,
+            no_op_callback,
             lambda error, _: log.warning("Cannot remember the network file: %s", error),
         )
         self.driver.run(node)

@@ -16,7 +16,7 @@ from lanternfish.cli.output import print_notice
 from lanternfish.cli.process import NodeProcess
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Side
-from lanternfish.directory.addresses import is_public
+from lanternfish.directory.addresses import is_public_address
 from lanternfish.runtime import Refused
 from lanternfish.wire import Address
 
@@ -83,11 +83,11 @@ def relay(
         host, driver = process.host, process.driver
         # Keep running after losing the listening address only if that address is public. A private address
         # may belong to a VPN tunnel, and the operator may not want the relay to continue without the tunnel.
-        driver.udp.rebinds_on_address_loss = is_public(listen) or process.require_network.testing
+        driver.udp.rebinds_on_address_loss = is_public_address(listen) or process.require_network.testing
         if metrics_port:
-            from lanternfish.operator.metrics import Metrics
+            from lanternfish.operator.metrics import PrometheusExporter
 
-            metrics = Metrics(
+            metrics = PrometheusExporter(
                 metrics_port, lambda: driver.call_and_wait(lambda now: process.status(volunteer, now))
             )
             process.callback(metrics.close)

@@ -7,7 +7,7 @@ import click
 
 from lanternfish.cli.options import CommonOptions, common
 from lanternfish.cli.output import print_json, print_result
-from lanternfish.runtime import running_commands
+from lanternfish.runtime import running_command_statuses
 
 # When several commands are running in a home, the top-level fields of the JSON output come from the first of
 # these that is running.
@@ -19,7 +19,7 @@ STATUS_QUERY_ORDER = ("relay", "directory", "daemon")
 def status(common: CommonOptions) -> None:
     """Describe what is running in this home."""
     running = sorted(
-        running_commands(common.home),
+        running_command_statuses(common.home),
         key=lambda one: (*STATUS_QUERY_ORDER, one["command"]).index(one["command"]),
     )
     if common.json:

@@ -31,7 +31,7 @@ from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
-from lanternfish.runtime.units import show_size
+from lanternfish.runtime.units import format_size
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Limits
@@ -139,10 +139,10 @@ def files(common: CommonOptions, link: "ShareUri", limits: "Limits") -> None:
             if common.json:
                 print_json({"event": "file", "index": index, "path": path, "size": size})
             else:
-                print_result(f"{show_size(size):>9}  {path}")
+                print_result(f"{format_size(size):>9}  {path}")
         if not common.json:
             print_notice(
-                f"{show_size(sum(size for _, size in event['files'])):>9}  in all, in {event['name']}"
+                f"{format_size(sum(size for _, size in event['files'])):>9}  in all, in {event['name']}"
             )
 
     if not run_one_shot_request(common, "files", ListFiles(str(link)), limits, show):

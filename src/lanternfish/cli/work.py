@@ -14,7 +14,7 @@ from lanternfish.cli.output import print_notice
 from lanternfish.cli.process import NodeProcess
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event as Report
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.runtime import Refused
 from lanternfish.system.sockets import monotonic
 
@@ -143,7 +143,7 @@ def run_on_in_process_node(
     # Store the requests first, so that an invalid one is refused before the node sends any packet.
     ids = library.add_transfers(*requests)
     with NodeProcess(common, command) as process:
-        process.show = ignore
+        process.show = no_op_callback
         runner = ClientRunner(
             process.driver, library, network, limits, metered=command not in COMMANDS_WITHOUT_TRAFFIC_METER
         )

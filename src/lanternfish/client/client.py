@@ -21,8 +21,8 @@ from lanternfish.client.seeds import SeedManager
 from lanternfish.client.task import OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.directory import Network, Side
+from lanternfish.host import ConditionVariable, Host, Semaphore, no_op_callback
 from lanternfish.host import Event as Report
-from lanternfish.host import Host, Semaphore, Signal, ignore
 from lanternfish.library import requests
 from lanternfish.library.choices import LibrarySnapshot, Transfer
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_transfer_id
@@ -31,7 +31,7 @@ from lanternfish.library.validation import normalise_share_link
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
-from lanternfish.swarm.download import store_queue
+from lanternfish.swarm.download import disk_job_queue_name
 from lanternfish.wire import Address
 
 ResultT = TypeVar("ResultT")
@@ -98,7 +98,7 @@ class Client:
         self.seeds = SeedManager(self)
         self.listeners: list[EventListener] = []
         # Notified after every event, and whenever any task's state may have changed.
-        self.news = Signal(host)
+        self.news = ConditionVariable(host)
         # Allows only one fixity check at a time, because a disk is fastest when it is read sequentially.
         self.fixity_lock = Semaphore(host, 1)
         # The link of the collection whose files are being repaired, if any.
@@ -155,7 +155,7 @@ class Client:
             # Use the download's own queue, so that a download that was just removed has released its folder
             # first.
             case requests.DownloadRequest():
-                queue = store_queue(ShareUri.parse(link := normalise_share_link(request.link)))
+                queue = disk_job_queue_name(ShareUri.parse(link := normalise_share_link(request.link)))
                 for task in list(self.transfers.values()) if request.only else ():
                     if isinstance(task, DownloadTask) and task.link == link:
                         await task.require_patterns_match_files(request.only)
@@ -252,7 +252,7 @@ class Client:
             release = await self.host.await_blocking_job(
                 "roles", partial(self.library.roles.acquire, *roles), lambda undo: undo()
             )
-            stack.callback(self.host.run, "roles", release, ignore, ignore)
+            stack.callback(self.host.run, "roles", release, no_op_callback, no_op_callback)
         return stack
 
     @contextlib.contextmanager
@@ -510,7 +510,7 @@ class Client:
                 task.check_saved_files(now)
         self.reconcile_tasks(now)
         if self.library.has_unsaved_resume_data:
-            self.host.run("library", self.library.save_resume_data, ignore, ignore)
+            self.host.run("library", self.library.save_resume_data, no_op_callback, no_op_callback)
 
     async def _watch_other_commands(self) -> None:
         while not self._closed:

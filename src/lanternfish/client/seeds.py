@@ -9,7 +9,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from lanternfish.client.task import close_on_exit, user_message_for_error
-from lanternfish.host import Signal
+from lanternfish.host import ConditionVariable
 from lanternfish.library.choices import ServableLink
 from lanternfish.store import SharedPath
 from lanternfish.swarm.upload import Seeding
@@ -99,7 +99,7 @@ class SeedManager:
         self._links: dict[str, list[str]] = {}  # The links that are served from each shared path.
         self._offers: Mapping[tuple[str, str], ServableLink] = {}
         # For each shared path, the signals to notify when one of its seeds changes.
-        self.watchers: dict[str, list[Signal]] = {}
+        self.watchers: dict[str, list[ConditionVariable]] = {}
 
     def __len__(self) -> int:
         return len(self._seeds)

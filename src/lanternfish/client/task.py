@@ -12,7 +12,7 @@ from lanternfish.client.events import Event, TaskFailed, WaitingEvent
 from lanternfish.directory import Side
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.manifest import Manifest
-from lanternfish.runtime.errors import Refused, describe_bug, describe_os_error
+from lanternfish.runtime.errors import Refused, describe_os_error, describe_unexpected_error
 from lanternfish.store import StoreError
 
 if TYPE_CHECKING:
@@ -35,7 +35,7 @@ def user_message_for_error(error: Exception) -> str:
     """Returns the message to show to the user for an exception."""
     if isinstance(error, OSError):
         return describe_os_error(error)
-    return str(error) if isinstance(error, StoreError | Refused) else describe_bug(error)
+    return str(error) if isinstance(error, StoreError | Refused) else describe_unexpected_error(error)
 
 
 class Task(ABC):
@@ -49,7 +49,7 @@ class Task(ABC):
         self.client = client
         self.host = client.host
         # Notified after each of this task's events, and when the user changes the task's request.
-        self.news = host.Signal(client.host)
+        self.news = host.ConditionVariable(client.host)
         self.failure: str | None = None
         self.failed_at = 0.0
         self._coroutine: host.Task | None = None

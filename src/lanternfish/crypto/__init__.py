@@ -5,23 +5,23 @@ have no room for ML-KEM's large keys, and use the X25519 handshake in `noise`. A
 existing libraries.
 """
 
-from lanternfish.crypto.keys import KEY_SIZE, Keys, PrivateKey, derive
+from lanternfish.crypto.keys import KEY_SIZE, PrivateKey, SessionKeys, derive_key
 from lanternfish.crypto.noise import HANDSHAKE_OVERHEAD, Initiator, Responder
-from lanternfish.crypto.sealing import REPLAY_WINDOW, Opener, Sealer
-from lanternfish.crypto.signing import SIGNATURE_SIZE, SigningKey, verify
+from lanternfish.crypto.sealing import REPLAY_WINDOW_CELLS, CellDecryptor, CellEncryptor
+from lanternfish.crypto.signing import SIGNATURE_SIZE, SigningKey, verify_signature
 
 __all__ = [
     "HANDSHAKE_OVERHEAD",
     "KEY_SIZE",
-    "REPLAY_WINDOW",
+    "REPLAY_WINDOW_CELLS",
     "SIGNATURE_SIZE",
+    "CellDecryptor",
+    "CellEncryptor",
     "Initiator",
-    "Keys",
-    "Opener",
     "PrivateKey",
     "Responder",
-    "Sealer",
+    "SessionKeys",
     "SigningKey",
-    "derive",
-    "verify",
+    "derive_key",
+    "verify_signature",
 ]

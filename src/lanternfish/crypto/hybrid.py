@@ -17,18 +17,18 @@ from random import Random
 
 from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PrivateKey, MLKEM768PublicKey
 
-from lanternfish.crypto.keys import KEY_SIZE, Keys, PrivateKey
+from lanternfish.crypto.keys import KEY_SIZE, PrivateKey, SessionKeys
 from lanternfish.crypto.symmetric_state import SymmetricState
 from lanternfish.wire import Malformed, Reader, sizes
 
 # The sizes in bytes of ML-KEM-768's encapsulation key, ciphertext and seed (FIPS 203, table 3 and section
 # 7.1).
 _KEM_KEY = 1184
-KEM_CIPHERTEXT = 1088
+KEM_CIPHERTEXT_SIZE = 1088
 _KEM_SEED = 64
 
-MESSAGE_SIZE = KEY_SIZE + _KEM_KEY
-REPLY_OVERHEAD = KEY_SIZE + KEM_CIPHERTEXT + 2 * sizes.TAG
+HYBRID_INITIATION_SIZE = KEY_SIZE + _KEM_KEY
+HYBRID_REPLY_OVERHEAD_BYTES = KEY_SIZE + KEM_CIPHERTEXT_SIZE + 2 * sizes.AEAD_TAG_SIZE
 
 _NAME = b"Noise_NK1hfs_25519+MLKEM768_AESGCM_SHA256"
 
@@ -48,38 +48,38 @@ class Initiator:
         self.message = self._e.public + e1
         self._state = _after_first_message(prologue, responder_public, self.message)
 
-    def finish(self, reply: bytes) -> tuple[Keys, bytes]:
+    def finish(self, reply: bytes) -> tuple[SessionKeys, bytes]:
         """Verifies the responder's reply, and returns the session keys and the reply's payload.
 
         An invalid reply raises `Malformed` and leaves the handshake intact, so another reply may be tried.
         """
         reader = Reader(reply)
-        re, ekem1 = reader.take(KEY_SIZE), reader.take(KEM_CIPHERTEXT + sizes.TAG)
+        re, ekem1 = reader.take(KEY_SIZE), reader.take(KEM_CIPHERTEXT_SIZE + sizes.AEAD_TAG_SIZE)
         state, ciphertext = self._state.mix_ephemeral(re).decrypt(self._e.exchange(re), ekem1)
-        state = state.mix_key(decapsulate(self._seed, ciphertext))
+        state = state.mix_key(kem_decapsulate(self._seed, ciphertext))
         state, payload = state.decrypt(self._e.exchange(self._rs), reader.read_remaining())
         send, receive = state.split()
-        return Keys(send, receive), payload
+        return SessionKeys(send, receive), payload
 
 
-def respond(
+def answer_hybrid_handshake(
     key: PrivateKey, prologue: bytes, message: bytes, payload: bytes, random: Random
-) -> tuple[Keys, bytes]:
+) -> tuple[SessionKeys, bytes]:
     """Answers an initiator's first message, and returns the responder's session keys and the reply.
 
     Raises `Malformed` if either of the initiator's public keys is invalid.
     """
     re, re1 = message[:KEY_SIZE], message[KEY_SIZE:]
-    secret, ciphertext = encapsulate(re1)
+    secret, ciphertext = kem_encapsulate(re1)
     e = PrivateKey.generate(random)
     state = _after_first_message(prologue, key.public, message).mix_ephemeral(e.public)
     state, ekem1 = state.encrypt(e.exchange(re), ciphertext)
     state, sealed = state.mix_key(secret).encrypt(key.exchange(re), payload)
     receive, send = state.split()
-    return Keys(send, receive), e.public + ekem1 + sealed
+    return SessionKeys(send, receive), e.public + ekem1 + sealed
 
 
-def encapsulate(public: bytes) -> tuple[bytes, bytes]:
+def kem_encapsulate(public: bytes) -> tuple[bytes, bytes]:
     """Returns a new ML-KEM shared secret and its ciphertext.
 
     The library uses its own source of randomness, so the results differ even between runs with the same seed.
@@ -90,7 +90,7 @@ def encapsulate(public: bytes) -> tuple[bytes, bytes]:
         raise Malformed("the handshake's ML-KEM encapsulation key is invalid") from None
 
 
-def decapsulate(seed: bytes, ciphertext: bytes) -> bytes:
+def kem_decapsulate(seed: bytes, ciphertext: bytes) -> bytes:
     return MLKEM768PrivateKey.from_seed_bytes(seed).decapsulate(ciphertext)
 
 

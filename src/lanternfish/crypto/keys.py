@@ -34,13 +34,13 @@ class PrivateKey:
 
 
 @dataclass(frozen=True, slots=True)
-class Keys:
+class SessionKeys:
     """One side's session keys. This side's `send` key is the peer's `receive` key."""
 
     send: bytes = field(repr=False)
     receive: bytes = field(repr=False)
 
 
-def derive(secret: bytes, label: bytes, size: int = KEY_SIZE) -> bytes:
+def derive_key(secret: bytes, label: bytes, size: int = KEY_SIZE) -> bytes:
     """Derives a key with unsalted HKDF-SHA256. Different labels give independent keys."""
     return HKDF(SHA256(), size, salt=None, info=label).derive(secret)

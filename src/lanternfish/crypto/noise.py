@@ -16,11 +16,11 @@ X25519 is broken.
 
 from random import Random
 
-from lanternfish.crypto.keys import KEY_SIZE, Keys, PrivateKey
+from lanternfish.crypto.keys import KEY_SIZE, PrivateKey, SessionKeys
 from lanternfish.crypto.symmetric_state import SymmetricState
 from lanternfish.wire import Malformed, sizes
 
-HANDSHAKE_OVERHEAD = KEY_SIZE + sizes.TAG
+HANDSHAKE_OVERHEAD = KEY_SIZE + sizes.AEAD_TAG_SIZE
 
 _NAME = b"Noise_NK_25519_AESGCM_SHA256"
 _PSK_NAME = b"Noise_NKpsk0_25519_AESGCM_SHA256"
@@ -42,14 +42,14 @@ class Initiator:
         start = _start(prologue, responder_public, psk)
         self._state, self.message = _write(start, self._e.public, es, payload)
 
-    def finish(self, reply: bytes) -> tuple[Keys, bytes]:
+    def finish(self, reply: bytes) -> tuple[SessionKeys, bytes]:
         """Verifies the responder's reply, and returns the session keys and the reply's payload.
 
         An invalid reply raises `Malformed` and leaves the handshake intact, so another reply may be tried.
         """
         state, payload = _read(self._state, self._e, reply)
         send, receive = state.split()
-        return Keys(send, receive), payload
+        return SessionKeys(send, receive), payload
 
 
 class Responder:
@@ -65,11 +65,11 @@ class Responder:
         self._state, self.payload = _read(_start(prologue, key.public, psk), key, message)
         self._re = message[:KEY_SIZE]
 
-    def reply(self, payload: bytes, random: Random) -> tuple[Keys, bytes]:
+    def reply(self, payload: bytes, random: Random) -> tuple[SessionKeys, bytes]:
         e = PrivateKey.generate(random)
         state, reply = _write(self._state, e.public, e.exchange(self._re), payload)
         receive, send = state.split()
-        return Keys(send, receive), reply
+        return SessionKeys(send, receive), reply
 
 
 def _start(prologue: bytes, responder_public: bytes, psk: bytes) -> SymmetricState:

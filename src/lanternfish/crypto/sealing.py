@@ -13,30 +13,30 @@ from collections.abc import Callable
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from lanternfish.crypto.keys import derive
-from lanternfish.wire.sizes import COUNTER
+from lanternfish.crypto.keys import derive_key
+from lanternfish.wire.sizes import NONCE_COUNTER_SIZE
 
 # A cell is accepted if it arrives at most this many cells late. The window tolerates 40 ms of reordering at
 # 250 Mbit/s, and takes 128 bytes of state.
-REPLAY_WINDOW = 1024
+REPLAY_WINDOW_CELLS = 1024
 
 # A key should be retired after this many cells. At that limit, and at this protocol's cell size, an
 # attacker's advantage in distinguishing AES-GCM from random is about 2**-51 (RFC 9001, appendix B).
 CELLS_PER_KEY = 2**32
 
 _read_integer = int.from_bytes  # This alias avoids an attribute lookup for every cell.
-_WINDOW_MASK = (1 << REPLAY_WINDOW) - 1
-_COUNTER_MASK = (1 << 8 * COUNTER) - 1
-_HALF_RANGE = 1 << 8 * COUNTER - 1
+_WINDOW_MASK = (1 << REPLAY_WINDOW_CELLS) - 1
+_COUNTER_MASK = (1 << 8 * NONCE_COUNTER_SIZE) - 1
+_HALF_RANGE = 1 << 8 * NONCE_COUNTER_SIZE - 1
 
 _Cipher = Callable[[bytes, bytes, None], bytes]
 
 
 def _offset(key: bytes) -> int:
-    return int.from_bytes(derive(key, b"lanternfish counter", COUNTER))
+    return int.from_bytes(derive_key(key, b"lanternfish counter", NONCE_COUNTER_SIZE))
 
 
-class Sealer:
+class CellEncryptor:
     """Numbers and encrypts the cells that are sent under one key."""
 
     __slots__ = ("_encrypt", "_key", "_offset", "count")
@@ -55,7 +55,7 @@ class Sealer:
     def seal(self, plaintext: bytes) -> bytes:
         number = self.count
         self.count = number + 1
-        counter = (number + self._offset & _COUNTER_MASK).to_bytes(COUNTER)
+        counter = (number + self._offset & _COUNTER_MASK).to_bytes(NONCE_COUNTER_SIZE)
         return counter + (self._encrypt or self._create_cipher)(number.to_bytes(12), plaintext, None)
 
     def skip_cell_number(self) -> None:
@@ -71,7 +71,7 @@ class Sealer:
         return self._encrypt(nonce, plaintext, associated)
 
 
-class Opener:
+class CellDecryptor:
     """Authenticates and decrypts the cells that are received under one key, and rejects replays."""
 
     __slots__ = ("_counter", "_decrypt", "_key", "_missing", "_missing_from", "_next", "number")
@@ -94,11 +94,11 @@ class Opener:
 
     def open(self, sealed: bytes) -> bytes | None:
         """Returns the plaintext, or None if the cell is forged, replayed or older than the replay window."""
-        if _read_integer(sealed[:COUNTER]) != self._counter:
+        if _read_integer(sealed[:NONCE_COUNTER_SIZE]) != self._counter:
             return self._open_out_of_order(sealed)
         try:
             plaintext = (self._decrypt or self._create_cipher)(
-                self._next.to_bytes(12), sealed[COUNTER:], None
+                self._next.to_bytes(12), sealed[NONCE_COUNTER_SIZE:], None
             )
         except InvalidTag:
             return None
@@ -119,21 +119,23 @@ class Opener:
         return plaintext
 
     def _open_out_of_order(self, sealed: bytes) -> bytes | None:
-        counter = _read_integer(sealed[:COUNTER])
+        counter = _read_integer(sealed[:NONCE_COUNTER_SIZE])
         ahead = (counter - self._counter + _HALF_RANGE & _COUNTER_MASK) - _HALF_RANGE
         number = self._next + ahead
         bit = self._missing_from - number
-        if ahead < 0 and not (ahead >= -REPLAY_WINDOW and bit >= 0 and self._missing >> bit & 1):
+        if ahead < 0 and not (ahead >= -REPLAY_WINDOW_CELLS and bit >= 0 and self._missing >> bit & 1):
             return None
         try:
-            plaintext = (self._decrypt or self._create_cipher)(number.to_bytes(12), sealed[COUNTER:], None)
+            plaintext = (self._decrypt or self._create_cipher)(
+                number.to_bytes(12), sealed[NONCE_COUNTER_SIZE:], None
+            )
         except InvalidTag:
             return None
         if ahead < 0:
             self._missing ^= 1 << bit
         else:
-            skipped = (1 << min(ahead, REPLAY_WINDOW)) - 1 << 1
-            self._missing = (self._missing << min(-bit, REPLAY_WINDOW) | skipped) & _WINDOW_MASK
+            skipped = (1 << min(ahead, REPLAY_WINDOW_CELLS)) - 1 << 1
+            self._missing = (self._missing << min(-bit, REPLAY_WINDOW_CELLS) | skipped) & _WINDOW_MASK
             self._missing_from = number
             self._next, self._counter = number + 1, counter + 1
         self.number = number

@@ -23,7 +23,7 @@ class SigningKey:
         return self._key.sign(statement)
 
 
-def verify(public: bytes, statement: bytes, signature: bytes) -> bool:
+def verify_signature(public: bytes, statement: bytes, signature: bytes) -> bool:
     try:
         Ed25519PublicKey.from_public_bytes(public).verify(signature, statement)
     except InvalidSignature:

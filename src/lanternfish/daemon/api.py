@@ -36,7 +36,7 @@ from lanternfish.library.validation import (
     require_readable_path,
     with_absolute_log_path,
 )
-from lanternfish.manifest.share_uri import SCHEME
+from lanternfish.manifest.share_uri import SHARE_URI_SCHEME
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.traffic_meter import TrafficMeter
 
@@ -273,7 +273,7 @@ class Api:
         return found[0]
 
     def _link_of(self, which: str) -> str | None:
-        return normalise_share_link(which) if which.startswith(SCHEME) else self._find(which).link
+        return normalise_share_link(which) if which.startswith(SHARE_URI_SCHEME) else self._find(which).link
 
     # Handlers for requests that change state.
 
@@ -359,7 +359,7 @@ class Api:
         }
 
     async def _files(self, query: ListTransferFiles) -> dict[str, Any]:
-        if query.id.startswith(SCHEME):
+        if query.id.startswith(SHARE_URI_SCHEME):
             tasks, manifest = self.player.transfers_of_link(query.id), self.player.manifest_if_known(query.id)
         else:
             tasks, manifest = [self._find(query.id)], None

@@ -13,11 +13,11 @@ from lanternfish.client.client import Client
 from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.manifest import Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import DamagedPiecesError
-from lanternfish.swarm.download import store_queue
+from lanternfish.swarm.download import disk_job_queue_name
 
 POLL_INTERVAL_S = 0.1
 # A viewer keeps its connections to seeders for this many seconds after its last read.
@@ -94,7 +94,7 @@ class PlaybackPieceReader:
             if isinstance(task, DownloadTask) and not (task.manifest or task.is_running):
                 task.load_manifest_and_pieces(self._host.now)
                 # Wait for the job that reads the stored manifest, by queueing an empty job behind it.
-                await self._host.await_blocking_job(store_queue(ShareUri.parse(link)), ignore)
+                await self._host.await_blocking_job(disk_job_queue_name(ShareUri.parse(link)), no_op_callback)
         if self.manifest_if_known(link) or self._is_own(link) or any(task.is_running for task in tasks):
             return await self._client.news.wait_until(partial(self.manifest_if_known, link), patience)
         with contextlib.suppress(TimeoutError), self._viewing(link, None) as viewer:

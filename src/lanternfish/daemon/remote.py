@@ -5,9 +5,9 @@ import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
-from lanternfish.runtime import Home, Refused, call_method
-from lanternfish.runtime.control_socket import daemon_socket, stream_method
-from lanternfish.runtime.home import FORMAT
+from lanternfish.runtime import Home, Refused, call_api_method
+from lanternfish.runtime.control_socket import call_streaming_api_method, daemon_socket_path
+from lanternfish.runtime.home import HOME_FORMAT_VERSION
 
 if TYPE_CHECKING:
     from lanternfish.client.events import Event
@@ -24,7 +24,7 @@ class DaemonClient:
 
     def __init__(self, home: Home) -> None:
         self._home = home
-        self._path = daemon_socket(home)
+        self._path = daemon_socket_path(home)
 
     def get_network_file_text(self) -> str | None:
         """Returns the text of the daemon's network file.
@@ -32,12 +32,12 @@ class DaemonClient:
         The text is empty if the daemon has not joined a network. Returns None if no daemon is running.
         """
         with contextlib.suppress(*NO_DAEMON_ERRORS):
-            return str(call_method(self._path, "network"))
+            return str(call_api_method(self._path, "network"))
         return None
 
     def call(self, method: str, **params: Any) -> Any:
         try:
-            return call_method(self._path, method, params)
+            return call_api_method(self._path, method, params)
         except NO_DAEMON_ERRORS:
             home = self._home.path
             raise Refused(f"No daemon is running in {home}. Start one with `lanternfish daemon`.") from None
@@ -51,7 +51,7 @@ class DaemonClient:
         except Refused as refusal:
             # A daemon of this release updates the home's format version, so an old version means that the
             # daemon is older.
-            if self._home.check_format() == FORMAT or self.get_network_file_text() is None:
+            if self._home.check_format() == HOME_FORMAT_VERSION or self.get_network_file_text() is None:
                 raise
             raise Refused(
                 f"The daemon is of an earlier release, and said: {refusal} Restart it, with"
@@ -79,7 +79,7 @@ class DaemonClient:
             told = dict(latest)
             cause = None if method == "follow" else "it has stopped, or too many commands are waiting for it"
             try:
-                with contextlib.closing(stream_method(self._path, method, params)) as lines:
+                with contextlib.closing(call_streaming_api_method(self._path, method, params)) as lines:
                     for line in lines:
                         if "over" in line:
                             return

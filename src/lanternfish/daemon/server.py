@@ -10,7 +10,7 @@ from lanternfish.client.client import Client
 from lanternfish.daemon import bookmark
 from lanternfish.daemon.api import Api, is_stream
 from lanternfish.library.requests import Request
-from lanternfish.runtime import Driver, Home, Refused
+from lanternfish.runtime import EventLoopDriver, Home, Refused
 from lanternfish.runtime.bridge import ThreadBridge
 
 # The shortest time between batches of streamed events. Each batch costs a disk sync, to store the progress
@@ -33,7 +33,7 @@ class GetNetworkFile(Request, tag="network", frozen=True):
 class ApiServer:
     """Passes API calls from other threads to the event loop. It must not be called on the loop's thread."""
 
-    def __init__(self, api: Api, driver: Driver, home: Home, client: Client, page_port: int) -> None:
+    def __init__(self, api: Api, driver: EventLoopDriver, home: Home, client: Client, page_port: int) -> None:
         async def network_file(_: GetNetworkFile) -> str:
             return client.network.to_toml() if client.network else ""
 

@@ -11,7 +11,7 @@ from lanternfish.client.task import TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.publish import PublishTask
 from lanternfish.library.requests import DownloadRequest
-from lanternfish.manifest import PIECE, Manifest
+from lanternfish.manifest import PIECE_SIZE, Manifest
 from lanternfish.runtime.traffic_meter import TrafficMeter
 from lanternfish.store import PieceSet
 
@@ -281,7 +281,7 @@ def _file(contents: TransferSnapshot, index: int) -> dict[str, Any]:
         "size": size,
         "wanted": contents.chosen is None or index in contents.chosen,
         "verified_bytes": sum(
-            min(PIECE, size - at * PIECE) for at, piece in pieces if piece in contents.held
+            min(PIECE_SIZE, size - at * PIECE_SIZE) for at, piece in pieces if piece in contents.held
         ),
         "media": media_kind_of_file(path[-1]),
     }

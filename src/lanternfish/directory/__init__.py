@@ -10,10 +10,10 @@ The modules at this level define the formats that those three roles share.
 from lanternfish.directory.addresses import format_address, parse_address
 from lanternfish.directory.keys import AuthoritySecret, public_key_text
 from lanternfish.directory.network import AuthorityInfo, Network
-from lanternfish.directory.relays import ID_SIZE, Relay, RelayList, Side, relay_id
+from lanternfish.directory.relays import RELAY_ID_SIZE, Relay, RelayList, Side, relay_id
 
 __all__ = [
-    "ID_SIZE",
+    "RELAY_ID_SIZE",
     "AuthorityInfo",
     "AuthoritySecret",
     "Network",

@@ -30,7 +30,7 @@ def is_ipv6(address: Address) -> bool:
     return ":" in address[0]
 
 
-def is_public(address: Address) -> bool:
+def is_public_address(address: Address) -> bool:
     ip = ip_address(address[0])
     return ip.is_global and not ip.is_multicast
 
@@ -51,7 +51,7 @@ def read_address(reader: Reader, ipv6: bool) -> Address:
     return str(ip), port
 
 
-def machine_prefix(address: Address, testing: bool) -> bytes:
+def subscriber_ip_prefix(address: Address, testing: bool) -> bytes:
     """Returns the address prefix that one subscriber controls: an IPv4 address or an IPv6 /48.
 
     On a testing network, each port counts as a separate machine.
@@ -60,7 +60,7 @@ def machine_prefix(address: Address, testing: bool) -> bytes:
     return packed if testing else packed[: 6 if is_ipv6(address) else 4]
 
 
-def subnet(address: Address, testing: bool) -> bytes:
+def provider_subnet(address: Address, testing: bool) -> bytes:
     """Returns the address prefix that one internet provider controls: an IPv4 /16 or an IPv6 /32."""
     packed = pack_address(address)
     return packed if testing else packed[: 4 if is_ipv6(address) else 2]

@@ -12,18 +12,18 @@ moves few anchors, and a downloader needs to examine only the pairs that include
 import hashlib
 
 from lanternfish.directory.relays import Relay, RelayList, Side
-from lanternfish.directory.versions import OUTBOUND_PROTOCOL
+from lanternfish.directory.versions import MIN_PROTOCOL_FOR_OUTBOUND_RELAYS
 
 # This value sets how many guards are assigned to each outbound-only relay as its anchors, on average. The
 # relay keeps a link open to each of them, at the cost of one cell per link and keepalive interval.
-MEAN_ANCHORS_PER_RELAY = 44
+TARGET_ANCHOR_GUARDS_PER_RELAY = 44
 
 # An outbound-only relay keeps this many times the links that downloaders expect it to have, because a
 # downloader's consensus may be older than the relay's.
-EXTRA_ANCHORS_FACTOR = 1.1
+ANCHOR_GUARD_SURPLUS_FACTOR = 1.1
 
 
-class Anchors:
+class AnchorGuardAssignment:
     """Computes which guards each outbound-only relay in one consensus keeps links to."""
 
     def __init__(self, listed: RelayList) -> None:
@@ -33,7 +33,11 @@ class Anchors:
 
     def guards_for_relay(self, relay_id: bytes) -> list[Relay]:
         """Returns the guards to which the given outbound-only relay must keep links open."""
-        return [guard for guard in self._candidates if self._is_anchor(guard, relay_id, EXTRA_ANCHORS_FACTOR)]
+        return [
+            guard
+            for guard in self._candidates
+            if self._is_anchor(guard, relay_id, ANCHOR_GUARD_SURPLUS_FACTOR)
+        ]
 
     def relays_anchored_at(self, guard: Relay) -> list[Relay]:
         """Returns the outbound-only relays to which the given guard can extend a circuit."""
@@ -43,11 +47,11 @@ class Anchors:
 
     def anchor_probability(self, guard: Relay) -> float:
         """Returns the probability that any one outbound-only relay keeps a link open to the given guard."""
-        return min(1, MEAN_ANCHORS_PER_RELAY * guard.capacity / max(1, self._capacity))
+        return min(1, TARGET_ANCHOR_GUARDS_PER_RELAY * guard.capacity / max(1, self._capacity))
 
     def _is_anchor(self, guard: Relay, relay_id: bytes, margin: float) -> bool:
         number = int.from_bytes(hashlib.sha256(b"lanternfish anchor" + relay_id + guard.id).digest()[:4])
-        return number * self._capacity < margin * (MEAN_ANCHORS_PER_RELAY * guard.capacity << 32)
+        return number * self._capacity < margin * (TARGET_ANCHOR_GUARDS_PER_RELAY * guard.capacity << 32)
 
 
 def _can_anchor(relay: Relay) -> bool:
@@ -56,4 +60,4 @@ def _can_anchor(relay: Relay) -> bool:
     The stable flag is not required, because users also accept unstable guards on a network that has few
     stable relays.
     """
-    return relay.side is Side.DOWNLOAD and relay.protocols.newest >= OUTBOUND_PROTOCOL
+    return relay.side is Side.DOWNLOAD and relay.protocols.newest >= MIN_PROTOCOL_FOR_OUTBOUND_RELAYS

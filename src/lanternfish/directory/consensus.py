@@ -13,24 +13,24 @@ from functools import cached_property
 from lanternfish.crypto import SIGNATURE_SIZE
 from lanternfish.directory.network import Network
 from lanternfish.directory.records import (
-    Records,
-    apply_difference,
+    EncodedRelayRecords,
+    apply_records_diff,
     decode_relay,
     digest_records,
-    encode_difference,
+    encode_records_diff,
 )
 from lanternfish.directory.relays import Relay
 from lanternfish.directory.shared_random import NO_SHARED_RANDOM, SharedRandom
-from lanternfish.directory.versions import NO_ADVICE, UpgradeAdvice
+from lanternfish.directory.versions import NO_UPGRADE_ADVICE, UpgradeAdvice
 from lanternfish.wire import NO_EXTENSIONS, Extensions, Malformed, Reader
 
 DIGEST_SIZE = 32
 RANDOM_COMMITMENT_SIZE = 16
-NO_COMMITMENT = bytes(RANDOM_COMMITMENT_SIZE)
+NO_RANDOM_COMMITMENT = bytes(RANDOM_COMMITMENT_SIZE)
 MAX_HEADER_EXTENSIONS_SIZE = 1024
 # A consensus carries at most this many past changes of the authorities. Network files older than the oldest
 # retained change stop working.
-MAX_HANDOVERS = 64
+MAX_AUTHORITY_HANDOVERS = 64
 
 
 class SignatureSubject(IntEnum):
@@ -48,11 +48,11 @@ def statement_to_sign(subject: SignatureSubject, network: Network, serial: int, 
     return b"lanternfish statement" + bytes([subject]) + network.digest + serial.to_bytes(8) + digest
 
 
-def encode_successor(successor: Network | None) -> bytes:
+def encode_successor_network(successor: Network | None) -> bytes:
     return b"\1" + successor.encode() if successor else b"\0"
 
 
-def read_successor(reader: Reader) -> Network | None:
+def read_successor_network(reader: Reader) -> Network | None:
     return Network.read(reader) if reader.uint(1) else None
 
 
@@ -67,14 +67,14 @@ class ConsensusHeader:
     # For each authority, a hash of the random bytes that it will reveal in its next vote.
     commitments: tuple[bytes, ...]
     records_digest: bytes
-    advice: UpgradeAdvice = NO_ADVICE
+    advice: UpgradeAdvice = NO_UPGRADE_ADVICE
     extensions: Extensions = NO_EXTENSIONS
     founded: int = 0  # The serial of the network's first consensus that listed any relay.
     shared_random: SharedRandom = NO_SHARED_RANDOM
 
     @classmethod
     def read(cls, reader: Reader) -> "ConsensusHeader":
-        serial, network, successor = reader.uint(8), Network.read(reader), read_successor(reader)
+        serial, network, successor = reader.uint(8), Network.read(reader), read_successor_network(reader)
         commitments = tuple(reader.take(RANDOM_COMMITMENT_SIZE) for _ in (successor or network).authorities)
         records_digest, advice = reader.take(DIGEST_SIZE), UpgradeAdvice.read(reader)
         extensions = Extensions.read(reader, MAX_HEADER_EXTENSIONS_SIZE)
@@ -92,7 +92,7 @@ class ConsensusHeader:
         )
 
     def encode(self) -> bytes:
-        signers = self.network.encode() + encode_successor(self.successor)
+        signers = self.network.encode() + encode_successor_network(self.successor)
         start = self.serial.to_bytes(8) + signers + b"".join(self.commitments) + self.records_digest
         end = self.founded.to_bytes(8) + self.shared_random.encode()
         return start + self.advice.encode() + self.extensions.encode() + end
@@ -137,7 +137,7 @@ class Consensus:
     """The list of all relays for one period, signed by a majority of the authorities."""
 
     signed: SignedHeader
-    records: Records = field(repr=False)
+    records: EncodedRelayRecords = field(repr=False)
     # The signed headers that changed the set of authorities, oldest first, including this consensus's own.
     handovers: tuple[SignedHeader, ...] = ()
 
@@ -145,7 +145,7 @@ class Consensus:
     def empty(cls, network: Network) -> "Consensus":
         """Returns the empty consensus that a node starts with, and that a new network's votes build on."""
         header = ConsensusHeader(
-            0, network, None, (NO_COMMITMENT,) * len(network.authorities), digest_records(())
+            0, network, None, (NO_RANDOM_COMMITMENT,) * len(network.authorities), digest_records(())
         )
         return cls(SignedHeader(header, {}), ())
 
@@ -171,16 +171,16 @@ class Consensus:
         return self.header.successor or self.header.network
 
     def build_successor(
-        self, signed: SignedHeader, records: Records, handovers: tuple[SignedHeader, ...] = ()
+        self, signed: SignedHeader, records: EncodedRelayRecords, handovers: tuple[SignedHeader, ...] = ()
     ) -> "Consensus":
         own = (signed,) if signed.header.successor else ()
-        return Consensus(signed, records, (self.handovers + handovers + own)[-MAX_HANDOVERS:])
+        return Consensus(signed, records, (self.handovers + handovers + own)[-MAX_AUTHORITY_HANDOVERS:])
 
-    def encode_document(self, since: int = 0, base: Records | None = None) -> bytes:
+    def encode_document(self, since: int = 0, base: EncodedRelayRecords | None = None) -> bytes:
         """Encodes this consensus for a node that holds the serial `since`, as a diff from `base` if given."""
         handovers = [signed for signed in self.handovers if since < signed.header.serial < self.serial]
         headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
-        return headers + bytes([base is not None]) + encode_difference(base or (), self.records)
+        return headers + bytes([base is not None]) + encode_records_diff(base or (), self.records)
 
     def parse_and_verify_next(self, document: bytes) -> "Consensus":
         """Parses and verifies a consensus from an untrusted source.
@@ -200,12 +200,12 @@ class Consensus:
         signed.verify_signatures(trusted)
         if handovers and signed.header.serial <= serial:
             raise Malformed("consensus is older than the handover to the authorities that signed it")
-        records = apply_difference(self.records if reader.uint(1) else (), reader)
+        records = apply_records_diff(self.records if reader.uint(1) else (), reader)
         if digest_records(records) != signed.header.records_digest:
             raise Malformed("relay records do not match the digest in the signed header")
         return self.build_successor(signed, records, tuple(handovers))
 
 
-def decode_records(records: Records, known: dict[bytes, Relay]) -> dict[bytes, Relay]:
+def decode_relay_records(records: EncodedRelayRecords, known: dict[bytes, Relay]) -> dict[bytes, Relay]:
     """Returns the parsed relay for each record, reusing the entries that are already in `known`."""
     return {record: known.get(record) or decode_relay(record) for record in records}

@@ -4,19 +4,19 @@ import hashlib
 from dataclasses import replace
 from enum import Enum
 
-from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey, verify
+from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey, verify_signature
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
 from lanternfish.directory.records import (
-    FAMILY_SIZE,
+    FAMILY_ID_SIZE,
     MAX_CLAIMS_SIZE,
     decode_relay,
     encode_relay,
     self_declared_fields,
 )
 from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, Relay
-from lanternfish.directory.versions import OUTBOUND_PROTOCOL, Protocols
+from lanternfish.directory.versions import MIN_PROTOCOL_FOR_OUTBOUND_RELAYS, ProtocolVersionRange
 from lanternfish.wire import Address, Malformed, Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 
 class ListingRuling(Enum):
@@ -41,7 +41,7 @@ class ListingRuling(Enum):
     UNKNOWN = "the directories refuse this relay for a reason that only a newer Lanternfish knows: upgrade it"
 
 
-RULINGS = list(ListingRuling)
+LISTING_RULINGS_BY_CODE = list(ListingRuling)
 
 # The size of the nonce that an authority puts in its probes of an outbound-only relay, and that the relay
 # echoes.
@@ -56,7 +56,7 @@ def read_any_address(reader: Reader) -> Address:
     return read_address(reader, bool(reader.uint(1)))
 
 
-def credential_statement(relay_key: bytes) -> bytes:
+def authority_credential_to_sign(relay_key: bytes) -> bytes:
     """Returns the bytes that an authority signs to identify itself to a relay.
 
     A signature is needed because a link does not authenticate its initiator.
@@ -64,8 +64,8 @@ def credential_statement(relay_key: bytes) -> bytes:
     return b"lanternfish probe" + relay_key
 
 
-def family_name(public: bytes) -> bytes:
-    return hashlib.sha256(b"lanternfish family" + public).digest()[:FAMILY_SIZE]
+def relay_family_id(public: bytes) -> bytes:
+    return hashlib.sha256(b"lanternfish family" + public).digest()[:FAMILY_ID_SIZE]
 
 
 def _family_membership_statement(relay: Relay) -> bytes:
@@ -77,26 +77,28 @@ def as_outbound_only(relay: Relay) -> Relay:
 
     The record's protocol range hides the relay from users of older releases.
     """
-    protocols = Protocols(max(relay.protocols.oldest, OUTBOUND_PROTOCOL), relay.protocols.newest)
+    protocols = ProtocolVersionRange(
+        max(relay.protocols.oldest, MIN_PROTOCOL_FOR_OUTBOUND_RELAYS), relay.protocols.newest
+    )
     return replace(relay, address=OUTBOUND_ONLY_ADDRESSES[relay.side], address6=None, protocols=protocols)
 
 
-def encode_description(relay: Relay, family_phrase: str | None) -> bytes:
+def encode_relay_description(relay: Relay, family_phrase: str | None) -> bytes:
     """Encodes a relay's description of itself for the authorities.
 
     The family passphrase is turned into a signing key, so that a relay cannot join a family without knowing
     the passphrase.
     """
     if not family_phrase:
-        return sized(encode_relay(relay))
+        return length_prefixed(encode_relay(relay))
     # Family identifiers are public, so a slow hash is used to make guessing the passphrase expensive.
     secret = hashlib.scrypt(family_phrase.encode(), salt=b"lanternfish family", n=2**14, r=8, p=1, dklen=32)
     signer = SigningKey(secret)
-    record = encode_relay(replace(relay, family=family_name(signer.public)))
-    return sized(record) + signer.public + signer.sign(_family_membership_statement(relay))
+    record = encode_relay(replace(relay, family=relay_family_id(signer.public)))
+    return length_prefixed(record) + signer.public + signer.sign(_family_membership_statement(relay))
 
 
-def read_description(reader: Reader) -> Relay:
+def read_relay_description(reader: Reader) -> Relay:
     relay = self_declared_fields(decode_relay(reader.read_length_prefixed()))
     if relay.extensions.size > MAX_CLAIMS_SIZE:
         raise Malformed("relay's self-declared extensions exceed the size limit")
@@ -107,7 +109,7 @@ def read_description(reader: Reader) -> Relay:
     PrivateKey(bytes(KEY_SIZE)).exchange(relay.onion_key)
     if relay.family:
         public, signature = reader.take(KEY_SIZE), reader.take(SIGNATURE_SIZE)
-        if family_name(public) != relay.family or not verify(
+        if relay_family_id(public) != relay.family or not verify_signature(
             public, _family_membership_statement(relay), signature
         ):
             raise Malformed("relay's proof of family membership is invalid")

@@ -5,7 +5,7 @@ import hashlib
 import hmac
 from dataclasses import dataclass, field
 
-from lanternfish.crypto import KEY_SIZE, PrivateKey, SigningKey, verify
+from lanternfish.crypto import KEY_SIZE, PrivateKey, SigningKey, verify_signature
 
 CHECKSUM_SIZE = 1  # The checksum catches a mistyped key, and makes the key a whole number of base32 groups.
 
@@ -34,7 +34,7 @@ class AuthorityKey:
         return base64.b32encode(raw + hashlib.sha256(raw).digest()[:CHECKSUM_SIZE]).decode().lower()
 
     def verify_signature(self, statement: bytes, signature: bytes) -> bool:
-        return verify(self.signing, statement, signature)
+        return verify_signature(self.signing, statement, signature)
 
 
 class AuthoritySecret:

@@ -9,10 +9,10 @@ from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Malformed, Reader
 
-PART_SIZE = 1160
+CONSENSUS_PART_SIZE = 1160
 # Enough parts for the largest consensus that the format allows, including its changes of authorities.
-MAX_PARTS = 2260
-MAX_PARTS_ASKED = 32
+MAX_CONSENSUS_PARTS = 2260
+MAX_PARTS_PER_REQUEST = 32
 # A first request asks for this many parts. That covers a hundred relays, and is cheap enough to request from
 # every authority at once.
 INITIAL_REQUEST_PARTS = 4
@@ -36,7 +36,7 @@ class MessageType(IntEnum):
     STANDING = 11  # The answer to IDENTITY: confirms a link that the relay will keep open.
 
 
-def listen(
+def register_message_handler(
     host: Host, links: Links, message_type: MessageType, handler: Callable[[Link, Reader, float], None]
 ) -> None:
     """Registers the handler for one message type.
@@ -53,7 +53,7 @@ def listen(
     links.message_handlers[message_type] = on_message
 
 
-def split(document: bytes, size: int) -> list[bytes]:
+def split_into_parts(document: bytes, size: int) -> list[bytes]:
     return [document[start : start + size] for start in range(0, len(document), size)]
 
 
@@ -80,7 +80,7 @@ class ConsensusRequest:
         digest = reader.take(32)
         name = reader.take(DOCUMENT_ID_SIZE)
         count = reader.uint(1)
-        if count > MAX_PARTS_ASKED:
+        if count > MAX_PARTS_PER_REQUEST:
             raise Malformed("ASK message requests too many parts")
         return cls(serial, digest, name, tuple(reader.uint(2) for _ in range(count)))
 
@@ -104,6 +104,6 @@ class ConsensusPart:
     def read(cls, reader: Reader) -> "ConsensusPart":
         echo, serial, name = reader.take(DOCUMENT_ID_SIZE), reader.uint(8), reader.take(DOCUMENT_ID_SIZE)
         count, number = reader.uint(2), reader.uint(2)
-        if count > MAX_PARTS or number >= max(count, 1):
+        if count > MAX_CONSENSUS_PARTS or number >= max(count, 1):
             raise Malformed("PART message has an invalid part number or count")
         return cls(echo, serial, name, count, number, reader.read_remaining())

@@ -11,7 +11,7 @@ from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import (
     format_address,
     is_ipv6,
-    is_public,
+    is_public_address,
     pack_address,
     parse_address,
     read_address,
@@ -21,7 +21,7 @@ from lanternfish.wire import Address, Malformed, Reader
 
 # The version of the network file's format. Adding a key that older releases can safely ignore does not
 # require a new version.
-FILE_FORMAT = 1
+NETWORK_FILE_VERSION = 1
 MAX_AUTHORITIES = 9
 
 
@@ -84,7 +84,7 @@ class Network:
         if len({is_ipv6(member.address) for member in members}) > 1:
             raise ValueError("the directories must reach each other: give all an IPv4 address first, or none")
         for address in (address for member in members for address in member.addresses):
-            if not is_public(address) and not testing:
+            if not is_public_address(address) and not testing:
                 raise ValueError(f"{address[0]} is not a public address: only --testing allows it")
         return cls(tuple(members), testing)
 
@@ -94,9 +94,9 @@ class Network:
             table = tomllib.loads(text)
         except (tomllib.TOMLDecodeError, RecursionError) as error:
             raise ValueError(f"not a network file ({error}): make one with `network create`") from None
-        if not isinstance(version := table.get("format", FILE_FORMAT), int):
+        if not isinstance(version := table.get("format", NETWORK_FILE_VERSION), int):
             raise ValueError("`format` in the network file must be a whole number")
-        if version > FILE_FORMAT:
+        if version > NETWORK_FILE_VERSION:
             raise ValueError("this network file was made by a newer Lanternfish: upgrade to use it")
         authorities, testing = table.get("directories"), table.get("testing", False)
         if not isinstance(authorities, list) or not all(isinstance(entry, str) for entry in authorities):
@@ -108,7 +108,7 @@ class Network:
     def to_toml(self) -> str:
         lines = [
             "# A Lanternfish network. Its users trust whatever a majority of these directories sign.",
-            f"format = {FILE_FORMAT}",
+            f"format = {NETWORK_FILE_VERSION}",
             f"testing = {str(self.testing).lower()}",
             "directories = [",
             *(f'    "{authority}",' for authority in self.authorities),

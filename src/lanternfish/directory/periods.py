@@ -9,7 +9,7 @@ MINUTE, HOUR, DAY = 60, 3600, 86400
 
 
 @dataclass(frozen=True, slots=True)
-class Periods:
+class DirectoryTimings:
     """The timers and limits of the directory protocol, for either a real or a testing network."""
 
     consensus: int  # The interval between consensuses.
@@ -47,7 +47,7 @@ class Periods:
         return max(1.0, relays / self.large_network)
 
 
-REAL = Periods(
+PRODUCTION_TIMINGS = DirectoryTimings(
     consensus=10 * MINUTE,
     step=30,
     follow=15 * MINUTE,
@@ -68,7 +68,7 @@ REAL = Periods(
     demand=4 * HOUR,
     large_network=5000,
 )
-TESTING = Periods(
+TEST_NETWORK_TIMINGS = DirectoryTimings(
     consensus=3,
     step=0.95,
     follow=3,
@@ -93,5 +93,5 @@ TESTING = Periods(
 )
 
 
-def periods(network: Network) -> Periods:
-    return TESTING if network.testing else REAL
+def timings_for_network(network: Network) -> DirectoryTimings:
+    return TEST_NETWORK_TIMINGS if network.testing else PRODUCTION_TIMINGS

@@ -12,12 +12,12 @@ from dataclasses import replace
 from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory.addresses import is_ipv6, pack_address, read_address
 from lanternfish.directory.relays import Relay, Side
-from lanternfish.directory.versions import PROTOCOLS, Protocols
+from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS, ProtocolVersionRange
 from lanternfish.wire import Extensions, Malformed, Reader
 
-MAX_RELAYS = 12_000
-FAMILY_SIZE = 8
-MAX_CAPACITY = 2**32 - 1
+MAX_RELAYS_IN_CONSENSUS = 12_000
+FAMILY_ID_SIZE = 8
+MAX_ENCODABLE_RELAY_CAPACITY = 2**32 - 1
 
 # Extension types below this number are declared by the relay itself. The other types are assigned by the
 # authorities.
@@ -29,11 +29,11 @@ MAX_EXTENSIONS_SIZE = 112
 
 SEED_SIDE_FLAG, STABLE_FLAG, IPV6_FLAG, SECOND_ADDRESS_FLAG, FAMILY_FLAG = (1 << bit for bit in range(5))
 # These flag bits are reserved for later versions, which must not let them change a record's layout.
-UNKNOWN_FLAGS = (32, 64, 128)
+RESERVED_FLAG_BITS = (32, 64, 128)
 # The position in a record of the flags and the capacity, which are the only fields that change often.
 FLAGS_AND_CAPACITY_SLICE = slice(KEY_SIZE, KEY_SIZE + 5)
 
-Records = tuple[bytes, ...]
+EncodedRelayRecords = tuple[bytes, ...]
 
 
 def encode_relay(relay: Relay) -> bytes:
@@ -54,10 +54,10 @@ def encode_relay(relay: Relay) -> bytes:
 def decode_relay(record: bytes) -> Relay:
     reader = Reader(record)
     key, flags, capacity = reader.take(KEY_SIZE), reader.uint(1), reader.uint(4)
-    protocols = Protocols.read(reader)
+    protocols = ProtocolVersionRange.read(reader)
     address = read_address(reader, bool(flags & IPV6_FLAG))
     address6 = read_address(reader, True) if flags & SECOND_ADDRESS_FLAG else None
-    family = reader.take(FAMILY_SIZE if flags & FAMILY_FLAG else 0)
+    family = reader.take(FAMILY_ID_SIZE if flags & FAMILY_FLAG else 0)
     extensions = Extensions.read(reader, MAX_EXTENSIONS_SIZE)
     if reader.remaining or not capacity or (flags & IPV6_FLAG and address6):
         raise Malformed("relay record has trailing bytes, zero capacity, or two IPv6 addresses")
@@ -70,7 +70,7 @@ def decode_relay(record: bytes) -> Relay:
         stable=bool(flags & STABLE_FLAG),
         address6=address6,
         protocols=protocols,
-        unknown_flags=flags & sum(UNKNOWN_FLAGS),
+        unknown_flags=flags & sum(RESERVED_FLAG_BITS),
         extensions=extensions,
     )
 
@@ -94,28 +94,28 @@ def _take_record(reader: Reader) -> bytes:
     addresses = (18 if flags & IPV6_FLAG else 6) + (18 if flags & SECOND_ADDRESS_FLAG else 0)
     fixed = (
         FLAGS_AND_CAPACITY_SLICE.stop
-        + len(PROTOCOLS)
+        + len(SUPPORTED_PROTOCOL_VERSIONS)
         + addresses
-        + (FAMILY_SIZE if flags & FAMILY_FLAG else 0)
+        + (FAMILY_ID_SIZE if flags & FAMILY_FLAG else 0)
     )
     return start + reader.take(fixed - len(start)) + Extensions.read(reader, MAX_EXTENSIONS_SIZE).encode()
 
 
-def by_key(records: Sequence[bytes]) -> dict[bytes, bytes]:
+def records_by_relay_key(records: Sequence[bytes]) -> dict[bytes, bytes]:
     return {record[:KEY_SIZE]: record for record in records}
 
 
-def digest_records(records: Records) -> bytes:
+def digest_records(records: EncodedRelayRecords) -> bytes:
     return hashlib.sha256(b"".join(records)).digest()
 
 
-def encode_difference(old: Records, new: Records) -> bytes:
+def encode_records_diff(old: EncodedRelayRecords, new: EncodedRelayRecords) -> bytes:
     """Encodes the diff from `old` to `new`.
 
     The diff has three counted sections: the positions to remove, the positions with new flags or capacity,
     and the records to add.
     """
-    unmatched = by_key(new)
+    unmatched = records_by_relay_key(new)
     removed, rerated = [], []
     for position, before in enumerate(old):
         after = unmatched.get(before[:KEY_SIZE])
@@ -128,7 +128,7 @@ def encode_difference(old: Records, new: Records) -> bytes:
     return b"".join(len(run).to_bytes(2) + b"".join(run) for run in (removed, rerated, unmatched.values()))
 
 
-def apply_difference(old: Records, reader: Reader) -> Records:
+def apply_records_diff(old: EncodedRelayRecords, reader: Reader) -> EncodedRelayRecords:
     kept = dict(enumerate(old))
     try:
         for _ in range(reader.uint(2)):
@@ -140,6 +140,6 @@ def apply_difference(old: Records, reader: Reader) -> Records:
         raise Malformed("consensus diff refers to a record that is not in the base consensus") from None
     records = list(kept.values())
     records += [_take_record(reader) for _ in range(reader.uint(2))]
-    if len(records) > MAX_RELAYS or len(by_key(records)) < len(records):
+    if len(records) > MAX_RELAYS_IN_CONSENSUS or len(records_by_relay_key(records)) < len(records):
         raise Malformed("consensus has too many relays, or lists one relay twice")
     return tuple(sorted(records))

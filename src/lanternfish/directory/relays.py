@@ -9,14 +9,14 @@ from functools import cached_property
 from operator import itemgetter
 
 from lanternfish.directory.shared_random import NO_SHARED_RANDOM, SharedRandom
-from lanternfish.directory.versions import PROTOCOLS, Protocols
+from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS, ProtocolVersionRange
 from lanternfish.wire import NO_EXTENSIONS, Address, Extensions
 
-ID_SIZE = 16
-ONION_KEY_EXTENSION = 1  # The type number of the record extension that holds a relay's onion key.
+RELAY_ID_SIZE = 16
+ONION_KEY_EXTENSION_TYPE = 1  # The type number of the record extension that holds a relay's onion key.
 # The type number of the record extension that holds the subnet from which the authorities see an
 # outbound-only relay.
-SUBNET_EXTENSION = 128
+SUBNET_EXTENSION_TYPE = 128
 # The hash ring needs this many relays, for one collection's replicas and their reserves. If there are fewer
 # stable relays, unstable relays make up the number.
 MIN_RING_RELAYS = 8
@@ -35,7 +35,7 @@ OUTBOUND_ONLY_ADDRESSES: dict[Side, Address] = {Side.DOWNLOAD: ("240.0.0.1", 1),
 
 
 def relay_id(key: bytes) -> bytes:
-    return hashlib.sha256(b"lanternfish relay id" + key).digest()[:ID_SIZE]
+    return hashlib.sha256(b"lanternfish relay id" + key).digest()[:RELAY_ID_SIZE]
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,7 +51,7 @@ class Relay:
     stable: bool = True
     # An optional IPv6 address, for users who have no IPv4.
     address6: Address | None = field(default=None, repr=False)
-    protocols: Protocols = PROTOCOLS
+    protocols: ProtocolVersionRange = SUPPORTED_PROTOCOL_VERSIONS
     # Flag bits defined by later versions, kept at their positions in the record's flag byte.
     unknown_flags: int = 0
     extensions: Extensions = field(default=NO_EXTENSIONS, repr=False)
@@ -66,7 +66,7 @@ class Relay:
 
         A relay that lists no onion key uses its long-term key.
         """
-        return self.extensions.get(ONION_KEY_EXTENSION, self.key)
+        return self.extensions.get(ONION_KEY_EXTENSION_TYPE, self.key)
 
     @property
     def outbound_only(self) -> bool:

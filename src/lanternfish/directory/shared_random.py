@@ -10,10 +10,12 @@ from dataclasses import dataclass, field
 from lanternfish.directory.periods import DAY, HOUR
 from lanternfish.wire import Malformed, Reader
 
-VALUE_SIZE = 16
-MIN_LEAD_TIME_S = 6 * HOUR  # A shared random value is generated at least this long before its first use.
+SHARED_RANDOM_SIZE = 16
+MIN_SHARED_RANDOM_LEAD_TIME_S = (
+    6 * HOUR
+)  # A shared random value is generated at least this long before its first use.
 # A consensus header holds this many daily values: from yesterday's, for slow clocks, to three days ahead.
-MAX_VALUES_IN_HEADER = 5
+MAX_SHARED_RANDOMS_IN_HEADER = 5
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,9 +28,9 @@ class SharedRandom:
     @classmethod
     def read(cls, reader: Reader) -> "SharedRandom":
         count = reader.uint(1)
-        if count > MAX_VALUES_IN_HEADER:
+        if count > MAX_SHARED_RANDOMS_IN_HEADER:
             raise Malformed("consensus header has too many shared random values")
-        return cls(tuple((reader.uint(4), reader.take(VALUE_SIZE)) for _ in range(count)))
+        return cls(tuple((reader.uint(4), reader.take(SHARED_RANDOM_SIZE)) for _ in range(count)))
 
     def encode(self) -> bytes:
         return bytes([len(self.values)]) + b"".join(day.to_bytes(4) + value for day, value in self.values)
@@ -43,10 +45,10 @@ class SharedRandom:
         The value is dated two days ahead, because a collection's day starts up to a day before the calendar
         day.
         """
-        day = (unix_time + MIN_LEAD_TIME_S) // DAY + 2
+        day = (unix_time + MIN_SHARED_RANDOM_LEAD_TIME_S) // DAY + 2
         if self.values and self.values[-1][0] >= day:
             return self
-        return SharedRandom((*self.values, (day, value))[-MAX_VALUES_IN_HEADER:])
+        return SharedRandom((*self.values, (day, value))[-MAX_SHARED_RANDOMS_IN_HEADER:])
 
 
 NO_SHARED_RANDOM = SharedRandom()

@@ -7,28 +7,28 @@ from lanternfish import __version__
 from lanternfish.wire import Malformed, Reader
 
 
-class Protocols(NamedTuple):
+class ProtocolVersionRange(NamedTuple):
     """The inclusive range of protocol versions that a node supports."""
 
     oldest: int
     newest: int
 
     @classmethod
-    def read(cls, reader: Reader) -> "Protocols":
+    def read(cls, reader: Reader) -> "ProtocolVersionRange":
         protocols = cls(reader.uint(1), reader.uint(1))
         if not 0 < protocols.oldest <= protocols.newest:
             raise Malformed("range of protocol versions is empty or starts at zero")
         # Most relays share this one object, which saves memory.
-        return PROTOCOLS if protocols == PROTOCOLS else protocols
+        return SUPPORTED_PROTOCOL_VERSIONS if protocols == SUPPORTED_PROTOCOL_VERSIONS else protocols
 
     def encode(self) -> bytes:
         return bytes(self)
 
-    def overlaps(self, other: "Protocols") -> bool:
+    def overlaps(self, other: "ProtocolVersionRange") -> bool:
         return self.oldest <= other.newest and other.oldest <= self.newest
 
 
-class Release(NamedTuple):
+class ReleaseVersion(NamedTuple):
     """A version number of the software. A security fix needs a new release, but seldom a new protocol."""
 
     major: int = 0
@@ -36,13 +36,13 @@ class Release(NamedTuple):
     patch: int = 0
 
     @classmethod
-    def parse(cls, text: str) -> "Release":
+    def parse(cls, text: str) -> "ReleaseVersion":
         if not re.fullmatch(r"[0-9]{1,4}\.[0-9]{1,4}\.[0-9]{1,4}", text):
             raise ValueError(f"{text!r} is not a release: write it like {__version__}")
         return cls(*map(int, text.split(".")))
 
     @classmethod
-    def read(cls, reader: Reader) -> "Release":
+    def read(cls, reader: Reader) -> "ReleaseVersion":
         return cls(reader.uint(2), reader.uint(2), reader.uint(2))
 
     def encode(self) -> bytes:
@@ -59,12 +59,12 @@ class UpgradeAdvice(NamedTuple):
     network.
     """
 
-    recommended: Release = Release()
-    required: Release = Release()
+    recommended: ReleaseVersion = ReleaseVersion()
+    required: ReleaseVersion = ReleaseVersion()
 
     @classmethod
     def read(cls, reader: Reader) -> "UpgradeAdvice":
-        return cls(Release.read(reader), Release.read(reader))
+        return cls(ReleaseVersion.read(reader), ReleaseVersion.read(reader))
 
     def encode(self) -> bytes:
         return self.recommended.encode() + self.required.encode()
@@ -72,10 +72,10 @@ class UpgradeAdvice(NamedTuple):
     @property
     def mandatory_upgrade_message(self) -> str | None:
         """A message that says this release is too old to use the network, or None if it is not."""
-        if self.required <= RELEASE:
+        if self.required <= CURRENT_RELEASE:
             return None
         return (
-            f"this is Lanternfish {RELEASE}, and the network now needs {self.required} or later:"
+            f"this is Lanternfish {CURRENT_RELEASE}, and the network now needs {self.required} or later:"
             " upgrade to go on; your keys and downloads are kept"
         )
 
@@ -84,17 +84,17 @@ class UpgradeAdvice(NamedTuple):
         """A message that tells the user to upgrade, or None if this release is recent enough."""
         if self.mandatory_upgrade_message:
             return f"{self.mandatory_upgrade_message[0].upper()}{self.mandatory_upgrade_message[1:]}."
-        if self.recommended <= RELEASE:
+        if self.recommended <= CURRENT_RELEASE:
             return None
         return (
-            f"This is Lanternfish {RELEASE}, and the network recommends {self.recommended} or later."
+            f"This is Lanternfish {CURRENT_RELEASE}, and the network recommends {self.recommended} or later."
             " It still works, but please upgrade soon."
         )
 
 
-PROTOCOLS = Protocols(1, 2)
+SUPPORTED_PROTOCOL_VERSIONS = ProtocolVersionRange(1, 2)
 # The first protocol version that supports outbound-only relays. Users of version 1 must not choose those
 # relays.
-OUTBOUND_PROTOCOL = 2
-RELEASE = Release.parse(__version__)
-NO_ADVICE = UpgradeAdvice()
+MIN_PROTOCOL_FOR_OUTBOUND_RELAYS = 2
+CURRENT_RELEASE = ReleaseVersion.parse(__version__)
+NO_UPGRADE_ADVICE = UpgradeAdvice()

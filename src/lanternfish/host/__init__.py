@@ -5,24 +5,24 @@ their requests for I/O on their `Host`. A driver performs those requests: `runti
 `lab` in simulated time.
 """
 
-from lanternfish.host.bounds import TokenBucket, trim
-from lanternfish.host.coroutines import Semaphore, Signal, Task, TaskGroup
-from lanternfish.host.host import Closable, Event, Host, Job, Node, ignore
-from lanternfish.host.timers import Timer, Timers
+from lanternfish.host.bounds import TokenBucket, evict_oldest_entries
+from lanternfish.host.coroutines import ConditionVariable, Semaphore, Task, TaskGroup
+from lanternfish.host.host import BlockingJob, Closable, Event, Host, Node, no_op_callback
+from lanternfish.host.timers import Timer, TimerQueue
 
 __all__ = [
+    "BlockingJob",
     "Closable",
+    "ConditionVariable",
     "Event",
     "Host",
-    "Job",
     "Node",
     "Semaphore",
-    "Signal",
     "Task",
     "TaskGroup",
     "Timer",
-    "Timers",
+    "TimerQueue",
     "TokenBucket",
-    "ignore",
-    "trim",
+    "evict_oldest_entries",
+    "no_op_callback",
 ]

@@ -34,7 +34,7 @@ class TokenBucket:
         return True
 
 
-def trim(table: dict[Any, Any], limit: int) -> None:
+def evict_oldest_entries(table: dict[Any, Any], limit: int) -> None:
     """Removes a table's oldest entries until at most `limit` entries remain."""
     while len(table) > limit:
         del table[next(iter(table))]

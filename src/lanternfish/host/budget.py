@@ -2,18 +2,18 @@
 
 Each table has an allocation of bytes, and a worst-case size for one entry that includes the allocator's
 rounding. journal/relay-memory.md has the measurements. An entry size may be underestimated, or the allocator
-may retain freed memory. As a safeguard, the driver measures the process's resident size, and `room` lowers
-the limits of the large tables as that size approaches the budget.
+may retain freed memory. As a safeguard, the driver measures the process's resident size, and
+`allowed_table_fraction` lowers the limits of the large tables as that size approaches the budget.
 """
 
 from typing import NamedTuple
 
 KIB, MIB = 1 << 10, 1 << 20
 
-BUDGET = 256 * MIB
+MEMORY_BUDGET_BYTES = 256 * MIB
 
 
-class Share(NamedTuple):
+class TableMemoryShare(NamedTuple):
     """One table's share of the memory budget, from which its limit on entries is derived."""
 
     size: int  # The bytes allocated to the whole table.
@@ -24,48 +24,58 @@ class Share(NamedTuple):
         return self.size // self.entry_size
 
 
-PROGRAM = 42 * MIB  # The memory used by the interpreter, the program's code and a list of 3,000 relays.
+BASE_PROCESS_MEMORY_BYTES = (
+    42 * MIB
+)  # The memory used by the interpreter, the program's code and a list of 3,000 relays.
 
 # Each of two sockets has a send buffer and a receive buffer, and Linux doubles the requested size of each. An
 # entry here is one byte of the requested size, which therefore costs eight bytes.
-SOCKET_BUFFERS = Share(32 * MIB, 2 * 2 * 2)
+SOCKET_BUFFER_MEMORY_SHARE = TableMemoryShare(32 * MIB, 2 * 2 * 2)
 
-TABLES = (
-    INCOMING_LINKS := Share(37632 * KIB, 8 * KIB),
+TABLE_MEMORY_SHARES = (
+    INCOMING_LINKS := TableMemoryShare(37632 * KIB, 8 * KIB),
     # An outgoing link is smaller than an incoming link, because only incoming links hold pending keys.
-    OUTGOING_LINKS := Share(21 * MIB, 7 * KIB),
+    OUTGOING_LINKS := TableMemoryShare(21 * MIB, 7 * KIB),
     # A half-open link's size includes its REPLY datagram and the token buckets of two addresses.
-    HALF_OPEN_LINKS := Share(5376 * KIB, 2688),
+    HALF_OPEN_LINKS := TableMemoryShare(5376 * KIB, 2688),
     # A hop's size covers its possible role in an introduction, a descriptor lookup or a rendezvous, and two
     # source records in admission control.
-    HOPS := Share(36 * MIB, 6 * KIB),
-    QUEUED_CELLS := Share(22 * MIB, 1408),  # This share holds eight queued cells for each of 2,000 circuits.
-    DELAYED_CELLS := Share(2 * MIB, 1472),
-    REMEMBERED_HANDSHAKES := Share(1 * MIB, 256),
-    CLOSED_HOPS := Share(256 * KIB, 256),
-    HELD_CELLS := Share(2816 * KIB, 1408),
-    REPLAY_MARKS := Share(6 * MIB, 96),
-    ANNOUNCEMENTS := Share(19 * MIB, 1216),  # In the worst case, each announcement has its own topic.
-    INTRODUCTIONS := Share(6 * MIB, 768),
-    SPENT_PROOFS := Share(4 * MIB, 256),
+    HOPS := TableMemoryShare(36 * MIB, 6 * KIB),
+    QUEUED_CELLS := TableMemoryShare(
+        22 * MIB, 1408
+    ),  # This share holds eight queued cells for each of 2,000 circuits.
+    DELAYED_CELLS := TableMemoryShare(2 * MIB, 1472),
+    REMEMBERED_HANDSHAKES := TableMemoryShare(1 * MIB, 256),
+    CLOSED_HOPS := TableMemoryShare(256 * KIB, 256),
+    HELD_CELLS := TableMemoryShare(2816 * KIB, 1408),
+    REPLAY_MARKS := TableMemoryShare(6 * MIB, 96),
+    ANNOUNCEMENTS := TableMemoryShare(
+        19 * MIB, 1216
+    ),  # In the worst case, each announcement has its own topic.
+    INTRODUCTIONS := TableMemoryShare(6 * MIB, 768),
+    SPENT_PROOFS := TableMemoryShare(4 * MIB, 256),
     # Each byte of cached directory documents costs a second byte for the consensus that is made from them.
-    LIST_BYTES := Share(4 * MIB, 2),
+    LIST_BYTES := TableMemoryShare(4 * MIB, 2),
 )
 
-# FULL is the process's expected size in bytes with every table full, and CEILING is the largest size allowed.
+# The expected size of the process with every table full, and the largest size that is allowed.
 # The difference is headroom for the allocator.
-FULL = PROGRAM + sum(share.size for share in TABLES)
-CEILING = BUDGET - SOCKET_BUFFERS.size
+MEMORY_WITH_FULL_TABLES_BYTES = BASE_PROCESS_MEMORY_BYTES + sum(share.size for share in TABLE_MEMORY_SHARES)
+MAX_RESIDENT_BYTES = MEMORY_BUDGET_BYTES - SOCKET_BUFFER_MEMORY_SHARE.size
 
-ROOM_STEPS = 8
+TABLE_SHRINK_STEPS = 8
 
 
-def room(resident: int) -> float:
+def allowed_table_fraction(resident: int) -> float:
     """Returns the fraction of their limits that the large tables may use, given the resident size in bytes.
 
     The fraction depends only on the current size. The allocator seldom returns memory to the operating
     system, so a relay that shed load until its size fell would never stop shedding. Instead, the freed memory
     is reused and the process stops growing.
     """
-    steps = ROOM_STEPS * (CEILING - resident) // (CEILING - FULL)
-    return min(max(steps, 1), ROOM_STEPS) / ROOM_STEPS
+    steps = (
+        TABLE_SHRINK_STEPS
+        * (MAX_RESIDENT_BYTES - resident)
+        // (MAX_RESIDENT_BYTES - MEMORY_WITH_FULL_TABLES_BYTES)
+    )
+    return min(max(steps, 1), TABLE_SHRINK_STEPS) / TABLE_SHRINK_STEPS

@@ -22,14 +22,14 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 if TYPE_CHECKING:
     from lanternfish.host.host import Host
 
-T = TypeVar("T")
+ResultT = TypeVar("ResultT")
 
 # A task's completion callback, which receives the result and the exception. The exception is None on success.
-OnEnd = Callable[[Any, Exception | None], object]
+TaskDoneCallback = Callable[[Any, Exception | None], object]
 
 
 @types.coroutine
-def suspend(deadline: float = math.inf) -> Generator[float, None, None]:
+def suspend_task_until(deadline: float = math.inf) -> Generator[float, None, None]:
     """Suspends the task until it is woken or the deadline passes. The caller must check which occurred."""
     yield deadline
 
@@ -37,7 +37,9 @@ def suspend(deadline: float = math.inf) -> Generator[float, None, None]:
 class Task:
     """A running coroutine, like `asyncio.Task`. It starts from a timer, never inside its constructor."""
 
-    def __init__(self, host: "Host", coroutine: Coroutine[Any, Any, Any], on_end: OnEnd | None) -> None:
+    def __init__(
+        self, host: "Host", coroutine: Coroutine[Any, Any, Any], on_end: TaskDoneCallback | None
+    ) -> None:
         """Schedules the coroutine, and calls `on_end` when it finishes unless the task was cancelled.
 
         Without `on_end`, an exception from the coroutine is treated as a bug and stops the node.
@@ -102,7 +104,7 @@ class Task:
             self._on_end(result, error)
 
 
-class Signal:
+class ConditionVariable:
     """A condition variable for coroutines. Code that may have changed the condition calls `notify`."""
 
     def __init__(self, host: "Host") -> None:
@@ -118,7 +120,7 @@ class Signal:
         """Waits for the next notification. Spurious wake-ups are possible."""
         await self._wait_until(math.inf)
 
-    async def wait_until(self, condition: Callable[[], T], timeout: float = math.inf) -> T:
+    async def wait_until(self, condition: Callable[[], ResultT], timeout: float = math.inf) -> ResultT:
         """Waits until `condition` returns a true value or the timeout passes, and returns its last value."""
         deadline = self._host.now + timeout
         while not (value := condition()) and self._host.now < deadline:
@@ -129,7 +131,7 @@ class Signal:
         task = self._host.current_task()
         self._waiting[task] = None
         try:
-            await suspend(deadline)
+            await suspend_task_until(deadline)
         finally:
             del self._waiting[task]
 
@@ -196,7 +198,7 @@ class Semaphore:
         self._queue[task] = None
         try:
             while not (self._free and next(iter(self._queue)) is task):
-                await suspend()
+                await suspend_task_until()
             self._free -= 1
             return self._place()
         finally:

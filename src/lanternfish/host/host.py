@@ -6,18 +6,18 @@ from dataclasses import dataclass
 from random import Random
 from typing import Any, NoReturn, Protocol, TypeVar
 
-from lanternfish.host.coroutines import OnEnd, Task, suspend
-from lanternfish.host.timers import Timer, Timers
+from lanternfish.host.coroutines import Task, TaskDoneCallback, suspend_task_until
+from lanternfish.host.timers import Timer, TimerQueue
 from lanternfish.wire import Address
 
-T = TypeVar("T")
+ResultT = TypeVar("ResultT")
 
 MAX_SLOW_TURNS = 64  # This many slow iterations of the event loop are remembered.
 Event = dict[str, Any]
 SECRET_SIZE = 32
 
 
-def ignore(*_: object) -> None:
+def no_op_callback(*_: object) -> None:
     """A callback that does nothing. Assigning it over another callback releases that callback's owner."""
 
 
@@ -28,7 +28,7 @@ class Closable(Protocol):
 
 
 @dataclass(frozen=True, slots=True)
-class Job:
+class BlockingJob:
     """Blocking work that runs outside the event loop.
 
     When the work ends, exactly one of `done` and `failed` is called on the event loop.
@@ -54,12 +54,12 @@ class Host:
         # The operating system's random generator in production, and a seeded generator in the simulator.
         self.random = random
         self.unix_offset = unix_offset
-        self.timers = Timers()
+        self.timers = TimerQueue()
         self.outbox: list[tuple[bytes, Address]] = []
         # These datagrams are sent from a fresh UDP port, to which no peer has been sending. Replies that
         # arrive promptly are delivered to the node as usual.
         self.fresh_port_outbox: list[tuple[bytes, Address]] = []
-        self.jobs: list[Job] = []
+        self.jobs: list[BlockingJob] = []
         self.events: list[Event] = []
         self.unsaved: dict[str, bytes] = {}
         self.drops: Counter[str] = Counter()  # The count of dropped input and output, by reason.
@@ -74,7 +74,9 @@ class Host:
         # The start and end times of the latest iterations of the event loop that took unusually long to send
         # their datagrams, oldest first. The driver appends to this.
         self.slow_turns: deque[tuple[float, float]] = deque(maxlen=MAX_SLOW_TURNS)
-        self.room = 1.0  # The fraction of their size limits that the large tables may use. See `budget.room`.
+        # The fraction of their size limits that the large tables may use. See
+        # `budget.allowed_table_fraction`.
+        self.room = 1.0
         # An optional callback that receives a trace of the node's decisions.
         self.trace: Callable[[Event], object] | None = None
         # False if IPv4 has no route or gets no answers, in which case a user chooses guards with IPv6
@@ -105,13 +107,13 @@ class Host:
     def run(
         self,
         queue: str,
-        work: Callable[[], T],
-        done: Callable[[T, float], object],
+        work: Callable[[], ResultT],
+        done: Callable[[ResultT, float], object],
         failed: Callable[[Exception, float], object] | None = None,
     ) -> None:
-        self.jobs.append(Job(queue, work, done, failed))
+        self.jobs.append(BlockingJob(queue, work, done, failed))
 
-    def spawn(self, coroutine: Coroutine[Any, Any, Any], on_end: OnEnd | None = None) -> Task:
+    def spawn(self, coroutine: Coroutine[Any, Any, Any], on_end: TaskDoneCallback | None = None) -> Task:
         return Task(self, coroutine, on_end)
 
     def current_task(self) -> Task:
@@ -121,34 +123,34 @@ class Host:
     async def sleep(self, seconds: float) -> None:
         deadline = self.now + seconds
         while self.now < deadline:
-            await suspend(deadline)
+            await suspend_task_until(deadline)
 
     async def raise_if_cancelled(self) -> None:
         """Stops the calling coroutine at this point if it has cancelled its own task."""
         if self.current_task().ended:
-            await suspend()
+            await suspend_task_until()
 
     async def wait_until_cancelled(self) -> NoReturn:
         """Waits until the coroutine is cancelled."""
         while True:
-            await suspend()
+            await suspend_task_until()
 
-    async def await_callback(self, start: Callable[[Callable[[T, float], None]], Closable]) -> T:
+    async def await_callback(self, start: Callable[[Callable[[ResultT, float], None]], Closable]) -> ResultT:
         """Starts a callback-based operation, waits for its callback, and returns the result.
 
         The operation is closed if the coroutine is cancelled or interrupted before the callback.
         """
         task = self.current_task()
-        results: list[T] = []
+        results: list[ResultT] = []
 
-        def done(result: T, now: float) -> None:
+        def done(result: ResultT, now: float) -> None:
             results.append(result)
             task.wake()
 
         operation = start(done)
         try:
             while not results:
-                await suspend()
+                await suspend_task_until()
         except BaseException:
             if not results:
                 operation.close(self.now)
@@ -156,8 +158,8 @@ class Host:
         return results[0]
 
     async def await_blocking_job(
-        self, queue: str, work: Callable[[], T], undo: Callable[[T], object] = ignore
-    ) -> T:
+        self, queue: str, work: Callable[[], ResultT], undo: Callable[[ResultT], object] = no_op_callback
+    ) -> ResultT:
         """Runs blocking work outside the event loop, and returns its result or raises its exception.
 
         If the coroutine is cancelled while it waits, work that has not started is skipped. If the work has
@@ -165,7 +167,7 @@ class Host:
         `undo` runs on the same queue, before any job that is submitted after the cancellation.
         """
         task = self.current_task()
-        results: list[T] = []
+        results: list[ResultT] = []
         endings: list[Exception | None] = []
         abandoned = False
 
@@ -176,10 +178,10 @@ class Host:
         self.run(queue, lambda: None if abandoned else results.append(work()), end, end)
         try:
             while not endings:
-                await suspend()
+                await suspend_task_until()
         except BaseException:
             abandoned = True
-            self.run(queue, lambda: results and undo(results[0]), ignore, ignore)
+            self.run(queue, lambda: results and undo(results[0]), no_op_callback, no_op_callback)
             raise
         if endings[0]:
             raise endings[0]

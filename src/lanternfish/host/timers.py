@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 # Entries for cancelled and rescheduled timers stay in the heap until a sweep removes them. A sweep runs when
 # the heap exceeds twice its size after the previous sweep, plus this many entries.
-STALE_ENTRIES_ALLOWED = 1024
+MAX_STALE_TIMER_ENTRIES = 1024
 
 
 class Timer:
@@ -18,7 +18,7 @@ class Timer:
 
     __slots__ = ("_callback", "_queued", "_timers", "due")
 
-    def __init__(self, timers: "Timers", callback: Callable[[float], object]) -> None:
+    def __init__(self, timers: "TimerQueue", callback: Callable[[float], object]) -> None:
         self._timers = timers
         self._callback = callback
         self.due = math.inf
@@ -55,7 +55,7 @@ def _nothing(now: float) -> None:
     pass
 
 
-class Timers:
+class TimerQueue:
     """The priority queue of one node's timers, which the driver fires with `fire_due_timers`."""
 
     def __init__(self) -> None:
@@ -63,7 +63,7 @@ class Timers:
         # Timers with equal deadlines fire in the order in which they entered the heap, so runs are
         # reproducible.
         self._order = itertools.count()
-        self._sweep_above = STALE_ENTRIES_ALLOWED
+        self._sweep_above = MAX_STALE_TIMER_ENTRIES
 
     def next_deadline(self) -> float:
         """Returns when `fire_due_timers` should next be called, or infinity if the heap is empty."""
@@ -104,4 +104,4 @@ class Timers:
                 timer._queued = math.inf
         self._heap[:] = [entry for entry in self._heap if entry[0] == entry[2]._queued]
         heapq.heapify(self._heap)
-        self._sweep_above = 2 * len(self._heap) + STALE_ENTRIES_ALLOWED
+        self._sweep_above = 2 * len(self._heap) + MAX_STALE_TIMER_ENTRIES

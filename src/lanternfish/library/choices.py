@@ -24,7 +24,7 @@ from lanternfish.library.requests import (
     TransferRequest,
 )
 from lanternfish.manifest import Manifest
-from lanternfish.manifest.names import collision_key
+from lanternfish.manifest.names import file_name_collision_key
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, PartialCopySize, to_manifest_names
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, PathComponents
 
@@ -228,7 +228,7 @@ class EffectiveExclusionRules(FileSelectionRules):
 
     def excludes(self, parts: PathComponents) -> bool:
         whole = self.top + parts
-        folded = tuple(map(collision_key, whole)) if self.others else ()
+        folded = tuple(map(file_name_collision_key, whole)) if self.others else ()
         return FileSelectionRules.excludes(self, parts) or any(
             folded[: len(top)] == top and rules.excludes(whole[len(top) :]) for top, rules in self.others
         )
@@ -458,7 +458,7 @@ class LibrarySnapshot:
 @lru_cache(maxsize=1 << 16)
 def _folded(root: str) -> PathComponents:
     """Splits a path into components, normalised as a case-insensitive file system would compare them."""
-    return tuple(map(collision_key, to_manifest_names(PurePath(root).parts)))
+    return tuple(map(file_name_collision_key, to_manifest_names(PurePath(root).parts)))
 
 
 @lru_cache(maxsize=1 << 16)

@@ -28,8 +28,8 @@ import msgspec
 
 from lanternfish import system
 from lanternfish.library.choices import SINGLE_ROW_KEY, ExcludedFilesRecord, LibrarySnapshot
-from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
-from lanternfish.runtime.home import FORMAT, Home
+from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
+from lanternfish.runtime.home import HOME_FORMAT_VERSION, Home
 
 DATABASE_FILE = "library.db"
 EXCLUSIONS_LOST_MARKER_FILE = "exclusions-lost"
@@ -126,7 +126,7 @@ class Database:
 
     def _prepare(self, *, create: bool) -> bool:
         """Returns whether the database exists, after creating it if requested or needed for a migration."""
-        was_made = self.home.check_format() == FORMAT
+        was_made = self.home.check_format() == HOME_FORMAT_VERSION
         if was_made and self._checksums is not None:
             return True
         # The database has vanished since it was last read. Do not create a new one, which would lack the
@@ -211,7 +211,7 @@ class Database:
         # One flipped bit in the header can make SQLite treat the file as a newer format, which it opens
         # read-only. So a read-only error on a writable file means damage.
         read_only = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_READONLY
-        return is_damage(error) or (read_only and os.access(self.path, os.W_OK))
+        return is_database_corruption(error) or (read_only and os.access(self.path, os.W_OK))
 
     def _as_os_error(self, error: Exception) -> OSError:
         busy = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
@@ -255,7 +255,7 @@ class Database:
                 }
         except DATABASE_ERRORS as error:
             # A temporary read error is not damage, and must not cause records to be discarded.
-            if not is_damage(error):
+            if not is_database_corruption(error):
                 raise self._as_os_error(error) from None
         return choices, documents, whole
 
@@ -289,7 +289,7 @@ class Database:
                     "Add again any transfer or catalogue that `list` and `catalogue list` no longer"
                     " show. No collection was touched."
                 )
-                set_aside(self.path, advice, in_place=True)
+                quarantine_damaged_file(self.path, advice, in_place=True)
                 self.path.with_name(f"{DATABASE_FILE}-journal").unlink(missing_ok=True)
                 system.rename_replacing(draft, self.path)
             system.fsync_path(self.home.path.resolve())
@@ -366,7 +366,7 @@ def _read_table(connection: sqlite3.Connection, table: str) -> tuple[dict[str, A
             rows == len(records) and _seals(connection)[table] == sum(checksums.values()),
         )
     except DATABASE_ERRORS as error:
-        if not is_damage(error):
+        if not is_database_corruption(error):
             raise
         return records, checksums, False
 
@@ -393,7 +393,7 @@ def _document(connection: sqlite3.Connection, digest: str) -> bytes | None:
     try:
         row = connection.execute("SELECT content FROM documents WHERE digest = ?", [digest]).fetchone()
     except DATABASE_ERRORS as error:
-        if not is_damage(error):
+        if not is_database_corruption(error):
             raise
         return None
     return row[0] if row and isinstance(row[0], bytes) and document_digest(row[0]) == digest else None

@@ -17,7 +17,7 @@ from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library, add_subscription
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.network_file import NETWORK_FILE, known_network
+from lanternfish.runtime.network_file import NETWORK_FILE_NAME, load_network_file
 
 OTHER_NETWORK_MESSAGE = (
     "This invitation is to another network than the one that you have joined, so nothing was changed."
@@ -48,11 +48,11 @@ def join_by_invitation(
     set.
     """
     home, network = library.home, invitation.network
-    path = home.path / NETWORK_FILE
+    path = home.path / NETWORK_FILE_NAME
     written, before = False, None
     try:
         with errors_as_refusals(), library.database.transaction() as draft:
-            current = known_network(home)
+            current = load_network_file(home)
             if {current, running_on} - {None, network} and not leave:
                 raise Refused(OTHER_NETWORK_MESSAGE)
             for uri in invitation.catalogues:
@@ -67,11 +67,11 @@ def join_by_invitation(
                 )
             if current != network or not path.exists():
                 written, before = True, current if path.exists() else None
-                home.write_file_atomically(NETWORK_FILE, network.to_toml())
+                home.write_file_atomically(NETWORK_FILE_NAME, network.to_toml())
     except Refused:
         if written:
             with errors_as_refusals():
-                home.write_file_atomically(NETWORK_FILE, before.to_toml()) if before else home.delete_file(
-                    NETWORK_FILE
-                )
+                home.write_file_atomically(
+                    NETWORK_FILE_NAME, before.to_toml()
+                ) if before else home.delete_file(NETWORK_FILE_NAME)
         raise

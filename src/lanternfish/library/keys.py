@@ -25,7 +25,7 @@ from lanternfish.runtime.home import SECRET_BYTES, Home
 from lanternfish.store import LOCAL_DISK, join_manifest_path
 from lanternfish.store.selection import FileSelection
 from lanternfish.wire import Malformed
-from lanternfish.wire.stamps import STAMP_FILE
+from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME
 
 CATALOGUE_KEY_NAME = "catalogue"
 WORKING_KEY_FILE = "catalogue-working.key"
@@ -65,7 +65,7 @@ def require_key_of_edition(home: Home, edition: PublishedEdition | None) -> None
 def refuse_to_share_secrets(home: Home, root: Path, selection: FileSelection) -> None:
     """Raises Refused if the files to share include a Lanternfish home or a catalogue's secret key."""
     for parts in selection.files:
-        if parts[-1:] in _HOME_FILES and (*parts[:-1], STAMP_FILE) in selection.files:
+        if parts[-1:] in _HOME_FILES and (*parts[:-1], FORMAT_VERSION_FILE_NAME) in selection.files:
             raise Refused(
                 f"{shown(join_manifest_path(root, *parts[:-1]))} is a Lanternfish home, which holds secrets."
                 " Move it, or leave it out."

@@ -31,7 +31,7 @@ from lanternfish.library.library import Library, refuse_if_excluded_by_parent
 from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest, ShareRequest
 from lanternfish.library.review import require_files_unchanged_since_review
 from lanternfish.manifest import Manifest, shown
-from lanternfish.manifest.names import collision_key
+from lanternfish.manifest.names import file_name_collision_key
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     KEEP_STORED_RULES,
@@ -337,11 +337,11 @@ def unshared_file_warnings(shared_path: SharedPath, choices: LibrarySnapshot) ->
     """Returns warnings about added or hidden files, for a link that is served again without rehashing."""
     manifest, remarks, path = shared_path.manifest, [], choices.paths.get(hashed_record_key(shared_path.path))
     rules = choices.effective_rules(str(shared_path.path), (path and path.rules) or KEEP_STORED_RULES)
-    ours = {tuple(map(collision_key, file.path)) for file in manifest.files}
+    ours = {tuple(map(file_name_collision_key, file.path)) for file in manifest.files}
     with contextlib.suppress(OSError, StoreError):
         there = select_files_to_share(LOCAL_DISK, shared_path.path, rules).files
         if added := sorted(
-            parts for parts in there if parts and tuple(map(collision_key, parts)) not in ours
+            parts for parts in there if parts and tuple(map(file_name_collision_key, parts)) not in ours
         ):
             remarks.append(
                 f"Added, and not part of its link: {_some(added)}. For a new link, share it again."

@@ -53,11 +53,11 @@ from lanternfish.library.requests import (
     TransferRequest,
 )
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime.control_socket import call_method, daemon_socket
-from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
+from lanternfish.runtime.control_socket import call_api_method, daemon_socket_path
+from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
-from lanternfish.runtime.units import MAX_SIZE
+from lanternfish.runtime.units import MAX_PARSED_SIZE_BYTES
 from lanternfish.store import (
     KEEP_STORED_RULES,
     LOCAL_DISK,
@@ -122,7 +122,7 @@ def needs_legacy_migration(home: Home) -> bool:
 def read_legacy_state(home: Home) -> tuple[LibrarySnapshot, dict[str, bytes]]:
     """Returns the choices stored in the old files, and the documents to which they refer."""
     with contextlib.suppress(OSError):
-        call_method(daemon_socket(home), "network")
+        call_api_method(daemon_socket_path(home), "network")
         if not (home.path / DATABASE_FILE).exists():
             raise Refused(
                 "An earlier release's daemon is running in this home. End it with `lanternfish stop`."
@@ -215,9 +215,11 @@ class _LegacyImporter:
                         pointer, int(held) if digest else None, digest, awaited
                     )
         except (*DATABASE_ERRORS, Malformed, ValueError, TypeError) as error:
-            if not is_damage(error):
+            if not is_database_corruption(error):
                 raise OSError(None, str(error), str(path)) from None
-            set_aside(path, "Follow again any catalogue that `catalogue list` lacks.", in_place=True)
+            quarantine_damaged_file(
+                path, "Follow again any catalogue that `catalogue list` lacks.", in_place=True
+            )
 
     def import_transfers(self) -> None:
         if not (path := self._home.path / "library.json").exists():
@@ -239,7 +241,7 @@ class _LegacyImporter:
             self.choices.transfers[old.id] = transfer
         if len(self.choices.transfers) != _count_records(text):
             advice = "Add again any collection that `lanternfish list` lacks; none of their data is lost."
-            set_aside(path, advice, in_place=True)
+            quarantine_damaged_file(path, advice, in_place=True)
 
     def import_check_schedules(self) -> None:
         schedules = self._decoded("checks.json", dict[str, dict[str, Any]])
@@ -250,7 +252,9 @@ class _LegacyImporter:
         except msgspec.ValidationError:
             schedules = None
         if schedules is None and (file := self._home.path / "checks.json").exists():
-            set_aside(file, "Schedule your checks again, with `lanternfish verify --every`.", in_place=True)
+            quarantine_damaged_file(
+                file, "Schedule your checks again, with `lanternfish verify --every`.", in_place=True
+            )
 
     def record_excluded_files(self) -> None:
         entries = []
@@ -378,7 +382,9 @@ def _request(old: _OldTransfer) -> TransferRequest:
         case "mirror":
             # Earlier releases accepted any disk limit, so it is clamped below.
             link = str(CatalogueUri.parse(old.link or ""))
-            return MirrorCatalogueRequest(link, old.path, old.public, old.disk and min(old.disk, MAX_SIZE))
+            return MirrorCatalogueRequest(
+                link, old.path, old.public, old.disk and min(old.disk, MAX_PARSED_SIZE_BYTES)
+            )
         case "share":
             return ShareRequest(old.path, old.public)
         case "publish":

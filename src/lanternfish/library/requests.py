@@ -10,15 +10,15 @@ import msgspec
 
 from lanternfish.archive.dublin_core import DublinCore
 from lanternfish.runtime.control_socket import MAX_FIXED_CIRCUITS
-from lanternfish.runtime.units import MAX_DURATION_S, MAX_SIZE
+from lanternfish.runtime.units import MAX_PARSED_DURATION_S, MAX_PARSED_SIZE_BYTES
 from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules
 
 NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 32)]
 FileIndexes = Annotated[list[NonNegativeCount], msgspec.Meta(min_length=1)]
-Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_PARSED_DURATION_S)]
 # A rate limit in bytes per second. A value below the minimum is probably a mistake in the unit.
-BytesPerSecond = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_SIZE)]
-BytesPerMonth = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_SIZE)]
+BytesPerSecond = Annotated[float, msgspec.Meta(ge=10_000, le=MAX_PARSED_SIZE_BYTES)]
+BytesPerMonth = Annotated[int, msgspec.Meta(ge=1_000_000, le=MAX_PARSED_SIZE_BYTES)]
 SeederVisibility = Literal["public", "hidden"]
 
 
@@ -122,7 +122,7 @@ class MirrorCatalogueRequest(Request, tag="mirror", frozen=True):
     link: str
     to: str
     public: bool = False
-    disk: Annotated[int, msgspec.Meta(ge=1, le=MAX_SIZE)] | None = None
+    disk: Annotated[int, msgspec.Meta(ge=1, le=MAX_PARSED_SIZE_BYTES)] | None = None
 
 
 class SharePathsRequest(Request, tag="share_all", frozen=True):

@@ -4,18 +4,18 @@ A link neither reorders nor retransmits cells, so loss on one circuit never dela
 package knows circuits only by their ids.
 """
 
-from lanternfish.link.cell import DATA, MAX_MESSAGE_BYTES, WIRE_BYTES, Kind
+from lanternfish.link.cell import CELL_WIRE_BYTES, DATA_CELL_KIND, MAX_MESSAGE_BYTES, CellKind
 from lanternfish.link.link import CircuitEndpoint, Link
 from lanternfish.link.links import Links
 from lanternfish.link.uplink import FlowQueue, Uplink
 
 __all__ = [
-    "DATA",
+    "CELL_WIRE_BYTES",
+    "DATA_CELL_KIND",
     "MAX_MESSAGE_BYTES",
-    "WIRE_BYTES",
+    "CellKind",
     "CircuitEndpoint",
     "FlowQueue",
-    "Kind",
     "Link",
     "Links",
     "Uplink",

@@ -11,10 +11,10 @@ import ipaddress
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from lanternfish.crypto import PrivateKey, derive, hybrid
-from lanternfish.host import Host, TokenBucket, budget, trim
+from lanternfish.crypto import PrivateKey, derive_key, hybrid
+from lanternfish.host import Host, TokenBucket, budget, evict_oldest_entries
 from lanternfish.link import handshake, probe
-from lanternfish.link.cell import INDEX_SIZE, WIRE_BYTES
+from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, Malformed
@@ -25,7 +25,7 @@ UNPROVEN_HANDSHAKES_PER_S = 50  # Above this rate of handshakes, initiators must
 PROVEN_HANDSHAKES_PER_S = 500
 HANDSHAKES_PER_NETBLOCK_PER_S = 4
 HANDSHAKE_BURST = 256
-NETBLOCK_BURST = 16
+HANDSHAKE_BURST_PER_NETBLOCK = 16
 REQUIRE_COOKIES_ABOVE_CPU_LOAD = 0.95
 
 # The largest fraction of the uplink that each kind of answer may use.
@@ -35,15 +35,15 @@ COOKIE_UPLINK_FRACTION = 0.2
 RESET_UPLINK_FRACTION = 0.02
 IDLE_PONG_UPLINK_FRACTION = 0.05
 
-COOKIE_PERIOD_S = 120
+COOKIE_ROTATION_PERIOD_S = 120
 
 # Stateless-reset tokens change at this interval, because anybody can collect them. Until it next rekeys, a
 # link that was opened before the change can detect a restart of its neighbour only by a timeout.
 RESET_TOKEN_PERIOD_S = 86_400
 
 # When the table of half-open links or of netblocks is full, its oldest entry is dropped.
-MAX_HALF_OPEN = budget.HALF_OPEN_LINKS.max_entries
-MAX_NETBLOCKS = 2 * MAX_HALF_OPEN
+MAX_HALF_OPEN_LINKS = budget.HALF_OPEN_LINKS.max_entries
+MAX_TRACKED_NETBLOCKS = 2 * MAX_HALF_OPEN_LINKS
 
 
 def netblock_of(address: Address, testing: bool = False) -> str:
@@ -100,7 +100,7 @@ class LinkAcceptor:
         self._by_hello: dict[tuple[bytes, Address], HalfOpenLink] = {}
         # The key for reset tokens is derived from the node's identity, so that the tokens stay valid after a
         # restart.
-        self._reset_key = derive(identity.secret, b"lanternfish reset")
+        self._reset_key = derive_key(identity.secret, b"lanternfish reset")
         self._cookie_key = host.random.randbytes(32)
         self._netblocks: dict[str, TokenBucket] = {}
         self._unproven = TokenBucket(HANDSHAKE_BURST)
@@ -113,17 +113,17 @@ class LinkAcceptor:
         self._idle_pongs = TokenBucket(128)
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        index = datagram[:INDEX_SIZE]
-        hello = handshake.read_hello(self.identity.public, datagram)
+        index = datagram[:SESSION_INDEX_SIZE]
+        hello = handshake.read_link_hello(self.identity.public, datagram)
         if hello is None:
             self._host.drops["unknown link"] += 1
             if self._within_rate_limit(self._resets, RESET_UPLINK_FRACTION, now) or self.admits_call(
                 datagram, now
             ):
-                self._answer(handshake.reset(index, self._token(index, now)), source, now)
+                self._answer(handshake.encode_link_reset(index, self._token(index, now)), source, now)
             return
         known = self._by_hello.get((hello.mac, source))
-        period = int(now // COOKIE_PERIOD_S)
+        period = int(now // COOKIE_ROTATION_PERIOD_S)
         if any(hmac.compare_digest(hello.cookie, self._cookie(source, at)) for at in (period, period - 1)):
             if not self._admits_proven(source, now):
                 self._host.drops["too many handshakes"] += 1
@@ -131,7 +131,9 @@ class LinkAcceptor:
         elif not self._admits_unproven(known is not None, now):
             self._host.drops["handshake without cookie"] += 1
             if self._within_rate_limit(self._cookies, COOKIE_UPLINK_FRACTION, now):
-                self._answer(handshake.cookie_reply(hello.message, self._cookie(source, period)), source, now)
+                self._answer(
+                    handshake.encode_cookie_reply(hello.message, self._cookie(source, period)), source, now
+                )
             return
         try:
             known = known or self._open(hello, source, now)
@@ -142,7 +144,7 @@ class LinkAcceptor:
 
     def answer_probe(self, datagram: bytes, source: Address, now: float) -> bool:
         """Answers a datagram if it is a path-MTU PROBE. Returns whether it was one."""
-        answer = probe.probe_answer(self.identity.public, datagram)
+        answer = probe.mtu_probe_answer(self.identity.public, datagram)
         if answer and self._within_rate_limit(self._resets, RESET_UPLINK_FRACTION, now):
             self._uplink.send_handshake(answer, source, now)
         return bool(answer)
@@ -151,8 +153,10 @@ class LinkAcceptor:
         """Performs the responder's half of a handshake. Raises `Malformed` if the message is invalid."""
         index = self._new_index()
         payload = index + self._token(index, now)
-        keys, reply = hybrid.respond(self.identity, prologue, message, payload, self._host.random)
-        return Session(keys, index, message[:INDEX_SIZE]), reply
+        keys, reply = hybrid.answer_hybrid_handshake(
+            self.identity, prologue, message, payload, self._host.random
+        )
+        return Session(keys, index, message[:SESSION_INDEX_SIZE]), reply
 
     def send_path_challenge(self, cell: bytes, address: Address, now: float) -> None:
         """Sends a path challenge to an address that a link's neighbour may have moved to."""
@@ -169,9 +173,9 @@ class LinkAcceptor:
         entry = self.half_open.pop(index)
         del self._by_hello[entry.hello_mac, entry.address]
 
-    def _open(self, hello: handshake.Hello, source: Address, now: float) -> HalfOpenLink:
-        session, reply = self.answer_handshake(handshake.PROLOGUE, hello.message, now)
-        if len(self.half_open) >= MAX_HALF_OPEN:
+    def _open(self, hello: handshake.LinkHello, source: Address, now: float) -> HalfOpenLink:
+        session, reply = self.answer_handshake(handshake.LINK_NOISE_PROLOGUE, hello.message, now)
+        if len(self.half_open) >= MAX_HALF_OPEN_LINKS:
             self.forget_half_open_link(next(iter(self.half_open)))
         entry = HalfOpenLink(session, source, hello.mac, reply, now)
         self.half_open[session.index] = self._by_hello[hello.mac, source] = entry
@@ -190,8 +194,8 @@ class LinkAcceptor:
         if not self._is_relay(source):
             netblock = netblock_of(source, self._testing)
             if netblock not in self._netblocks:
-                self._netblocks[netblock] = TokenBucket(NETBLOCK_BURST)
-                trim(self._netblocks, MAX_NETBLOCKS)
+                self._netblocks[netblock] = TokenBucket(HANDSHAKE_BURST_PER_NETBLOCK)
+                evict_oldest_entries(self._netblocks, MAX_TRACKED_NETBLOCKS)
             if self._is_busy() or not self._netblocks[netblock].try_take(HANDSHAKES_PER_NETBLOCK_PER_S, now):
                 return False
         return self._proven.try_take(PROVEN_HANDSHAKES_PER_S, now) and self._within_rate_limit(
@@ -199,14 +203,18 @@ class LinkAcceptor:
         )
 
     def _within_rate_limit(self, bucket: TokenBucket, fraction: float, now: float) -> bool:
-        return bucket.try_take(fraction * self._uplink.rate / WIRE_BYTES, now)
+        return bucket.try_take(fraction * self._uplink.rate / CELL_WIRE_BYTES, now)
 
     def _answer(self, start: bytes, address: Address, now: float) -> None:
-        self._uplink.send_handshake(handshake.pad(start, self._host.random), address, now)
+        self._uplink.send_handshake(handshake.pad_to_cell_size(start, self._host.random), address, now)
 
     def _cookie(self, address: Address, period: int) -> bytes:
-        return handshake.mac(self._cookie_key, b"address", f"{period} {address[0]} {address[1]}".encode())
+        return handshake.keyed_blake2s(
+            self._cookie_key, b"address", f"{period} {address[0]} {address[1]}".encode()
+        )
 
     def _token(self, index: bytes, now: float) -> bytes:
         day = int(self._host.unix_time(now) // RESET_TOKEN_PERIOD_S)
-        return handshake.mac(self._reset_key, b"token", index + day.to_bytes(8), handshake.RESET_TOKEN_SIZE)
+        return handshake.keyed_blake2s(
+            self._reset_key, b"token", index + day.to_bytes(8), handshake.RESET_TOKEN_SIZE
+        )

@@ -10,9 +10,9 @@ from enum import IntEnum
 
 from lanternfish.wire import sizes
 
-INDEX_SIZE = 4
-KIND_SHIFT = 24
-CIRCUIT_MASK = (1 << KIND_SHIFT) - 1
+SESSION_INDEX_SIZE = 4
+CELL_KIND_SHIFT = 24
+CIRCUIT_ID_MASK = (1 << CELL_KIND_SHIFT) - 1
 # This flag in a cell's head means that the timestamp in the delay report is this cell's own send time.
 TIMESTAMP_FLAG = 1 << 31
 # In the head of a timestamped cell, these bits report the loss rate of the cells received from the neighbour.
@@ -20,16 +20,16 @@ LOSS_SHIFT, LOSS_MASK = 28, 7
 KIND_AND_CIRCUIT_MASK = (1 << LOSS_SHIFT) - 1
 
 # A cell's header: the head (kind and circuit id), followed by the delay report.
-HEADER = struct.Struct(">II")
+CELL_HEADER_STRUCT = struct.Struct(">II")
 
-MAX_MESSAGE_BYTES = sizes.BODY - 3
+MAX_MESSAGE_BYTES = sizes.CELL_BODY_SIZE - 3
 
 # The size of a cell on the wire, with IPv4 and UDP headers. IPv6 adds 1.6%, which the traffic shaper's margin
 # covers.
-WIRE_BYTES = sizes.CELL + 28
+CELL_WIRE_BYTES = sizes.CELL_SIZE + 28
 
 
-class Kind(IntEnum):
+class CellKind(IntEnum):
     """The type of a link cell. The first four types belong to circuits."""
 
     CREATE = 0
@@ -48,5 +48,5 @@ class Kind(IntEnum):
 
 
 # An alias for the hot path, because looking up an enum member costs a fifth as much as encrypting a cell.
-DATA = Kind.DATA
-CIRCUIT_KINDS = (Kind.CREATE, Kind.CREATED, Kind.DATA, Kind.DESTROY)
+DATA_CELL_KIND = CellKind.DATA
+CIRCUIT_CELL_KINDS = (CellKind.CREATE, CellKind.CREATED, CellKind.DATA, CellKind.DESTROY)

@@ -15,20 +15,20 @@ from random import Random
 from typing import NamedTuple
 
 from lanternfish.crypto import KEY_SIZE, hybrid
-from lanternfish.link.cell import INDEX_SIZE
+from lanternfish.link.cell import SESSION_INDEX_SIZE
 from lanternfish.wire import sizes
 
-PROLOGUE = b"lanternfish link 1"
+LINK_NOISE_PROLOGUE = b"lanternfish link 1"
 REKEY_PROLOGUE = b"lanternfish rekey 1"
 
 MAC_SIZE = COOKIE_SIZE = 8
 RESET_TOKEN_SIZE = 16
-NOISE_MESSAGE_SIZE = hybrid.MESSAGE_SIZE
+NOISE_MESSAGE_SIZE = hybrid.HYBRID_INITIATION_SIZE
 # A handshake reply carries the responder's session index and its stateless-reset token.
-NOISE_REPLY_SIZE = hybrid.REPLY_OVERHEAD + INDEX_SIZE + RESET_TOKEN_SIZE
+NOISE_REPLY_SIZE = hybrid.HYBRID_REPLY_OVERHEAD_BYTES + SESSION_INDEX_SIZE + RESET_TOKEN_SIZE
 
 
-class Hello(NamedTuple):
+class LinkHello(NamedTuple):
     """A parsed HELLO, the first datagram of a link handshake."""
 
     message: bytes
@@ -37,47 +37,47 @@ class Hello(NamedTuple):
     cookie: bytes  # The cookie that proves the sender's address, or random padding if the sender has none.
 
 
-def mac(key: bytes, label: bytes, data: bytes, size: int = MAC_SIZE) -> bytes:
+def keyed_blake2s(key: bytes, label: bytes, data: bytes, size: int = MAC_SIZE) -> bytes:
     return blake2s(data, digest_size=size, key=key, person=label).digest()
 
 
-def pad(start: bytes, random: Random) -> bytes:
-    return start + random.randbytes(sizes.CELL - len(start))
+def pad_to_cell_size(start: bytes, random: Random) -> bytes:
+    return start + random.randbytes(sizes.CELL_SIZE - len(start))
 
 
-def hello(responder: bytes, message: bytes, cookie: bytes) -> bytes:
-    return message + mac(responder, b"hello", message) + cookie
+def encode_link_hello(responder: bytes, message: bytes, cookie: bytes) -> bytes:
+    return message + keyed_blake2s(responder, b"hello", message) + cookie
 
 
-def read_hello(responder: bytes, datagram: bytes) -> Hello | None:
+def read_link_hello(responder: bytes, datagram: bytes) -> LinkHello | None:
     end = NOISE_MESSAGE_SIZE + MAC_SIZE
-    hello = Hello(
+    hello = LinkHello(
         datagram[:NOISE_MESSAGE_SIZE], datagram[NOISE_MESSAGE_SIZE:end], datagram[end : end + COOKIE_SIZE]
     )
-    return hello if hello.mac == mac(responder, b"hello", hello.message) else None
+    return hello if hello.mac == keyed_blake2s(responder, b"hello", hello.message) else None
 
 
-def cookie_reply(message: bytes, cookie: bytes) -> bytes:
-    return message[:INDEX_SIZE] + cookie + mac(cookie, b"cookie", message[:KEY_SIZE])
+def encode_cookie_reply(message: bytes, cookie: bytes) -> bytes:
+    return message[:SESSION_INDEX_SIZE] + cookie + keyed_blake2s(cookie, b"cookie", message[:KEY_SIZE])
 
 
-def read_cookie(message: bytes, datagram: bytes) -> bytes | None:
-    cookie = datagram[INDEX_SIZE : INDEX_SIZE + COOKIE_SIZE]
-    return cookie if datagram.startswith(cookie_reply(message, cookie)) else None
+def read_cookie_reply(message: bytes, datagram: bytes) -> bytes | None:
+    cookie = datagram[SESSION_INDEX_SIZE : SESSION_INDEX_SIZE + COOKIE_SIZE]
+    return cookie if datagram.startswith(encode_cookie_reply(message, cookie)) else None
 
 
-def reset(index: bytes, token: bytes) -> bytes:
-    return index + token + mac(token, b"reset", index)
+def encode_link_reset(index: bytes, token: bytes) -> bytes:
+    return index + token + keyed_blake2s(token, b"reset", index)
 
 
-def read_reset(datagram: bytes) -> bytes | None:
-    token = datagram[INDEX_SIZE : INDEX_SIZE + RESET_TOKEN_SIZE]
-    return token if datagram.startswith(reset(datagram[:INDEX_SIZE], token)) else None
+def read_link_reset(datagram: bytes) -> bytes | None:
+    token = datagram[SESSION_INDEX_SIZE : SESSION_INDEX_SIZE + RESET_TOKEN_SIZE]
+    return token if datagram.startswith(encode_link_reset(datagram[:SESSION_INDEX_SIZE], token)) else None
 
 
-def rekey_bodies(message: bytes) -> tuple[bytes, bytes]:
+def split_rekey_message(message: bytes) -> tuple[bytes, bytes]:
     """Splits a Noise message, which is too long for one cell, into two REKEY cells with one key each."""
-    return b"\0" + message[:KEY_SIZE], b"\1" + message[:INDEX_SIZE] + message[KEY_SIZE:]
+    return b"\0" + message[:KEY_SIZE], b"\1" + message[:SESSION_INDEX_SIZE] + message[KEY_SIZE:]
 
 
 class RekeyReader:
@@ -94,6 +94,6 @@ class RekeyReader:
     def read(self, body: bytes) -> bytes | None:
         if body[0] == 0:
             self._first = body[1 : 1 + KEY_SIZE]
-        elif self._first.startswith(body[1 : 1 + INDEX_SIZE]):
-            return (self._first + body[1 + INDEX_SIZE :])[:NOISE_MESSAGE_SIZE]
+        elif self._first.startswith(body[1 : 1 + SESSION_INDEX_SIZE]):
+            return (self._first + body[1 + SESSION_INDEX_SIZE :])[:NOISE_MESSAGE_SIZE]
         return None

@@ -5,14 +5,14 @@ import math
 
 from lanternfish.link import handshake
 from lanternfish.link.acceptor import HalfOpenLink, LinkAcceptor
-from lanternfish.link.cell import KIND_SHIFT, Kind
+from lanternfish.link.cell import CELL_KIND_SHIFT, CellKind
 from lanternfish.link.sealed import LinkTable, SealedLink
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import FlowQueue, HeldCell
+from lanternfish.link.uplink import CellAwaitingLink, FlowQueue
 from lanternfish.wire import Address, Malformed
 
 # Longer than the initiator's idle timeout, so that the initiator is normally the one to close an idle link.
-IDLE_TIMEOUT_S = 360
+INCOMING_LINK_IDLE_TIMEOUT_S = 360
 PATH_CHALLENGE_INTERVAL_S = 0.1
 MIN_REKEY_INTERVAL_S = 30
 
@@ -41,9 +41,9 @@ class IncomingLink(SealedLink):
         self._pending_session: Session | None = None
         self._add_session(opened.session)
         self._use(opened.session, now)
-        self._expiry = self._host.timer(self._expire, now + IDLE_TIMEOUT_S)
+        self._expiry = self._host.timer(self._expire, now + INCOMING_LINK_IDLE_TIMEOUT_S)
 
-    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: FlowQueue, cell: CellAwaitingLink | None) -> None:
         """Drops the cell, because an incoming link that is not open has been closed for good."""
 
     def _on_new_address_or_keys(self, session: Session, source: Address, now: float) -> None:
@@ -57,7 +57,7 @@ class IncomingLink(SealedLink):
                 self._challenge = source, self._host.random.randbytes(handshake.RESET_TOKEN_SIZE)
             self._challenged_at = now
             self._acceptor.send_path_challenge(
-                self._seal(Kind.CHALLENGE << KIND_SHIFT, self._challenge[1]), source, now
+                self._seal(CellKind.CHALLENGE << CELL_KIND_SHIFT, self._challenge[1]), source, now
             )
 
     def _answer_ping(self, now: float) -> None:
@@ -67,12 +67,12 @@ class IncomingLink(SealedLink):
             super()._answer_ping(now)
 
     def _on_control(self, kind: int, body: bytes, now: float) -> None:
-        if kind == Kind.RESPONSE:
+        if kind == CellKind.RESPONSE:
             if self._challenge and hmac.compare_digest(
                 body[: handshake.RESET_TOKEN_SIZE], self._challenge[1]
             ):
                 self.address, self._challenge = self._challenge[0], None
-        elif kind == Kind.REKEY:
+        elif kind == CellKind.REKEY:
             message = self._rekey_reader.read(body)
             if message and now - self._rekeyed_at >= MIN_REKEY_INTERVAL_S:
                 self._rekey(message, now)
@@ -93,12 +93,12 @@ class IncomingLink(SealedLink):
             self._host.drops["bad handshake"] += 1
             return
         self._add_session(self._pending_session)
-        self._control.push(Kind.REKEYED, reply, now)
+        self._control.push(CellKind.REKEYED, reply, now)
 
     def _expire(self, now: float) -> None:
-        if self.circuits or now < self.heard_at + IDLE_TIMEOUT_S:
+        if self.circuits or now < self.heard_at + INCOMING_LINK_IDLE_TIMEOUT_S:
             self._free_idle_memory()
-            self._expiry.set(now + IDLE_TIMEOUT_S / 4)
+            self._expiry.set(now + INCOMING_LINK_IDLE_TIMEOUT_S / 4)
         else:
             self._end(now)
 

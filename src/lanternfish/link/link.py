@@ -6,16 +6,16 @@ from collections.abc import Callable
 from typing import Protocol
 
 from lanternfish.host import Host
-from lanternfish.link.cell import CIRCUIT_KINDS, CIRCUIT_MASK, KIND_SHIFT, Kind
-from lanternfish.link.uplink import FlowQueue, HeldCell, Transmitter, Uplink
+from lanternfish.link.cell import CELL_KIND_SHIFT, CIRCUIT_CELL_KINDS, CIRCUIT_ID_MASK, CellKind
+from lanternfish.link.uplink import CellAwaitingLink, CellTransmitter, FlowQueue, Uplink
 from lanternfish.wire import Address, Malformed, Reader, sizes
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 
 class CircuitEndpoint(Protocol):
     """Receives the cells of one circuit on one link, and is told if the link is lost."""
 
-    def on_cell(self, kind: Kind, body: bytes, now: float) -> None: ...
+    def on_cell(self, kind: CellKind, body: bytes, now: float) -> None: ...
 
     def on_link_lost(self, now: float) -> None: ...
 
@@ -24,7 +24,7 @@ class LinkDispatcher(Protocol):
     """Receives a link's messages, and the cells whose circuit the link does not know."""
 
     host: Host
-    on_unknown_circuit: Callable[["Link", Kind, int, bytes, float], None]
+    on_unknown_circuit: Callable[["Link", CellKind, int, bytes, float], None]
     message_handlers: dict[int, Callable[["Link", bytes, float], None]]
 
 
@@ -84,14 +84,14 @@ class Link(ABC):
     def queued_message_count(self) -> int:
         return self._common_flow_queue.queued_cell_count if self._common_flow_queue else 0
 
-    def create_flow_queue(self, circuit_id: int, through: Transmitter | None = None) -> FlowQueue:
+    def create_flow_queue(self, circuit_id: int, through: CellTransmitter | None = None) -> FlowQueue:
         """Creates a circuit's queue in the uplink.
 
         If `through` is given, the queue's cells go to it instead of directly to this link.
         """
         return FlowQueue(self._uplink, through or self, circuit_id)
 
-    def send(self, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
+    def send(self, kind: CellKind, circuit_id: int, body: bytes, now: float) -> None:
         """Sends a cell that has no flow queue of its own, such as a directory message.
 
         All such cells on a link share one flow queue, so provoking many of them gains an attacker no extra
@@ -101,7 +101,7 @@ class Link(ABC):
         self._common_flow_queue.push(kind, body, now, circuit_id)
 
     def send_message(self, message_type: int, body: bytes, now: float) -> None:
-        self.send(Kind.MESSAGE, 0, bytes([message_type]) + sized(body), now)
+        self.send(CellKind.MESSAGE, 0, bytes([message_type]) + length_prefixed(body), now)
 
     def set_message_weight(self, weight: float) -> None:
         """Gives this link's messages `weight` times an ordinary flow queue's share of the uplink."""
@@ -120,17 +120,17 @@ class Link(ABC):
         """Sends a cell immediately. The uplink's scheduler calls this when the cell's turn has come."""
 
     @abstractmethod
-    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: FlowQueue, cell: CellAwaitingLink | None) -> None:
         """Handles a flow queue that receives a cell, or is woken, while the link is not open."""
 
     def _deliver(self, head: int, body: bytes, now: float) -> None:
-        kind, circuit_id = head >> KIND_SHIFT, head & CIRCUIT_MASK
-        if kind == Kind.MESSAGE:
+        kind, circuit_id = head >> CELL_KIND_SHIFT, head & CIRCUIT_ID_MASK
+        if kind == CellKind.MESSAGE:
             self._deliver_message(body, now)
         elif endpoint := self.circuits.get(circuit_id):
-            endpoint.on_cell(CIRCUIT_KINDS[kind], body, now)
+            endpoint.on_cell(CIRCUIT_CELL_KINDS[kind], body, now)
         else:
-            self._dispatcher.on_unknown_circuit(self, CIRCUIT_KINDS[kind], circuit_id, body, now)
+            self._dispatcher.on_unknown_circuit(self, CIRCUIT_CELL_KINDS[kind], circuit_id, body, now)
 
     def _deliver_message(self, body: bytes, now: float) -> None:
         reader = Reader(body)
@@ -179,10 +179,10 @@ class LoopbackLink(Link):
             end._lose_all_soon(now)
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
-        self._other._arrived.append((head, body.ljust(sizes.BODY, b"\0")))
+        self._other._arrived.append((head, body.ljust(sizes.CELL_BODY_SIZE, b"\0")))
         self._other._timer.set_no_later_than(now)
 
-    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: FlowQueue, cell: CellAwaitingLink | None) -> None:
         """Drops the cell, because a loopback link that is not open has been closed for good."""
 
     def _deliver_arrived(self, now: float) -> None:

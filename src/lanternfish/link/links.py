@@ -6,10 +6,10 @@ from collections.abc import Callable, Collection, Container
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.host import Host, TokenBucket, budget, ignore
+from lanternfish.host import Host, TokenBucket, budget, no_op_callback
 from lanternfish.link import handshake
 from lanternfish.link.acceptor import LinkAcceptor, netblock_of
-from lanternfish.link.cell import INDEX_SIZE, WIRE_BYTES, Kind
+from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE, CellKind
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, LoopbackLink
 from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR
@@ -64,7 +64,9 @@ class Links:
         self.uplink = Uplink(
             host, UplinkEstimator(ceiling, self._ping_other_neighbours), at_relay=identity is not None
         )
-        self.on_unknown_circuit: Callable[[Link, Kind, int, bytes, float], None] = self._drop_unknown_circuit
+        self.on_unknown_circuit: Callable[[Link, CellKind, int, bytes, float], None] = (
+            self._drop_unknown_circuit
+        )
         self.message_handlers: dict[int, Callable[[Link, bytes, float], None]] = {}
         self.is_relay: Callable[[Address], bool] = lambda address: False
         self.is_outbound_relay: Callable[[bytes], bool] = lambda key: False
@@ -75,7 +77,7 @@ class Links:
         # A callback that says whether the node is overloaded. While it is, only relays may open new links.
         self.is_busy: Callable[[], bool] = lambda: False
         # A callback that receives each outgoing link as it opens, with the neighbour's public key.
-        self.on_opened: Callable[[Link, bytes, float], None] = ignore
+        self.on_opened: Callable[[Link, bytes, float], None] = no_op_callback
         self.is_user = identity is None
         self.behind_nat = self.is_user
         # The links that outbound-only relays keep open to this node, by the relay's public key.
@@ -107,20 +109,20 @@ class Links:
         )
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
-        if len(datagram) != sizes.CELL:
+        if len(datagram) != sizes.CELL_SIZE:
             if not (self._acceptor and self._acceptor.answer_probe(datagram, source, now)):
                 self.host.drops["wrong size"] += 1
-        elif known := self.by_index.get(datagram[:INDEX_SIZE]):
+        elif known := self.by_index.get(datagram[:SESSION_INDEX_SIZE]):
             link, session = known
-            if cell := session.opener.open(datagram[INDEX_SIZE:]):
+            if cell := session.opener.open(datagram[SESSION_INDEX_SIZE:]):
                 link.receive(session, cell, source, now)
             else:
                 self.host.drops["forged or repeated cell"] += 1
-        elif dialling := self.dialling.get(datagram[:INDEX_SIZE]):
+        elif dialling := self.dialling.get(datagram[:SESSION_INDEX_SIZE]):
             dialling.on_handshake_reply(datagram, now)
-        elif self._acceptor and datagram[:INDEX_SIZE] in self._acceptor.half_open:
+        elif self._acceptor and datagram[:SESSION_INDEX_SIZE] in self._acceptor.half_open:
             self._admit(self._acceptor, datagram, source, now)
-        elif token := handshake.read_reset(datagram):
+        elif token := handshake.read_link_reset(datagram):
             if forgotten := self.by_token.get(token):
                 forgotten.on_reset_received(now)
         elif self._acceptor:
@@ -232,11 +234,13 @@ class Links:
 
     def new_session_index(self) -> bytes:
         while True:
-            if self.is_session_index_free(index := self.host.random.randbytes(INDEX_SIZE)):
+            if self.is_session_index_free(index := self.host.random.randbytes(SESSION_INDEX_SIZE)):
                 return index
 
     def may_retry_hello(self, now: float) -> bool:
-        return self._hello_retries.try_take(HELLO_RETRY_UPLINK_FRACTION * self.uplink.rate / WIRE_BYTES, now)
+        return self._hello_retries.try_take(
+            HELLO_RETRY_UPLINK_FRACTION * self.uplink.rate / CELL_WIRE_BYTES, now
+        )
 
     def remove(self, link: SealedLink) -> None:
         if isinstance(link, OutgoingLink):
@@ -253,8 +257,8 @@ class Links:
             del self._by_netblock[link.netblock]
 
     def _admit(self, acceptor: LinkAcceptor, datagram: bytes, source: Address, now: float) -> None:
-        opened = acceptor.half_open[datagram[:INDEX_SIZE]]
-        cell = opened.session.opener.open(datagram[INDEX_SIZE:])
+        opened = acceptor.half_open[datagram[:SESSION_INDEX_SIZE]]
+        cell = opened.session.opener.open(datagram[SESSION_INDEX_SIZE:])
         if cell is None:
             self.host.drops["forged or repeated cell"] += 1
             return
@@ -314,5 +318,7 @@ class Links:
             link.ping(now)
         return bool(asked)
 
-    def _drop_unknown_circuit(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
+    def _drop_unknown_circuit(
+        self, link: Link, kind: CellKind, circuit_id: int, body: bytes, now: float
+    ) -> None:
         self.host.drops["unknown circuit"] += 1

@@ -15,10 +15,12 @@ from random import Random
 
 from lanternfish.link.cell import LOSS_MASK
 
-TICKS_PER_S = 1000
+TIMESTAMP_TICKS_PER_S = 1000
 TIMESTAMP_MODULUS = 1 << 12
-TAG_TICKS = 16  # A timestamp is identified by a tag, which is the timestamp divided by this number.
-ECHO_BITS = 20
+TICKS_PER_TIMESTAMP_TAG = (
+    16  # A timestamp is identified by a tag, which is the timestamp divided by this number.
+)
+TIMESTAMP_ECHO_BITS = 20
 
 # At most this many timestamps await an echo. Beyond that, the oldest is discarded.
 MAX_UNECHOED_TIMESTAMPS = 48
@@ -42,7 +44,7 @@ LOOP_LAG_CORRECTION_FACTOR = 4
 LOSS_WINDOW_CELLS = 32  # The loss rate is measured over at least this many cells.
 
 
-class Baseline:
+class LinkBaseDelay:
     """Tracks the base delay of one direction of a link, to convert raw delays into queueing delays."""
 
     __slots__ = ("_first", "_held", "_held_since", "_least", "_least_before", "_until")
@@ -73,7 +75,7 @@ class Baseline:
                 self._least = self._held
                 self._until = now + BASE_DELAY_PERIOD_S
             self._least = min(self._least, self._held)
-        return max(0, delay - min(self._least, self._least_before)) / TICKS_PER_S
+        return max(0, delay - min(self._least, self._least_before)) / TIMESTAMP_TICKS_PER_S
 
 
 class DelayMeter:
@@ -103,8 +105,8 @@ class DelayMeter:
         # a neighbour that never echoes keeps these records at their limit.
         self._tags = b""
         self._marks = b""
-        self._inward = Baseline()
-        self._outward = Baseline()
+        self._inward = LinkBaseDelay()
+        self._outward = LinkBaseDelay()
 
     @property
     def has_echo_backlog(self) -> bool:
@@ -114,8 +116,8 @@ class DelayMeter:
     def write_timestamp(self, sent_cells: int, now: float) -> None:
         """Writes the current time into `report`, for a cell that is about to be sent."""
         self._stamp = self._clock(now)
-        self.report = self._stamp << ECHO_BITS | self._echo
-        tag = self._stamp // TAG_TICKS
+        self.report = self._stamp << TIMESTAMP_ECHO_BITS | self._echo
+        tag = self._stamp // TICKS_PER_TIMESTAMP_TAG
         tags, marks = self._tags, self._marks
         at = tags.find(tag)
         if at >= 0 or len(tags) == MAX_UNECHOED_TIMESTAMPS:
@@ -131,12 +133,12 @@ class DelayMeter:
         uplink's total of cells sent at that time, and that cell's queueing delay in seconds. Otherwise
         returns None.
         """
-        stamp, echo = divmod(report, 1 << ECHO_BITS)
+        stamp, echo = divmod(report, 1 << TIMESTAMP_ECHO_BITS)
         if stamped:
             delay = (self._clock(now) - stamp) % TIMESTAMP_MODULUS
             self.inward_s = self._inward.queue_delay_s(delay, now) or 0.0
-            self._echo = stamp // TAG_TICKS * TIMESTAMP_MODULUS + delay
-            self.report = self._stamp << ECHO_BITS | self._echo
+            self._echo = stamp // TICKS_PER_TIMESTAMP_TAG * TIMESTAMP_MODULUS + delay
+            self.report = self._stamp << TIMESTAMP_ECHO_BITS | self._echo
         if echo == self._their_echo:
             return None
         self._their_echo = echo
@@ -148,7 +150,7 @@ class DelayMeter:
         return sent_at, sent_cells, self._outward.queue_delay_s(delay, now)
 
     def _clock(self, now: float) -> int:
-        return (int(now * TICKS_PER_S) + self._zero) % TIMESTAMP_MODULUS
+        return (int(now * TIMESTAMP_TICKS_PER_S) + self._zero) % TIMESTAMP_MODULUS
 
 
 class LossMeter:

@@ -8,22 +8,22 @@ from collections.abc import Callable
 from typing import Protocol
 
 from lanternfish.crypto.hybrid import Initiator
-from lanternfish.host import budget, ignore
+from lanternfish.host import budget, no_op_callback
 from lanternfish.link import handshake
-from lanternfish.link.cell import INDEX_SIZE, Kind
+from lanternfish.link.cell import SESSION_INDEX_SIZE, CellKind
 from lanternfish.link.link import Link
 from lanternfish.link.meters import DelayMeter
 from lanternfish.link.sealed import LinkTable, SealedLink
 from lanternfish.link.session import Session
-from lanternfish.link.uplink import FlowQueue, HeldCell
+from lanternfish.link.uplink import CellAwaitingLink, FlowQueue
 from lanternfish.wire import Address, Malformed
 
 # The retransmission schedule for a handshake: the number of HELLO copies in each round, and the seconds to
 # wait after that round.
-HELLO_ROUNDS = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5, 0.5), (5, 2.0))
+HELLO_RETRY_SCHEDULE = ((2, 0.35), (2, 0.35), (3, 0.4), (3, 0.4), (4, 0.5), (4, 0.5), (5, 0.5), (5, 2.0))
 # HELLO retransmissions after this many rounds are rate-limited. HELLOs have priority over every circuit, so
 # if many neighbours died at once, the retransmissions would fill the uplink.
-UNLIMITED_HELLO_ROUNDS = 2
+HELLO_ROUNDS_WITHOUT_RATE_LIMIT = 2
 # The slower handshake schedule for links to an authority, which every node contacts. An authority's silence
 # more often means overload than packet loss, and more retransmissions would add to the overload.
 LOW_RETRY_HELLO_ROUNDS = ((1, 0.5), (1, 1.5), (1, 3.0))
@@ -36,7 +36,7 @@ MAX_HELD_CELLS = budget.HELD_CELLS.max_entries
 INITIAL_RTT_S = 0.3
 # An unused link stays open for this long, because it saves the next circuit a round trip and costs no
 # traffic.
-IDLE_TIMEOUT_S = 300
+OUTGOING_LINK_IDLE_TIMEOUT_S = 300
 # Keepalives are sent this often, because a NAT may forget a mapping after 30 seconds.
 KEEPALIVE_INTERVAL_S = 25
 # A new link that is quiet sends extra pings at these times, to calibrate its baseline delay. A user opens its
@@ -92,14 +92,14 @@ class OutgoingLink(SealedLink):
         super().__init__(table, address, True, now)
         self.key = key
         # A callback that receives the first handshake's round-trip time, or None if the handshake failed.
-        self.on_handshake: Callable[[float | None, float], object] = ignore
+        self.on_handshake: Callable[[float | None, float], object] = no_op_callback
         self._first_answer_after: float | None = None
         self.rtt = INITIAL_RTT_S
         self._outgoing_table = table
         self._initiator: Initiator | None = None
         # `_index` is the local index of the session that the handshake in progress will create.
         self._index = self._token = self._cookie = b""
-        self._held: list[tuple[FlowQueue, HeldCell | None]] = []
+        self._held: list[tuple[FlowQueue, CellAwaitingLink | None]] = []
         self._unanswered_creates: set[int] = set()
         self._creating_since = now
         self._low_retry = low_retry
@@ -116,7 +116,7 @@ class OutgoingLink(SealedLink):
 
     @property
     def _hello_rounds(self) -> tuple[tuple[int, float], ...]:
-        return LOW_RETRY_HELLO_ROUNDS if self._low_retry else HELLO_ROUNDS
+        return LOW_RETRY_HELLO_ROUNDS if self._low_retry else HELLO_RETRY_SCHEDULE
 
     def on_handshake_reply(self, datagram: bytes, now: float) -> None:
         """Handles a datagram that may be the REPLY or the COOKIE for this link's handshake."""
@@ -124,12 +124,14 @@ class OutgoingLink(SealedLink):
         if self.is_open:
             # The datagram's index belongs to a rekey, whose reply is accepted only inside the encrypted link.
             return
-        if cookie := handshake.read_cookie(self._initiator.message, datagram):
+        if cookie := handshake.read_cookie_reply(self._initiator.message, datagram):
             self._note_answer(now)
             if cookie != self._cookie:
                 first, self._cookie = not self._cookie, cookie
                 self._send_hello(self._hello_rounds[0][0] * first, now)
-        elif self._finish(datagram[INDEX_SIZE : INDEX_SIZE + handshake.NOISE_REPLY_SIZE], now):
+        elif self._finish(
+            datagram[SESSION_INDEX_SIZE : SESSION_INDEX_SIZE + handshake.NOISE_REPLY_SIZE], now
+        ):
             if not isinstance(self, DummyLink):
                 # The callback runs before buffered cells are released, so that any IDENTITY message precedes
                 # the first CREATE.
@@ -137,7 +139,7 @@ class OutgoingLink(SealedLink):
             self._report_handshake(self._first_answer_after, now)
             self._opened(now)
 
-    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: FlowQueue, cell: CellAwaitingLink | None) -> None:
         if self.closed or (cell is None and (flow_queue, None) in self._held):
             return
         if len(self._held) >= MAX_HELD_CELLS_PER_LINK or self._outgoing_table.held >= MAX_HELD_CELLS:
@@ -147,7 +149,7 @@ class OutgoingLink(SealedLink):
         self._outgoing_table.held += 1
 
     def postpone_idle_timeout(self, now: float) -> None:
-        if self.is_open and now > self._sent_at + IDLE_TIMEOUT_S / 10:
+        if self.is_open and now > self._sent_at + OUTGOING_LINK_IDLE_TIMEOUT_S / 10:
             self.ping(now)  # The ping also resets the idle timeout at the neighbour's end.
 
     def on_reset_received(self, now: float) -> None:
@@ -180,15 +182,15 @@ class OutgoingLink(SealedLink):
             self._dial(now)
             return
         in_use = self.standing or bool(self.circuits)
-        if not in_use and now - self._sent_at >= IDLE_TIMEOUT_S:
+        if not in_use and now - self._sent_at >= OUTGOING_LINK_IDLE_TIMEOUT_S:
             self.close(now)
             return
         self._free_idle_memory()
         self._timer.set(now + KEEPALIVE_INTERVAL_S)
         if self._initiator or (in_use and now - self._keyed_at >= REKEY_AFTER_S):
             self._initiator = self._initiator or self._initiate(handshake.REKEY_PROLOGUE)
-            for body in handshake.rekey_bodies(self._initiator.message):
-                self._control.push(Kind.REKEY, body, now)
+            for body in handshake.split_rekey_message(self._initiator.message):
+                self._control.push(CellKind.REKEY, body, now)
             self._timer.set(now + REKEY_RETRY_AFTER_S)
         elif in_use and self._outgoing_table.behind_nat:
             if now < self._sent_at + KEEPALIVE_INTERVAL_S:
@@ -198,7 +200,7 @@ class OutgoingLink(SealedLink):
             else:
                 # The keepalive is a PONG, which is not answered and so costs half as much as a PING. A
                 # neighbour that has lost the link still answers with a RESET.
-                self._control.push(Kind.PONG, b"", now)
+                self._control.push(CellKind.PONG, b"", now)
 
     def _dial(self, now: float) -> None:
         if self._hello_round == len(self._hello_rounds):
@@ -206,7 +208,7 @@ class OutgoingLink(SealedLink):
             self._end(now)
             return
         if not self._initiator:
-            self._initiator = self._initiate(handshake.PROLOGUE)
+            self._initiator = self._initiate(handshake.LINK_NOISE_PROLOGUE)
             self._keyed_at = now
         copies, wait = self._hello_rounds[self._hello_round]
         self._hello_round += 1
@@ -214,7 +216,7 @@ class OutgoingLink(SealedLink):
             # An authority that sends a cookie and then stays silent is overloaded, so the HELLO is not
             # retransmitted.
             copies = 0
-        elif self._hello_round > UNLIMITED_HELLO_ROUNDS:
+        elif self._hello_round > HELLO_ROUNDS_WITHOUT_RATE_LIMIT:
             copies = sum(self._outgoing_table.may_retry_hello(now) for _ in range(copies))
         self._send_hello(copies, now)
         self._timer.set(now + wait)
@@ -222,16 +224,18 @@ class OutgoingLink(SealedLink):
     def _initiate(self, prologue: bytes) -> Initiator:
         while True:
             initiator = Initiator(self.key, prologue, self._host.random)
-            self._index = initiator.message[:INDEX_SIZE]
+            self._index = initiator.message[:SESSION_INDEX_SIZE]
             if self._outgoing_table.is_session_index_free(self._index):
                 self._outgoing_table.dialling[self._index] = self
                 return initiator
 
     def _send_hello(self, copies: int, now: float) -> None:
         assert self._initiator
-        hello = handshake.hello(self.key, self._initiator.message, self._cookie)
+        hello = handshake.encode_link_hello(self.key, self._initiator.message, self._cookie)
         for _ in range(copies):
-            self._uplink.send_handshake(handshake.pad(hello, self._host.random), self.address, now)
+            self._uplink.send_handshake(
+                handshake.pad_to_cell_size(hello, self._host.random), self.address, now
+            )
 
     def _finish(self, reply: bytes, now: float) -> bool:
         assert self._initiator
@@ -245,9 +249,9 @@ class OutgoingLink(SealedLink):
             self._note_answer(now)
             self.rtt = min(now - self._keyed_at, 1.0)
         self._forget_token()
-        self._token = payload[INDEX_SIZE:]
+        self._token = payload[SESSION_INDEX_SIZE:]
         self._outgoing_table.by_token.setdefault(self._token, self)
-        session = Session(keys, self._index, payload[:INDEX_SIZE])
+        session = Session(keys, self._index, payload[:SESSION_INDEX_SIZE])
         self._initiator = None
         self._keyed_at = self.heard_at = now
         self._add_session(session)
@@ -279,14 +283,14 @@ class OutgoingLink(SealedLink):
             self._first_answer_after = now - self._keyed_at
 
     def _report_handshake(self, rtt: float | None, now: float) -> None:
-        on_handshake, self.on_handshake = self.on_handshake, ignore
+        on_handshake, self.on_handshake = self.on_handshake, no_op_callback
         on_handshake(rtt, now)
 
     def _calibrate(self, now: float) -> None:
         if self.is_open and now > self._sent_at + CALIBRATION_PING_DELAYS_S[0] / 2:
             self.ping(now)
 
-    def _release(self) -> list[tuple[FlowQueue, HeldCell | None]]:
+    def _release(self) -> list[tuple[FlowQueue, CellAwaitingLink | None]]:
         held, self._held = self._held, []
         self._outgoing_table.held -= len(held)
         return held
@@ -295,9 +299,9 @@ class OutgoingLink(SealedLink):
         """Does nothing, because relays keep their addresses, and the initiator uses new keys first."""
 
     def _on_control(self, kind: int, body: bytes, now: float) -> None:
-        if kind == Kind.CHALLENGE:
-            self._control.push(Kind.RESPONSE, body[: handshake.RESET_TOKEN_SIZE], now)
-        elif kind == Kind.REKEYED and self._initiator:
+        if kind == CellKind.CHALLENGE:
+            self._control.push(CellKind.RESPONSE, body[: handshake.RESET_TOKEN_SIZE], now)
+        elif kind == CellKind.REKEYED and self._initiator:
             if self._finish(body[: handshake.NOISE_REPLY_SIZE], now):
                 self.ping(now)
         else:

@@ -12,42 +12,42 @@ from typing import Protocol
 from lanternfish.host import TokenBucket
 from lanternfish.link.acceptor import netblock_of
 from lanternfish.link.cell import (
-    CIRCUIT_MASK,
-    DATA,
-    HEADER,
+    CELL_HEADER_STRUCT,
+    CELL_KIND_SHIFT,
+    CIRCUIT_ID_MASK,
+    DATA_CELL_KIND,
     KIND_AND_CIRCUIT_MASK,
-    KIND_SHIFT,
     LOSS_MASK,
     LOSS_SHIFT,
     TIMESTAMP_FLAG,
-    Kind,
+    CellKind,
 )
 from lanternfish.link.link import Link, LinkDispatcher
 from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR, DelayMeter, LossMeter
 from lanternfish.link.session import Session
 from lanternfish.link.uplink import MAX_CREDIT_CELLS, Uplink
-from lanternfish.link.uplink_estimator import DEEP_QUEUE_DELAY_S, HEAVY_LOSS, DelaySample
+from lanternfish.link.uplink_estimator import DEEP_QUEUE_DELAY_S, HEAVY_LOSS_DELIVERY_FRACTION, DelaySample
 from lanternfish.wire import Address
-from lanternfish.wire.sizes import BODY
+from lanternfish.wire.sizes import CELL_BODY_SIZE
 
 # The range of the time for which cells may go unanswered before the link sends a ping. A false alarm doubles
 # that time, and steady traffic from the neighbour halves it.
 MIN_PING_TIMEOUT_S = 0.5
 MAX_PING_TIMEOUT_S = 32.0
 # A neighbour that has sent this many cells since the last false alarm counts as sending steadily.
-STEADY_TRAFFIC_CELLS = 128
+STEADY_TRAFFIC_THRESHOLD_CELLS = 128
 
 # A silent link is declared dead after eight rounds of pings go unanswered. Each entry is the number of pings
 # in one round, which makes 24 pings in all. That many are needed because loss comes in bursts: with a mean
 # burst of three packets, one burst in 10,000 loses 24 in a row.
-PING_ROUNDS = (1, 2, 2, 3, 3, 4, 4, 5)
-PING_ROUND_S = 0.25
+PINGS_PER_LIVENESS_ROUND = (1, 2, 2, 3, 3, 4, 4, 5)
+LIVENESS_PING_ROUND_S = 0.25
 
 # The fair-queueing weight of a link's control cells. With an ordinary weight, pings and their answers would
 # be too late when thousands of flows are queued.
 CONTROL_QUEUE_WEIGHT = 16
 # Answers to pings are rate-limited, so that a neighbour cannot exploit their high priority in the uplink.
-PONGS_PER_S = 12
+MAX_PONGS_PER_S = 12
 
 # A link that has sent this many cells and heard nothing for this long sends a ping, to get a delay report.
 PING_AFTER_UNANSWERED_CELLS = 64
@@ -68,11 +68,11 @@ RTT_GROWTH_FACTOR, RTT_GROWTH_S = (
 # The old keys are kept for this long after a rekey, because cells encrypted with them may still be in flight.
 OLD_SESSION_GRACE_S = 10
 
-_read_header, _write_header = HEADER.unpack_from, HEADER.pack
-_BODY_AT = HEADER.size
-_DATA = int(DATA)
-_PONG = Kind.PONG << KIND_SHIFT
-_CREATED = Kind.CREATED << KIND_SHIFT
+_read_header, _write_header = CELL_HEADER_STRUCT.unpack_from, CELL_HEADER_STRUCT.pack
+_BODY_AT = CELL_HEADER_STRUCT.size
+_DATA = int(DATA_CELL_KIND)
+_PONG = CellKind.PONG << CELL_KIND_SHIFT
+_CREATED = CellKind.CREATED << CELL_KIND_SHIFT
 
 
 class LinkTable(LinkDispatcher, Protocol):
@@ -127,7 +127,7 @@ class SealedLink(Link):
         self._control = self.create_flow_queue(0)
         self._control.weight = CONTROL_QUEUE_WEIGHT
         self._control.head_start = MAX_CREDIT_CELLS
-        self._pongs = TokenBucket(sum(PING_ROUNDS))
+        self._pongs = TokenBucket(sum(PINGS_PER_LIVENESS_ROUND))
         self.meter = DelayMeter(self._host.random)
         self._their_report = 0
         self._housekeeping_at = self._stamped_at = self._pinged_at = -math.inf
@@ -138,8 +138,8 @@ class SealedLink(Link):
         self._heard = self._heard_at_false_alarm = 0
         self._losses = LossMeter()
         self._ping_timeout = MIN_PING_TIMEOUT_S
-        self._ping_rounds: tuple[int, ...] = PING_ROUNDS
-        self._round_time = PING_ROUND_S
+        self._ping_rounds: tuple[int, ...] = PINGS_PER_LIVENESS_ROUND
+        self._round_time = LIVENESS_PING_ROUND_S
         # The current round of liveness pings, or zero if the neighbour is not suspected to be dead.
         self._round = 0
         self._suspected_dead_at = now
@@ -160,16 +160,16 @@ class SealedLink(Link):
             if not session.opener.last_cell_was_reordered:
                 self._read_report(report, head, now)
             head &= KIND_AND_CIRCUIT_MASK
-        kind = head >> KIND_SHIFT
-        if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_MASK)):
-            carried.on_cell(DATA, cell[_BODY_AT:], now)
-        elif kind <= Kind.MESSAGE:
+        kind = head >> CELL_KIND_SHIFT
+        if kind == _DATA and (carried := self.circuits.get(head & CIRCUIT_ID_MASK)):
+            carried.on_cell(DATA_CELL_KIND, cell[_BODY_AT:], now)
+        elif kind <= CellKind.MESSAGE:
             self._deliver(head, cell[_BODY_AT:], now)
-        elif kind == Kind.PING:
+        elif kind == CellKind.PING:
             self._answer_ping(now)
-        elif kind == Kind.CLOSE:
+        elif kind == CellKind.CLOSE:
             self._end(now)
-        elif kind != Kind.PONG:
+        elif kind != CellKind.PONG:
             self._on_control(kind, cell[_BODY_AT:], now)
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
@@ -186,11 +186,11 @@ class SealedLink(Link):
         """Sends a ping to obtain a delay report, unless one was sent very recently."""
         if now - self._pinged_at >= PING_AFTER_SILENCE_S:
             self._pinged_at = now
-            self._host.timer(lambda now: self._control.push(Kind.PING, b"", now), now)
+            self._host.timer(lambda now: self._control.push(CellKind.PING, b"", now), now)
 
     def close(self, now: float) -> None:
         if self.is_open:
-            self._uplink.send_handshake(self._seal(Kind.CLOSE << KIND_SHIFT, b""), self.address, now)
+            self._uplink.send_handshake(self._seal(CellKind.CLOSE << CELL_KIND_SHIFT, b""), self.address, now)
         self._end(now)
 
     @abstractmethod
@@ -208,13 +208,13 @@ class SealedLink(Link):
         self._ping_timeout = MIN_PING_TIMEOUT_S
 
     def _answer_ping(self, now: float) -> None:
-        if self._pongs.try_take(PONGS_PER_S, now):
-            self._control.push(Kind.PONG, b"", now)
+        if self._pongs.try_take(MAX_PONGS_PER_S, now):
+            self._control.push(CellKind.PONG, b"", now)
 
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session
         return session.their_index + session.sealer.seal(
-            _write_header(head, self.meter.report) + body.ljust(BODY, b"\0")
+            _write_header(head, self.meter.report) + body.ljust(CELL_BODY_SIZE, b"\0")
         )
 
     def _do_housekeeping(self, head: int, now: float) -> int:
@@ -224,7 +224,7 @@ class SealedLink(Link):
         """
         self._sent_at = now
         if head < _CREATED:
-            self._creating(head & CIRCUIT_MASK, now)
+            self._creating(head & CIRCUIT_ID_MASK, now)
         if not self._round:
             self._liveness_timer.set_no_later_than(now + self._ping_timeout + self.rtt)
         if (
@@ -262,7 +262,7 @@ class SealedLink(Link):
                     sent_at, sent_cells, queued_s, self.netblock, self._losses.delivery_fraction
                 )
                 self._uplink.estimator.on_delay_sample(sample, now)
-                if queued_s < DEEP_QUEUE_DELAY_S and sample.arriving > HEAVY_LOSS:
+                if queued_s < DEEP_QUEUE_DELAY_S and sample.arriving > HEAVY_LOSS_DELIVERY_FRACTION:
                     self.healthy_at = now
 
     def _check_liveness(self, now: float) -> None:
@@ -280,7 +280,7 @@ class SealedLink(Link):
             self._end(now)
             return
         for _ in range(self._ping_rounds[self._round]):
-            self._control.push(Kind.PING, b"", now)
+            self._control.push(CellKind.PING, b"", now)
         self._round += 1
         waits_for_answer = self._round in (1, len(self._ping_rounds))
         self._liveness_timer.set(now + self._round_time + waits_for_answer * self.rtt)
@@ -289,7 +289,7 @@ class SealedLink(Link):
         if not (self.circuits or self.outgoing):
             return math.inf
         # The neighbour has been sending steadily, so even a short silence is suspicious.
-        if self._heard - self._heard_at_false_alarm >= STEADY_TRAFFIC_CELLS:
+        if self._heard - self._heard_at_false_alarm >= STEADY_TRAFFIC_THRESHOLD_CELLS:
             self._ping_timeout = max(self._ping_timeout / 2, MIN_PING_TIMEOUT_S)
             return self.heard_at + self._ping_timeout + self.rtt
         return self._unanswered_since + self._ping_timeout + self.rtt if self._unanswered else math.inf

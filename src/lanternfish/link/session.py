@@ -1,6 +1,6 @@
 """The keys and indexes that one handshake produces. A link starts a new session each time it rekeys."""
 
-from lanternfish.crypto import Keys, Opener, Sealer
+from lanternfish.crypto import CellDecryptor, CellEncryptor, SessionKeys
 
 
 class Session:
@@ -8,12 +8,12 @@ class Session:
 
     __slots__ = ("index", "opener", "sealer", "their_index")
 
-    def __init__(self, keys: Keys, index: bytes, their_index: bytes) -> None:
+    def __init__(self, keys: SessionKeys, index: bytes, their_index: bytes) -> None:
         # The local session index, which is the first field of every cell that this node receives.
         self.index = index
         self.their_index = their_index
-        self.sealer = Sealer(keys.send)
-        self.opener = Opener(keys.receive)
+        self.sealer = CellEncryptor(keys.send)
+        self.opener = CellDecryptor(keys.receive)
 
     def release_ciphers(self) -> None:
         self.sealer.release_cipher()

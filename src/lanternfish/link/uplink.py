@@ -15,7 +15,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from lanternfish.host import Host, budget
-from lanternfish.link.cell import KIND_SHIFT, WIRE_BYTES, Kind
+from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, CellKind
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
@@ -27,7 +27,7 @@ MIN_CREDIT_CELLS, MAX_CREDIT_CELLS = 8, 16
 # A flow queue that rejoins with more credit than this is served without waiting for the next batch.
 SPARSE_FLOW_CREDIT_CELLS = 10
 # A flow queue's average rate is smoothed over about this many updates of the rate statistics.
-AVERAGE_RATE_UPDATES = 4
+FLOW_RATE_AVERAGING_UPDATES = 4
 
 # A flow queue drops cells that have waited this many seconds, because the endpoints will already have
 # retransmitted them. The newest NEWEST_CELLS_NEVER_DROPPED cells are always kept, because with thousands of
@@ -40,7 +40,7 @@ MAX_QUEUED_CELLS = budget.QUEUED_CELLS.max_entries
 MAX_QUEUED_HANDSHAKES = 256  # When this many handshake datagrams are queued, new ones are dropped.
 
 # A backlog is sent in batches at least this many seconds apart, to reduce timer wake-ups.
-WAKE_INTERVAL_S = 0.002
+MIN_SEND_BATCH_INTERVAL_S = 0.002
 
 # After the event loop runs late, the shaper catches up with a burst, which then waits in the modem. The
 # modem's queue drains only by the shaper's 2% margin, so one burst delays sparse circuits for a hundred
@@ -51,26 +51,26 @@ RELAY_CATCH_UP_S = 0.002
 # After sending this many cells, the uplink yields so that the event loop can read its socket.
 CELLS_PER_TURN = 192
 
-STATS_INTERVAL_S = 1.0  # The seconds between updates of the flow queues' rate statistics.
+FLOW_STATS_INTERVAL_S = 1.0  # The seconds between updates of the flow queues' rate statistics.
 # A flow queue stops counting as active when its decaying count of sent cells falls to this value.
 MIN_ACTIVE_FLOW_CELLS = 0.2
 # The rate that a backlogged flow queue gets is measured over this many updates of the rate statistics.
-FAIR_RATE_UPDATES = 8
+FAIR_RATE_AVERAGING_UPDATES = 8
 # The uplink counts as crowded when a new circuit's fair rate would be below 10 kbit/s.
-CROWDED_FAIR_RATE = 10_000 / 8 / WIRE_BYTES
+CROWDED_BELOW_FAIR_CELLS_PER_S = 10_000 / 8 / CELL_WIRE_BYTES
 
 # A node without a bandwidth ceiling saves its uplink's measured rate under this key, and saves the rate again
 # whenever it has changed by this factor.
-SAVED_RATE_KEY = "uplink rate"
-SAVE_CHANGE_FACTOR = 1.25
+SAVED_UPLINK_RATE_KEY = "uplink rate"
+SAVE_RATE_AFTER_CHANGE_FACTOR = 1.25
 
-_DATA = Kind.DATA << KIND_SHIFT
+_DATA = CellKind.DATA << CELL_KIND_SHIFT
 
 # A cell that waits for its link to open: the kind, body and circuit ID that were passed to `FlowQueue.push`.
-HeldCell = tuple[Kind, bytes, int]
+CellAwaitingLink = tuple[CellKind, bytes, int]
 
 
-class Transmitter(Protocol):
+class CellTransmitter(Protocol):
     """The interface through which a flow queue sends cells on its link, or holds them until it opens."""
 
     @property
@@ -78,7 +78,7 @@ class Transmitter(Protocol):
 
     def transmit(self, head: int, body: bytes, now: float) -> None: ...
 
-    def hold_until_open(self, flow_queue: "FlowQueue", cell: HeldCell | None) -> None: ...
+    def hold_until_open(self, flow_queue: "FlowQueue", cell: CellAwaitingLink | None) -> None: ...
 
 
 class _ClosedLink:
@@ -89,7 +89,7 @@ class _ClosedLink:
     def transmit(self, head: int, body: bytes, now: float) -> None:
         """Does nothing. The uplink never transmits on a link that is not open."""
 
-    def hold_until_open(self, flow_queue: "FlowQueue", cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: "FlowQueue", cell: CellAwaitingLink | None) -> None:
         """Drops the cell."""
 
 
@@ -115,7 +115,7 @@ class FlowQueue:
         "weight",
     )
 
-    def __init__(self, uplink: "Uplink", link: Transmitter, circuit_id: int) -> None:
+    def __init__(self, uplink: "Uplink", link: CellTransmitter, circuit_id: int) -> None:
         self.source: Callable[[float], bytes | None] | None = None
         self.weight = 1.0
         # Additional credit, in cells, that does not depend on how much this flow queue sends.
@@ -134,13 +134,13 @@ class FlowQueue:
         self._average_rate = 0.0  # The smoothed sending rate, in cells per second.
         self._credit: float = MAX_CREDIT_CELLS
 
-    def push(self, kind: Kind, body: bytes, now: float, circuit_id: int = 0) -> None:
+    def push(self, kind: CellKind, body: bytes, now: float, circuit_id: int = 0) -> None:
         """Sends or queues a cell.
 
         `circuit_id` is used only with a link's shared flow queue, which has no circuit of its own.
         """
         uplink = self._uplink
-        head = kind << KIND_SHIFT | self._circuit | circuit_id
+        head = kind << CELL_KIND_SHIFT | self._circuit | circuit_id
         if not self._link.is_open:
             self._link.hold_until_open(self, (kind, body, circuit_id))
         elif uplink._idle and uplink._free_at <= now:
@@ -194,10 +194,10 @@ class Uplink:
         # Measured rates near one cell per second are mostly noise. While the uplink stays busy, however,
         # virtual time advances by exactly the number of cells that a backlogged flow queue sends. Virtual
         # time is therefore recorded at each update of the rate statistics, to measure the fair rate.
-        self._backlog_marks: deque[float] = deque(maxlen=FAIR_RATE_UPDATES + 1)
+        self._backlog_marks: deque[float] = deque(maxlen=FAIR_RATE_AVERAGING_UPDATES + 1)
         self._backlog_pace = math.inf
         self._stats_timer = host.timer(self._update_stats)
-        self._saved_rate = int.from_bytes(host.load_saved_value(SAVED_RATE_KEY) or b"")
+        self._saved_rate = int.from_bytes(host.load_saved_value(SAVED_UPLINK_RATE_KEY) or b"")
         if self._saved_rate and estimator.ceiling is None:
             estimator.resume_from_saved_rate(self._saved_rate)
 
@@ -215,16 +215,16 @@ class Uplink:
 
     @property
     def sent_bytes(self) -> int:
-        return self.sent_cells * WIRE_BYTES
+        return self.sent_cells * CELL_WIRE_BYTES
 
     @property
     def backlog_s(self) -> float:
         """The seconds that it will take to send all the queued cells."""
-        return self.queued * WIRE_BYTES / self.rate
+        return self.queued * CELL_WIRE_BYTES / self.rate
 
     def fair_rate(self, now: float) -> float:
         """Returns the rate that one more bulk circuit would get by max-min fairness, in cells per second."""
-        left, claimants = self.rate / WIRE_BYTES, len(self._flow_queue_rates) + 1
+        left, claimants = self.rate / CELL_WIRE_BYTES, len(self._flow_queue_rates) + 1
         for rate in self._flow_queue_rates:
             if rate * claimants >= left:
                 break
@@ -233,7 +233,7 @@ class Uplink:
         return min(left / claimants, self._backlog_pace)
 
     def is_crowded(self, now: float) -> bool:
-        return self.fair_rate(now) < CROWDED_FAIR_RATE
+        return self.fair_rate(now) < CROWDED_BELOW_FAIR_CELLS_PER_S
 
     def send_handshake(self, datagram: bytes, address: Address, now: float) -> None:
         """Sends a handshake datagram ahead of all flow queues.
@@ -308,7 +308,7 @@ class Uplink:
                 # timer with about the same interval would miss every second iteration, which would double the
                 # size of the batches.
                 turn = self._host.turn if self._at_relay else 0
-                self._timer.set(max(self._free_at, now + (0 if turn else WAKE_INTERVAL_S)))
+                self._timer.set(max(self._free_at, now + (0 if turn else MIN_SEND_BATCH_INTERVAL_S)))
                 self.estimator.on_shaper_delay(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
             if self._handshakes:
@@ -350,7 +350,7 @@ class Uplink:
         self._free_at = (self._free_at if self._free_at > start else start) + estimator.spacing
         if not flow_queue._recent:
             self._active.append(flow_queue)
-            self._stats_timer.set_no_later_than(now + STATS_INTERVAL_S)
+            self._stats_timer.set_no_later_than(now + FLOW_STATS_INTERVAL_S)
         flow_queue._recent += 1
         flow_queue._link.transmit(head, body, now)
 
@@ -358,32 +358,40 @@ class Uplink:
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
-        self._flow_queue_rates = sorted(flow_queue._recent / STATS_INTERVAL_S for flow_queue in self._active)
+        self._flow_queue_rates = sorted(
+            flow_queue._recent / FLOW_STATS_INTERVAL_S for flow_queue in self._active
+        )
         self.utilisation = min(1.0, sum(self._flow_queue_rates) * self.estimator.spacing)
         marks = self._backlog_marks
         if self._idle:
             marks.clear()
         marks.append(self._virtual)
-        whole = len(marks) > FAIR_RATE_UPDATES
+        whole = len(marks) > FAIR_RATE_AVERAGING_UPDATES
         self._backlog_pace = (
-            (marks[-1] - marks[0]) / (FAIR_RATE_UPDATES * STATS_INTERVAL_S) if whole else math.inf
+            (marks[-1] - marks[0]) / (FAIR_RATE_AVERAGING_UPDATES * FLOW_STATS_INTERVAL_S)
+            if whole
+            else math.inf
         )
-        fair_rate = self.fair_rate(now) or CROWDED_FAIR_RATE
+        fair_rate = self.fair_rate(now) or CROWDED_BELOW_FAIR_CELLS_PER_S
         for flow_queue in self._active:
             flow_queue._average_rate += (
-                flow_queue._recent / STATS_INTERVAL_S - flow_queue._average_rate
-            ) / AVERAGE_RATE_UPDATES
+                flow_queue._recent / FLOW_STATS_INTERVAL_S - flow_queue._average_rate
+            ) / FLOW_RATE_AVERAGING_UPDATES
             flow_queue._credit = MAX_CREDIT_CELLS - (MAX_CREDIT_CELLS - MIN_CREDIT_CELLS) * min(
                 1, flow_queue._average_rate / fair_rate / flow_queue.weight
             )
         if self._active:
-            self._stats_timer.set(now + STATS_INTERVAL_S)
+            self._stats_timer.set(now + FLOW_STATS_INTERVAL_S)
         self._save_rate()
 
     def _save_rate(self) -> None:
         rate = self.estimator.proven_rate
         if rate is None or self.ceiling is not None:
             return
-        if not self._saved_rate / SAVE_CHANGE_FACTOR < rate < self._saved_rate * SAVE_CHANGE_FACTOR:
+        if (
+            not self._saved_rate / SAVE_RATE_AFTER_CHANGE_FACTOR
+            < rate
+            < self._saved_rate * SAVE_RATE_AFTER_CHANGE_FACTOR
+        ):
             self._saved_rate = round(rate)
-            self._host.save_value(SAVED_RATE_KEY, self._saved_rate.to_bytes(8))
+            self._host.save_value(SAVED_UPLINK_RATE_KEY, self._saved_rate.to_bytes(8))

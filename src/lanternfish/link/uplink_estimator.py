@@ -18,51 +18,53 @@ from statistics import median, median_high
 from typing import NamedTuple
 
 from lanternfish.host import TokenBucket
-from lanternfish.link.cell import WIRE_BYTES
+from lanternfish.link.cell import CELL_WIRE_BYTES
 
-CEILING_FRACTION = 0.98  # The rate never exceeds this fraction of the configured bandwidth ceiling.
+USABLE_FRACTION_OF_RATE_LIMIT = (
+    0.98  # The rate never exceeds this fraction of the configured bandwidth ceiling.
+)
 # The initial rate when no ceiling is configured and no rate was saved by an earlier run.
-INITIAL_BYTES_PER_S = 500_000.0
-MIN_BYTES_PER_S = 32_000.0
+INITIAL_UPLINK_BYTES_PER_S = 500_000.0
+MIN_UPLINK_BYTES_PER_S = 32_000.0
 
 # Delay on every link can also be caused by a route change or an overloaded processor. The capacity estimate
-# is therefore never lower than the best known rate divided by MAX_REDUCTION. The stricter
-# APP_LIMITED_REDUCTION applies while the node sends less than the shaper allows, because light traffic does
-# not measure capacity.
-MAX_REDUCTION = 32
-APP_LIMITED_REDUCTION = 4
+# is therefore never lower than the best known rate divided by MAX_RATE_REDUCTION_FACTOR. The stricter
+# APP_LIMITED_RATE_REDUCTION_FACTOR applies while the node sends less than the shaper allows, because light
+# traffic does not measure capacity.
+MAX_RATE_REDUCTION_FACTOR = 32
+APP_LIMITED_RATE_REDUCTION_FACTOR = 4
 
-# When the event loop runs late, the shaper may catch up with a burst of BURST_CELLS cells, clamped to between
-# MIN_BURST_S and MAX_BURST_S seconds of traffic. Such a burst may queue in the modem at every hop of a
-# circuit.
-BURST_CELLS = 20
+# When the event loop runs late, the shaper may catch up with a burst of SHAPER_BURST_CELLS cells, clamped to
+# between MIN_BURST_S and MAX_BURST_S seconds of traffic. Such a burst may queue in the modem at every hop of
+# a circuit.
+SHAPER_BURST_CELLS = 20
 MIN_BURST_S, MAX_BURST_S = 0.005, 0.012
 
 MIN_QUEUE_DELAY_S = 0.035  # A queueing delay below this many seconds may be only jitter.
 # A queueing delay of this many seconds stops the rate from doubling during the search for the capacity.
 DEEP_QUEUE_DELAY_S = 0.08
-HEAVY_LOSS = 0.5  # Loss counts as heavy if at most this fraction of the cells arrives.
+HEAVY_LOSS_DELIVERY_FRACTION = 0.5  # Loss counts as heavy if at most this fraction of the cells arrives.
 # A queue must last this many seconds before the rate is cut, because a shorter delay may come from a stalled
 # process.
 CONFIRM_QUEUE_AFTER_S = 0.1
 # If no more than this many neighbours report a queue, the queue may be on their own access links.
-FEW_NEIGHBOURS = 2
+MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE = 2
 # When only a few neighbours report a queue, the other neighbours get this many seconds to contradict them.
-FEW_NEIGHBOURS_CONFIRM_AFTER_S = 1.0
+CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S = 1.0
 # Only delay samples from the last this many seconds of sending count as evidence of a queue.
 DELAY_SAMPLE_WINDOW_S = 0.8
 
 # The node requests at most this many delay samples per second, and accepts twice as many.
-SAMPLES_PER_S = 200
-SAMPLE_BURST = 32
-MAX_SAMPLES = 512  # When more delay samples than this are stored, the oldest is discarded.
+DELAY_SAMPLES_PER_S = 200
+DELAY_SAMPLE_BURST = 32
+MAX_STORED_DELAY_SAMPLES = 512  # When more delay samples than this are stored, the oldest is discarded.
 RATE_UPDATE_INTERVAL_S = 0.05  # The rate is updated at most once in this many seconds.
 # The fraction of time in which cells wait for the shaper is averaged over about this many seconds.
 BACKLOG_AVERAGING_WINDOW_S = 0.3
 # The initial estimate of the seconds between sending a cell and receiving its delay report.
 INITIAL_REPORT_DELAY_S = 0.25
 # During the search for the capacity, the rate takes at least this many seconds to double.
-MIN_DOUBLING_TIME_S = 0.15
+MIN_RATE_DOUBLING_TIME_S = 0.15
 # Without a ceiling, each cut multiplies the best known rate by this factor, but not below the new capacity
 # estimate.
 BEST_RATE_DECAY = 0.95
@@ -73,7 +75,7 @@ RATE_FRACTION_AFTER_CUT = 0.975
 # estimated capacity.
 LINEAR_GROWTH, QUARTIC_GROWTH = 0.005, 0.0003
 # The rate stops growing after this many seconds without a delay report, because the uplink may be down.
-REPORT_TIMEOUT_S = 1.5
+DELAY_REPORT_TIMEOUT_S = 1.5
 # If the rate reaches this multiple of the estimated capacity without causing a queue, the estimate is
 # discarded and the search starts again.
 RESTART_SEARCH_CAPACITY_FACTOR = 3
@@ -84,7 +86,9 @@ GROWTH_PLATEAU_START_S, GROWTH_PLATEAU_LENGTH_S = 3.6, 1.6
 # Growth runs twice as fast after this many seconds without a cut. A normal cycle is shorter, so the uplink
 # has probably become faster.
 FAST_GROWTH_AFTER_S = 5.5
-MAX_DRAIN_S = 1.0  # The longest time, in seconds, for which the rate is halved to drain the modem's queue.
+MAX_QUEUE_DRAIN_S = (
+    1.0  # The longest time, in seconds, for which the rate is halved to drain the modem's queue.
+)
 MIN_MEASURABLE_DRAIN_S = 0.3  # A drain of this many seconds is long enough to measure the modem's capacity.
 
 
@@ -110,10 +114,10 @@ class UplinkEstimator:
         self.cuts = 0
         self._ask_others = ask_others
         # Samples for cells that were sent after the last drain ended.
-        self._samples: deque[DelaySample] = deque(maxlen=MAX_SAMPLES)
+        self._samples: deque[DelaySample] = deque(maxlen=MAX_STORED_DELAY_SAMPLES)
         # Samples for cells that were sent during the last drain.
-        self._drain_samples: deque[DelaySample] = deque(maxlen=MAX_SAMPLES)
-        self._intake = TokenBucket(SAMPLE_BURST)
+        self._drain_samples: deque[DelaySample] = deque(maxlen=MAX_STORED_DELAY_SAMPLES)
+        self._intake = TokenBucket(DELAY_SAMPLE_BURST)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
         # The time at which other neighbours were first asked to confirm a queue.
@@ -126,7 +130,7 @@ class UplinkEstimator:
         self._report_delay = INITIAL_REPORT_DELAY_S
         self._capacity: float | None = None  # The estimated capacity, or None during the search for it.
         # The best known rate. The rate may grow back to this value even while the node sends little.
-        self._best = ceiling or INITIAL_BYTES_PER_S
+        self._best = ceiling or INITIAL_UPLINK_BYTES_PER_S
         self._growth_s = 0.0  # The seconds of growth since the last cut.
         self._first_rate = self._best
         self._set(self._best)
@@ -156,7 +160,7 @@ class UplinkEstimator:
     def claim_delay_sample(self, now: float) -> bool:
         if now < self._stamp_at:
             return False
-        self._stamp_at = now + 1 / SAMPLES_PER_S
+        self._stamp_at = now + 1 / DELAY_SAMPLES_PER_S
         return True
 
     def on_shaper_delay(self, seconds: float, now: float) -> None:
@@ -165,7 +169,7 @@ class UplinkEstimator:
         self._step(now)
 
     def on_delay_sample(self, sample: DelaySample, now: float) -> None:
-        if not self._intake.try_take(2 * SAMPLES_PER_S, now):
+        if not self._intake.try_take(2 * DELAY_SAMPLES_PER_S, now):
             return
         self._reported_at, self._queued_s = now, sample.queued_s
         self._report_delay += (min(now - sample.sent_at, 1.0) - self._report_delay) / 16
@@ -178,9 +182,11 @@ class UplinkEstimator:
         self._step(now)
 
     def _set(self, rate: float) -> None:
-        self.rate = min(max(rate, MIN_BYTES_PER_S / 2), CEILING_FRACTION * (self.ceiling or math.inf))
-        self.spacing = WIRE_BYTES / self.rate  # The interval between cells, in seconds.
-        self.burst_s = min(max(BURST_CELLS * self.spacing, MIN_BURST_S), MAX_BURST_S)
+        self.rate = min(
+            max(rate, MIN_UPLINK_BYTES_PER_S / 2), USABLE_FRACTION_OF_RATE_LIMIT * (self.ceiling or math.inf)
+        )
+        self.spacing = CELL_WIRE_BYTES / self.rate  # The interval between cells, in seconds.
+        self.burst_s = min(max(SHAPER_BURST_CELLS * self.spacing, MIN_BURST_S), MAX_BURST_S)
 
     def _step(self, now: float) -> None:
         elapsed = now - self._step_at
@@ -207,9 +213,9 @@ class UplinkEstimator:
                 now - self._reported_at < 2 * self._report_delay + RATE_UPDATE_INTERVAL_S
                 and self._queued_s < DEEP_QUEUE_DELAY_S
             ):
-                self._set(self.rate * 2 ** (seconds / max(MIN_DOUBLING_TIME_S, 2 * self._report_delay)))
+                self._set(self.rate * 2 ** (seconds / max(MIN_RATE_DOUBLING_TIME_S, 2 * self._report_delay)))
             return
-        if now - self._reported_at > REPORT_TIMEOUT_S:
+        if now - self._reported_at > DELAY_REPORT_TIMEOUT_S:
             return
         self._growth_s += seconds * (2 if self._growth_s > FAST_GROWTH_AFTER_S else 1)
         climbed_s = min(self._growth_s, max(GROWTH_PLATEAU_START_S, self._growth_s - GROWTH_PLATEAU_LENGTH_S))
@@ -231,7 +237,7 @@ class UplinkEstimator:
                 calm.pop(neighbour, None)
             # A low delay proves nothing under heavy loss, because the base delay may have been measured with
             # the modem's buffer full.
-            elif arriving > HEAVY_LOSS:
+            elif arriving > HEAVY_LOSS_DELIVERY_FRACTION:
                 onsets.pop(neighbour, None)
                 calm[neighbour] = sent_at
         asking_since, self._asking_since = self._asking_since, -math.inf
@@ -240,15 +246,18 @@ class UplinkEstimator:
         onset = median(onsets.values())
         if len(onsets) <= 3 * sum(at >= onset for at in calm.values()):
             return []
-        if len(onsets) <= FEW_NEIGHBOURS and self._ask_others(onsets, now):
+        if len(onsets) <= MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE and self._ask_others(onsets, now):
             self._asking_since = (
-                asking_since if now - asking_since < 2 * FEW_NEIGHBOURS_CONFIRM_AFTER_S else now
+                asking_since if now - asking_since < 2 * CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S else now
             )
-            if now - self._asking_since < FEW_NEIGHBOURS_CONFIRM_AFTER_S:
+            if now - self._asking_since < CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S:
                 return []
         # The rate is cut only for a queue that persists, unless loss is heavy. An overflowing modem drops so
         # many timestamped cells that the reports could not show persistence.
-        if recent[-1].sent_at - onset < CONFIRM_QUEUE_AFTER_S and _arriving(recent) > HEAVY_LOSS:
+        if (
+            recent[-1].sent_at - onset < CONFIRM_QUEUE_AFTER_S
+            and _arriving(recent) > HEAVY_LOSS_DELIVERY_FRACTION
+        ):
             return []
         return _credible(
             [each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE_DELAY_S / 2]
@@ -272,9 +281,11 @@ class UplinkEstimator:
             # first cut.
             trusted = self._best if not self.cuts and self._first_rate > self._best else self.rate
             capacity = max(
-                capacity, trusted / 2, min(self._capacity or math.inf, self._best / APP_LIMITED_REDUCTION)
+                capacity,
+                trusted / 2,
+                min(self._capacity or math.inf, self._best / APP_LIMITED_RATE_REDUCTION_FACTOR),
             )
-        capacity = max(capacity, self._best / MAX_REDUCTION, MIN_BYTES_PER_S)
+        capacity = max(capacity, self._best / MAX_RATE_REDUCTION_FACTOR, MIN_UPLINK_BYTES_PER_S)
 
         # The queue has kept growing since the sampled cells were sent. When the node sends at half the
         # capacity, a queue drains in twice its queueing delay.
@@ -282,7 +293,7 @@ class UplinkEstimator:
         drain_s = max(
             2 * (queued_s + growth - MIN_QUEUE_DELAY_S / 2), MIN_MEASURABLE_DRAIN_S if outlived else 0
         )
-        self._cut_at, self._drained_at = now, now + min(drain_s, MAX_DRAIN_S)
+        self._cut_at, self._drained_at = now, now + min(drain_s, MAX_QUEUE_DRAIN_S)
         self._step_at = self._queue_seen_at = self._drained_at - RATE_UPDATE_INTERVAL_S
         self._capacity = capacity
         self._best = self.ceiling or max(BEST_RATE_DECAY * self._best, capacity)
@@ -320,5 +331,5 @@ def _delivery_rate(samples: list[DelaySample]) -> float:
     rates = []
     for early, late in zip(samples, samples[half:], strict=False):
         took = late.sent_at + late.queued_s - early.sent_at - early.queued_s
-        rates.append((late.sent_cells - early.sent_cells) * WIRE_BYTES / took if took > 0 else math.inf)
+        rates.append((late.sent_cells - early.sent_cells) * CELL_WIRE_BYTES / took if took > 0 else math.inf)
     return median(rates)

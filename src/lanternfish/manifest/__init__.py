@@ -3,26 +3,26 @@
 This package performs no I/O.
 """
 
-from lanternfish.manifest.encoding import BadManifest, File
-from lanternfish.manifest.manifest import Manifest, Span
-from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, Tree
+from lanternfish.manifest.encoding import BadManifest, ManifestFile
+from lanternfish.manifest.manifest import FileSpan, Manifest
+from lanternfish.manifest.merkle import HASH_SIZE, MERKLE_BLOCK_SIZE, PIECE_SIZE, MerkleTree
 from lanternfish.manifest.names import shown
-from lanternfish.manifest.share_uri import MAX_MANIFEST, ShareUri
-from lanternfish.manifest.verify import verified_parcel, verify_head, verify_piece
+from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES, ShareUri
+from lanternfish.manifest.verify import build_verified_parcel, verify_piece, verify_piece_hashes
 
 __all__ = [
-    "BLOCK",
-    "HASH",
-    "MAX_MANIFEST",
-    "PIECE",
+    "HASH_SIZE",
+    "MAX_MANIFEST_BYTES",
+    "MERKLE_BLOCK_SIZE",
+    "PIECE_SIZE",
     "BadManifest",
-    "File",
+    "FileSpan",
     "Manifest",
+    "ManifestFile",
+    "MerkleTree",
     "ShareUri",
-    "Span",
-    "Tree",
+    "build_verified_parcel",
     "shown",
-    "verified_parcel",
-    "verify_head",
     "verify_piece",
+    "verify_piece_hashes",
 ]

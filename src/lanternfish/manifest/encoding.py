@@ -1,31 +1,31 @@
 """Encodes and decodes a manifest, which is a BitTorrent v2 (BEP 52) info dictionary in canonical form.
 
-The decoder is not a general bencode parser. It accepts only the form that `encode` writes, so a collection
-has exactly one share URI. Everything that BEP 52 allows beyond plain files, such as symbolic links,
-attributes and padding files, is rejected without being parsed.
+The decoder is not a general bencode parser. It accepts only the form that `encode_manifest` writes, so a
+collection has exactly one share URI. Everything that BEP 52 allows beyond plain files, such as symbolic
+links, attributes and padding files, is rejected without being parsed.
 """
 
 import re
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from lanternfish.manifest.merkle import PIECE
-from lanternfish.manifest.names import collision_key, invalid_name_reason, shown
+from lanternfish.manifest.merkle import PIECE_SIZE
+from lanternfish.manifest.names import file_name_collision_key, invalid_name_reason, shown
 
 # These limits bound the memory that a parsed manifest uses, and the disk work that a hostile manifest can
 # cause for a downloader.
-MAX_ENTRIES = 150_000  # The most files and folders that a manifest may list.
-# The limit on the total size of all entries' full paths, in bytes, with NAME_WEIGHT added for each path
-# component.
-MAX_PATH_WEIGHT = 24 << 20
-NAME_WEIGHT = 8  # The overhead, in bytes, that each component adds to the size of a path.
+MAX_MANIFEST_ENTRIES = 150_000  # The most files and folders that a manifest may list.
+# The limit on the total size of all entries' full paths, in bytes, with PATH_COMPONENT_OVERHEAD_BYTES added
+# for each path component.
+MAX_TOTAL_PATH_BYTES = 24 << 20
+PATH_COMPONENT_OVERHEAD_BYTES = 8  # The overhead, in bytes, that each component adds to the size of a path.
 MAX_PATH_DEPTH = 32  # The most components that a path may have.
 # The longest path, in bytes. Half of Linux's limit is left for the path of the destination folder.
-MAX_PATH = 2048
+MAX_PATH_BYTES = 2048
 
 _HEAD = b"d9:file tree"
 _BEFORE_NAME = b"12:meta versioni2e4:name"
-_TAIL = b"12:piece lengthi%dee" % PIECE
+_TAIL = b"12:piece lengthi%dee" % PIECE_SIZE
 # BEP 52 cannot distinguish a single file from a folder that contains only one file with the folder's own
 # name. This extra key marks the collection as a folder in that case.
 _FOLDER = b"6:folderi1e"
@@ -38,7 +38,7 @@ class BadManifest(ValueError):
     """Raised when a manifest is rejected. The message is a single line that is safe to print."""
 
 
-class File(NamedTuple):
+class ManifestFile(NamedTuple):
     """One file in a manifest: its path, its size in bytes and the root of its Merkle tree."""
 
     # The path relative to the collection's folder. In a single-file collection, the path is the collection's
@@ -48,7 +48,7 @@ class File(NamedTuple):
     root: bytes  # The root hash is empty for an empty file.
 
 
-def encode(name: str, files: Iterable[File], is_folder: bool) -> bytes:
+def encode_manifest(name: str, files: Iterable[ManifestFile], is_folder: bool) -> bytes:
     tree = bytearray(b"d")
     inside: tuple[str, ...] = ()
     # Python sorts strings by code point, which matches the order of UTF-8 bytes that bencoding requires.
@@ -67,7 +67,7 @@ def encode(name: str, files: Iterable[File], is_folder: bool) -> bytes:
     return _HEAD + tree + mark + _BEFORE_NAME + _string(name) + _TAIL
 
 
-def decode(encoded: bytes) -> tuple[str, list[File], bool]:
+def decode_manifest(encoded: bytes) -> tuple[str, list[ManifestFile], bool]:
     """Returns the collection's name, its files in order, and whether the collection is a folder."""
     parser = _Parser(encoded)
     parser.expect(_HEAD)
@@ -86,7 +86,7 @@ def decode(encoded: bytes) -> tuple[str, list[File], bool]:
     return name, parser.files, marked or not single_file
 
 
-def recover_name(remains: bytes) -> str | None:
+def recover_collection_name(remains: bytes) -> str | None:
     """Recovers the collection's name from a damaged manifest, or returns None if that is not possible."""
     parser = _Parser(remains.rpartition(_BEFORE_NAME)[2])
     try:
@@ -102,7 +102,7 @@ class _Parser:
         self._encoded = encoded
         self._entries = self._weight = 0
         self.at = 0
-        self.files: list[File] = []
+        self.files: list[ManifestFile] = []
 
     def consume_if_next(self, text: bytes) -> bool:
         found = self._encoded.startswith(text, self.at)
@@ -135,26 +135,26 @@ class _Parser:
             length = path_length + 1 + len(name.encode())
             if name <= previous:
                 raise _malformed()
-            if (alike := collision_key(name).encode()) in seen:
+            if (alike := file_name_collision_key(name).encode()) in seen:
                 raise _refused(path, "would collide with another name on disks that ignore case")
-            if len(path) > MAX_PATH_DEPTH or length > MAX_PATH:
+            if len(path) > MAX_PATH_DEPTH or length > MAX_PATH_BYTES:
                 raise _refused(path, "is nested too deeply")
             self._entries += 1
-            if self._entries > MAX_ENTRIES:
-                raise BadManifest(f"it has more than {MAX_ENTRIES:,} files and folders")
-            self._weight += length + (NAME_WEIGHT - 1) * len(path)
-            if self._weight > MAX_PATH_WEIGHT:
+            if self._entries > MAX_MANIFEST_ENTRIES:
+                raise BadManifest(f"it has more than {MAX_MANIFEST_ENTRIES:,} files and folders")
+            self._weight += length + (PATH_COMPONENT_OVERHEAD_BYTES - 1) * len(path)
+            if self._weight > MAX_TOTAL_PATH_BYTES:
                 raise BadManifest("the total length of its files' paths is too large")
             seen.add(alike)
             previous = name
             if file := _FILE.match(self._encoded, self.at):
-                self.files.append(File(path, int(file[1] or 0), file[2] or b""))
+                self.files.append(ManifestFile(path, int(file[1] or 0), file[2] or b""))
                 self.at = file.end()
             else:
                 self.parse_folder(path, length)
 
 
-def _looks_like_single_file(name: str, files: list[File]) -> bool:
+def _looks_like_single_file(name: str, files: list[ManifestFile]) -> bool:
     return len(files) == 1 and files[0].path == (name,)
 
 

@@ -10,17 +10,17 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from lanternfish.manifest import merkle
-from lanternfish.manifest.encoding import BadManifest, File, decode, encode
-from lanternfish.manifest.merkle import BLOCK, HASH, PIECE, count
-from lanternfish.manifest.share_uri import MAX_MANIFEST, ShareUri
+from lanternfish.manifest.encoding import BadManifest, ManifestFile, decode_manifest, encode_manifest
+from lanternfish.manifest.merkle import HASH_SIZE, MERKLE_BLOCK_SIZE, PIECE_SIZE, ceil_div
+from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES, ShareUri
 
 # This many pieces hold 256 GiB. The count is limited because a downloader keeps a few bytes of state for
 # every piece that a manifest lists.
-MAX_PIECES = 1 << 20
+MAX_PIECES_PER_COLLECTION = 1 << 20
 MAX_FILES_IN_PIECE = 256  # This limit bounds how many files must be opened to read one piece.
 
 
-class Span(NamedTuple):
+class FileSpan(NamedTuple):
     """The part of one file that lies in a piece."""
 
     file: int
@@ -36,12 +36,12 @@ class Manifest:
     """
 
     def __init__(self, encoded: bytes) -> None:
-        if len(encoded) > MAX_MANIFEST:
-            raise BadManifest(f"its list of files is longer than {MAX_MANIFEST >> 20} MiB")
+        if len(encoded) > MAX_MANIFEST_BYTES:
+            raise BadManifest(f"its list of files is longer than {MAX_MANIFEST_BYTES >> 20} MiB")
         self.encoded = encoded
         self.uri = ShareUri.for_manifest(encoded)
-        self.files: Sequence[File]
-        self.name, self.files, self.is_folder = decode(encoded)
+        self.files: Sequence[ManifestFile]
+        self.name, self.files, self.is_folder = decode_manifest(encoded)
         self.total_bytes = sum(file.size for file in self.files)
         self.piece_count = 0
         # A run is either one file that spans several pieces, or a group of small files that share one piece.
@@ -59,9 +59,9 @@ class Manifest:
         return cls(encoded)
 
     @classmethod
-    def build(cls, name: str, files: Iterable[File], *, is_folder: bool = True) -> "Manifest":
+    def build(cls, name: str, files: Iterable[ManifestFile], *, is_folder: bool = True) -> "Manifest":
         """Builds a manifest from a list of files, applying the same checks that a downloader applies."""
-        return cls(encode(name, files, is_folder))
+        return cls(encode_manifest(name, files, is_folder))
 
     def _lay_out(self) -> None:
         for index, (_, size, _) in enumerate(self.files):
@@ -69,19 +69,19 @@ class Manifest:
                 continue
             if not (
                 self.piece_count
-                and self._content[-1] + size <= PIECE
+                and self._content[-1] + size <= PIECE_SIZE
                 and index - self._first_file[-1] < MAX_FILES_IN_PIECE
             ):
                 self._first_piece.append(self.piece_count)
                 self._first_file.append(index)
                 self._content.append(0)
                 self._leaves.append(0)
-                self.piece_count += count(size, PIECE)
-                if self.piece_count > MAX_PIECES:
-                    raise BadManifest(f"it is larger than {MAX_PIECES * PIECE >> 30} GiB")
+                self.piece_count += ceil_div(size, PIECE_SIZE)
+                if self.piece_count > MAX_PIECES_PER_COLLECTION:
+                    raise BadManifest(f"it is larger than {MAX_PIECES_PER_COLLECTION * PIECE_SIZE >> 30} GiB")
             self._content[-1] += size
-            if size <= PIECE:
-                self._leaves[-1] += leaves_size(size, size)
+            if size <= PIECE_SIZE:
+                self._leaves[-1] += leaf_hashes_size(size, size)
 
     def _run_of(self, piece: int) -> int:
         if not 0 <= piece < self.piece_count:
@@ -93,35 +93,35 @@ class Manifest:
         if not size:
             return range(0)
         first = self._first_piece[bisect_right(self._first_file, file_index) - 1]
-        return range(first, first + count(size, PIECE))
+        return range(first, first + ceil_div(size, PIECE_SIZE))
 
     def piece_bytes(self, piece: int) -> int:
         run = self._run_of(piece)
-        return min(PIECE, self._content[run] - (piece - self._first_piece[run]) * PIECE)
+        return min(PIECE_SIZE, self._content[run] - (piece - self._first_piece[run]) * PIECE_SIZE)
 
     def proof_size(self, piece: int) -> int:
-        return HASH * merkle.height(count(self._content[self._run_of(piece)], PIECE))
+        return HASH_SIZE * merkle.tree_height(ceil_div(self._content[self._run_of(piece)], PIECE_SIZE))
 
     def parcel_size(self, piece: int) -> int:
         run, size = self._run_of(piece), self.piece_bytes(piece)
-        if self._content[run] <= PIECE:
+        if self._content[run] <= PIECE_SIZE:
             return self._leaves[run] + size
-        return self.proof_size(piece) + HASH * count(size, BLOCK) + size
+        return self.proof_size(piece) + HASH_SIZE * ceil_div(size, MERKLE_BLOCK_SIZE) + size
 
-    def file_spans(self, piece: int) -> list[Span]:
+    def file_spans(self, piece: int) -> list[FileSpan]:
         run, left = self._run_of(piece), self.piece_bytes(piece)
         index = self._first_file[run]
-        if self._content[run] > PIECE:
-            return [Span(index, (piece - self._first_piece[run]) * PIECE, left)]
+        if self._content[run] > PIECE_SIZE:
+            return [FileSpan(index, (piece - self._first_piece[run]) * PIECE_SIZE, left)]
         spans = []
         while left:
             if size := self.files[index].size:
-                spans.append(Span(index, 0, size))
+                spans.append(FileSpan(index, 0, size))
                 left -= size
             index += 1
         return spans
 
-    def unpack_parcel(self, piece: int, parcel: bytes) -> Iterator[tuple[Span, memoryview]]:
+    def unpack_parcel(self, piece: int, parcel: bytes) -> Iterator[tuple[FileSpan, memoryview]]:
         at = len(parcel) - self.piece_bytes(piece)
         for span in self.file_spans(piece):
             yield span, memoryview(parcel)[at : at + span.size]
@@ -132,9 +132,9 @@ class Manifest:
         return self.parcel_size(piece) - self.piece_bytes(piece)
 
 
-def leaves_size(span_size: int, file_size: int) -> int:
+def leaf_hashes_size(span_size: int, file_size: int) -> int:
     """Returns the size in bytes of the leaf hashes that a parcel carries for one span of a file.
 
     A file of a single block needs none, because its root hash is its only leaf.
     """
-    return HASH * count(span_size, BLOCK) if file_size > BLOCK else 0
+    return HASH_SIZE * ceil_div(span_size, MERKLE_BLOCK_SIZE) if file_size > MERKLE_BLOCK_SIZE else 0

@@ -5,29 +5,31 @@ A row of hashes is always stored as one byte string, which takes a third of the 
 
 from hashlib import sha256
 
-HASH = 32
-BLOCK = 16384
+HASH_SIZE = 32
+MERKLE_BLOCK_SIZE = 16384
 PIECE_HEIGHT = 4
-PIECE = BLOCK << PIECE_HEIGHT
+PIECE_SIZE = MERKLE_BLOCK_SIZE << PIECE_HEIGHT
 
 # The root hash of a subtree that lies entirely past the end of a file, indexed by the subtree's height.
-_PADDING = [bytes(HASH)]
+_PADDING = [bytes(HASH_SIZE)]
 while len(_PADDING) < 64:
     _PADDING.append(sha256(_PADDING[-1] * 2).digest())
 
 
-def count(size: int, unit: int) -> int:
+def ceil_div(size: int, unit: int) -> int:
     return -(-size // unit)
 
 
-def height(width: int) -> int:
+def tree_height(width: int) -> int:
     """Returns the height of the smallest binary tree that has at least `width` leaves."""
     return (width - 1).bit_length()
 
 
-def leaves(content: bytes | memoryview) -> bytes:
+def leaf_hashes(content: bytes | memoryview) -> bytes:
     view = memoryview(content)
-    return b"".join([sha256(view[at : at + BLOCK]).digest() for at in range(0, len(view), BLOCK)])
+    return b"".join(
+        [sha256(view[at : at + MERKLE_BLOCK_SIZE]).digest() for at in range(0, len(view), MERKLE_BLOCK_SIZE)]
+    )
 
 
 def piece_hash(row: bytes, file_size: int) -> bytes:
@@ -35,15 +37,15 @@ def piece_hash(row: bytes, file_size: int) -> bytes:
 
     For a file of a single piece, the piece hash is also the file's root hash.
     """
-    for level in range(min(PIECE_HEIGHT, height(count(file_size, BLOCK)))):
+    for level in range(min(PIECE_HEIGHT, tree_height(ceil_div(file_size, MERKLE_BLOCK_SIZE)))):
         row = _parents(row, level)
     return row
 
 
 def root_from_proof(node: bytes, position: int, proof: bytes) -> bytes:
     """Computes a file's root hash from a piece hash, the piece's index in the file and a Merkle proof."""
-    for at in range(0, len(proof), HASH):
-        sibling = proof[at : at + HASH]
+    for at in range(0, len(proof), HASH_SIZE):
+        sibling = proof[at : at + HASH_SIZE]
         node = sha256(sibling + node if position & 1 else node + sibling).digest()
         position >>= 1
     return node
@@ -56,20 +58,20 @@ def has_proper_padding(proof: bytes, position: int, pieces: int) -> bool:
     that could never be recomputed from the file's content alone.
     """
     return all(
-        proof[level * HASH : (level + 1) * HASH] == _PADDING[PIECE_HEIGHT + level]
-        for level in range(len(proof) // HASH)
+        proof[level * HASH_SIZE : (level + 1) * HASH_SIZE] == _PADDING[PIECE_HEIGHT + level]
+        for level in range(len(proof) // HASH_SIZE)
         if ((position >> level) ^ 1) << level >= pieces
     )
 
 
-class Tree:
+class MerkleTree:
     """The upper part of a file's Merkle tree, from the piece hashes to the root, which supplies proofs."""
 
     __slots__ = ("_rows",)
 
     def __init__(self, piece_hashes: bytes) -> None:
         self._rows = [piece_hashes]
-        while len(self._rows[-1]) > HASH:
+        while len(self._rows[-1]) > HASH_SIZE:
             self._rows.append(_parents(self._rows[-1], PIECE_HEIGHT + len(self._rows) - 1))
 
     @property
@@ -82,17 +84,23 @@ class Tree:
 
     def hash_at(self, level: int, position: int) -> bytes:
         """Returns one hash of the tree, or empty bytes if there is none. Level 0 holds the piece hashes."""
-        return self._rows[level][position * HASH : (position + 1) * HASH] if level < len(self._rows) else b""
+        return (
+            self._rows[level][position * HASH_SIZE : (position + 1) * HASH_SIZE]
+            if level < len(self._rows)
+            else b""
+        )
 
     def proof(self, position: int) -> bytes:
         siblings = []
         for level, row in enumerate(self._rows[:-1]):
-            at = ((position >> level) ^ 1) * HASH
-            siblings.append(row[at : at + HASH] or _PADDING[PIECE_HEIGHT + level])
+            at = ((position >> level) ^ 1) * HASH_SIZE
+            siblings.append(row[at : at + HASH_SIZE] or _PADDING[PIECE_HEIGHT + level])
         return b"".join(siblings)
 
 
 def _parents(row: bytes, level: int) -> bytes:
-    if len(row) % (2 * HASH):
+    if len(row) % (2 * HASH_SIZE):
         row += _PADDING[level]
-    return b"".join([sha256(row[at : at + 2 * HASH]).digest() for at in range(0, len(row), 2 * HASH)])
+    return b"".join(
+        [sha256(row[at : at + 2 * HASH_SIZE]).digest() for at in range(0, len(row), 2 * HASH_SIZE)]
+    )

@@ -3,7 +3,7 @@
 import re
 import unicodedata
 
-MAX_NAME = 255  # The longest name in bytes, which is the limit of common file systems.
+MAX_FILE_NAME_BYTES = 255  # The longest name in bytes, which is the limit of common file systems.
 
 # Matches control characters, line breaks, marks that override the direction of text, and bytes that are not
 # valid UTF-8.
@@ -18,16 +18,16 @@ def invalid_name_reason(name: str) -> str | None:
     """Returns the reason why a file or folder name is not allowed, or None if the name is allowed."""
     if _UNPRINTABLE.search(name):
         return "has control characters or is not UTF-8"
-    if _PATH.search(name) or not collision_key(name):
+    if _PATH.search(name) or not file_name_collision_key(name):
         return "could be taken for a path"
     if _DEVICE.match(name):
         return "is the name of a device on Windows"
-    if len(name.encode()) > MAX_NAME:
+    if len(name.encode()) > MAX_FILE_NAME_BYTES:
         return "is too long"
     return None
 
 
-def collision_key(name: str) -> str:
+def file_name_collision_key(name: str) -> str:
     """Returns a comparison key that is equal for names that any common file system treats as the same."""
     if not name.isascii():
         name = unicodedata.normalize("NFD", unicodedata.normalize("NFD", _IGNORED.sub("", name)).upper())

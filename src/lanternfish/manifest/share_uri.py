@@ -8,21 +8,21 @@ import hashlib
 from dataclasses import dataclass, field
 from typing import ClassVar
 
-from lanternfish.manifest.merkle import HASH
+from lanternfish.manifest.merkle import HASH_SIZE
 
-SCHEME = "lanternfish:"
-CHECKSUM = 4
+SHARE_URI_SCHEME = "lanternfish:"
+URI_CHECKSUM_SIZE = 4
 
 # The largest manifest, in bytes. The size is limited because a downloader must hold a whole manifest in
 # memory before verifying it. A manifest of 100,000 files takes about 9 MB.
-MAX_MANIFEST = 16 << 20
+MAX_MANIFEST_BYTES = 16 << 20
 
 
 @dataclass(frozen=True, slots=True)
 class ShareUri:
     """Identifies a collection by the SHA-256 hash and size of its manifest, like a magnet link."""
 
-    SIZE: ClassVar = HASH + 4
+    SIZE: ClassVar = HASH_SIZE + 4
 
     info_hash: bytes = field(repr=False)
     manifest_size: int  # The URI includes the manifest's size, so that a peer cannot misreport that size.
@@ -33,27 +33,27 @@ class ShareUri:
 
     @classmethod
     def parse(cls, text: str) -> "ShareUri":
-        uri = cls.decode(read_uri(text, SCHEME, cls.SIZE))
-        if not 0 < uri.manifest_size <= MAX_MANIFEST:
+        uri = cls.decode(parse_uri_body(text, SHARE_URI_SCHEME, cls.SIZE))
+        if not 0 < uri.manifest_size <= MAX_MANIFEST_BYTES:
             raise ValueError("this link names a list of files of an impossible size; ask for another link")
         return uri
 
     @classmethod
     def decode(cls, encoded: bytes) -> "ShareUri":
-        return cls(encoded[:HASH], int.from_bytes(encoded[HASH:]))
+        return cls(encoded[:HASH_SIZE], int.from_bytes(encoded[HASH_SIZE:]))
 
     def encode(self) -> bytes:
-        return self.info_hash + self.manifest_size.to_bytes(self.SIZE - HASH)
+        return self.info_hash + self.manifest_size.to_bytes(self.SIZE - HASH_SIZE)
 
     def __str__(self) -> str:
-        return write_uri(SCHEME, self.encode())
+        return format_uri(SHARE_URI_SCHEME, self.encode())
 
 
-def write_uri(scheme: str, body: bytes) -> str:
+def format_uri(scheme: str, body: bytes) -> str:
     return scheme + base64.b32encode(body + _checksum(scheme, body)).decode().rstrip("=").lower()
 
 
-def read_uri(text: str, scheme: str, size: int) -> bytes:
+def parse_uri_body(text: str, scheme: str, size: int) -> bytes:
     """Validates a URI's scheme, length and checksum, and returns its decoded body.
 
     Without the checksum, a mistyped URI would start a search for a collection that does not exist.
@@ -63,13 +63,13 @@ def read_uri(text: str, scheme: str, size: int) -> bytes:
         raise ValueError(f"this is not a link of the right kind; give one that starts with '{scheme}'")
     letters = text.removeprefix(scheme)
     try:
-        body = base64.b32decode(letters + "=" * (-len(letters) % 8), casefold=True)[:-CHECKSUM]
+        body = base64.b32decode(letters + "=" * (-len(letters) % 8), casefold=True)[:-URI_CHECKSUM_SIZE]
     except ValueError:
         body = b""
-    if len(body) != size or write_uri(scheme, body) != text:
+    if len(body) != size or format_uri(scheme, body) != text:
         raise ValueError("this link is cut short or mistyped; copy the whole of it again")
     return body
 
 
 def _checksum(scheme: str, body: bytes) -> bytes:
-    return hashlib.sha256(scheme.encode() + body).digest()[:CHECKSUM]
+    return hashlib.sha256(scheme.encode() + body).digest()[:URI_CHECKSUM_SIZE]

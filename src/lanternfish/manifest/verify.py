@@ -8,8 +8,8 @@ same piece.
 from collections.abc import Sequence
 
 from lanternfish.manifest import merkle
-from lanternfish.manifest.manifest import Manifest, Span, leaves_size
-from lanternfish.manifest.merkle import BLOCK, HASH, PIECE
+from lanternfish.manifest.manifest import FileSpan, Manifest, leaf_hashes_size
+from lanternfish.manifest.merkle import HASH_SIZE, MERKLE_BLOCK_SIZE, PIECE_SIZE
 
 
 def verify_piece(manifest: Manifest, piece: int, parcel: bytes) -> list[range]:
@@ -25,20 +25,20 @@ def verify_piece(manifest: Manifest, piece: int, parcel: bytes) -> list[range]:
     wrong = []
     for span, content in manifest.unpack_parcel(piece, parcel):
         file = manifest.files[span.file]
-        row_end = row_at + leaves_size(span.size, file.size)
+        row_end = row_at + leaf_hashes_size(span.size, file.size)
         row = bytes(parcel[row_at:row_end]) or file.root
         if not _proves(manifest, span, row, proof):
             wrong.append(range(row_at - len(proof), row_end))
-        elif (found := merkle.leaves(content)) != row:
-            for block, at in enumerate(range(0, span.size, BLOCK)):
-                leaf = slice(block * HASH, (block + 1) * HASH)
+        elif (found := merkle.leaf_hashes(content)) != row:
+            for block, at in enumerate(range(0, span.size, MERKLE_BLOCK_SIZE)):
+                leaf = slice(block * HASH_SIZE, (block + 1) * HASH_SIZE)
                 if found[leaf] != row[leaf]:
-                    wrong.append(range(content_at + at, content_at + min(at + BLOCK, span.size)))
+                    wrong.append(range(content_at + at, content_at + min(at + MERKLE_BLOCK_SIZE, span.size)))
         row_at, content_at = row_end, content_at + span.size
     return wrong
 
 
-def verify_head(manifest: Manifest, piece: int, head: bytes) -> list[range]:
+def verify_piece_hashes(manifest: Manifest, piece: int, head: bytes) -> list[range]:
     """Verifies only the proof and leaf hashes of a large file's piece, and returns the invalid ranges."""
     [span], at, size = (
         manifest.file_spans(piece),
@@ -48,21 +48,23 @@ def verify_head(manifest: Manifest, piece: int, head: bytes) -> list[range]:
     return [] if len(head) == size and _proves(manifest, span, head[at:], head[:at]) else [range(size)]
 
 
-def verified_parcel(manifest: Manifest, piece: int, proof: bytes, contents: Sequence[bytes]) -> bytes | None:
+def build_verified_parcel(
+    manifest: Manifest, piece: int, proof: bytes, contents: Sequence[bytes]
+) -> bytes | None:
     """Builds a piece's parcel from the contents of its spans, or returns None if they fail verification."""
     rows = []
     for span, content in zip(manifest.file_spans(piece), contents, strict=True):
-        row = merkle.leaves(content)
+        row = merkle.leaf_hashes(content)
         if len(content) != span.size or not _proves(manifest, span, row, proof):
             return None
-        if manifest.files[span.file].size > BLOCK:
+        if manifest.files[span.file].size > MERKLE_BLOCK_SIZE:
             rows.append(row)
     return b"".join([proof, *rows, *contents])
 
 
-def _proves(manifest: Manifest, span: Span, row: bytes, proof: bytes) -> bool:
+def _proves(manifest: Manifest, span: FileSpan, row: bytes, proof: bytes) -> bool:
     file = manifest.files[span.file]
-    position = span.offset // PIECE
-    if not merkle.has_proper_padding(proof, position, merkle.count(file.size, PIECE)):
+    position = span.offset // PIECE_SIZE
+    if not merkle.has_proper_padding(proof, position, merkle.ceil_div(file.size, PIECE_SIZE)):
         return False
     return merkle.root_from_proof(merkle.piece_hash(row, file.size), position, proof) == file.root

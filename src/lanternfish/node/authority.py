@@ -5,10 +5,10 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network
 from lanternfish.directory.authority import Authority
-from lanternfish.directory.versions import NO_ADVICE, UpgradeAdvice
+from lanternfish.directory.versions import NO_UPGRADE_ADVICE, UpgradeAdvice
 from lanternfish.host import Host
 from lanternfish.link import Links
-from lanternfish.scanner import Scanner
+from lanternfish.scanner import RelayThroughputScanner
 from lanternfish.wire import Address
 
 DEFAULT_BANDWIDTH_BYTES_PER_S = 100e6 / 8
@@ -24,7 +24,7 @@ class AuthorityNode:
         secret: bytes,
         now: float,
         bandwidth: float = DEFAULT_BANDWIDTH_BYTES_PER_S,
-        advice: UpgradeAdvice = NO_ADVICE,
+        advice: UpgradeAdvice = NO_UPGRADE_ADVICE,
     ) -> None:
         """`bandwidth` is this machine's speed in its slower direction, in bytes per second."""
         self.host = host
@@ -38,7 +38,7 @@ class AuthorityNode:
         directory_client = self.authority.directory_client
         history = self.authority.reachability.history
         self.links.is_outbound_relay = directory_client.lists_key
-        self.scanner = Scanner(host, self.links, directory_client, history, bandwidth, now)
+        self.scanner = RelayThroughputScanner(host, self.links, directory_client, history, bandwidth, now)
         host.report("ready")
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:

@@ -5,13 +5,13 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.identities import accept_identities
-from lanternfish.directory.periods import periods
+from lanternfish.directory.identities import install_identity_handler
+from lanternfish.directory.periods import timings_for_network
 from lanternfish.directory.relay import DirectoryCache, RelayPublisher
 from lanternfish.host import Host, budget
-from lanternfish.link import WIRE_BYTES, Links
+from lanternfish.link import CELL_WIRE_BYTES, Links
 from lanternfish.relay import CircuitTable
-from lanternfish.rendezvous.relay import services
+from lanternfish.rendezvous.relay import create_last_hop_services
 from lanternfish.wire import Address
 
 # Outgoing links are limited because any user can make a relay open a link to every other listed relay.
@@ -42,12 +42,12 @@ class RelayNode:
         self.receive = self.links.receive
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=None)
         self.links.is_outbound_relay = self.directory_client.lists_key
-        accept_identities(host, self.links, identity)
+        install_identity_handler(host, self.links, identity)
         self.cache = DirectoryCache(host, self.links, self.directory_client)
         self.publisher = RelayPublisher(
             host, self.links, self.directory_client, identity, address, side, upload, family, now, address6
         )
-        served = services(host, periods(network).demand)
+        served = create_last_hop_services(host, timings_for_network(network).demand)
         self.circuit_table = CircuitTable(
             host, self.links, self.publisher.onion_keys, self.directory_client, served
         )
@@ -63,7 +63,7 @@ class RelayNode:
 
     def on_memory_measured(self, resident: int, now: float) -> None:
         """Sheds circuits and links as a last resort, if `resident` bytes is too near the memory budget."""
-        if (room := budget.room(resident)) != self.host.room:
+        if (room := budget.allowed_table_fraction(resident)) != self.host.room:
             self.host.room = room
             # Circuits are closed first, because that leaves their links idle and so able to be closed.
             self.circuit_table.shrink_to_memory_limit(now)
@@ -75,7 +75,7 @@ class RelayNode:
             **self.circuit_table.status(),
             "memory_room": self.host.room,
             "upload": self.upload,
-            "share": round(self.links.uplink.fair_rate(now) * WIRE_BYTES),
+            "share": round(self.links.uplink.fair_rate(now) * CELL_WIRE_BYTES),
             "links": self.links.status(now),
             "list": self.directory_client.status(now),
             "registration": self.publisher.status(now),

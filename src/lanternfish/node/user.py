@@ -12,22 +12,22 @@ from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.onion import CircuitManager, SeedGuards
 from lanternfish.rendezvous.client import PreemptiveCircuits
-from lanternfish.rendezvous.service import Listener, seeder_keys_of
+from lanternfish.rendezvous.service import SeederListener, seeder_keys_of
 from lanternfish.store import DownloadDestination, PieceSource
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import (
     AvailabilityCheck,
     ConnectionPool,
+    ConnectionPoolOwner,
     Download,
     DownloadRateLimiter,
-    IdlePools,
+    IdleConnectionPools,
     OnDemandFetcher,
     Pinger,
-    PoolOwner,
 )
-from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
+from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
 from lanternfish.swarm.upload import Seeder, Seeding
-from lanternfish.transport import Downlink
+from lanternfish.transport import DownlinkAllocator
 
 SAVED_SEEDER_SECRET_KEY = "seeder secret"
 
@@ -43,13 +43,13 @@ class UserNode:
         self._seed_guards = SeedGuards(host)
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
         # The seeder's listeners, keyed by whether the listener is public and by its key slot.
-        self._listeners: dict[tuple[bool, int], Listener] = {}
+        self._listeners: dict[tuple[bool, int], SeederListener] = {}
         self._sides: list[Side] | None = None
         self._seeder = Seeder(host, self.links.uplink)
-        self._downlink = Downlink(host, self.links.downlink_queue_delay_s)
+        self._downlink = DownlinkAllocator(host, self.links.downlink_queue_delay_s)
         self._throttle = DownloadRateLimiter()
         self._preemptive_circuits: PreemptiveCircuits | None = None
-        self._idle_pools = IdlePools(host)
+        self._idle_pools = IdleConnectionPools(host)
         self._downloads: list[Download] = []
         self._shares: list[Seeding] = []
         self._seedings: WeakValueDictionary[tuple[ShareUri, int], Seeding] = WeakValueDictionary()
@@ -80,7 +80,7 @@ class UserNode:
                     self.links.close_if_unused(guard.address, guard.key, now)
 
     def start_seeding(self, source: PieceSource, now: float, *, public: bool = False) -> Seeding:
-        seeding = self._seed(source, bits.first(source.manifest.piece_count), now, public=public)
+        seeding = self._seed(source, bits.lowest_n_bits(source.manifest.piece_count), now, public=public)
         self._shares = [share for share in self._shares if not share.closed] + [seeding]
         return seeding
 
@@ -95,7 +95,7 @@ class UserNode:
         circuits: int | None = None,
         files: Collection[int] | None = None,
         task: str | None = None,
-        tuning: Tuning = DEFAULT_TUNING,
+        tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
     ) -> Download:
         if seed:
             # The seeding guards are chosen now, so that the download can take them into account when it picks
@@ -165,10 +165,10 @@ class UserNode:
     def _pool_for(
         self,
         uri: ShareUri,
-        owner: PoolOwner,
+        owner: ConnectionPoolOwner,
         now: float,
         size: int | None = None,
-        tuning: Tuning = DEFAULT_TUNING,
+        tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
     ) -> ConnectionPool:
         if size is None and (pool := self._idle_pools.take(uri)):
             pool.change_owner(owner, now)
@@ -218,7 +218,7 @@ class UserNode:
         if (public, slot) not in self._listeners:
             secret = self._seeder_secret(slot)
             circuits = self.circuit_manager(Side.SEED)
-            self._listeners[public, slot] = Listener(
+            self._listeners[public, slot] = SeederListener(
                 self.host, circuits, self.directory_client, secret, public
             )
         seeding = Seeding(self._seeder, self._listeners[public, slot], source, pieces, now, on_damage)

@@ -5,20 +5,20 @@ for each hop. This package does not retransmit lost cells, except for the origin
 """
 
 from lanternfish.onion.circuit import Circuit, CloseReason
-from lanternfish.onion.circuit_end import CircuitEnd, Service
+from lanternfish.onion.circuit_end import CircuitEnd, LastHopService
 from lanternfish.onion.circuits import CircuitManager
-from lanternfish.onion.handshake import MAX_REPLY_BYTES, MAX_REQUEST_BYTES
-from lanternfish.onion.layers import CARRY
+from lanternfish.onion.handshake import MAX_SERVICE_REPLY_BYTES, MAX_SERVICE_REQUEST_BYTES
+from lanternfish.onion.layers import END_TO_END_DATA_COMMAND
 from lanternfish.onion.seed_guards import SeedGuards
 
 __all__ = [
-    "CARRY",
-    "MAX_REPLY_BYTES",
-    "MAX_REQUEST_BYTES",
+    "END_TO_END_DATA_COMMAND",
+    "MAX_SERVICE_REPLY_BYTES",
+    "MAX_SERVICE_REQUEST_BYTES",
     "Circuit",
     "CircuitEnd",
     "CircuitManager",
     "CloseReason",
+    "LastHopService",
     "SeedGuards",
-    "Service",
 ]

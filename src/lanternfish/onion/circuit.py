@@ -5,14 +5,21 @@ from enum import Enum
 from functools import partial
 from typing import Protocol
 
-from lanternfish.crypto import Opener, Sealer
+from lanternfish.crypto import CellDecryptor, CellEncryptor
 from lanternfish.directory import Relay
-from lanternfish.host import Host, ignore
-from lanternfish.link import DATA, Kind, Link
+from lanternfish.host import Host, no_op_callback
+from lanternfish.link import DATA_CELL_KIND, CellKind, Link
 from lanternfish.onion.handshake import CreatedStatus, HopReport, HopVerdict, OriginatorHandshake
 from lanternfish.onion.lane_delay import DelayedLink
-from lanternfish.onion.layers import CARRY, CIRCUIT_KEEPALIVE_S, PING, PONG, encode_cell_plaintext, layer_size
-from lanternfish.onion.outbound import OutboundCircuit, destroy_copies
+from lanternfish.onion.layers import (
+    CIRCUIT_KEEPALIVE_S,
+    END_TO_END_DATA_COMMAND,
+    PING_COMMAND,
+    PONG_COMMAND,
+    encode_cell_plaintext,
+    onion_layer_size,
+)
+from lanternfish.onion.outbound import OutboundCircuit, destroy_cell_copy_count
 
 # A CREATE cell and its reply cross six lossy links. Waiting a round trip to detect a loss would double the
 # build time, so the originator sends further copies before any reply is due. journal/circuit-building.md has
@@ -22,10 +29,10 @@ CREATE_RETRANSMIT_INTERVAL_S = 0.4
 # While relays are refusing circuits, the originator omits the second copy and retransmits at this interval.
 LOW_RETRY_CREATE_INTERVAL_S = 0.8
 # A build fails if the guard sends no cell for this long. A live guard answers every retransmitted CREATE.
-GUARD_TIMEOUT_S = 3.0
+GUARD_SILENCE_TIMEOUT_S = 3.0
 # The overall limit on building a circuit. Relays report an unresponsive next hop sooner, so only a faulty
 # guard lets this timeout expire.
-BUILD_TIMEOUT_S = 8.0
+CIRCUIT_BUILD_TIMEOUT_S = 8.0
 
 # A circuit is closed after this many consecutive unanswered pings. One ping in four is lost on the worst
 # links, so a working circuit is closed by mistake about once in 50,000 checks.
@@ -115,9 +122,9 @@ class Circuit:
         # The callback given to `confirm_to_last_hop`. It is set only until the last hop's PONG arrives.
         self._on_confirmed: Callable[[bytes, float], object] | None = None
         self._handshake: OriginatorHandshake | None = OriginatorHandshake(path, request, host.random, padded)
-        self._sealers: list[Sealer] = []  # Ordered from the last hop to the guard.
-        self._openers: list[Opener] = []  # Ordered from the guard to the last hop.
-        self._size = layer_size(len(path) - 1)
+        self._sealers: list[CellEncryptor] = []  # Ordered from the last hop to the guard.
+        self._openers: list[CellDecryptor] = []  # Ordered from the guard to the last hop.
+        self._size = onion_layer_size(len(path) - 1)
         self._started_at = self._heard_at = self._sent_at = now
         self._ping_after_s = CIRCUIT_KEEPALIVE_S
         self._unanswered_pings = 0  # Reset whenever a cell arrives from the last hop.
@@ -131,7 +138,7 @@ class Circuit:
         )
         self._id = outbound.attach_to_link(link, host.random, silent=delayed_link is not None)
         self._flow_queue = link.create_flow_queue(self._id, through=delayed_link)
-        self._flow_queue.push(Kind.CREATE, self._handshake.create, now)
+        self._flow_queue.push(CellKind.CREATE, self._handshake.create, now)
         self._retransmit_interval_s = (
             LOW_RETRY_CREATE_INTERVAL_S if low_retry else CREATE_RETRANSMIT_INTERVAL_S
         )
@@ -159,7 +166,7 @@ class Circuit:
     def send(self, command: int, payload: bytes, now: float) -> None:
         """Sends one cell to the last hop, without retransmission. Does nothing unless the circuit is open."""
         if self.is_open:
-            self._flow_queue.push(DATA, self._wrap(command, payload, now), now)
+            self._flow_queue.push(DATA_CELL_KIND, self._wrap(command, payload, now), now)
 
     def notify_data_ready(self, now: float) -> None:
         """Signals that `source` has data to send.
@@ -170,7 +177,7 @@ class Circuit:
             self._flow_queue.wake(now)
 
     def confirm_to_last_hop(
-        self, now: float, on_confirmed: Callable[[bytes, float], object] = ignore
+        self, now: float, on_confirmed: Callable[[bytes, float], object] = no_op_callback
     ) -> None:
         """Pings the last hop until it answers, which proves to that relay that the CREATE was not a replay.
 
@@ -200,9 +207,9 @@ class Circuit:
     def _on_timer(self, now: float) -> None:
         if self._handshake is None:
             self._check_alive(now)
-        elif now - max(self._started_at, self._link.heard_at) > GUARD_TIMEOUT_S:
+        elif now - max(self._started_at, self._link.heard_at) > GUARD_SILENCE_TIMEOUT_S:
             self._on_link_lost(now)
-        elif now - self._started_at > BUILD_TIMEOUT_S:
+        elif now - self._started_at > CIRCUIT_BUILD_TIMEOUT_S:
             self._end(CloseReason.TIMED_OUT, now)
         else:
             # Skip this retransmission if the link is not yet open or the previous copy is still queued,
@@ -210,15 +217,15 @@ class Circuit:
             if not self._flow_queue.queued_cell_count and (
                 self._link.is_open or now - self._started_at < CREATE_RETRANSMIT_INTERVAL_S
             ):
-                self._flow_queue.push(Kind.CREATE, self._handshake.create, now)
+                self._flow_queue.push(CellKind.CREATE, self._handshake.create, now)
             self._timer.set(now + self._retransmit_interval_s)
 
-    def _receive(self, kind: Kind, body: bytes, now: float) -> None:
-        if kind is DATA and self.is_open:
+    def _receive(self, kind: CellKind, body: bytes, now: float) -> None:
+        if kind is DATA_CELL_KIND and self.is_open:
             self._unwrap(body, now)
-        elif kind is Kind.DESTROY:
+        elif kind is CellKind.DESTROY:
             self._end(CloseReason.DESTROYED, now)
-        elif kind is Kind.CREATED and self._handshake is not None:
+        elif kind is CellKind.CREATED and self._handshake is not None:
             if body[0] == CreatedStatus.ANSWERED:
                 self._on_created(self._handshake.read(body[1:]), now)
             elif body[0] == CreatedStatus.BUSY:
@@ -235,8 +242,8 @@ class Circuit:
 
     def _open(self, reports: list[HopReport], now: float) -> None:
         self._handshake = None
-        self._sealers = [Sealer(report.keys.send) for report in reversed(reports)]
-        self._openers = [Opener(report.keys.receive) for report in reports]
+        self._sealers = [CellEncryptor(report.keys.send) for report in reversed(reports)]
+        self._openers = [CellDecryptor(report.keys.receive) for report in reports]
         # The round-trip time is estimated from the hops' reports. The measured build time includes link
         # handshakes and retransmissions, so it serves only as an upper bound.
         reported = self._link.rtt + self._secret_delay_s + sum(report.rtt for report in reports)
@@ -246,14 +253,14 @@ class Circuit:
         self._flow_queue.source = self._pull
         self._timer.set(now + min(self._ping_after_s, CIRCUIT_KEEPALIVE_S))
         self._owner.on_circuit_opened(self, now)
-        on_open, self._on_open = self._on_open, ignore
+        on_open, self._on_open = self._on_open, no_op_callback
         on_open(reports[-1].inner, now)
         if self.source is not None:
             self.notify_data_ready(now)
 
     def _pull(self, now: float) -> bytes | None:
         payload = self.source(now) if self.source is not None else None
-        return None if payload is None else self._wrap(CARRY, payload, now)
+        return None if payload is None else self._wrap(END_TO_END_DATA_COMMAND, payload, now)
 
     def _wrap(self, command: int, payload: bytes, now: float) -> bytes:
         self._sent_at = now
@@ -277,7 +284,7 @@ class Circuit:
         self._heard_at = now
         if self._on_confirmed is None:
             self._unanswered_pings = 0
-        if body[0] != PONG:
+        if body[0] != PONG_COMMAND:
             self.on_cell(body[0], body[1:], now)
         elif self._on_confirmed is not None:
             on_confirmed, self._on_confirmed = self._on_confirmed, None
@@ -306,7 +313,7 @@ class Circuit:
         self._unanswered_pings += 1
         self._pinged_at = now
         self._timer.set(now + self._ping_interval_s())
-        self.send(PING, b"", now)
+        self.send(PING_COMMAND, b"", now)
 
     def _ping_interval_s(self) -> float:
         if self._on_confirmed is not None or self._unanswered_pings == 1:
@@ -327,12 +334,12 @@ class Circuit:
         self._timer.cancel()
         self._link.circuits.pop(self._id, None)
         if why is not CloseReason.DESTROYED:
-            for _ in range(destroy_copies(self._id)):
-                self._flow_queue.push(Kind.DESTROY, b"", now)
+            for _ in range(destroy_cell_copy_count(self._id)):
+                self._flow_queue.push(CellKind.DESTROY, b"", now)
         self._flow_queue.close()
         on_close = self.on_close
         self._handshake = self._on_confirmed = self.source = self._flow_queue.source = None
-        self._on_open = self.on_cell = self.on_close = ignore
+        self._on_open = self.on_cell = self.on_close = no_op_callback
         self._owner.on_circuit_ended(self, why, now)
         if why is not None:
             on_close(why, now)

@@ -32,4 +32,4 @@ class CircuitEnd(Protocol):
 
 # A service is called once for each new circuit, with the request from its CREATE cell. The service returns
 # the reply, or None to refuse the circuit.
-Service = Callable[[CircuitEnd, bytes, float], bytes | None]
+LastHopService = Callable[[CircuitEnd, bytes, float], bytes | None]

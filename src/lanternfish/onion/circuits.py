@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import PathSelector
-from lanternfish.host import Host, trim
+from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.onion.circuit import Circuit, CloseReason
 from lanternfish.onion.lane_delay import DelayedLink
@@ -15,7 +15,7 @@ from lanternfish.onion.seed_guards import SeedGuards
 from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
 from lanternfish.wire import sizes
 
-LAST_HOP_INDEX = sizes.HOPS - 1
+LAST_HOP_INDEX = sizes.HOPS_PER_CIRCUIT - 1
 # The ways in which a guard could end an open circuit without breaking its link to the user.
 CLOSED_BY_OTHERS_REASONS = (
     CloseReason.DESTROYED,
@@ -149,7 +149,7 @@ class CircuitManager:
         if delayed is None or delayed.link is not link or delayed.delay != delay:
             delayed = DelayedLink(self._host, link, delay)
         self._delayed_links[path[0].id] = delayed
-        trim(self._delayed_links, MAX_DELAYED_LINKS)
+        evict_oldest_entries(self._delayed_links, MAX_DELAYED_LINKS)
         return delayed
 
     def _charge_failed_build(self, circuit: Circuit, why: CloseReason, now: float) -> None:

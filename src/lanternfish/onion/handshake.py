@@ -10,22 +10,24 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from random import Random
 
-from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, Keys, PrivateKey, Responder
-from lanternfish.directory import ID_SIZE, Relay
+from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, PrivateKey, Responder, SessionKeys
+from lanternfish.directory import RELAY_ID_SIZE, Relay
 from lanternfish.wire import Malformed, Reader, sizes
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
-GUARD_DEPTH = sizes.HOPS - 1
+HOPS_AFTER_GUARD = sizes.HOPS_PER_CIRCUIT - 1
 # A flag in the first byte of a CREATE cell, which asks the guard to pad its round trip to the middle. See
 # `relay/padding.py`.
-PADDING_FLAG = 0x80
+RTT_PADDING_FLAG = 0x80
 
 _HOP_REPORT_BYTES = 1 + 2  # One byte for the verdict, and two for the round-trip time in milliseconds.
-_CREATE_BYTES_PER_HOP = HANDSHAKE_OVERHEAD + ID_SIZE
+_CREATE_BYTES_PER_HOP = HANDSHAKE_OVERHEAD + RELAY_ID_SIZE
 _CREATED_BYTES_PER_HOP = HANDSHAKE_OVERHEAD + _HOP_REPORT_BYTES
 
-MAX_REQUEST_BYTES = sizes.BODY - 1 - GUARD_DEPTH * _CREATE_BYTES_PER_HOP - HANDSHAKE_OVERHEAD - 2
-MAX_REPLY_BYTES = sizes.BODY - 1 - sizes.HOPS * _CREATED_BYTES_PER_HOP - 2
+MAX_SERVICE_REQUEST_BYTES = (
+    sizes.CELL_BODY_SIZE - 1 - HOPS_AFTER_GUARD * _CREATE_BYTES_PER_HOP - HANDSHAKE_OVERHEAD - 2
+)
+MAX_SERVICE_REPLY_BYTES = sizes.CELL_BODY_SIZE - 1 - sizes.HOPS_PER_CIRCUIT * _CREATED_BYTES_PER_HOP - 2
 
 
 class CreatedStatus(IntEnum):
@@ -55,7 +57,7 @@ class HopReport:
 
     verdict: HopVerdict
     rtt: float  # The round-trip time from this hop to the next, in seconds.
-    keys: Keys
+    keys: SessionKeys
     # The next hop's encrypted reply or, at the last hop, the service's reply.
     inner: bytes = field(repr=False)
 
@@ -65,11 +67,11 @@ def _prologue(depth: int) -> bytes:
 
 
 def _first_message_size(depth: int) -> int:
-    return HANDSHAKE_OVERHEAD + 2 + MAX_REQUEST_BYTES + depth * _CREATE_BYTES_PER_HOP
+    return HANDSHAKE_OVERHEAD + 2 + MAX_SERVICE_REQUEST_BYTES + depth * _CREATE_BYTES_PER_HOP
 
 
-def reply_size(depth: int) -> int:
-    return (depth + 1) * _CREATED_BYTES_PER_HOP + 2 + MAX_REPLY_BYTES
+def created_reply_size(depth: int) -> int:
+    return (depth + 1) * _CREATED_BYTES_PER_HOP + 2 + MAX_SERVICE_REPLY_BYTES
 
 
 class OriginatorHandshake:
@@ -78,16 +80,16 @@ class OriginatorHandshake:
     __slots__ = ("_initiators", "create")
 
     def __init__(self, path: Sequence[Relay], request: bytes, random: Random, padded: bool = False) -> None:
-        if len(request) > MAX_REQUEST_BYTES or not 1 <= len(path) <= sizes.HOPS:
+        if len(request) > MAX_SERVICE_REQUEST_BYTES or not 1 <= len(path) <= sizes.HOPS_PER_CIRCUIT:
             raise ValueError("the request or the path does not fit in a CREATE cell")
         self._initiators: list[Initiator] = []  # Ordered from the last hop to the guard.
-        payload = sized(request).ljust(2 + MAX_REQUEST_BYTES, b"\0")
+        payload = length_prefixed(request).ljust(2 + MAX_SERVICE_REQUEST_BYTES, b"\0")
         for depth, relay in enumerate(reversed(path)):
             initiator = Initiator(relay.onion_key, _prologue(depth), payload, random)
             self._initiators.append(initiator)
             payload = relay.id + initiator.message
         self.create = (
-            depth | PADDING_FLAG * (padded and depth == GUARD_DEPTH)
+            depth | RTT_PADDING_FLAG * (padded and depth == HOPS_AFTER_GUARD)
         ).to_bytes() + initiator.message
 
     def read(self, answer: bytes) -> list[HopReport]:
@@ -108,7 +110,7 @@ class OriginatorHandshake:
         return reports
 
     def _read_report(self, depth: int, answer: bytes) -> HopReport:
-        keys, payload = self._initiators[depth].finish(answer[: reply_size(depth)])
+        keys, payload = self._initiators[depth].finish(answer[: created_reply_size(depth)])
         reader = Reader(payload)
         verdict = reader.uint(1)
         # Only the last hop can report a refusal by a service, and only the other hops can report a failure of
@@ -133,30 +135,32 @@ class HopHandshake:
     __slots__ = ("_responder", "depth", "inner", "next_id", "padded")
 
     def __init__(self, identity: PrivateKey, create: bytes) -> None:
-        self.padded = create[0] == GUARD_DEPTH | PADDING_FLAG
-        depth = self.depth = GUARD_DEPTH if self.padded else create[0]
-        if depth > GUARD_DEPTH:
+        self.padded = create[0] == HOPS_AFTER_GUARD | RTT_PADDING_FLAG
+        depth = self.depth = HOPS_AFTER_GUARD if self.padded else create[0]
+        if depth > HOPS_AFTER_GUARD:
             raise Malformed("the CREATE cell asks for too many hops")
         self._responder = Responder(identity, _prologue(depth), create[1 : 1 + _first_message_size(depth)])
         reader = Reader(self._responder.payload)
-        self.next_id = reader.take(ID_SIZE) if depth else b""
+        self.next_id = reader.take(RELAY_ID_SIZE) if depth else b""
         # The CREATE cell to send to the next hop or, at the last hop, the request for a service.
         self.inner = (
             (depth - 1).to_bytes() + reader.read_remaining() if depth else reader.read_length_prefixed()
         )
 
-    def answer(self, verdict: HopVerdict, rtt: float, inner: bytes, random: Random) -> tuple[Keys, bytes]:
+    def answer(
+        self, verdict: HopVerdict, rtt: float, inner: bytes, random: Random
+    ) -> tuple[SessionKeys, bytes]:
         """Completes the handshake, and returns this hop's circuit keys and the body of its CREATED cell.
 
         `inner` is the next hop's encrypted reply or, at the last hop, the service's reply.
         """
-        room = reply_size(self.depth) - _CREATED_BYTES_PER_HOP
-        if self.depth == 0 and len(inner) > MAX_REPLY_BYTES:
+        room = created_reply_size(self.depth) - _CREATED_BYTES_PER_HOP
+        if self.depth == 0 and len(inner) > MAX_SERVICE_REPLY_BYTES:
             raise ValueError("the service's reply does not fit in a CREATED cell")
         payload = (
             verdict.to_bytes()
             + int(min(rtt * 1000, 2**16 - 1)).to_bytes(2)
-            + (inner[:room] if self.depth else sized(inner)).ljust(room, b"\0")
+            + (inner[:room] if self.depth else length_prefixed(inner)).ljust(room, b"\0")
         )
         keys, reply = self._responder.reply(payload, random)
         return keys, CreatedStatus.ANSWERED.to_bytes() + reply

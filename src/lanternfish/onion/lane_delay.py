@@ -10,26 +10,28 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from lanternfish.host import Host
-from lanternfish.link import FlowQueue, Kind, Link
-from lanternfish.link.uplink import HeldCell
+from lanternfish.link import CellKind, FlowQueue, Link
+from lanternfish.link.uplink import CellAwaitingLink
 
 # The most cells that are held in each direction, which allows 700 Mbit/s at the longest delay. Further cells
 # are dropped. If they were released early instead, an attacker could remove the delay with a flood.
 MAX_DELAYED_CELLS = 8192
 
-T = TypeVar("T")
+HeadT = TypeVar("HeadT")
 
 
-class _FixedDelayQueue(Generic[T]):
+class _FixedDelayQueue(Generic[HeadT]):
     """Holds each cell for a fixed time, and then delivers the cells in their original order."""
 
     def __init__(self, host: Host, delay: float) -> None:
         self._host = host
         self._delay = delay
-        self._cells: deque[tuple[float, Callable[[T, bytes, float], None], T, bytes]] = deque()
+        self._cells: deque[tuple[float, Callable[[HeadT, bytes, float], None], HeadT, bytes]] = deque()
         self._timer = host.timer(self._deliver_due)
 
-    def hold(self, deliver: Callable[[T, bytes, float], None], head: T, body: bytes, now: float) -> None:
+    def hold(
+        self, deliver: Callable[[HeadT, bytes, float], None], head: HeadT, body: bytes, now: float
+    ) -> None:
         if len(self._cells) >= MAX_DELAYED_CELLS:
             self._host.drops["too many cells delayed"] += 1
             return
@@ -53,7 +55,7 @@ class DelayedLink:
         self.link = link
         self.delay = delay  # The delay added to a round trip, in seconds.
         self._outward: _FixedDelayQueue[int] = _FixedDelayQueue(host, delay / 2)
-        self._inward: _FixedDelayQueue[Kind] = _FixedDelayQueue(host, delay / 2)
+        self._inward: _FixedDelayQueue[CellKind] = _FixedDelayQueue(host, delay / 2)
 
     @property
     def is_open(self) -> bool:
@@ -62,11 +64,11 @@ class DelayedLink:
     def transmit(self, head: int, body: bytes, now: float) -> None:
         self._outward.hold(self._transmit_now, head, body, now)
 
-    def hold_until_open(self, flow_queue: FlowQueue, cell: HeldCell | None) -> None:
+    def hold_until_open(self, flow_queue: FlowQueue, cell: CellAwaitingLink | None) -> None:
         self.link.hold_until_open(flow_queue, cell)
 
     def receive(
-        self, deliver: Callable[[Kind, bytes, float], None], kind: Kind, body: bytes, now: float
+        self, deliver: Callable[[CellKind, bytes, float], None], kind: CellKind, body: bytes, now: float
     ) -> None:
         self._inward.hold(deliver, kind, body, now)
 

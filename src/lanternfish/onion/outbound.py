@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
-from lanternfish.link import Kind, Link
+from lanternfish.link import CellKind, Link
 
 CIRCUIT_ID_BITS = 24
 
@@ -16,7 +16,7 @@ SILENT_CIRCUIT_ID_FLAG = 1
 SILENT_CIRCUIT_DESTROY_COPIES = 3
 
 
-def destroy_copies(circuit_id: int) -> int:
+def destroy_cell_copy_count(circuit_id: int) -> int:
     """Returns how many copies of DESTROY are sent by the node that created this circuit on a link."""
     return SILENT_CIRCUIT_DESTROY_COPIES if circuit_id & SILENT_CIRCUIT_ID_FLAG else 1
 
@@ -25,7 +25,7 @@ def destroy_copies(circuit_id: int) -> int:
 class OutboundCircuit:
     """The callbacks through which a link delivers one circuit's cells, and reports its own failure."""
 
-    on_cell: Callable[[Kind, bytes, float], None]
+    on_cell: Callable[[CellKind, bytes, float], None]
     on_link_lost: Callable[[float], None]
 
     def attach_to_link(self, link: Link, random: Random, *, silent: bool = False) -> int:

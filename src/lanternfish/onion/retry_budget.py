@@ -14,12 +14,12 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from lanternfish.host import trim
+from lanternfish.host import evict_oldest_entries
 
 # The rate of new circuits when nothing is failing, which is the rate that three guards admit from one user.
 # Each strike halves the rate.
 MAX_CIRCUITS_PER_S = 120.0
-BUDGET_BURST_S = 1.0
+RETRY_BUDGET_BURST_S = 1.0
 
 # A refused circuit adds two strikes and a successful one removes half a strike, so the rate starts to fall
 # when more than a fifth of circuits are refused.
@@ -27,7 +27,9 @@ STRIKES_PER_REFUSAL = 2.0
 # A timeout beyond the first hop counts for less than a refusal, because that relay is more likely dead than
 # overloaded.
 STRIKES_PER_LATER_HOP_TIMEOUT = 0.5
-MAX_STRIKES = 10.0  # The cap on strikes, which sets a minimum rate of about one circuit every eight seconds.
+MAX_FAILURE_STRIKES = (
+    10.0  # The cap on strikes, which sets a minimum rate of about one circuit every eight seconds.
+)
 STRIKES_REMOVED_PER_SUCCESS = 0.5
 STRIKE_DECAY_PER_S = 1 / 6  # Even the maximum number of strikes expires within a minute.
 
@@ -53,7 +55,7 @@ class _Strikes:
         return max(0.0, self.refusals - (now - self.refused_at) * STRIKE_DECAY_PER_S)
 
     def add_refusals(self, count: float, now: float) -> None:
-        self.refusals = min(max(0.0, self.recent_refusals(now) + count), MAX_STRIKES)
+        self.refusals = min(max(0.0, self.recent_refusals(now) + count), MAX_FAILURE_STRIKES)
         self.refused_at = now
 
 
@@ -63,13 +65,13 @@ class RetryBudget:
     def __init__(self) -> None:
         self._strikes: dict[bytes, _Strikes] = {}  # Keyed by the first hop's relay id.
         self._best = _Strikes()
-        self._balance = MAX_CIRCUITS_PER_S * BUDGET_BURST_S
+        self._balance = MAX_CIRCUITS_PER_S * RETRY_BUDGET_BURST_S
         self._balanced_at = -math.inf
 
     def next_circuit_in_s(self, now: float) -> float:
         """Returns how many seconds remain until the budget allows a new circuit."""
         rate = MAX_CIRCUITS_PER_S / 2 ** self._strikes_against(self._best, now)
-        self._balance = min(rate * BUDGET_BURST_S, self._balance + (now - self._balanced_at) * rate)
+        self._balance = min(rate * RETRY_BUDGET_BURST_S, self._balance + (now - self._balanced_at) * rate)
         self._balanced_at = now
         return max(0.0, -self._balance / rate)
 
@@ -112,9 +114,9 @@ class RetryBudget:
 
     def _strikes_for(self, first_hop: bytes) -> _Strikes:
         strikes = self._strikes[first_hop] = self._strikes.pop(first_hop, _Strikes())
-        trim(self._strikes, MAX_TRACKED_FIRST_HOPS)
+        evict_oldest_entries(self._strikes, MAX_TRACKED_FIRST_HOPS)
         return strikes
 
     @staticmethod
     def _strikes_against(strikes: _Strikes, now: float) -> float:
-        return min(strikes.recent_refusals(now) + strikes.timeouts, MAX_STRIKES)
+        return min(strikes.recent_refusals(now) + strikes.timeouts, MAX_FAILURE_STRIKES)

@@ -8,18 +8,18 @@ cells arrive at its middle as strays. The peer could then identify the seeder's 
 candidate's link had used up its limit.
 """
 
-from lanternfish.link import Kind, Link, Links
+from lanternfish.link import CellKind, Link, Links
 from lanternfish.onion.outbound import SILENT_CIRCUIT_ID_FLAG
 from lanternfish.wire import sizes
 
 # Replies are rate-limited, because a closed circuit may still have hundreds of cells in flight, and an
 # attacker can send any number of invalid cells.
-ANSWER_LIMIT_PERIOD_S = 0.25
-ANSWER_UPLINK_FRACTION = 0.05
+DESTROY_REPLY_LIMIT_PERIOD_S = 0.25
+DESTROY_REPLY_UPLINK_FRACTION = 0.05
 # Bounds on the number of replies in one period. Each circuit gets at most one reply, and cells beyond the
 # limit get none.
-MIN_ANSWERS_PER_PERIOD = 8
-MAX_ANSWERS_PER_PERIOD = 256
+MIN_DESTROY_REPLIES_PER_PERIOD = 8
+MAX_DESTROY_REPLIES_PER_PERIOD = 256
 
 
 class UnknownCircuitResponder:
@@ -31,15 +31,24 @@ class UnknownCircuitResponder:
         self._allowed = 0
         self._answered: set[tuple[Link, int]] = set()
 
-    def answer_with_destroy(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
-        if kind is not Kind.DESTROY and not circuit_id & SILENT_CIRCUIT_ID_FLAG:
-            self.answer(link, circuit_id, Kind.DESTROY, b"", now)
+    def answer_with_destroy(
+        self, link: Link, kind: CellKind, circuit_id: int, body: bytes, now: float
+    ) -> None:
+        if kind is not CellKind.DESTROY and not circuit_id & SILENT_CIRCUIT_ID_FLAG:
+            self.answer(link, circuit_id, CellKind.DESTROY, b"", now)
 
-    def answer(self, link: Link, circuit_id: int, kind: Kind, body: bytes, now: float) -> None:
+    def answer(self, link: Link, circuit_id: int, kind: CellKind, body: bytes, now: float) -> None:
         if now >= self._period_ends:
-            cells = self._links.uplink.rate * ANSWER_UPLINK_FRACTION * ANSWER_LIMIT_PERIOD_S / sizes.CELL
-            self._allowed = int(min(max(cells, MIN_ANSWERS_PER_PERIOD), MAX_ANSWERS_PER_PERIOD))
-            self._period_ends = now + ANSWER_LIMIT_PERIOD_S
+            cells = (
+                self._links.uplink.rate
+                * DESTROY_REPLY_UPLINK_FRACTION
+                * DESTROY_REPLY_LIMIT_PERIOD_S
+                / sizes.CELL_SIZE
+            )
+            self._allowed = int(
+                min(max(cells, MIN_DESTROY_REPLIES_PER_PERIOD), MAX_DESTROY_REPLIES_PER_PERIOD)
+            )
+            self._period_ends = now + DESTROY_REPLY_LIMIT_PERIOD_S
             self._answered.clear()
         if len(self._answered) < self._allowed and (link, circuit_id) not in self._answered:
             self._answered.add((link, circuit_id))

@@ -31,7 +31,7 @@ def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resid
             log.warning(
                 "This relay has grown to %d MiB, so it is shedding load to stay within %d MiB.",
                 resident // budget.MIB,
-                budget.BUDGET // budget.MIB,
+                budget.MEMORY_BUDGET_BYTES // budget.MIB,
             )
             # A full collection is scheduled, because uncollected garbage may be what made the relay grow.
             node.host.timer(lambda now: gc.collect(), now)

@@ -20,7 +20,7 @@ from lanternfish.runtime.errors import Refused, describe_os_error
 SCRAPE_TIMEOUT_S = 5
 
 # For each metric: the path of its value in the relay's status, and its help text.
-GAUGES = {
+PROMETHEUS_GAUGES = {
     "circuits": ("circuits", "Circuits that pass through or end here."),
     "draining": ("draining", "1 while the relay is shutting down, or is paused until its quota renews."),
     "listed": ("registration.listed", "1 if the newest signed relay list includes this relay."),
@@ -41,7 +41,7 @@ GAUGES = {
     "month_used_bytes": ("month.used_bytes", "Bytes sent and received in this calendar month."),
     "month_limit_bytes": ("month.limit_bytes", "The monthly quota."),
 }
-COUNTERS = {
+PROMETHEUS_COUNTERS = {
     "sent_bytes": ("links.sent_bytes", "Bytes sent, with headers."),
     "received_datagrams": ("datagrams.received", "Datagrams received, junk included."),
     "circuits_admitted": ("circuits_admitted", "Circuits accepted."),
@@ -79,7 +79,7 @@ class _Handler(WSGIRequestHandler):
         pass
 
 
-class Metrics(Collector):
+class PrometheusExporter(Collector):
     """Runs the HTTP server that exports a relay's status as Prometheus metrics."""
 
     def __init__(self, port: int, status: Callable[[], dict[str, Any]]) -> None:
@@ -98,7 +98,10 @@ class Metrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         status = self._status()
-        for family, table in (GaugeMetricFamily, GAUGES), (CounterMetricFamily, COUNTERS):
+        for family, table in (
+            (GaugeMetricFamily, PROMETHEUS_GAUGES),
+            (CounterMetricFamily, PROMETHEUS_COUNTERS),
+        ):
             for name, (place, meaning) in table.items():
                 if (value := _find(status, place)) is not None:
                     yield family(f"lanternfish_{name}", meaning, value)

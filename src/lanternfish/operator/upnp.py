@@ -7,9 +7,9 @@ from typing import Any
 from lanternfish.runtime.errors import Refused
 from lanternfish.wire import Address
 
-DISCOVERY_TIMEOUT_MS = 2000
+UPNP_DISCOVERY_TIMEOUT_MS = 2000
 # The port mapping expires after this long, so that a killed relay's port does not stay open.
-LEASE_TIME_S = 3600
+PORT_MAPPING_LEASE_S = 3600
 # The port mapping is renewed this often, which also restores it after the router restarts.
 LEASE_RENEWAL_INTERVAL_S = 600
 
@@ -30,7 +30,7 @@ class PortMapping:
         self._port = listen[1]
         self._inside = None if ipaddress.ip_address(listen[0]).is_unspecified else listen[0]
         self._upnp: Any = miniupnpc.UPnP()
-        self._upnp.discoverdelay = DISCOVERY_TIMEOUT_MS
+        self._upnp.discoverdelay = UPNP_DISCOVERY_TIMEOUT_MS
         try:
             if router:
                 self._upnp.selectigd(router)
@@ -54,7 +54,7 @@ class PortMapping:
         inside = self._inside or self._upnp.lanaddr
         try:
             self._upnp.addportmapping(
-                self._port, "UDP", inside, self._port, "Lanternfish relay", "", LEASE_TIME_S
+                self._port, "UDP", inside, self._port, "Lanternfish relay", "", PORT_MAPPING_LEASE_S
             )
             return self._upnp.externalipaddress(), self._port
         except Exception as error:

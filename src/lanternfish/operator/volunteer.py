@@ -6,11 +6,11 @@ from typing import Any
 
 from lanternfish.node.relay import RelayNode
 from lanternfish.operator.upnp import LEASE_RENEWAL_INTERVAL_S, PortMapping
-from lanternfish.relay import DRAIN_TIME_S
-from lanternfish.runtime.driver import Driver
+from lanternfish.relay import SHUTDOWN_DRAIN_TIME_S
+from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.traffic_meter import TrafficMeter
-from lanternfish.runtime.units import show_duration
+from lanternfish.runtime.units import format_duration
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
@@ -28,7 +28,7 @@ LEAVING_CHECK_INTERVAL_S = 0.2
 class ManagedRelay:
     """Wraps a relay with a monthly traffic quota, port mapping and graceful shutdown."""
 
-    def __init__(self, driver: Driver, home: Home, node: RelayNode, quota: int | None) -> None:
+    def __init__(self, driver: EventLoopDriver, home: Home, node: RelayNode, quota: int | None) -> None:
         self.host = node.host
         self.receive = node.receive
         self._node = node
@@ -68,7 +68,9 @@ class ManagedRelay:
         self._stopping = True
         self._node.begin_graceful_shutdown(now)
         if circuits := self._node.circuit_table.circuit_count:
-            message = f"Letting circuits move away, for up to {DRAIN_TIME_S:.0f} s. Ctrl-C stops at once."
+            message = (
+                f"Letting circuits move away, for up to {SHUTDOWN_DRAIN_TIME_S:.0f} s. Ctrl-C stops at once."
+            )
             self.host.report("leaving", circuits=circuits, message=message)
         timer = self.host.timer(check, now + LEAVING_CHECK_INTERVAL_S)
 
@@ -79,7 +81,7 @@ class ManagedRelay:
         if self._meter.spent:
             self._node.begin_graceful_shutdown(now)
             wait = self._meter.quota_renews_in_s(now)
-            message = f"This month's quota is used up. The relay rests for {show_duration(wait)}."
+            message = f"This month's quota is used up. The relay rests for {format_duration(wait)}."
             self.host.report("resting", resumes_in_s=round(wait), message=message)
         elif not self._stopping:
             self._node.cancel_shutdown(now)
@@ -90,5 +92,5 @@ def _threshold(quota: int | None, upload: float) -> int | None:
     """Returns the traffic at which to start hibernating, so that draining the circuits fits in the quota."""
     if quota is None:
         return None
-    reserve = 2 * upload * DRAIN_TIME_S + HIBERNATION_QUOTA_FRACTION * quota
+    reserve = 2 * upload * SHUTDOWN_DRAIN_TIME_S + HIBERNATION_QUOTA_FRACTION * quota
     return int(quota - min(reserve, MAX_QUOTA_RESERVE_FRACTION * quota))

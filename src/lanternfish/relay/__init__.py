@@ -3,6 +3,6 @@
 A relay never retransmits, acknowledges or reorders cells. Its queues are in the `link` package.
 """
 
-from lanternfish.relay.circuit_table import DRAIN_TIME_S, CircuitTable
+from lanternfish.relay.circuit_table import SHUTDOWN_DRAIN_TIME_S, CircuitTable
 
-__all__ = ["DRAIN_TIME_S", "CircuitTable"]
+__all__ = ["SHUTDOWN_DRAIN_TIME_S", "CircuitTable"]

@@ -15,20 +15,20 @@ from dataclasses import dataclass, field
 from enum import Enum
 
 from lanternfish.host import Host, TokenBucket, budget
-from lanternfish.link import WIRE_BYTES, Link, Links
+from lanternfish.link import CELL_WIRE_BYTES, Link, Links
 from lanternfish.link.acceptor import netblock_of
 from lanternfish.relay.hop import Hop
 from lanternfish.wire import Address
 
 # The most circuits that one relay carries. lab/benchmarks/circuit_flood.py measures the memory that they use.
-MAX_HOPS = budget.HOPS.max_entries
+MAX_CIRCUITS_PER_RELAY = budget.HOPS.max_entries
 # New circuits are refused above this processor load, because cells would then queue for the processor, where
 # there is no fair scheduling.
 MAX_CPU_LOAD = 0.9
 
 # A source of circuits is forgotten once it has no circuits and its handshake allowance has fully refilled.
 # When this many sources are tracked, new sources are refused.
-MAX_SOURCES = 2 * MAX_HOPS
+MAX_TRACKED_CIRCUIT_SOURCES = 2 * MAX_CIRCUITS_PER_RELAY
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,9 +50,9 @@ class SourceLimits:
 
 # A user may hold many circuits, because one download uses up to 64, and a public seeder has one for each
 # circuit of each downloader.
-USER_LIMITS = SourceLimits(hops=1024, handshakes_per_second=40, handshake_burst=256)
-RELAY_LIMITS = SourceLimits(
-    hops=MAX_HOPS,
+PER_USER_CIRCUIT_LIMITS = SourceLimits(hops=1024, handshakes_per_second=40, handshake_burst=256)
+PER_RELAY_CIRCUIT_LIMITS = SourceLimits(
+    hops=MAX_CIRCUITS_PER_RELAY,
     handshakes_per_second=250,
     handshake_burst=1000,
     handshakes_per_cell=0.06,
@@ -72,7 +72,7 @@ ALL_RELAYS_HANDSHAKE_BURST = 500
 # guard by which circuits are refused.
 DOMINANT_RELAY_TABLE_FRACTION = 1 / 4
 # A user with fewer circuits than this is admitted even when other relays have filled the circuit table.
-GUARANTEED_HOPS_PER_USER = 64
+GUARANTEED_CIRCUITS_PER_USER = 64
 
 # In a table that other relays have filled, a relay's new circuit replaces the circuit that has been idle for
 # longest, if that is at least this long. To keep the table closed, an attacker must therefore send a cell on
@@ -104,7 +104,7 @@ class CircuitRefusal(Enum):
     RELAYS_RATE = "too fast from all relays"
 
 
-Hops = dict[Hop, None]  # An ordered set of a relay's circuits, oldest first.
+OrderedHopSet = dict[Hop, None]  # An ordered set of a relay's circuits, oldest first.
 
 
 @dataclass(slots=True, repr=False, eq=False)
@@ -113,7 +113,7 @@ class CircuitSource:
 
     limits: SourceLimits
     refilled_at: float  # The time at which this source's handshake allowance will be full again.
-    hops: Hops = field(default_factory=dict)
+    hops: OrderedHopSet = field(default_factory=dict)
 
 
 class AdmissionControl:
@@ -130,20 +130,22 @@ class AdmissionControl:
         # The active sources of each kind: those that had made recent handshakes at the last sweep, or have
         # made many since.
         self._active_sources: dict[SourceLimits, set[CircuitSource]] = {
-            USER_LIMITS: set(),
-            RELAY_LIMITS: set(),
+            PER_USER_CIRCUIT_LIMITS: set(),
+            PER_RELAY_CIRCUIT_LIMITS: set(),
         }
         # The circuits that came from other relays, as opposed to directly from users.
-        self._relayed: Hops = {}
+        self._relayed: OrderedHopSet = {}
         # The relayed circuits that were idle at the last sweep, with the longest idle last.
-        self._idle: Hops = {}
+        self._idle: OrderedHopSet = {}
         # The user and the relay that hold the most circuits. This is exact after a sweep, and is updated
         # between sweeps only when a source grows.
-        self._largest = {kind: CircuitSource(kind, 0) for kind in (USER_LIMITS, RELAY_LIMITS)}
+        self._largest = {
+            kind: CircuitSource(kind, 0) for kind in (PER_USER_CIRCUIT_LIMITS, PER_RELAY_CIRCUIT_LIMITS)
+        }
 
     @property
     def _is_full(self) -> bool:
-        return len(self.hops) >= MAX_HOPS * self._host.room
+        return len(self.hops) >= MAX_CIRCUITS_PER_RELAY * self._host.room
 
     def admit_or_refuse(self, link: Link, now: float) -> CircuitSource | CircuitRefusal:
         """Admits or refuses a CREATE before any cryptography, and charges its source for the handshake."""
@@ -161,7 +163,7 @@ class AdmissionControl:
             return CircuitRefusal.SOURCE_HOPS
         if (source.refilled_at - now) * limits.handshakes_per_second >= limits.handshake_burst:
             return CircuitRefusal.SOURCE_RATE
-        if limits is RELAY_LIMITS and not self._from_relays.try_take(
+        if limits is PER_RELAY_CIRCUIT_LIMITS and not self._from_relays.try_take(
             ALL_RELAYS_HANDSHAKES_PER_CELL * self._uplink_cells_per_s, now
         ):
             return CircuitRefusal.RELAYS_RATE
@@ -189,7 +191,7 @@ class AdmissionControl:
             self._host.drops["circuit evicted"] += 1
         self.hops[hop] = source
         source.hops[hop] = None
-        if source.limits is RELAY_LIMITS:
+        if source.limits is PER_RELAY_CIRCUIT_LIMITS:
             self._relayed[hop] = None
         if len(source.hops) > len(self._largest[source.limits].hops):
             self._largest[source.limits] = source
@@ -206,7 +208,7 @@ class AdmissionControl:
         """
         ranked = [entry for source in self._sources.values() for entry in enumerate(source.hops)]
         ranked.sort(key=lambda entry: entry[0])
-        while len(self.hops) > MAX_HOPS * self._host.room:
+        while len(self.hops) > MAX_CIRCUITS_PER_RELAY * self._host.room:
             ranked.pop()[1].destroy(now)
             self._host.drops["circuit evicted"] += 1
 
@@ -217,7 +219,8 @@ class AdmissionControl:
             source.hops = dict(source.hops)
         active = [source for source in self._sources.values() if source.refilled_at > now]
         self._active_sources = {
-            kind: {each for each in active if each.limits is kind} for kind in (USER_LIMITS, RELAY_LIMITS)
+            kind: {each for each in active if each.limits is kind}
+            for kind in (PER_USER_CIRCUIT_LIMITS, PER_RELAY_CIRCUIT_LIMITS)
         }
         self._relayed = dict(self._relayed)
         idle = [hop for hop in self._relayed if now - hop.heard_at >= EVICTABLE_AFTER_S]
@@ -228,25 +231,28 @@ class AdmissionControl:
 
     @property
     def _uplink_cells_per_s(self) -> float:
-        return max(MIN_UPLINK_CELLS_PER_S, self._links.uplink.rate / WIRE_BYTES)
+        return max(MIN_UPLINK_CELLS_PER_S, self._links.uplink.rate / CELL_WIRE_BYTES)
 
-    def _eviction_candidates(self, source: CircuitSource, now: float) -> Hops | None:
+    def _eviction_candidates(self, source: CircuitSource, now: float) -> OrderedHopSet | None:
         """Returns the circuits whose last must be evicted for a full table to admit one more from `source`.
 
         Returns None if the new circuit should be refused instead.
         """
         held, size = len(source.hops), len(self.hops)
-        relay, user = self._largest[RELAY_LIMITS].hops, self._largest[USER_LIMITS].hops
+        relay, user = (
+            self._largest[PER_RELAY_CIRCUIT_LIMITS].hops,
+            self._largest[PER_USER_CIRCUIT_LIMITS].hops,
+        )
         if len(relay) > max(DOMINANT_RELAY_TABLE_FRACTION * size, 2 * held + 1):
             return relay
         mostly_relayed = 2 * len(self._relayed) > size
-        if source.limits is RELAY_LIMITS:
+        if source.limits is PER_RELAY_CIRCUIT_LIMITS:
             return (self._still_idle(now) if mostly_relayed else user) or None
-        if mostly_relayed and held < GUARANTEED_HOPS_PER_USER:
+        if mostly_relayed and held < GUARANTEED_CIRCUITS_PER_USER:
             return self._relayed
         return user if len(user) > 2 * held + 1 else None
 
-    def _still_idle(self, now: float) -> Hops:
+    def _still_idle(self, now: float) -> OrderedHopSet:
         """Returns the idle hops, after removing from their end any that carried a cell since the sweep."""
         while self._idle and now - next(reversed(self._idle)).heard_at < EVICTABLE_AFTER_S:
             self._idle.popitem()
@@ -255,11 +261,11 @@ class AdmissionControl:
     def _source_of(self, link: Link, now: float) -> CircuitSource | None:
         key: Address | bytes | str
         if self._links.is_relay(link.address):
-            key, limits = link.address, RELAY_LIMITS
+            key, limits = link.address, PER_RELAY_CIRCUIT_LIMITS
         elif link.neighbour_key and self._links.is_outbound_relay(link.neighbour_key):
-            key, limits = link.neighbour_key, RELAY_LIMITS
+            key, limits = link.neighbour_key, PER_RELAY_CIRCUIT_LIMITS
         else:
-            key, limits = netblock_of(link.address, self._links.testing), USER_LIMITS
-        if key not in self._sources and len(self._sources) < MAX_SOURCES:
+            key, limits = netblock_of(link.address, self._links.testing), PER_USER_CIRCUIT_LIMITS
+        if key not in self._sources and len(self._sources) < MAX_TRACKED_CIRCUIT_SOURCES:
             self._sources[key] = CircuitSource(limits, now)
         return self._sources.get(key)

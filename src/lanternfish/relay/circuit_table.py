@@ -9,9 +9,9 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
-from lanternfish.link import Kind, Link, Links
-from lanternfish.onion import Service
-from lanternfish.onion.handshake import GUARD_DEPTH, CreatedStatus, HopHandshake, HopVerdict
+from lanternfish.link import CellKind, Link, Links
+from lanternfish.onion import LastHopService
+from lanternfish.onion.handshake import HOPS_AFTER_GUARD, CreatedStatus, HopHandshake, HopVerdict
 from lanternfish.onion.outbound import SILENT_CIRCUIT_ID_FLAG
 from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
 from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
@@ -24,12 +24,12 @@ from lanternfish.relay.padding import DelayLine, PaddedForwardingHop
 from lanternfish.relay.replays import ReplayCache
 from lanternfish.wire import Address, Malformed
 
-SWEEP_INTERVAL_S = 3.0
+IDLE_CIRCUIT_SWEEP_INTERVAL_S = 3.0
 
 # A relay that is shutting down closes its circuits gradually over this time, so that each user can replace
 # one circuit while the others still work.
-DRAIN_TIME_S = 20.0
-DRAIN_STEP_S = 0.25
+SHUTDOWN_DRAIN_TIME_S = 20.0
+SHUTDOWN_DRAIN_STEP_S = 0.25
 
 
 class CircuitTable:
@@ -41,7 +41,7 @@ class CircuitTable:
         links: Links,
         onion_keys: Iterable[PrivateKey],
         directory_client: DirectoryClient,
-        services: Mapping[int, Service],
+        services: Mapping[int, LastHopService],
     ) -> None:
         self.host = host
         self.links = links
@@ -70,10 +70,10 @@ class CircuitTable:
         return len(self._admission.hops)
 
     def drain(self, now: float) -> None:
-        """Stops admitting circuits, and closes the existing circuits within `DRAIN_TIME_S`."""
+        """Stops admitting circuits, and closes the existing circuits within `SHUTDOWN_DRAIN_TIME_S`."""
         if not self._admission.leaving:
             self._admission.leaving = True
-            self._drained_by = now + DRAIN_TIME_S
+            self._drained_by = now + SHUTDOWN_DRAIN_TIME_S
             self._drainer.set(now)
 
     def cancel_drain(self) -> None:
@@ -106,12 +106,14 @@ class CircuitTable:
     def forget(self, hop: Hop) -> None:
         self._admission.remove(hop)
 
-    def _on_unknown_circuit(self, link: Link, kind: Kind, circuit_id: int, body: bytes, now: float) -> None:
-        if kind is Kind.CREATE and (link.standing or not link.outgoing) and body not in self._replays:
+    def _on_unknown_circuit(
+        self, link: Link, kind: CellKind, circuit_id: int, body: bytes, now: float
+    ) -> None:
+        if kind is CellKind.CREATE and (link.standing or not link.outgoing) and body not in self._replays:
             self._create(link, circuit_id, body, now)
         else:
             self.host.drops["no such circuit"] += 1
-            if kind is Kind.DESTROY or not self.answers_unknown_circuits(link):
+            if kind is CellKind.DESTROY or not self.answers_unknown_circuits(link):
                 return
             if circuit_id & SILENT_CIRCUIT_ID_FLAG:
                 self.closed_hops.repeat_destroy(link, circuit_id, now)
@@ -119,16 +121,16 @@ class CircuitTable:
                 self._unknown_circuits.answer_with_destroy(link, kind, circuit_id, body, now)
 
     def _create(self, link: Link, circuit_id: int, create: bytes, now: float) -> None:
-        self._sweeper.set_no_later_than(now + SWEEP_INTERVAL_S)
+        self._sweeper.set_no_later_than(now + IDLE_CIRCUIT_SWEEP_INTERVAL_S)
         source = self._admission.admit_or_refuse(link, now)
         if isinstance(source, CircuitRefusal):
             self._refused[source.value] += 1
-            self._refusals.answer(link, circuit_id, Kind.CREATED, CreatedStatus.BUSY.to_bytes(), now)
+            self._refusals.answer(link, circuit_id, CellKind.CREATED, CreatedStatus.BUSY.to_bytes(), now)
             return
         proposed = self._open(create)
         if proposed is None:
             self.host.drops["bad CREATE"] += 1
-            self._unknown_circuits.answer(link, circuit_id, Kind.DESTROY, b"", now)
+            self._unknown_circuits.answer(link, circuit_id, CellKind.DESTROY, b"", now)
             return
         self._replays.add(create)
         self._admitted += 1
@@ -140,7 +142,7 @@ class CircuitTable:
             )
             self._admission.add(transit, source, now)
             self._extend(
-                transit, proposed.next_id, link.address if proposed.depth == GUARD_DEPTH else None, now
+                transit, proposed.next_id, link.address if proposed.depth == HOPS_AFTER_GUARD else None, now
             )
         else:
             last = LastHop(self, link, circuit_id, proposed, now)
@@ -182,12 +184,12 @@ class CircuitTable:
         for hop in list(self._admission.hops):
             hop.expire_idle_state(now)
         self._admission.forget_idle_sources(now)
-        self._sweeper.set(now + SWEEP_INTERVAL_S)
+        self._sweeper.set(now + IDLE_CIRCUIT_SWEEP_INTERVAL_S)
 
     def _close_some(self, now: float) -> None:
         hops = list(self._admission.hops)
-        steps_left = max(1.0, (self._drained_by - now) / DRAIN_STEP_S)
+        steps_left = max(1.0, (self._drained_by - now) / SHUTDOWN_DRAIN_STEP_S)
         for hop in self.host.random.sample(hops, math.ceil(len(hops) / steps_left)):
             hop.destroy(now)
         if self._admission.hops:
-            self._drainer.set(now + DRAIN_STEP_S)
+            self._drainer.set(now + SHUTDOWN_DRAIN_STEP_S)

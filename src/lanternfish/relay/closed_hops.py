@@ -8,8 +8,8 @@ the round trip between the guard and the middle relay.
 import math
 from dataclasses import dataclass
 
-from lanternfish.host import budget, trim
-from lanternfish.link import Kind, Link
+from lanternfish.host import budget, evict_oldest_entries
+from lanternfish.link import CellKind, Link
 
 # When more closed circuits than this are remembered, the oldest is forgotten.
 MAX_CLOSED_HOPS = budget.CLOSED_HOPS.max_entries
@@ -33,11 +33,11 @@ class ClosedHops:
 
     def add(self, link: Link, circuit_id: int) -> None:
         self._repeats[hash((link.address, circuit_id))] = _Repeats()
-        trim(self._repeats, MAX_CLOSED_HOPS)
+        evict_oldest_entries(self._repeats, MAX_CLOSED_HOPS)
 
     def repeat_destroy(self, link: Link, circuit_id: int, now: float) -> None:
         repeats = self._repeats.get(hash((link.address, circuit_id)))
         if repeats and repeats.left and now >= repeats.sent_at + MIN_DESTROY_INTERVAL_S:
             repeats.left -= 1
             repeats.sent_at = now
-            link.create_flow_queue(circuit_id).push(Kind.DESTROY, b"", now)
+            link.create_flow_queue(circuit_id).push(CellKind.DESTROY, b"", now)

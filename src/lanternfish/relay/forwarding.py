@@ -1,8 +1,8 @@
 """Extends a circuit from a guard or middle relay to the next relay, and then forwards its cells."""
 
-from lanternfish.link import DATA, FlowQueue, Kind, Link
-from lanternfish.onion.handshake import GUARD_DEPTH, CreatedStatus, HopHandshake, HopVerdict
-from lanternfish.onion.outbound import OutboundCircuit, destroy_copies
+from lanternfish.link import DATA_CELL_KIND, CellKind, FlowQueue, Link
+from lanternfish.onion.handshake import HOPS_AFTER_GUARD, CreatedStatus, HopHandshake, HopVerdict
+from lanternfish.onion.outbound import OutboundCircuit, destroy_cell_copy_count
 from lanternfish.relay.hop import Hop, HopTable
 from lanternfish.relay.next_hops import NextHopHandshake
 from lanternfish.wire import sizes
@@ -41,7 +41,7 @@ class ForwardingHop(Hop):
 
     def extend(self, next_link: Link, handshake: NextHopHandshake, now: float) -> None:
         self._next_link, self._handshake = next_link, handshake
-        is_guard = self._proposed is not None and self._proposed.depth == GUARD_DEPTH
+        is_guard = self._proposed is not None and self._proposed.depth == HOPS_AFTER_GUARD
         outbound = OutboundCircuit(self._backward, self._lose_next)
         self._next_id = outbound.attach_to_link(next_link, self._table.host.random, silent=is_guard)
         self._next_flow_queue = next_link.create_flow_queue(self._next_id)
@@ -55,7 +55,7 @@ class ForwardingHop(Hop):
         self._extending = True
         if self._proposed is not None and self._next_flow_queue is not None:
             for _ in range(min(self._copies, 2)):
-                self._next_flow_queue.push(Kind.CREATE, self._proposed.inner, now)
+                self._next_flow_queue.push(CellKind.CREATE, self._proposed.inner, now)
 
     def _repeat(self, now: float) -> None:
         if self._proposed is None or self._next_flow_queue is None:
@@ -71,21 +71,23 @@ class ForwardingHop(Hop):
         # While the link is still opening, only two copies of the CREATE are queued, because more would be
         # useless.
         if self._extending and (self._next_link.is_open or self._copies <= 2):
-            self._next_flow_queue.push(Kind.CREATE, self._proposed.inner, now)
+            self._next_flow_queue.push(CellKind.CREATE, self._proposed.inner, now)
         if waited > WAITING_NOTICE_AFTER_S:
-            self._flow_queue.push(Kind.CREATED, CreatedStatus.WAITING.to_bytes(), now)
+            self._flow_queue.push(CellKind.CREATED, CreatedStatus.WAITING.to_bytes(), now)
 
     def _forward(self, inner: bytes, now: float) -> None:
         assert self._next_flow_queue is not None
-        self._next_flow_queue.push(DATA, inner, now)
+        self._next_flow_queue.push(DATA_CELL_KIND, inner, now)
 
-    def _backward(self, kind: Kind, body: bytes, now: float) -> None:
-        if kind is DATA:
+    def _backward(self, kind: CellKind, body: bytes, now: float) -> None:
+        if kind is DATA_CELL_KIND:
             if self._sealer is not None:
-                self._flow_queue.push(kind, self._sealer.seal(body[: self._size - sizes.LAYER]), now)
-        elif kind is Kind.CREATED:
+                self._flow_queue.push(
+                    kind, self._sealer.seal(body[: self._size - sizes.ONION_LAYER_OVERHEAD]), now
+                )
+        elif kind is CellKind.CREATED:
             self._hear_progress(body, now)
-        elif kind is Kind.DESTROY:
+        elif kind is CellKind.DESTROY:
             self._release(now, tell_next=False)
             self._lose_next(now)
 
@@ -121,6 +123,6 @@ class ForwardingHop(Hop):
         if flow_queue is not None:
             self._next_link.circuits.pop(self._next_id, None)
             if tell_next and self._extending:
-                for _ in range(destroy_copies(self._next_id)):
-                    flow_queue.push(Kind.DESTROY, b"", now)
+                for _ in range(destroy_cell_copy_count(self._next_id)):
+                    flow_queue.push(CellKind.DESTROY, b"", now)
             flow_queue.close()

@@ -6,12 +6,12 @@ periodically removes abandoned hops.
 
 from typing import Protocol
 
-from lanternfish.crypto import Opener, Sealer
+from lanternfish.crypto import CellDecryptor, CellEncryptor
 from lanternfish.crypto.sealing import CELLS_PER_KEY
 from lanternfish.host import Host
-from lanternfish.link import DATA, Kind, Link, Links
+from lanternfish.link import DATA_CELL_KIND, CellKind, Link, Links
 from lanternfish.onion.handshake import HopHandshake, HopVerdict
-from lanternfish.onion.layers import CIRCUIT_KEEPALIVE_S, layer_size
+from lanternfish.onion.layers import CIRCUIT_KEEPALIVE_S, onion_layer_size
 from lanternfish.onion.outbound import SILENT_CIRCUIT_DESTROY_COPIES, SILENT_CIRCUIT_ID_FLAG
 from lanternfish.relay.closed_hops import ClosedHops
 
@@ -74,18 +74,18 @@ class Hop:
         # The number of duplicate CREATEs that are still exempt from the rate limit. It starts at one, because
         # every originator sends its CREATE twice.
         self._free_repeats = 1
-        self._size = layer_size(proposed.depth)
+        self._size = onion_layer_size(proposed.depth)
         # The decrypted CREATE request, kept until this relay has answered it.
         self._proposed: HopHandshake | None = proposed
         # This relay's CREATED answer, kept while it may need to be retransmitted.
         self._answer: bytes | None = None
         # The ciphers for this relay's onion layer, which exist only while the circuit is open.
-        self._opener: Opener | None = None
-        self._sealer: Sealer | None = None
+        self._opener: CellDecryptor | None = None
+        self._sealer: CellEncryptor | None = None
         link.circuits[circuit_id] = self
 
-    def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
-        if kind is DATA:
+    def on_cell(self, kind: CellKind, body: bytes, now: float) -> None:
+        if kind is DATA_CELL_KIND:
             inner = self._opener.open(body[: self._size]) if self._opener is not None else None
             if inner is None:
                 self._table.host.drops["layer forged or replayed"] += 1
@@ -93,13 +93,13 @@ class Hop:
             self.heard_at = now
             self._answer = None
             self._forward(inner, now)
-        elif kind is Kind.CREATE:
+        elif kind is CellKind.CREATE:
             if self._free_repeats or self._table.allows_repeat(now):
                 self._free_repeats = max(0, self._free_repeats - 1)
                 self._repeat(now)
             else:
                 self._table.host.drops["CREATE repeated too often"] += 1
-        elif kind is Kind.DESTROY:
+        elif kind is CellKind.DESTROY:
             self.destroy(now, tell_previous=False)
 
     def on_link_lost(self, now: float) -> None:
@@ -126,7 +126,7 @@ class Hop:
             for _ in range(
                 1 if self._table.answers_unknown_circuits(self._link) else SILENT_CIRCUIT_DESTROY_COPIES
             ):
-                self._flow_queue.push(Kind.DESTROY, b"", now)
+                self._flow_queue.push(CellKind.DESTROY, b"", now)
         self._flow_queue.close()
         self._table.forget(self)
         self._release(now)
@@ -141,12 +141,12 @@ class Hop:
         self._proposed = None
         self._free_repeats = FREE_REPEATS_AFTER_ANSWER
         if verdict is HopVerdict.ACCEPTED:
-            self._opener, self._sealer = Opener(keys.receive), Sealer(keys.send)
-        self._flow_queue.push(Kind.CREATED, self._answer, now)
+            self._opener, self._sealer = CellDecryptor(keys.receive), CellEncryptor(keys.send)
+        self._flow_queue.push(CellKind.CREATED, self._answer, now)
 
     def _repeat(self, now: float) -> None:
         if self._answer is not None:
-            self._flow_queue.push(Kind.CREATED, self._answer, now)
+            self._flow_queue.push(CellKind.CREATED, self._answer, now)
 
     def _forward(self, inner: bytes, now: float) -> None:
         raise NotImplementedError

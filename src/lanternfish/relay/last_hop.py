@@ -2,11 +2,11 @@
 
 from collections.abc import Callable
 
-from lanternfish.host import ignore
-from lanternfish.link import DATA, Link
-from lanternfish.onion import CircuitEnd, Service
+from lanternfish.host import no_op_callback
+from lanternfish.link import DATA_CELL_KIND, Link
+from lanternfish.onion import CircuitEnd, LastHopService
 from lanternfish.onion.handshake import HopHandshake, HopVerdict
-from lanternfish.onion.layers import PING, PONG, encode_cell_plaintext
+from lanternfish.onion.layers import PING_COMMAND, PONG_COMMAND, encode_cell_plaintext
 from lanternfish.relay.hop import Hop, HopTable
 
 
@@ -30,7 +30,7 @@ class LastHop(Hop):
         # PONG.
         self._pong = b""
 
-    def start_service(self, service: Service | None, request: bytes, now: float) -> None:
+    def start_service(self, service: LastHopService | None, request: bytes, now: float) -> None:
         self.end = ServiceEnd(self)
         reply = service(self.end, request, now) if service else None
         if self.closed:
@@ -41,7 +41,7 @@ class LastHop(Hop):
 
     def send_to_originator(self, inner: bytes, now: float) -> None:
         if self._sealer is not None:
-            self._flow_queue.push(DATA, self._sealer.seal(inner), now)
+            self._flow_queue.push(DATA_CELL_KIND, self._sealer.seal(inner), now)
 
     def hang_up(self, now: float) -> None:
         self.end = None
@@ -55,8 +55,8 @@ class LastHop(Hop):
         if self.end is not None and self.end.on_confirmed is not None:
             action, self.end.on_confirmed = self.end.on_confirmed, None
             self._pong = action(now)
-        if inner[0] == PING:
-            self.send_to_originator(encode_cell_plaintext(PONG, self._pong), now)
+        if inner[0] == PING_COMMAND:
+            self.send_to_originator(encode_cell_plaintext(PONG_COMMAND, self._pong), now)
         elif self.partner is not None:
             self.partner.send_to_originator(inner, now)
         elif self.end is not None:
@@ -81,8 +81,8 @@ class ServiceEnd:
 
     def __init__(self, hop: LastHop) -> None:
         self._hop = hop
-        self.on_cell: Callable[[int, bytes, float], object] = ignore
-        self.on_close: Callable[[float], object] = ignore
+        self.on_cell: Callable[[int, bytes, float], object] = no_op_callback
+        self.on_close: Callable[[float], object] = no_op_callback
         self.on_confirmed: Callable[[float], bytes] | None = None
 
     def send(self, command: int, payload: bytes, now: float) -> None:
@@ -101,5 +101,5 @@ class ServiceEnd:
 
         Their reference cycle would otherwise keep the hop in memory until a full garbage collection.
         """
-        self.on_cell = self.on_close = ignore
+        self.on_cell = self.on_close = no_op_callback
         self.on_confirmed = None

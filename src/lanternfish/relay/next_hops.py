@@ -11,15 +11,15 @@ from collections.abc import Callable
 from functools import partial
 
 from lanternfish.directory import Relay
-from lanternfish.host import budget, trim
+from lanternfish.host import budget, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address
 
 # A user's handshake with the next relay is remembered for less than a link's idle timeout. Otherwise a user
 # could find the link still open without a handshake, and learn that another user had kept it open.
-HANDSHAKE_LIFETIME_S = 240.0
+REMEMBERED_HANDSHAKE_LIFETIME_S = 240.0
 # When more handshakes than this are remembered, the least recently used is forgotten.
-MAX_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.max_entries
+MAX_REMEMBERED_HANDSHAKES = budget.REMEMBERED_HANDSHAKES.max_entries
 
 
 class NextHopHandshake:
@@ -29,7 +29,7 @@ class NextHopHandshake:
 
     def __init__(self, now: float, rtt: float | None = None) -> None:
         self.began_at = now
-        self.expires_at = now + HANDSHAKE_LIFETIME_S
+        self.expires_at = now + REMEMBERED_HANDSHAKE_LIFETIME_S
         self.rtt = rtt  # The handshake's round-trip time, or None until the next relay has answered.
         # The callbacks to run when the next relay answers the handshake.
         self.waiting: tuple[Callable[[float], None], ...] = ()
@@ -53,12 +53,12 @@ class NextHops:
         if handshake is None or now > handshake.expires_at:
             self._handshakes.pop(key, None)
             handshake = self._handshakes[key] = NextHopHandshake(now)
-            trim(self._handshakes, MAX_HANDSHAKES)
+            evict_oldest_entries(self._handshakes, MAX_REMEMBERED_HANDSHAKES)
             self._links.handshake(relay.address, relay.key, now, partial(self._ended, key, handshake))
         elif user is not None:
             # Each use extends the lifetime of a user's handshake, so that a seeder can avoid new handshakes
             # by using its lanes regularly.
-            handshake.expires_at = now + HANDSHAKE_LIFETIME_S
+            handshake.expires_at = now + REMEMBERED_HANDSHAKE_LIFETIME_S
             self._handshakes[key] = self._handshakes.pop(key)
         link = self._links.connect(relay.address, relay.key, now)
         # The link's idle timeout is renewed even if this circuit never sends a cell. The link must outlive

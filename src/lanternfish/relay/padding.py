@@ -11,7 +11,7 @@ import itertools
 from collections.abc import Callable
 
 from lanternfish.host import Host, budget
-from lanternfish.link import Kind, Link
+from lanternfish.link import CellKind, Link
 from lanternfish.onion.handshake import HopHandshake
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.hop import HopTable
@@ -22,21 +22,21 @@ PADDED_RTT_S = 0.3
 # When a relay is delaying more cells than this, the cell that is due next is sent early.
 MAX_DELAYED_CELLS = budget.DELAYED_CELLS.max_entries
 
-Deliver = Callable[[Kind, bytes, float], None]
+DeliverCellCallback = Callable[[CellKind, bytes, float], None]
 
 
 class DelayLine:
     """The queue of cells that a guard is delaying to pad their circuits' round-trip times."""
 
     def __init__(self, host: Host) -> None:
-        self._heap: list[tuple[float, int, Deliver, Kind, bytes]] = []
+        self._heap: list[tuple[float, int, DeliverCellCallback, CellKind, bytes]] = []
         self._order = itertools.count()
         self._timer = host.timer(self._deliver_due)
 
     def __len__(self) -> int:
         return len(self._heap)
 
-    def hold(self, due: float, deliver: Deliver, kind: Kind, body: bytes, now: float) -> None:
+    def hold(self, due: float, deliver: DeliverCellCallback, kind: CellKind, body: bytes, now: float) -> None:
         heapq.heappush(self._heap, (due, next(self._order), deliver, kind, body))
         self._timer.set_no_later_than(due)
         if len(self._heap) > MAX_DELAYED_CELLS:
@@ -72,10 +72,10 @@ class PaddedForwardingHop(ForwardingHop):
         # forwarded.
         self._delay = 0.0
 
-    def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
+    def on_cell(self, kind: CellKind, body: bytes, now: float) -> None:
         self._line.hold(now + self._delay, super().on_cell, kind, body, now)
 
-    def _backward(self, kind: Kind, body: bytes, now: float) -> None:
+    def _backward(self, kind: CellKind, body: bytes, now: float) -> None:
         self._line.hold(now + self._delay, super()._backward, kind, body, now)
 
     def _rtt(self) -> float:

@@ -7,7 +7,7 @@ repeat the same extension or request many times, in a pattern that an accomplice
 from lanternfish.host import budget
 
 # The replay cache keeps two generations of this many entries. When the newer is full, the older is discarded.
-ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.max_entries // 2
+REPLAY_CACHE_ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.max_entries // 2
 # A CREATE is remembered by this many bytes of its ephemeral key. An attacker cannot aim for a collision with
 # a key that it has not seen.
 _FINGERPRINT_BYTES = 8
@@ -25,7 +25,7 @@ class ReplayCache:
         return fingerprint in self._newer or fingerprint in self._older
 
     def add(self, create: bytes) -> None:
-        if len(self._newer) >= ENTRIES_PER_GENERATION:
+        if len(self._newer) >= REPLAY_CACHE_ENTRIES_PER_GENERATION:
             self._older, self._newer = self._newer, set()
         self._newer.add(_fingerprint(create))
 

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from lanternfish.crypto import Keys
-from lanternfish.onion import CARRY, Circuit
+from lanternfish.crypto import SessionKeys
+from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit
 
 
 @dataclass(frozen=True, slots=True)
@@ -16,7 +16,7 @@ class Connection:
     """
 
     circuit: Circuit
-    keys: Keys
+    keys: SessionKeys
     hello: bytes = field(repr=False)
     greeting: bytes = field(repr=False)
     _on_first_payload: Callable[[], object] | None = field(default=None, repr=False)
@@ -27,7 +27,9 @@ class Connection:
         """Sets the callbacks for the peer's data cells and for the closing of the circuit."""
 
         def on_cell(command: int, payload: bytes, now: float) -> None:
-            if command == CARRY:  # Any other cell is a late duplicate of the seeder's greeting.
+            if (
+                command == END_TO_END_DATA_COMMAND
+            ):  # Any other cell is a late duplicate of the seeder's greeting.
                 on_payload(payload, now)
 
         def on_first_cell(command: int, payload: bytes, now: float) -> None:

@@ -8,26 +8,32 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey, derive, verify
-from lanternfish.directory import ID_SIZE
-from lanternfish.directory.versions import PROTOCOLS, Protocols
+from lanternfish.crypto import KEY_SIZE, SIGNATURE_SIZE, PrivateKey, SigningKey, derive_key, verify_signature
+from lanternfish.directory import RELAY_ID_SIZE
+from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS, ProtocolVersionRange
 from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed, Reader, parity
 
 INTRO_CIRCUITS_PER_DESCRIPTOR = 3
 INTRO_CIRCUIT_ID_SIZE = 12
-VERSION_SIZE = 6
+DESCRIPTOR_VERSION_SIZE = 6
 # Space in the descriptor for future fields, which is signed but currently ignored. It must be reserved in
 # advance, because ring relays store descriptors of only one size.
-RESERVED_SIZE = 4
-_INTRO_CIRCUITS_SIZE = INTRO_CIRCUITS_PER_DESCRIPTOR * (ID_SIZE + INTRO_CIRCUIT_ID_SIZE)
+DESCRIPTOR_RESERVED_BYTES = 4
+_INTRO_CIRCUITS_SIZE = INTRO_CIRCUITS_PER_DESCRIPTOR * (RELAY_ID_SIZE + INTRO_CIRCUIT_ID_SIZE)
 DESCRIPTOR_SIZE = (
-    2 * KEY_SIZE + VERSION_SIZE + 1 + _INTRO_CIRCUITS_SIZE + len(PROTOCOLS) + RESERVED_SIZE + SIGNATURE_SIZE
+    2 * KEY_SIZE
+    + DESCRIPTOR_VERSION_SIZE
+    + 1
+    + _INTRO_CIRCUITS_SIZE
+    + len(SUPPORTED_PROTOCOL_VERSIONS)
+    + DESCRIPTOR_RESERVED_BYTES
+    + SIGNATURE_SIZE
 )
 
 _PUBLIC, _COMPLETE, _PARITY, _BUNDLES = 1, 2, 4, 8
 _SIGNATURE_CONTEXT = b"lanternfish peer"
-_NO_RELAY = bytes(ID_SIZE)
+_NO_RELAY = bytes(RELAY_ID_SIZE)
 
 
 class Descriptor(Protocol):
@@ -73,7 +79,7 @@ class SeederDescriptor:
     complete: bool  # The seeder has every piece of the collection.
     intro_circuits: tuple[IntroCircuitAddress, ...]
     _encoded: bytes = field(repr=False)
-    protocols: Protocols = PROTOCOLS
+    protocols: ProtocolVersionRange = SUPPORTED_PROTOCOL_VERSIONS
     # The seeder serves parity chunks, and accepts a first request for data inside the downloader's hello.
     has_parity: bool = False
     takes_bundles: bool = False  # The seeder accepts several introductions bundled in one message.
@@ -87,15 +93,15 @@ class SeederDescriptor:
         """Parses a descriptor, ignoring trailing bytes. Raises `Malformed` if the signature is invalid."""
         reader = Reader(encoded)
         key, connection_key = reader.take(KEY_SIZE), reader.take(KEY_SIZE)
-        version, flags = reader.uint(VERSION_SIZE), reader.uint(1)
+        version, flags = reader.uint(DESCRIPTOR_VERSION_SIZE), reader.uint(1)
         places = [
-            IntroCircuitAddress(reader.take(ID_SIZE), reader.take(INTRO_CIRCUIT_ID_SIZE))
+            IntroCircuitAddress(reader.take(RELAY_ID_SIZE), reader.take(INTRO_CIRCUIT_ID_SIZE))
             for _ in range(INTRO_CIRCUITS_PER_DESCRIPTOR)
         ]
-        protocols, _ = Protocols.read(reader), reader.take(RESERVED_SIZE)
+        protocols, _ = ProtocolVersionRange.read(reader), reader.take(DESCRIPTOR_RESERVED_BYTES)
         signature = reader.take(SIGNATURE_SIZE)
         signed = _SIGNATURE_CONTEXT + encoded[: DESCRIPTOR_SIZE - SIGNATURE_SIZE]
-        if not verify(key, signed, signature):
+        if not verify_signature(key, signed, signature):
             raise Malformed("a seeder's descriptor has an invalid signature")
         intro_circuits = tuple(
             intro_circuit for intro_circuit in places if intro_circuit.relay_id != _NO_RELAY
@@ -116,13 +122,13 @@ class SeederKeys:
     """
 
     def __init__(self, secret: bytes, uri: ShareUri) -> None:
-        self.secret = derive(secret, b"lanternfish persona" + uri.info_hash)
-        self._signer = SigningKey(derive(self.secret, b"signing"))
+        self.secret = derive_key(secret, b"lanternfish persona" + uri.info_hash)
+        self._signer = SigningKey(derive_key(self.secret, b"signing"))
         self.key = self._signer.public
-        self.connection_key = PrivateKey(derive(self.secret, b"channel"))
+        self.connection_key = PrivateKey(derive_key(self.secret, b"channel"))
         # Descriptor versions are based on the clock, so that they keep increasing across restarts. A secret
         # offset hides the clock's actual value from readers.
-        self._offset = int.from_bytes(derive(self.secret, b"version", VERSION_SIZE - 1))
+        self._offset = int.from_bytes(derive_key(self.secret, b"version", DESCRIPTOR_VERSION_SIZE - 1))
         self._version = 0
 
     def sign(
@@ -133,8 +139,13 @@ class SeederKeys:
         body = (
             self.key
             + self.connection_key.public
-            + self._version.to_bytes(VERSION_SIZE)
+            + self._version.to_bytes(DESCRIPTOR_VERSION_SIZE)
             + bytes([public * _PUBLIC | complete * _COMPLETE | parity.AVAILABLE * _PARITY | _BUNDLES])
         )
-        body = body + places.ljust(_INTRO_CIRCUITS_SIZE, b"\0") + PROTOCOLS.encode() + bytes(RESERVED_SIZE)
+        body = (
+            body
+            + places.ljust(_INTRO_CIRCUITS_SIZE, b"\0")
+            + SUPPORTED_PROTOCOL_VERSIONS.encode()
+            + bytes(DESCRIPTOR_RESERVED_BYTES)
+        )
         return SeederDescriptor.decode(body + self._signer.sign(_SIGNATURE_CONTEXT + body))

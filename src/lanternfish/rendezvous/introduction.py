@@ -14,26 +14,28 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from random import Random
 
-from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, PrivateKey, Responder, derive
-from lanternfish.directory import ID_SIZE
+from lanternfish.crypto import HANDSHAKE_OVERHEAD, Initiator, PrivateKey, Responder, derive_key
+from lanternfish.directory import RELAY_ID_SIZE
 from lanternfish.manifest import ShareUri
-from lanternfish.rendezvous.messages import COOKIE_SIZE
+from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE
 from lanternfish.wire import Malformed, Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
-LABEL_SIZE = 8
+COLLECTION_LABEL_SIZE = 8
 MAX_HELLO_BYTES = 500
 MAX_GREETING_BYTES = 600
-MIN_INTRODUCTION_BYTES = LABEL_SIZE + HANDSHAKE_OVERHEAD + 4 + ID_SIZE + COOKIE_SIZE
+MIN_INTRODUCTION_BYTES = (
+    COLLECTION_LABEL_SIZE + HANDSHAKE_OVERHEAD + 4 + RELAY_ID_SIZE + RENDEZVOUS_COOKIE_SIZE
+)
 MAX_INTRODUCTION_BYTES = MIN_INTRODUCTION_BYTES + MAX_HELLO_BYTES
 
-_BUNDLE_LABEL = bytes(LABEL_SIZE)
+_BUNDLE_LABEL = bytes(COLLECTION_LABEL_SIZE)
 _PROLOGUE = b"lanternfish connection 1"
 
 
-def label(uri: ShareUri, peer_key: bytes) -> bytes:
+def collection_label(uri: ShareUri, peer_key: bytes) -> bytes:
     """Returns the prefix that tells a seeder which of its collections an introduction is for."""
-    return derive(uri.info_hash, b"lanternfish label" + peer_key, LABEL_SIZE)
+    return derive_key(uri.info_hash, b"lanternfish label" + peer_key, COLLECTION_LABEL_SIZE)
 
 
 def initiate_handshake(
@@ -55,17 +57,17 @@ def _psk(uri: ShareUri) -> bytes:
 
     Putting the URI in the Noise prologue would authenticate it, but would not mix it into the session keys.
     """
-    return derive(uri.info_hash, b"lanternfish connection psk")
+    return derive_key(uri.info_hash, b"lanternfish connection psk")
 
 
-def bundle(introductions: Sequence[bytes]) -> bytes:
+def bundle_introductions(introductions: Sequence[bytes]) -> bytes:
     """Packs introductions into one bundle, which must not exceed `MAX_INTRODUCTION_BYTES` to be delivered."""
     if len(introductions) == 1:
         return introductions[0]
-    return _BUNDLE_LABEL + b"".join(map(sized, introductions))
+    return _BUNDLE_LABEL + b"".join(map(length_prefixed, introductions))
 
 
-def unbundle(delivered: bytes) -> list[bytes]:
+def unbundle_introductions(delivered: bytes) -> list[bytes]:
     """Splits a message from an introduction point into introductions. A malformed bundle yields none.
 
     Malformed bundles do not raise an exception, because anybody with the share URI can send one, and the same
@@ -73,7 +75,7 @@ def unbundle(delivered: bytes) -> list[bytes]:
     """
     if not delivered.startswith(_BUNDLE_LABEL):
         return [delivered]
-    reader = Reader(delivered[LABEL_SIZE:])
+    reader = Reader(delivered[COLLECTION_LABEL_SIZE:])
     introductions = []
     try:
         while reader.remaining:
@@ -85,7 +87,7 @@ def unbundle(delivered: bytes) -> list[bytes]:
     return introductions if all(len(each) >= MIN_INTRODUCTION_BYTES for each in introductions) else []
 
 
-def bid_divisor(introduction: bytes) -> int:
+def pow_bid_size_divisor(introduction: bytes) -> int:
     """Returns the number by which a bid is divided, so that longer introductions need more proof of work."""
     return len(introduction) // MIN_INTRODUCTION_BYTES
 
@@ -106,4 +108,9 @@ class Invitation:
 
     @classmethod
     def read(cls, reader: Reader) -> "Invitation":
-        return cls(reader.uint(4), reader.take(ID_SIZE), reader.take(COOKIE_SIZE), reader.read_remaining())
+        return cls(
+            reader.uint(4),
+            reader.take(RELAY_ID_SIZE),
+            reader.take(RENDEZVOUS_COOKIE_SIZE),
+            reader.read_remaining(),
+        )

@@ -5,14 +5,16 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 
 from lanternfish.host import Host
-from lanternfish.onion import Circuit, CircuitEnd, CloseReason, Service
-from lanternfish.rendezvous.proof_of_work import BidQuote, Proof
-from lanternfish.rendezvous.topic import POSITION_SIZE, SEALED_SIZE
+from lanternfish.onion import Circuit, CircuitEnd, CloseReason, LastHopService
+from lanternfish.rendezvous.proof_of_work import ProofOfWork, ProofOfWorkQuote
+from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, RING_POSITION_SIZE
 from lanternfish.wire import Malformed, Reader, sizes
 
-CLAIM_SIZE = 16  # A claim is a secret that proves ownership of a descriptor slot or an introduction circuit.
+CLAIM_SECRET_SIZE = (
+    16  # A claim is a secret that proves ownership of a descriptor slot or an introduction circuit.
+)
 # A cookie is a secret that a rendezvous point uses to match the downloader's and the seeder's circuits.
-COOKIE_SIZE = 16
+RENDEZVOUS_COOKIE_SIZE = 16
 
 # A guard can record a CREATE cell and replay it, or deliver it days late, and then watch for the effect. A
 # request with a publicly visible effect therefore ends with this byte, which tells the relay to act only
@@ -23,12 +25,12 @@ DEFER_UNTIL_CONFIRMED = b"\1"
 MIN_ANNOUNCEMENT_POW_SCORE = 16
 # How long a ring relay remembers a downloader's report that no announced seeder works. This exceeds the
 # interval at which seeders re-announce to a full topic, so each of them sees the report.
-ALARM_DURATION_S = 20.0
+FLOOD_ALARM_DURATION_S = 20.0
 DESCRIPTORS_PER_REPLY = 3
 MAX_TALLIES_PER_REQUEST = 30  # No more ring positions than this fit in one CREATE cell.
 # Three serial numbers, the flag for a hot topic, and the number of descriptors.
 PAGE_HEADER_BYTES = 3 * 4 + 2
-DESCRIPTORS_PER_CELL = (sizes.PAYLOAD - PAGE_HEADER_BYTES) // SEALED_SIZE
+DESCRIPTORS_PER_CELL = (sizes.CIRCUIT_PAYLOAD_SIZE - PAGE_HEADER_BYTES) // ENCRYPTED_DESCRIPTOR_SIZE
 
 
 class ServiceRequest(IntEnum):
@@ -55,7 +57,7 @@ class ServiceCommand(IntEnum):
 class IntroduceStatus(IntEnum):
     """The first byte of an introduction point's reply to an INTRODUCE request.
 
-    A `BidQuote` follows, unless the introduction circuit does not exist.
+    A `ProofOfWorkQuote` follows, unless the introduction circuit does not exist.
     """
 
     ACCEPTED = 0
@@ -63,8 +65,10 @@ class IntroduceStatus(IntEnum):
     BUSY = 2
 
 
-def service(host: Host, handle: Callable[[CircuitEnd, Reader, float], bytes | None]) -> Service:
-    """Wraps a request handler as a `Service` that refuses and counts malformed requests."""
+def handler_as_service(
+    host: Host, handle: Callable[[CircuitEnd, Reader, float], bytes | None]
+) -> LastHopService:
+    """Wraps a request handler as a `LastHopService` that refuses and counts malformed requests."""
 
     def serve(circuit_end: CircuitEnd, request: bytes, now: float) -> bytes | None:
         try:
@@ -109,7 +113,7 @@ class Announcement:
     # cannot overwrite the seeder's slot at another.
     claim: bytes = field(repr=False)
     lifetime: int  # How long the relay should keep the descriptor, in seconds.
-    proof: Proof  # A proof of work on `position + claim`.
+    proof: ProofOfWork  # A proof of work on `position + claim`.
     sealed: bytes = field(repr=False)
     public: bool = False  # Whether the seeder says that it is public. The relay cannot verify this.
 
@@ -119,8 +123,12 @@ class Announcement:
 
     @classmethod
     def read(cls, reader: Reader) -> "Announcement":
-        position, claim, lifetime = reader.take(POSITION_SIZE), reader.take(CLAIM_SIZE), reader.uint(2)
-        proof, sealed = Proof.read(reader), reader.take(SEALED_SIZE)
+        position, claim, lifetime = (
+            reader.take(RING_POSITION_SIZE),
+            reader.take(CLAIM_SECRET_SIZE),
+            reader.uint(2),
+        )
+        proof, sealed = ProofOfWork.read(reader), reader.take(ENCRYPTED_DESCRIPTOR_SIZE)
         return cls(position, claim, lifetime, proof, sealed, bool(reader.uint(1)))
 
 
@@ -130,7 +138,7 @@ class AnnouncementReceipt:
 
     stored: bool
     hot: bool  # The topic is so popular that readers are being sent to further relays.
-    price: BidQuote  # The current bid for a slot. Its score is 0 while there are free slots.
+    price: ProofOfWorkQuote  # The current bid for a slot. Its score is 0 while there are free slots.
     alarm: bool = False  # A downloader has recently reported that none of the announced seeders serves it.
 
     def encode(self) -> bytes:
@@ -138,7 +146,9 @@ class AnnouncementReceipt:
 
     @classmethod
     def read(cls, reader: Reader) -> "AnnouncementReceipt":
-        return cls(bool(reader.uint(1)), bool(reader.uint(1)), BidQuote.read(reader), bool(reader.uint(1)))
+        return cls(
+            bool(reader.uint(1)), bool(reader.uint(1)), ProofOfWorkQuote.read(reader), bool(reader.uint(1))
+        )
 
 
 @dataclass(frozen=True, slots=True)
@@ -163,7 +173,11 @@ class DescriptorPage:
     def read(cls, reader: Reader) -> "DescriptorPage":
         after, through, latest, hot = reader.uint(4), reader.uint(4), reader.uint(4), bool(reader.uint(1))
         return cls(
-            after, through, latest, hot, tuple(reader.take(SEALED_SIZE) for _ in range(reader.uint(1)))
+            after,
+            through,
+            latest,
+            hot,
+            tuple(reader.take(ENCRYPTED_DESCRIPTOR_SIZE) for _ in range(reader.uint(1))),
         )
 
 

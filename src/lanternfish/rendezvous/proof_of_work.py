@@ -17,39 +17,39 @@ from lanternfish.wire import Reader
 
 SALT_SIZE = 8
 NONCE_SIZE = 8
-NO_SALT = bytes(SALT_SIZE)
+NO_POW_SALT = bytes(SALT_SIZE)
 MAX_POW_SCORE = 2**32 - 1
 # A relay accepts a salt during the period in which it was issued and the following period.
-SALT_PERIOD_S = 60.0
+POW_SALT_PERIOD_S = 60.0
 
 # A search runs in background jobs of this many hashes, about 25 ms each, so that a long search does not block
 # a short one.
-HASHES_PER_JOB = 256
+POW_HASHES_PER_JOB = 256
 
 
-def score(subject: bytes, salt: bytes, nonce: bytes) -> int:
+def proof_of_work_score(subject: bytes, salt: bytes, nonce: bytes) -> int:
     """Returns a proof's score, which is about the expected number of hashes needed to find such a proof."""
     digest = hashlib.scrypt(subject + nonce, salt=salt, n=32, r=8, p=1, dklen=8)
     return min(2**64 // (int.from_bytes(digest) + 1), MAX_POW_SCORE)
 
 
 @dataclass(frozen=True, slots=True)
-class Proof:
+class ProofOfWork:
     """A proof of work: the relay's salt, and the nonce that the user found."""
 
-    salt: bytes = NO_SALT
+    salt: bytes = NO_POW_SALT
     nonce: bytes = bytes(NONCE_SIZE)
 
     def encode(self) -> bytes:
         return self.salt + self.nonce
 
     @classmethod
-    def read(cls, reader: Reader) -> "Proof":
+    def read(cls, reader: Reader) -> "ProofOfWork":
         return cls(reader.take(SALT_SIZE), reader.take(NONCE_SIZE))
 
 
 @dataclass(frozen=True, slots=True)
-class BidQuote:
+class ProofOfWorkQuote:
     """A relay's statement of the score that competing users are bidding, and the salt to use in a new bid."""
 
     salt: bytes
@@ -59,7 +59,7 @@ class BidQuote:
         return self.salt + self.score.to_bytes(4)
 
     @classmethod
-    def read(cls, reader: Reader) -> "BidQuote":
+    def read(cls, reader: Reader) -> "ProofOfWorkQuote":
         return cls(reader.take(SALT_SIZE), reader.uint(4))
 
 
@@ -70,28 +70,28 @@ class SaltIssuer:
         self._secret = host.random.randbytes(32)
 
     def current_salt(self, now: float) -> bytes:
-        return self._salt(int(now // SALT_PERIOD_S))
+        return self._salt(int(now // POW_SALT_PERIOD_S))
 
     def expires_at(self, salt: bytes, now: float) -> float:
         """Returns when bids with this salt expire, or `now` if the salt is already expired or unknown."""
-        period = int(now // SALT_PERIOD_S)
+        period = int(now // POW_SALT_PERIOD_S)
         for issued in (period, period - 1):
             if salt == self._salt(issued):
-                return (issued + 2) * SALT_PERIOD_S
+                return (issued + 2) * POW_SALT_PERIOD_S
         return now
 
     def _salt(self, period: int) -> bytes:
         return hmac.digest(self._secret, period.to_bytes(8, signed=True), "sha256")[:SALT_SIZE]
 
 
-class ProofSearch:
+class ProofOfWorkSearch:
     """Searches for a proof with at least the target score, in a background thread.
 
     All of a node's searches share one processor core.
     """
 
     def __init__(
-        self, host: Host, subject: bytes, salt: bytes, target: int, done: Callable[[Proof, float], None]
+        self, host: Host, subject: bytes, salt: bytes, target: int, done: Callable[[ProofOfWork, float], None]
     ) -> None:
         self._host = host
         self._subject = subject
@@ -109,9 +109,9 @@ class ProofSearch:
         self._host.run("work", partial(self._try_from, first), self._tried)
 
     def _try_from(self, first: int) -> bytes | None:
-        for number in range(first, first + HASHES_PER_JOB):
+        for number in range(first, first + POW_HASHES_PER_JOB):
             nonce = number.to_bytes(NONCE_SIZE)
-            if score(self._subject, self._salt, nonce) >= self._target:
+            if proof_of_work_score(self._subject, self._salt, nonce) >= self._target:
                 return nonce
         return None
 
@@ -121,4 +121,4 @@ class ProofSearch:
         if nonce is None:
             self._continue()
         else:
-            self._done(Proof(self._salt, nonce), now)
+            self._done(ProofOfWork(self._salt, nonce), now)

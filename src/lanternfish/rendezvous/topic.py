@@ -6,7 +6,7 @@ from random import Random
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from lanternfish.crypto import derive
+from lanternfish.crypto import derive_key
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.descriptors import DESCRIPTOR_SIZE
 from lanternfish.wire import Malformed, sizes
@@ -15,21 +15,26 @@ DAY_S = 86_400
 # A seeder announces for every day that is within this time of its own clock. That allows for a seeder's clock
 # being an hour slow, a downloader's being an hour fast, and ten minutes to announce.
 MAX_CLOCK_SKEW_S = 2 * 3600 + 600
-POSITION_SIZE = 32
+RING_POSITION_SIZE = 32
 NONCE_SIZE = 12
-SEALED_SIZE = NONCE_SIZE + DESCRIPTOR_SIZE + sizes.TAG
+ENCRYPTED_DESCRIPTOR_SIZE = NONCE_SIZE + DESCRIPTOR_SIZE + sizes.AEAD_TAG_SIZE
 
-REPLICAS = 4  # The number of ring relays that store each descriptor.
-RESERVE_REPLICAS = 4  # The number of further ring relays that can substitute for replicas that do not answer.
+DESCRIPTOR_REPLICAS = 4  # The number of ring relays that store each descriptor.
+RESERVE_DESCRIPTOR_REPLICAS = (
+    4  # The number of further ring relays that can substitute for replicas that do not answer.
+)
 HOT_TOPIC_REPLICAS = 32  # The number of ring relays that share the lookups of a very popular collection.
 
 
-def day_of(uri: ShareUri, unix_time: float) -> int:
+def topic_day_number(uri: ShareUri, unix_time: float) -> int:
     """Returns the day number that determines a collection's ring position at the given time.
 
     Each collection's day starts at a different time, so that collections do not all move on the ring at once.
     """
-    return int(unix_time + int.from_bytes(derive(uri.info_hash, b"lanternfish midnight", 4)) % DAY_S) // DAY_S
+    return (
+        int(unix_time + int.from_bytes(derive_key(uri.info_hash, b"lanternfish midnight", 4)) % DAY_S)
+        // DAY_S
+    )
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,8 +48,8 @@ class Topic:
 
     @classmethod
     def for_day(cls, uri: ShareUri, day: int) -> "Topic":
-        secrets = derive(uri.info_hash, b"lanternfish topic" + day.to_bytes(4), POSITION_SIZE + 32)
-        return cls(day, secrets[:POSITION_SIZE], secrets[POSITION_SIZE:])
+        secrets = derive_key(uri.info_hash, b"lanternfish topic" + day.to_bytes(4), RING_POSITION_SIZE + 32)
+        return cls(day, secrets[:RING_POSITION_SIZE], secrets[RING_POSITION_SIZE:])
 
     def encrypt_descriptor(self, descriptor: bytes, random: Random) -> bytes:
         nonce = random.randbytes(NONCE_SIZE)

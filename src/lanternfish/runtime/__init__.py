@@ -4,21 +4,21 @@ The names exported here are all that a relay needs, and are cheap to import. Com
 from the individual modules.
 """
 
-from lanternfish.runtime.control_socket import ControlServer, call_method, running_commands
-from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.control_socket import ControlServer, call_api_method, running_command_statuses
+from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.saved_state import SavedState
-from lanternfish.runtime.udp import Udp
+from lanternfish.runtime.udp import UdpSockets
 
 __all__ = [
     "ControlServer",
-    "Driver",
+    "EventLoopDriver",
     "Home",
     "Refused",
     "SavedState",
-    "Udp",
-    "call_method",
+    "UdpSockets",
+    "call_api_method",
     "describe_os_error",
-    "running_commands",
+    "running_command_statuses",
 ]

@@ -6,14 +6,14 @@ from collections.abc import Coroutine
 from concurrent.futures import Future, InvalidStateError, wait
 from typing import Any, TypeVar
 
-from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.errors import Refused
 
-T = TypeVar("T")
+ResultT = TypeVar("ResultT")
 
 # A thread that waits for a result wakes this often, so that Ctrl-C can interrupt it on every operating
 # system.
-POLL_INTERVAL_S = 0.25
+INTERRUPT_POLL_INTERVAL_S = 0.25
 
 
 class ThreadBridge:
@@ -22,16 +22,16 @@ class ThreadBridge:
     The loop's own thread must not use it. After `close`, every call raises Refused.
     """
 
-    def __init__(self, driver: Driver, closed_message: str) -> None:
+    def __init__(self, driver: EventLoopDriver, closed_message: str) -> None:
         self.post = driver.call_soon_threadsafe
         self._host = driver.host
         self._closed_message = closed_message
         self._pending: set[Future[Any]] | None = set()
         self._lock = threading.Lock()
 
-    def submit(self, coroutine: Coroutine[Any, Any, T]) -> Future[T]:
+    def submit(self, coroutine: Coroutine[Any, Any, ResultT]) -> Future[ResultT]:
         """Starts a coroutine on the event loop. Cancelling the returned future cancels the coroutine."""
-        future: Future[T] = Future()
+        future: Future[ResultT] = Future()
 
         def start(now: float) -> None:
             task = self._host.spawn(coroutine, lambda result, error: self._settle(future, result, error))
@@ -46,10 +46,10 @@ class ThreadBridge:
         self.post(start)
         return future
 
-    def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
+    def run(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         future = self.submit(coroutine)
         try:
-            while not wait([future], POLL_INTERVAL_S).done:
+            while not wait([future], INTERRUPT_POLL_INTERVAL_S).done:
                 pass
             return future.result()
         finally:

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.runtime.errors import Refused, describe_bug, describe_os_error
+from lanternfish.runtime.errors import Refused, describe_os_error, describe_unexpected_error
 from lanternfish.runtime.home import Home
 from lanternfish.system.sockets import ControlChannel, ControlChannelListener, connect_control_channel
 
@@ -26,13 +26,13 @@ MAX_FIXED_CIRCUITS = 64  # The largest fixed number of circuits that a user may 
 MAX_CONTROL_CONNECTIONS = 64  # Further connections to the control socket wait in its listen backlog.
 # Event streams have this many connection slots of their own. Further streams are closed the first time that
 # they are idle, and their clients reconnect.
-MAX_STREAMS = 32
+MAX_EVENT_STREAMS = 32
 ACCEPT_RETRY_AFTER_S = 0.1
 REQUEST_TIMEOUT_S = 30
 STATUS_TIMEOUT_S = 5
 
 
-def daemon_socket(home: Home) -> Path:
+def daemon_socket_path(home: Home) -> Path:
     return home.path / "run" / "daemon.sock"
 
 
@@ -45,11 +45,11 @@ class ControlServer:
     def __init__(self, home: Home, name: str, answer: RequestHandler) -> None:
         self._answer = answer
         self._connection_slots = threading.Semaphore(MAX_CONTROL_CONNECTIONS)
-        self._streams = threading.Semaphore(MAX_STREAMS)
+        self._streams = threading.Semaphore(MAX_EVENT_STREAMS)
         self._closed = False
         self._path = home.ensure_folder("run") / f"{name}.sock"
-        # `running_commands` deletes sockets that refuse connections, so the socket gets its final name only
-        # after it is listening.
+        # `running_command_statuses` deletes sockets that refuse connections, so the socket gets its final
+        # name only after it is listening.
         draft = self._path.with_suffix(".new")
         draft.unlink(missing_ok=True)
         self._listener = ControlChannelListener(draft)
@@ -102,7 +102,7 @@ class ControlServer:
 def _refusal(error: Exception) -> dict[str, Any]:
     if isinstance(error, Refused):
         return {"error": str(error)}
-    reason = describe_os_error(error) if isinstance(error, OSError) else describe_bug(error)
+    reason = describe_os_error(error) if isinstance(error, OSError) else describe_unexpected_error(error)
     return {"error": f"The request failed: {reason}."}
 
 
@@ -123,7 +123,9 @@ def _send_stream(stream: Generator[Any, None, None], channel: ControlChannel, ma
             channel.send(_line(_refusal(error)))
 
 
-def stream_method(path: Path, method: str, params: dict[str, Any]) -> Generator[dict[str, Any], None, None]:
+def call_streaming_api_method(
+    path: Path, method: str, params: dict[str, Any]
+) -> Generator[dict[str, Any], None, None]:
     """Calls an API method that replies with a stream, and yields its events until the server closes it."""
     with contextlib.closing(connect_control_channel(path, REQUEST_TIMEOUT_S)) as channel:
         channel.send(_line({"method": method, "params": params}))
@@ -134,7 +136,7 @@ def stream_method(path: Path, method: str, params: dict[str, Any]) -> Generator[
                 yield item
 
 
-def call_method(
+def call_api_method(
     path: Path, method: str, params: dict[str, Any] | None = None, timeout: float = REQUEST_TIMEOUT_S
 ) -> Any:
     """Calls an API method.
@@ -152,12 +154,12 @@ def call_method(
     return reply["result"]
 
 
-def running_commands(home: Home) -> list[dict[str, Any]]:
+def running_command_statuses(home: Home) -> list[dict[str, Any]]:
     """Returns the status of every Lanternfish command that is running with the given home folder."""
     found = []
     for path in sorted((home.path / "run").glob("*.sock")):
         try:
-            found.append(call_method(path, "status", timeout=STATUS_TIMEOUT_S))
+            found.append(call_api_method(path, "status", timeout=STATUS_TIMEOUT_S))
         except ConnectionRefusedError:
             path.unlink(missing_ok=True)  # The socket file was left behind by a process that was killed.
         except (TimeoutError, BlockingIOError):

@@ -27,7 +27,7 @@ _TRANSIENT_ERROR_CODES = (
 )
 
 
-def is_damage(error: Exception) -> bool:
+def is_database_corruption(error: Exception) -> bool:
     """Whether an error means that a database file is corrupt, as opposed to temporarily unavailable."""
     return (
         not isinstance(error, OSError)
@@ -35,7 +35,7 @@ def is_damage(error: Exception) -> bool:
     )
 
 
-def set_aside(path: Path, consequence: str, *, in_place: bool = False) -> None:
+def quarantine_damaged_file(path: Path, consequence: str, *, in_place: bool = False) -> None:
     """Renames a damaged file, and logs a warning.
 
     With `in_place` the file is copied instead, so that a crash before it is rewritten loses nothing.

@@ -30,7 +30,7 @@ class MountCheckingDisk(LocalDisk):
         super().make_folder(path)
 
 
-def remember_disk(home: Home, folder: Path) -> None:
+def remember_mount_point(home: Home, folder: Path) -> None:
     point = Path(mount_point(folder))
     # A download must still start if the home folder's disk is full.
     with contextlib.suppress(OSError, Refused):

@@ -20,21 +20,26 @@ from random import SystemRandom
 from time import sleep, time
 from typing import TypeVar
 
-from lanternfish.host import Event, Host, Node, ignore
+from lanternfish.host import Event, Host, Node, no_op_callback
 from lanternfish.runtime.loop_pacer import LoopPacer
-from lanternfish.runtime.pauses import STEP_RECEIVING, STEP_REPORTING, STEP_SENDING, PauseLog
+from lanternfish.runtime.pauses import (
+    LOOP_STEP_RECEIVING,
+    LOOP_STEP_SENDING,
+    LOOP_STEP_WRITING_EVENTS,
+    LoopPauseLog,
+)
 from lanternfish.runtime.saved_state import SavedState
-from lanternfish.runtime.udp import MAX_RECEIVE_BATCH, Udp
-from lanternfish.runtime.workers import Callback, Workers
+from lanternfish.runtime.udp import MAX_RECEIVE_BATCH, UdpSockets
+from lanternfish.runtime.workers import LoopCallback, WorkerThreads
 from lanternfish.system.sockets import make_socket_poller, monotonic
 
-T = TypeVar("T")
+ResultT = TypeVar("ResultT")
 
 SAVE_RETRY_AFTER_S = 30
 
 # An iteration of the event loop that takes longer than this, usually because the process lost its processor,
 # delays its cells by enough to be mistaken for a queue in the modem.
-SLOW_TURN_S = 0.015
+SLOW_LOOP_ITERATION_S = 0.015
 
 # How long a worker thread may hold the GIL while the event loop is waiting for it. The loop would otherwise
 # wait for Python's default of 5 ms after every system call, and so for every datagram.
@@ -45,20 +50,20 @@ GIL_SWITCH_INTERVAL_S = 0.0002
 GC_THRESHOLDS = (2000, 2, 30)
 
 
-class Driver:
+class EventLoopDriver:
     """The event loop that feeds a node datagrams and timers, and performs the I/O that the node requests."""
 
-    def __init__(self, udp: Udp, saved_state: SavedState) -> None:
+    def __init__(self, udp: UdpSockets, saved_state: SavedState) -> None:
         self.udp = udp
         self.host = Host(SystemRandom(), time() - monotonic(), saved_state.load())
         # Callbacks that each receive every event that the node reports.
         self.listeners: list[Callable[[Event, float], object]] = []
-        self.pauses = PauseLog(self.host)
+        self.pauses = LoopPauseLog(self.host)
         self._saved_state = saved_state
         self._saving = False
         self._save_timer = self.host.timer(self._save)
-        self._workers = Workers(self.call_soon_threadsafe)
-        self._posted: deque[Callback] = deque()
+        self._workers = WorkerThreads(self.call_soon_threadsafe)
+        self._posted: deque[LoopCallback] = deque()
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
         self._wakeup_writer.setblocking(False)
         self._stop_timer = self.host.timer(self._halt)
@@ -70,16 +75,16 @@ class Driver:
     def now() -> float:
         return monotonic()
 
-    def call_soon_threadsafe(self, callback: Callback) -> None:
+    def call_soon_threadsafe(self, callback: LoopCallback) -> None:
         """Schedules `callback(now)` on the event loop. This is safe from any thread or signal handler."""
         self._posted.append(callback)
         # The write fails harmlessly if a wake-up is already pending or the event loop has ended.
         with contextlib.suppress(OSError):
             self._wakeup_writer.send(b"\0")
 
-    def call_and_wait(self, function: Callable[[float], T]) -> T:
+    def call_and_wait(self, function: Callable[[float], ResultT]) -> ResultT:
         """Runs `function(now)` on the event loop from another thread, and returns or raises its outcome."""
-        outcome: SimpleQueue[tuple[T] | Exception] = SimpleQueue()
+        outcome: SimpleQueue[tuple[ResultT] | Exception] = SimpleQueue()
 
         def run(now: float) -> None:
             try:
@@ -170,7 +175,7 @@ class Driver:
                 now = monotonic()
                 for datagram, source in batch:
                     receive(datagram, source, now)
-                pauses.end_step(STEP_RECEIVING)
+                pauses.end_step(LOOP_STEP_RECEIVING)
             for _ in range(len(posted)):
                 callback = posted.popleft()
                 callback(monotonic())
@@ -179,7 +184,7 @@ class Driver:
             timers.fire_due_timers(now, pauses.end_step)
             self._flush_host(now)
             now = monotonic()
-            if now - began > SLOW_TURN_S:
+            if now - began > SLOW_LOOP_ITERATION_S:
                 host.slow_turns.append((began, now))
             pauses.end_iteration(now)
 
@@ -189,7 +194,7 @@ class Driver:
                 print(json.dumps(event), file=file)
 
         # Errors are ignored, because a trace file that cannot be written must not stop the node.
-        self.host.run("trace", append, ignore, ignore)
+        self.host.run("trace", append, no_op_callback, no_op_callback)
 
     def _flush_host(self, now: float) -> None:
         host = self.host
@@ -199,12 +204,12 @@ class Driver:
             for event in events:
                 for listener in self.listeners:
                     listener(event, now)
-            self.pauses.end_step(STEP_REPORTING)
+            self.pauses.end_step(LOOP_STEP_WRITING_EVENTS)
         if host.outbox:
             self.udp.may_segment = host.is_reachable
             self.udp.send(host.outbox, host.drops)
             host.outbox.clear()
-            self.pauses.end_step(STEP_SENDING)
+            self.pauses.end_step(LOOP_STEP_SENDING)
         if host.fresh_port_outbox:
             self.udp.send_from_fresh_port(host.fresh_port_outbox, host.drops, now)
             host.fresh_port_outbox.clear()

@@ -8,7 +8,7 @@ class Refused(Exception):
     """
 
 
-def describe_bug(error: Exception) -> str:
+def describe_unexpected_error(error: Exception) -> str:
     """Returns the user's message for an unexpected exception, which fails only the task that raised it."""
     return f"something unexpected went wrong ({type(error).__name__}: {str(error)[:200]}); please report it"
 

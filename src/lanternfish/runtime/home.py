@@ -28,9 +28,15 @@ from pathlib import Path
 from lanternfish import system
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.saved_state import SavedState
-from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, UNSTAMPED, read_stamp, write_stamp
+from lanternfish.wire.stamps import (
+    FORMAT_VERSION_FILE_NAME,
+    MAX_FORMAT_STAMP_BYTES,
+    UNKNOWN_FORMAT_VERSION,
+    encode_format_stamp,
+    parse_format_stamp,
+)
 
-FORMAT = 2  # The format version of a home folder that contains library.db.
+HOME_FORMAT_VERSION = 2  # The format version of a home folder that contains library.db.
 FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32
 
@@ -50,11 +56,11 @@ class Home:
     def check_format(self) -> int:
         """Returns the home folder's format version. Raises Refused if only a newer release can read it."""
         try:
-            with open(self.path / STAMP_FILE, "rb") as file:
-                version = read_stamp(file.read(MAX_STAMP))
+            with open(self.path / FORMAT_VERSION_FILE_NAME, "rb") as file:
+                version = parse_format_stamp(file.read(MAX_FORMAT_STAMP_BYTES))
         except (FileNotFoundError, NotADirectoryError):
-            return UNSTAMPED
-        if version > FORMAT:
+            return UNKNOWN_FORMAT_VERSION
+        if version > HOME_FORMAT_VERSION:
             raise Refused(
                 f"{self.path} was last used by a newer Lanternfish, and has been left as it is."
                 " Upgrade, or name another home with --home."
@@ -71,11 +77,15 @@ class Home:
             # A failure is ignored, for example on a full disk, because no release misreads this format when
             # the version file is missing.
             with contextlib.suppress(OSError):
-                self.write_file_atomically(STAMP_FILE, write_stamp(FORMAT_WITHOUT_LIBRARY).decode())
+                self.write_file_atomically(
+                    FORMAT_VERSION_FILE_NAME, encode_format_stamp(FORMAT_WITHOUT_LIBRARY).decode()
+                )
 
     def upgrade_format_for_library(self) -> None:
         """Marks the home folder as containing library.db. Raises OSError if the mark cannot be written."""
-        self.write_file_atomically(STAMP_FILE, write_stamp(FORMAT).decode())
+        self.write_file_atomically(
+            FORMAT_VERSION_FILE_NAME, encode_format_stamp(HOME_FORMAT_VERSION).decode()
+        )
 
     def ensure_folder(self, name: str = "") -> Path:
         """Returns the home folder or one of its subfolders, creating it if necessary."""

@@ -8,20 +8,20 @@ journal/cell-cost.md has the figures.
 
 from lanternfish.host import Host
 
-REVIEW_INTERVAL_S = 0.25
+LOOP_LOAD_UPDATE_INTERVAL_S = 0.25
 
 # Each of these pairs gives the value for an idle machine, and the value for an overloaded machine.
-CELLS_PER_TURN = (8, 48)
-MAX_TURN_S = (0.005, 0.02)
+CELLS_PER_LOOP_ITERATION_RANGE = (8, 48)
+MAX_LOOP_ITERATION_RANGE_S = (0.005, 0.02)
 # The average lateness of the loop's wake-ups on an idle machine and on an overloaded machine.
 WAKEUP_LATENESS_RANGE_S = (0.0004, 0.002)
 
-MIN_TURN_S = 0.002
+MIN_LOOP_ITERATION_S = 0.002
 # Above this rate of cells, the loop sleeps two milliseconds longer to save processor time.
 HEAVY_LOAD_CELLS_PER_S = 15_000
 
 # A wake-up counts as at most this late, because one long pause says little about the machine's load.
-MAX_LATENESS_S = 0.01
+MAX_WAKEUP_LATENESS_S = 0.01
 # The lateness of the loop's wake-ups is averaged over about this many wake-ups.
 LATENESS_WINDOW_WAKEUPS = 128
 
@@ -31,7 +31,7 @@ class LoopPacer:
 
     def __init__(self, host: Host, now: float) -> None:
         self.turn = 0.0  # The minimum seconds from the start of one loop iteration to the start of the next.
-        self.review_at = now + REVIEW_INTERVAL_S
+        self.review_at = now + LOOP_LOAD_UPDATE_INTERVAL_S
         self.busy = 0.0  # The seconds that the loop has spent working since the last review.
         self._host = host
         self._reviewed_at = now
@@ -39,7 +39,7 @@ class LoopPacer:
         self._lateness = 0.0
 
     def record_wakeup_lateness(self, late: float) -> None:
-        self._lateness += (min(late, MAX_LATENESS_S) - self._lateness) / LATENESS_WINDOW_WAKEUPS
+        self._lateness += (min(late, MAX_WAKEUP_LATENESS_S) - self._lateness) / LATENESS_WINDOW_WAKEUPS
 
     def update_load_estimate(self, moved: int, now: float) -> None:
         """Recomputes the iteration length and the load.
@@ -60,12 +60,20 @@ class LoopPacer:
         self._host.turn = _turn_length(cells_per_s, 0)
         self._host.lag = self.turn - self._host.turn + shortage * self._lateness
         self._host.load += (min(1, self.busy / elapsed) - self._host.load) / 2
-        self._reviewed_at, self.review_at, self._moved, self.busy = now, now + REVIEW_INTERVAL_S, moved, 0.0
+        self._reviewed_at, self.review_at, self._moved, self.busy = (
+            now,
+            now + LOOP_LOAD_UPDATE_INTERVAL_S,
+            moved,
+            0.0,
+        )
 
 
 def _turn_length(cells_per_s: float, shortage: float) -> float:
-    cells, longest = (idle + (starved - idle) * shortage for idle, starved in (CELLS_PER_TURN, MAX_TURN_S))
+    cells, longest = (
+        idle + (starved - idle) * shortage
+        for idle, starved in (CELLS_PER_LOOP_ITERATION_RANGE, MAX_LOOP_ITERATION_RANGE_S)
+    )
     if cells_per_s * longest < 0.5:
         return 0  # Traffic is so light that sleeping would not batch any cells.
-    shortest = MIN_TURN_S * (2 if cells_per_s > HEAVY_LOAD_CELLS_PER_S else 1)
+    shortest = MIN_LOOP_ITERATION_S * (2 if cells_per_s > HEAVY_LOAD_CELLS_PER_S else 1)
     return min(max(cells / cells_per_s, shortest), longest)

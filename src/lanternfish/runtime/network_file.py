@@ -8,24 +8,24 @@ from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.udp import has_route
 
-NETWORK_FILE = "network.toml"
+NETWORK_FILE_NAME = "network.toml"
 # The network file shipped with an installer, used when the home folder has none.
-BUNDLED_NETWORK = Path(sys.prefix, NETWORK_FILE)
+BUNDLED_NETWORK_FILE_PATH = Path(sys.prefix, NETWORK_FILE_NAME)
 MAX_NETWORK_FILE_BYTES = 1 << 16
 
 
-def read_network(home: Home, named: Path | None) -> Network:
-    if network := known_network(home, named):
+def require_network_file(home: Home, named: Path | None) -> Network:
+    if network := load_network_file(home, named):
         return network
     raise Refused(
         "No network is known yet. Accept an invitation with `lanternfish join`, or give --network FILE once."
     )
 
 
-def known_network(home: Home, named: Path | None = None) -> Network | None:
+def load_network_file(home: Home, named: Path | None = None) -> Network | None:
     """Reads the named network file, or else the home folder's copy, or else the one from the installer."""
-    path = named or home.path / NETWORK_FILE
-    if named is None and not path.exists() and not (path := BUNDLED_NETWORK).exists():
+    path = named or home.path / NETWORK_FILE_NAME
+    if named is None and not path.exists() and not (path := BUNDLED_NETWORK_FILE_PATH).exists():
         return None
     try:
         with open(path, "rb") as file:

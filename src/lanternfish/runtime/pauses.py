@@ -19,16 +19,16 @@ from lanternfish.system.sockets import monotonic
 
 # Shorter pauses of the event loop are not recorded. An echo crosses each relay twice, and its total delay may
 # be at most 50 ms.
-MIN_PAUSE_S = 0.01
+MIN_RECORDED_LOOP_PAUSE_S = 0.01
 
 MAX_PAUSES_KEPT = 10  # When more pauses than this are recorded, the shortest is forgotten.
 PAUSE_RETENTION_S = 24 * 3600
 
 # The names of the steps in an event-loop iteration that are not callbacks.
-STEP_WAKING = "waking up"
-STEP_RECEIVING = "handling datagrams"
-STEP_REPORTING = "writing events"
-STEP_SENDING = "sending datagrams"
+LOOP_STEP_WAKING = "waking up"
+LOOP_STEP_RECEIVING = "handling datagrams"
+LOOP_STEP_WRITING_EVENTS = "writing events"
+LOOP_STEP_SENDING = "sending datagrams"
 
 
 class PauseCause(Enum):
@@ -53,7 +53,7 @@ class LoopPause:
     longest_step: str
 
 
-class PauseLog:
+class LoopPauseLog:
     """Times each iteration of the event loop, and keeps the longest pauses.
 
     The loop calls `begin_iteration` when an iteration begins, `end_step` after each step, and `end_iteration`
@@ -65,7 +65,7 @@ class PauseLog:
         self._longest: list[LoopPause] = []
         self._counts: Counter[str] = Counter()  # The number of event-loop pauses so far, by cause.
         self._due_at = self._step_began = monotonic()
-        self._longest_step: object = STEP_WAKING
+        self._longest_step: object = LOOP_STEP_WAKING
         self._longest_step_time = 0.0
         self._collection_began = 0.0
         # The seconds spent in the garbage collector during the current loop iteration.
@@ -86,7 +86,7 @@ class PauseLog:
         """Begins timing an iteration that started `late` seconds after the loop asked to be woken."""
         self._due_at = now - late
         self._step_began = now
-        self._longest_step = STEP_WAKING
+        self._longest_step = LOOP_STEP_WAKING
         self._longest_step_time = late
 
     def end_step(self, step: object) -> None:
@@ -101,7 +101,7 @@ class PauseLog:
         self._step_began = now
 
     def end_iteration(self, now: float) -> None:
-        if now - self._due_at >= MIN_PAUSE_S:
+        if now - self._due_at >= MIN_RECORDED_LOOP_PAUSE_S:
             seconds = now - self._due_at
             self._keep(LoopPause(now, seconds, self._cause_of(seconds), _name_of(self._longest_step)))
         self._read_clocks()
@@ -128,7 +128,7 @@ class PauseLog:
         waiting_time = max(0, seconds - loop_time)
         threads_time = min(threads_time, waiting_time)
         waited_for_disk = (
-            self._longest_step == STEP_REPORTING or system.major_page_faults() > self._page_faults
+            self._longest_step == LOOP_STEP_WRITING_EVENTS or system.major_page_faults() > self._page_faults
         )
         # The garbage collector may have run in any thread, so its time is subtracted to avoid counting it
         # twice.

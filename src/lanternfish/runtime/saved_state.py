@@ -8,7 +8,7 @@ import zlib
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
+from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 
 log = logging.getLogger(__name__)
 
@@ -45,11 +45,11 @@ class SavedState:
         try:
             intact = self._read(values)
         except DATABASE_ERRORS as error:
-            if not is_damage(error):
+            if not is_database_corruption(error):
                 raise OSError(None, str(error), str(self._path)) from None
             intact = False
         if not intact:
-            set_aside(
+            quarantine_damaged_file(
                 self._path, "Its intact entries were kept, and the rest will be fetched or chosen again."
             )
             self.queue_for_saving(values)

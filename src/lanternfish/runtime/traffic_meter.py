@@ -13,26 +13,31 @@ from pathlib import Path
 from typing import Any
 
 from lanternfish import system
-from lanternfish.runtime.damage import DATABASE_ERRORS, is_damage, set_aside
-from lanternfish.runtime.driver import Driver
+from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
+from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.home import Home
-from lanternfish.runtime.units import show_size
+from lanternfish.runtime.units import format_size
 from lanternfish.wire import sizes
 
 log = logging.getLogger(__name__)
 
 # The size of a cell with IPv6 and UDP headers, so that the count is never lower than the internet provider's.
-DATAGRAM_BYTES = sizes.CELL + 48
-CHECK_INTERVAL_S = 0.5
+DATAGRAM_BYTES = sizes.CELL_SIZE + 48
+QUOTA_CHECK_INTERVAL_S = 0.5
 # The traffic count is saved this often, so a crash loses at most this many seconds of it.
-SAVE_INTERVAL_S = 10
+TRAFFIC_COUNT_SAVE_INTERVAL_S = 10
 
 
 class TrafficMeter:
     """Tracks this month's traffic against an optional limit, and says when the limit is reached."""
 
     def __init__(
-        self, driver: Driver, home: Home, role: str, limit: int | None, on_change: Callable[[float], object]
+        self,
+        driver: EventLoopDriver,
+        home: Home,
+        role: str,
+        limit: int | None,
+        on_change: Callable[[float], object],
     ) -> None:
         """`on_change` is called whenever `spent` changes, but not if `spent` is already true at the start."""
         self.limit = limit
@@ -45,9 +50,9 @@ class TrafficMeter:
         self._recorded = _add(self._path, self._month, 0) or 0
         self._counted = 0  # The number of this process's datagrams that are already included in `_recorded`.
         self._saving = False
-        self._save_at = now + SAVE_INTERVAL_S
+        self._save_at = now + TRAFFIC_COUNT_SAVE_INTERVAL_S
         self.spent = limit is not None and self.bytes_used_this_month >= limit
-        self._timer = driver.host.timer(self._check, now + CHECK_INTERVAL_S)
+        self._timer = driver.host.timer(self._check, now + QUOTA_CHECK_INTERVAL_S)
 
     @property
     def bytes_used_this_month(self) -> int:
@@ -70,7 +75,7 @@ class TrafficMeter:
         """Returns the status to show once the monthly limit is reached, or None until then."""
         if not self.spent:
             return None
-        cause = f"all of this month's {show_size(self.limit or 0)} is used; --monthly-limit raises it"
+        cause = f"all of this month's {format_size(self.limit or 0)} is used; --monthly-limit raises it"
         return {"stage": "monthly limit", "cause": cause, "retry_s": round(self.quota_renews_in_s(now))}
 
     def close(self) -> None:
@@ -85,7 +90,7 @@ class TrafficMeter:
         return 12 * date.tm_year + date.tm_mon - 1
 
     def _check(self, now: float) -> None:
-        self._timer.set(now + CHECK_INTERVAL_S)
+        self._timer.set(now + QUOTA_CHECK_INTERVAL_S)
         if not self._saving:
             if (month := self._month_at(now)) != self._month:
                 self._counted += self._uncounted()
@@ -108,7 +113,7 @@ class TrafficMeter:
         datagrams = self._uncounted()
         self._counted += datagrams
         self._recorded += datagrams * DATAGRAM_BYTES
-        self._saving, self._save_at = True, now + SAVE_INTERVAL_S
+        self._saving, self._save_at = True, now + TRAFFIC_COUNT_SAVE_INTERVAL_S
         self._driver.host.run(
             "memory", partial(_add, self._path, self._month, datagrams * DATAGRAM_BYTES), saved
         )
@@ -124,9 +129,9 @@ def _add(path: Path, month: int, size: int) -> int | None:
             database.execute("UPDATE usage SET bytes = bytes + ? WHERE month = ?", (size, month))
             return int(database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0])
     except (*DATABASE_ERRORS, OSError, TypeError) as error:
-        if not is_damage(error):
+        if not is_database_corruption(error):
             log.warning("Cannot record this month's traffic in %s: %s.", path, error)
         else:
             with contextlib.suppress(OSError):
-                set_aside(path, "This month's traffic is counted from now.")
+                quarantine_damaged_file(path, "This month's traffic is counted from now.")
         return None

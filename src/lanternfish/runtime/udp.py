@@ -27,15 +27,17 @@ except ImportError:
 
 # The socket buffers are large enough to survive a pause of about 200 ms at 150 Mbit/s. The kernel may grant
 # less.
-BUFFER_BYTES = budget.SOCKET_BUFFERS.max_entries
+SOCKET_BUFFER_BYTES = budget.SOCKET_BUFFER_MEMORY_SHARE.max_entries
 
 # At most this many datagrams, a few milliseconds of work, are read from a socket before timers run.
 MAX_RECEIVE_BATCH = 192
 
 # The socket option for UDP segmentation offload, with which Linux splits a buffer of up to 64 KB into equal
 # datagrams. Python has no name for UDP_SEGMENT, which is 103.
-_SEGMENTING = [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL))] if SUPPORTS_UDP_SEGMENTATION else []
-MAX_SEGMENTS = 44
+_SEGMENTING = (
+    [(socket.IPPROTO_UDP, 103, struct.pack("H", sizes.CELL_SIZE))] if SUPPORTS_UDP_SEGMENTATION else []
+)
+MAX_GSO_SEGMENTS = 44
 
 # The temporary port for an authority's reachability calls is replaced after this long. Answers still in
 # flight to the old port are lost.
@@ -52,10 +54,10 @@ _ADVICE = {
 }
 
 
-class Udp:
+class UdpSockets:
     """A node's UDP sockets. The `sockets` dictionary is replaced whenever a socket opens or closes."""
 
-    datagram_bytes = sizes.CELL  # The lab's emulated sockets add a few bytes of their own to each cell.
+    datagram_bytes = sizes.CELL_SIZE  # The lab's emulated sockets add a few bytes of their own to each cell.
 
     def __init__(self, listen: Address | None = None, listen6: Address | None = None) -> None:
         """Opens an IPv4 and an IPv6 socket. The operating system picks the port where no address is given."""
@@ -182,11 +184,11 @@ class Udp:
         Returns how many cells were sent.
         """
         done = 0
-        if _SEGMENTING and self.may_segment and set(map(len, datagrams)) == {sizes.CELL}:
+        if _SEGMENTING and self.may_segment and set(map(len, datagrams)) == {sizes.CELL_SIZE}:
             # An old kernel or an unsupported network device raises an error, and the caller then sends the
             # cells one by one.
             with contextlib.suppress(OSError):
-                while run := datagrams[done : done + MAX_SEGMENTS]:
+                while run := datagrams[done : done + MAX_GSO_SEGMENTS]:
                     sock.sendmsg(run, _SEGMENTING, 0, address)
                     done += len(run)
         self.sent += done
@@ -230,7 +232,7 @@ def _bound(family: socket.AddressFamily, address: Address) -> socket.socket:
         sock.setblocking(False)
         if family == socket.AF_INET6:
             sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
-        enlarge_socket_buffers(sock, BUFFER_BYTES)
+        enlarge_socket_buffers(sock, SOCKET_BUFFER_BYTES)
         sock.bind(address)
     except OSError:
         sock.close()

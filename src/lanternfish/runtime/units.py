@@ -4,8 +4,8 @@ import re
 
 # Larger sizes and durations are refused. These limits fit exactly in a float and in a database integer, so
 # arithmetic cannot overflow.
-MAX_SIZE = 1 << 53  # In bytes for a size, or bytes per second for a rate.
-MAX_DURATION_S = 100 * 365 * 86400
+MAX_PARSED_SIZE_BYTES = 1 << 53  # In bytes for a size, or bytes per second for a rate.
+MAX_PARSED_DURATION_S = 100 * 365 * 86400
 
 _SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 _QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|bps|B)(/s)?")
@@ -14,21 +14,26 @@ _QUANTITY = re.compile(r"(\d{1,15}(?:\.\d*)?|\.\d+) ?(?:([kKMGTmgt])(i?))?(bit|b
 def parse_rate(text: str) -> float:
     """Parses a rate into bytes per second. A unit is required, because bits and bytes are easily confused."""
     found = _QUANTITY.fullmatch(text.strip())
-    if not found or not 0 < (rate := _bytes(found)) <= MAX_SIZE:
+    if not found or not 0 < (rate := _bytes(found)) <= MAX_PARSED_SIZE_BYTES:
         raise ValueError(f"{text!r} is not a rate. Write one such as 20Mbit or 2.5MB/s.")
     return rate
 
 
 def parse_size(text: str) -> int:
     found = _QUANTITY.fullmatch(text.strip())
-    if not found or found[4] != "B" or found[5] or not 0 < (size := int(_bytes(found))) <= MAX_SIZE:
+    if (
+        not found
+        or found[4] != "B"
+        or found[5]
+        or not 0 < (size := int(_bytes(found))) <= MAX_PARSED_SIZE_BYTES
+    ):
         raise ValueError(f"{text!r} is not an amount of data. Write one such as 500MB or 2TB.")
     return size
 
 
 def parse_duration(text: str) -> float:
     found = re.fullmatch(r"([1-9]\d{0,5}) ?([smhd])", text.strip())
-    if not found or (seconds := int(found[1]) * _SECONDS[found[2]]) > MAX_DURATION_S:
+    if not found or (seconds := int(found[1]) * _SECONDS[found[2]]) > MAX_PARSED_DURATION_S:
         raise ValueError(f"{text!r} is not a length of time. Write one such as 90s, 10m, 12h or 30d.")
     return seconds
 
@@ -39,7 +44,7 @@ def _bytes(found: re.Match[str]) -> float:
     return float(number) * scale / (1 if unit == "B" else 8)
 
 
-def show_size(size: float) -> str:
+def format_size(size: float) -> str:
     for unit in "B", "kB", "MB", "GB", "TB":
         if size < 999.5 or unit == "TB":
             break
@@ -47,7 +52,7 @@ def show_size(size: float) -> str:
     return f"{size:.{0 if unit == 'B' or size >= 99.95 else 1}f} {unit}"
 
 
-def show_duration(seconds: float) -> str:
+def format_duration(seconds: float) -> str:
     for unit, length in ("days", 86400), ("h", 3600), ("min", 60):
         if seconds >= 2 * length:
             return f"{seconds / length:.0f} {unit}"

@@ -5,23 +5,23 @@ from collections.abc import Callable
 from functools import partial
 from queue import Empty, SimpleQueue
 
-from lanternfish.host import Job
+from lanternfish.host import BlockingJob
 
-IDLE_TIMEOUT_S = 10  # A worker thread exits after it has been idle for this long.
+WORKER_IDLE_TIMEOUT_S = 10  # A worker thread exits after it has been idle for this long.
 
-Callback = Callable[[float], object]
+LoopCallback = Callable[[float], object]
 
 
-class Workers:
+class WorkerThreads:
     """Runs each named queue of blocking jobs on its own thread, and posts the results to the event loop."""
 
-    def __init__(self, post: Callable[[Callback], None]) -> None:
+    def __init__(self, post: Callable[[LoopCallback], None]) -> None:
         """`post` must schedule the callback that it is given on the event loop."""
         self._post = post
-        self._queues: dict[str, SimpleQueue[Job]] = {}
+        self._queues: dict[str, SimpleQueue[BlockingJob]] = {}
         self._lock = threading.Lock()
 
-    def submit(self, job: Job) -> None:
+    def submit(self, job: BlockingJob) -> None:
         with self._lock:
             queue = self._queues.get(job.queue)
             if queue is None:
@@ -31,10 +31,10 @@ class Workers:
                 threading.Thread(target=self._serve, args=(job.queue, queue), daemon=True).start()
             queue.put(job)
 
-    def _serve(self, name: str, queue: SimpleQueue[Job]) -> None:
+    def _serve(self, name: str, queue: SimpleQueue[BlockingJob]) -> None:
         while True:
             try:
-                self._post(_perform(queue.get(timeout=IDLE_TIMEOUT_S)))
+                self._post(_perform(queue.get(timeout=WORKER_IDLE_TIMEOUT_S)))
             except Empty:
                 with self._lock:
                     if queue.empty():
@@ -42,7 +42,7 @@ class Workers:
                         return
 
 
-def _perform(job: Job) -> Callback:
+def _perform(job: BlockingJob) -> LoopCallback:
     """Runs a job, and returns the callback that delivers its result or exception on the event loop."""
     try:
         result = job.work()

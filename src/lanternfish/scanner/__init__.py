@@ -1,5 +1,5 @@
 """An authority's bandwidth scanner, which measures the rate that each relay sustains for real circuits."""
 
-from lanternfish.scanner.scanner import Scanner
+from lanternfish.scanner.scanner import RelayThroughputScanner
 
-__all__ = ["Scanner"]
+__all__ = ["RelayThroughputScanner"]

@@ -15,15 +15,15 @@ from dataclasses import dataclass
 from statistics import median
 
 from lanternfish.directory import Relay, RelayList, Side
-from lanternfish.directory.anchors import Anchors
+from lanternfish.directory.anchors import AnchorGuardAssignment
 from lanternfish.directory.authority.bandwidth import MIN_RATED_BYTES_PER_S
 from lanternfish.directory.authority.history import RelayHistory
 from lanternfish.directory.authority.votes import ownership_groups
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.periods import MINUTE
-from lanternfish.host import Host, trim
+from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Links
-from lanternfish.scanner.trial import RAMP_UP_S, TRIAL_DURATION_RANGE_S, BandwidthTrial
+from lanternfish.scanner.trial import TRIAL_DURATION_RANGE_S, TRIAL_RAMP_UP_S, BandwidthTrial
 
 # A test download runs at a random fraction of the relay's capacity in this range, so that the relay cannot
 # recognise the test by its rate.
@@ -61,7 +61,7 @@ class _Scan:
     best: float = 0.0
 
 
-class Scanner:
+class RelayThroughputScanner:
     """Schedules test downloads through every listed relay, and records the rate that each one sustains."""
 
     def __init__(
@@ -106,7 +106,7 @@ class Scanner:
         def tried(rate: float, now: float) -> None:
             self._recent.pop(relay.key, None)
             self._recent[relay.key] = rate
-            trim(self._recent, RECENT_TRIALS_KEPT)
+            evict_oldest_entries(self._recent, RECENT_TRIALS_KEPT)
             if rate >= PASSING_RATE_FRACTION * pace:
                 self._record_result(relay, rate / pace, now)
                 return
@@ -122,7 +122,7 @@ class Scanner:
     def _try(
         self, path: Sequence[Relay], pace: float, now: float, on_done: Callable[[float, float], None]
     ) -> None:
-        size = pace * (RAMP_UP_S + sum(TRIAL_DURATION_RANGE_S) / 2)
+        size = pace * (TRIAL_RAMP_UP_S + sum(TRIAL_DURATION_RANGE_S) / 2)
         self._free_at = max(self._free_at, now) + size / (self._bandwidth * MEAN_SCAN_LINK_FRACTION)
         BandwidthTrial(self._host, self._links, path, pace, now, on_done)
 
@@ -132,7 +132,7 @@ class Scanner:
         taken, helpers = set(ownership_groups(relay, testing)), []
         guards = [other for other in listed.relays if other.side is Side.DOWNLOAD]
         if relay.outbound_only:
-            guards = Anchors(listed).guards_for_relay(relay.id)
+            guards = AnchorGuardAssignment(listed).guards_for_relay(relay.id)
         for candidates in guards, listed.relays, listed.relays:
             free = [other for other in candidates if taken.isdisjoint(ownership_groups(other, testing))]
             if not free:

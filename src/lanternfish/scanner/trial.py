@@ -10,29 +10,29 @@ cells that it cannot read.
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from lanternfish.crypto import KEY_SIZE, Keys
+from lanternfish.crypto import KEY_SIZE, SessionKeys
 from lanternfish.directory import Relay
-from lanternfish.host import Host, ignore
-from lanternfish.link import WIRE_BYTES, Links
-from lanternfish.onion import CARRY, Circuit, CloseReason
-from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
-from lanternfish.transport import Downlink, Receiver, Sender
-from lanternfish.transport.downlink import Member
-from lanternfish.wire.reader import sized
+from lanternfish.host import Host, no_op_callback
+from lanternfish.link import CELL_WIRE_BYTES, Links
+from lanternfish.onion import END_TO_END_DATA_COMMAND, Circuit, CloseReason
+from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceRequest
+from lanternfish.transport import DownlinkAllocator, Receiver, Sender
+from lanternfish.transport.downlink import DownlinkConnection
+from lanternfish.wire.reader import length_prefixed
 
 # A test download's sender gets this long to find the path's rate. Only cells that arrive afterwards are
 # counted.
-RAMP_UP_S = 6.0
+TRIAL_RAMP_UP_S = 6.0
 # After the ramp-up, a test download lasts for a random time in this range.
 TRIAL_DURATION_RANGE_S = (8.0, 20.0)
 
 
-class _FixedRateDownlink(Downlink):
+class _FixedRateDownlink(DownlinkAllocator):
     def __init__(self, host: Host, cells_per_second: float) -> None:
         super().__init__(host, lambda now: 0.0)
         self._limit = cells_per_second
 
-    def max_rate(self, member: Member, now: float) -> float:
+    def max_rate(self, member: DownlinkConnection, now: float) -> float:
         return self._limit
 
 
@@ -55,8 +55,8 @@ class BandwidthTrial:
         self._host = host
         self._links = links
         self._on_done = on_done
-        self._pace = pace / WIRE_BYTES
-        self._cookie = host.random.randbytes(COOKIE_SIZE)
+        self._pace = pace / CELL_WIRE_BYTES
+        self._cookie = host.random.randbytes(RENDEZVOUS_COOKIE_SIZE)
         self._duration = host.random.uniform(*TRIAL_DURATION_RANGE_S)
         self._counts_from = now
         self._cells = 0
@@ -78,11 +78,11 @@ class BandwidthTrial:
     ) -> None:
         link = self._links.connect(path[0].address, path[0].key, now)
         self._circuits.append(
-            Circuit(self._host, self, link, path, request, now, on_open, ignore, self._fail)
+            Circuit(self._host, self, link, path, request, now, on_open, no_op_callback, self._fail)
         )
 
     def _join(self, reply: bytes, now: float) -> None:
-        request = bytes([ServiceRequest.JOIN]) + self._cookie + sized(b"")
+        request = bytes([ServiceRequest.JOIN]) + self._cookie + length_prefixed(b"")
         self._build(self._circuits[0].path[-1:], request, self._start, now)
 
     def _start(self, reply: bytes, now: float) -> None:
@@ -91,7 +91,7 @@ class BandwidthTrial:
         rtt = downloading.rtt + seeding.rtt
         receiver = Receiver(
             host,
-            Keys(up, down),
+            SessionKeys(up, down),
             now,
             wake=downloading.notify_data_ready,
             on_message=self._count,
@@ -100,11 +100,11 @@ class BandwidthTrial:
         )
         sender = Sender(
             host,
-            Keys(down, up),
+            SessionKeys(down, up),
             now,
             wake=seeding.notify_data_ready,
             supply=lambda now: b"",
-            on_message=ignore,
+            on_message=no_op_callback,
             on_dead=self._finish,
             fair_rate=self._pace,
             rtt=rtt,
@@ -114,7 +114,7 @@ class BandwidthTrial:
             circuit.source = end.next_payload
             circuit.on_cell = partial(_deliver, end)
             circuit.notify_data_ready(now)
-        self._counts_from = now + RAMP_UP_S
+        self._counts_from = now + TRIAL_RAMP_UP_S
         self._timer.set(self._counts_from + self._duration)
 
     def _count(self, message: bytes, now: float) -> None:
@@ -129,9 +129,9 @@ class BandwidthTrial:
             end.close()
         for circuit in self._circuits:
             circuit.close(now)
-        self._on_done(min(self._pace, self._cells / self._duration) * WIRE_BYTES, now)
+        self._on_done(min(self._pace, self._cells / self._duration) * CELL_WIRE_BYTES, now)
 
 
 def _deliver(end: Sender | Receiver, command: int, payload: bytes, now: float) -> None:
-    if command == CARRY:
+    if command == END_TO_END_DATA_COMMAND:
         end.receive(payload, now)

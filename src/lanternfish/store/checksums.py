@@ -10,7 +10,7 @@ from array import array
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from lanternfish.manifest import PIECE, Manifest, Span
+from lanternfish.manifest import PIECE_SIZE, FileSpan, Manifest
 from lanternfish.store.disk import Disk
 from lanternfish.store.source import read_or_empty_if_damaged
 
@@ -28,7 +28,7 @@ class WrittenPieceChecksums:
         self._lengths = bytearray(manifest.piece_count)
         self._sums = array("I", bytes(4 * manifest.piece_count))
 
-    def record(self, spans: Iterable[tuple[Span, memoryview]]) -> None:
+    def record(self, spans: Iterable[tuple[FileSpan, memoryview]]) -> None:
         """Records checksums for spans that were just written.
 
         The spans must be in order, and in large files.
@@ -38,7 +38,7 @@ class WrittenPieceChecksums:
         following = None
         for (file, offset, size), content in spans:
             if (file, offset) != following or len(run) == MAX_PIECES_PER_CHECKSUM:
-                run = runs[self._manifest.pieces_of_file(file)[offset // PIECE]] = []
+                run = runs[self._manifest.pieces_of_file(file)[offset // PIECE_SIZE]] = []
             run.append(content)
             following = file, offset + size
         for first, run in runs.items():
@@ -69,7 +69,7 @@ class WrittenPieceChecksums:
         if len(content) != size:
             return range(0)
         for start in starts:
-            run = content[(start - first) * PIECE :][: self._lengths[start] * PIECE]
+            run = content[(start - first) * PIECE_SIZE :][: self._lengths[start] * PIECE_SIZE]
             if zlib.crc32(run) != self._sums[start]:
                 return range(first, start)
         return range(first, end)

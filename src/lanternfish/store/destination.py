@@ -46,7 +46,7 @@ from lanternfish.store.source import (
     require_disk_present,
 )
 from lanternfish.store.update import EditionUpdate
-from lanternfish.wire.stamps import STAMP_FILE, write_stamp
+from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME, encode_format_stamp
 
 # Errors to ignore when syncing a destination's ancestor folders, which may be unreadable, read-only or on a
 # virtual file system.
@@ -171,9 +171,9 @@ class DownloadDestination:
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
         if read_staging_format_version(disk, self._staging) < STAGING_FORMAT_VERSION:
-            stamp = write_stamp(STAGING_FORMAT_VERSION)
-            disk.write(self._staging / STAMP_FILE, 0, stamp, len(stamp))
-            disk.sync(self._staging / STAMP_FILE)
+            stamp = encode_format_stamp(STAGING_FORMAT_VERSION)
+            disk.write(self._staging / FORMAT_VERSION_FILE_NAME, 0, stamp, len(stamp))
+            disk.sync(self._staging / FORMAT_VERSION_FILE_NAME)
         locations.sync([path, self._staging])
         self.reuse = None
         if store.wanted_pieces() - store.pieces():

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from lanternfish.manifest import HASH, shown
+from lanternfish.manifest import HASH_SIZE, shown
 from lanternfish.store.disk import Disk, EntryKind, FileStat, join_manifest_path
 from lanternfish.store.source import StoreError, hash_pieces, read_or_empty_if_damaged
 
@@ -127,9 +127,9 @@ def read_checksummed_cache(disk: Disk, path: Path, kind: Any) -> Any:
     entry = disk.stat(path)
     stored = read_or_empty_if_damaged(disk, path, 0, entry.size) if entry else b""
     # A partly written or corrupted cache file is ignored, because wrong hashes would change the share URI.
-    if stored[:HASH] != hashlib.sha256(stored[HASH:]).digest():
+    if stored[:HASH_SIZE] != hashlib.sha256(stored[HASH_SIZE:]).digest():
         return None
-    return msgspec.msgpack.decode(stored[HASH:], type=kind)
+    return msgspec.msgpack.decode(stored[HASH_SIZE:], type=kind)
 
 
 def write_checksummed_cache(disk: Disk, path: Path, record: object) -> None:
@@ -141,6 +141,6 @@ def write_checksummed_cache(disk: Disk, path: Path, record: object) -> None:
             if not disk.stat(folder):
                 disk.make_folder(folder)
                 disk.sync(folder.parent)
-        disk.write(path, 0, hashlib.sha256(body).digest() + body, HASH + len(body))
+        disk.write(path, 0, hashlib.sha256(body).digest() + body, HASH_SIZE + len(body))
         disk.sync(path)
         disk.sync(path.parent)

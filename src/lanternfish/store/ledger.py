@@ -7,7 +7,7 @@ import threading
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
-from lanternfish.manifest import PIECE
+from lanternfish.manifest import PIECE_SIZE
 from lanternfish.store.disk import Disk
 from lanternfish.store.removal import delete_working_files
 from lanternfish.store.retrying_reader import RetryingReader
@@ -98,8 +98,8 @@ class PieceLedger:
             # files directly, which raises on a transient error, and then repeat the integrity check.
             for path in self._files():
                 offset = 0
-                while read_or_empty_if_damaged(self._reader, path, offset, PIECE):
-                    offset += PIECE
+                while read_or_empty_if_damaged(self._reader, path, offset, PIECE_SIZE):
+                    offset += PIECE_SIZE
             if not self._passes_integrity_check():
                 for path in self._files():
                     delete_working_files(self._disk, path)

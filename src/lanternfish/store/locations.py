@@ -11,7 +11,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.manifest import PIECE, Manifest, shown
+from lanternfish.manifest import PIECE_SIZE, Manifest, shown
 from lanternfish.store.disk import Disk, EntryKind, FileStat, walk_folder_tree
 from lanternfish.store.removal import delete_if_copy_exists, delete_working_files
 from lanternfish.store.retrying_reader import RetryingReader
@@ -166,8 +166,8 @@ class FileLocations:
         )
         folders = self.create_parent_folders(self.draft, [file])
         try:
-            for at in range(0, size or 1, PIECE):
-                length = min(PIECE, size - at)
+            for at in range(0, size or 1, PIECE_SIZE):
+                length = min(PIECE_SIZE, size - at)
                 content = read_or_empty_if_damaged(self.reader, original, at, length)
                 disk.write(copy, at, content.ljust(length, b"\0"), size)
             disk.copy_permissions(original, copy)

@@ -12,7 +12,7 @@ import threading
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
-from lanternfish.manifest import PIECE, Manifest, Tree, merkle, shown
+from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, merkle, shown
 from lanternfish.store.checksums import WrittenPieceChecksums
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import Disk, FileStat
@@ -101,7 +101,7 @@ class PieceStore:
             self._files = sorted(locations.at_final_path.union(files))
         self._refuse_if_edited(sorted(locations.at_final_path) if fetch_missing else self._files)
         self._remember_stats(
-            file for file in [*drafts, *locations.at_final_path] if manifest.files[file].size > PIECE
+            file for file in [*drafts, *locations.at_final_path] if manifest.files[file].size > PIECE_SIZE
         )
 
     def pieces(self) -> PieceSet:
@@ -143,7 +143,7 @@ class PieceStore:
         drafts = {
             s.file: locations.path_of(s.file) for s, _ in spans if s.file not in locations.at_final_path
         }
-        large = [file for file in drafts if files[file].size > PIECE]
+        large = [file for file in drafts if files[file].size > PIECE_SIZE]
         # Check for deleted or truncated files before writing. The write would hide the loss, by restoring the
         # file's size and leaving holes.
         self._mark_changed_for_audit(large)
@@ -157,7 +157,7 @@ class PieceStore:
         self._remember_stats(large)
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
         self._held.update(pieces)
-        self._checksums.record(part for part in spans if files[part[0].file].size > PIECE)
+        self._checksums.record(part for part in spans if files[part[0].file].size > PIECE_SIZE)
         self._mark_large_for_audit(pieces)
 
     def pieces_awaiting_audit(self, most: int | None = None) -> list[int]:
@@ -214,7 +214,9 @@ class PieceStore:
             self._refuse_if_edited(leaving)
             # Each file's draft will be a new copy that has not been verified, so forget its recorded size and
             # date.
-            self._last_stat.update(dict.fromkeys(f for f in leaving if self.manifest.files[f].size > PIECE))
+            self._last_stat.update(
+                dict.fromkeys(f for f in leaving if self.manifest.files[f].size > PIECE_SIZE)
+            )
             # Move the files before changing the ledger. After a crash, a saved file whose pieces are missing
             # from the ledger would be mistaken for unrelated data.
             self._locations.return_to_staging(leaving)
@@ -269,12 +271,12 @@ class PieceStore:
         with a damaged file.
         """
         _, size, root = self.manifest.files[index]
-        if size > PIECE:
+        if size > PIECE_SIZE:
             return False
         content = read_or_empty_if_damaged(
             self._locations.reader, self._locations.path_of(index), 0, size + 1
         )
-        return len(content) == size and merkle.piece_hash(merkle.leaves(content), size) == root
+        return len(content) == size and merkle.piece_hash(merkle.leaf_hashes(content), size) == root
 
     def _remember_stats(self, files: Iterable[int]) -> None:
         self._last_stat.update({file: self._disk.stat(self._locations.path_of(file)) for file in files})
@@ -301,7 +303,7 @@ class PieceStore:
             drafts = self._scan_existing_files()
             for file in self._files:
                 size = files[file].size
-                if size <= PIECE or (file not in locations.at_final_path and drafts.get(file) != size):
+                if size <= PIECE_SIZE or (file not in locations.at_final_path and drafts.get(file) != size):
                     self._mark_for_audit(file)
             # Read the modification times before the audit. Otherwise an edit made just after the audit would
             # be recorded as the time of a verified file.
@@ -379,7 +381,7 @@ class PieceStore:
         proofs = {}
         for file in files:
             path = locations.path_under_root(locations.final, file)
-            tree = Tree(hash_pieces(self._disk, path, manifest.files[file].size))
+            tree = MerkleTree(hash_pieces(self._disk, path, manifest.files[file].size))
             if tree.root != manifest.files[file].root:
                 raise locations.path_occupied_error(path)
             proofs.update({piece: tree.proof(at) for at, piece in enumerate(manifest.pieces_of_file(file))})

@@ -15,7 +15,7 @@ import itertools
 from collections import deque
 from typing import NamedTuple
 
-from lanternfish.manifest import HASH, PIECE, Tree, merkle, verified_parcel
+from lanternfish.manifest import HASH_SIZE, PIECE_SIZE, MerkleTree, build_verified_parcel, merkle
 from lanternfish.store.disk import Disk, EntryKind
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.saved import LocalCollection
@@ -59,7 +59,7 @@ class EarlierEditionPieceCopier:
         self._by_path = {earlier.manifest.files[file].path: file for file in earlier.files}
         self._lacking = store.wanted_pieces() - store.pieces()
         # The Merkle trees of the earlier edition's files, by file index.
-        self._trees: dict[int, Tree | None] = {}
+        self._trees: dict[int, MerkleTree | None] = {}
         # Subtrees that differ between the editions, keyed by the piece whose proof will show which parts
         # differ.
         self._probes: dict[int, _Subtree] = {}
@@ -69,11 +69,11 @@ class EarlierEditionPieceCopier:
         self._subtrees: deque[_Subtree] = deque()
         self._copies: deque[tuple[int, _Subtree | None]] = deque()
         for file, (_, size, root) in enumerate(manifest.files):
-            if size > PIECE and self._lacking.filter_members(pieces := manifest.pieces_of_file(file)):
+            if size > PIECE_SIZE and self._lacking.filter_members(pieces := manifest.pieces_of_file(file)):
                 # Changed files are compared first, so that their download proceeds while unchanged files are
                 # being copied.
                 add = self._subtrees.append if root in self._by_root else self._subtrees.appendleft
-                add(_Subtree(file, merkle.height(len(pieces)), 0, root, b""))
+                add(_Subtree(file, merkle.tree_height(len(pieces)), 0, root, b""))
         self._copies += [(piece, None) for piece in self._lacking if not manifest.proof_size(piece)]
 
     @property
@@ -116,12 +116,12 @@ class EarlierEditionPieceCopier:
     def _split(self, piece: int, head: bytes) -> list[_Subtree]:
         """Splits a differing subtree into the probed piece and the siblings along its Merkle proof."""
         manifest, subtree = self._manifest, self._probes.pop(piece)
-        file, position = subtree.file, manifest.file_spans(piece)[0].offset // PIECE
+        file, position = subtree.file, manifest.file_spans(piece)[0].offset // PIECE_SIZE
         proof, leaves = head[: manifest.proof_size(piece)], head[manifest.proof_size(piece) :]
         node = merkle.piece_hash(leaves, manifest.files[file].size)
         parts = [_Subtree(file, 0, position, node, proof)]
         for level in range(subtree.level):
-            sibling, proof = proof[:HASH], proof[HASH:]
+            sibling, proof = proof[:HASH_SIZE], proof[HASH_SIZE:]
             parts.append(_Subtree(file, level, (position >> level) ^ 1, sibling, node + proof))
             node = merkle.root_from_proof(node, position >> level, sibling)
         return parts
@@ -147,25 +147,25 @@ class EarlierEditionPieceCopier:
             except PermissionError:
                 return None
             if subtree and (tree := self._tree(file)):
-                proof = tree.proof(offset // PIECE)[: subtree.level * HASH] + subtree.proof
-        return verified_parcel(self._manifest, piece, proof, contents)
+                proof = tree.proof(offset // PIECE_SIZE)[: subtree.level * HASH_SIZE] + subtree.proof
+        return build_verified_parcel(self._manifest, piece, proof, contents)
 
     def _source(self, file: int) -> int | None:
         path, size, root = self._manifest.files[file]
-        source = self._by_root.get(root, self._by_path.get(path) if size > PIECE else None)
+        source = self._by_root.get(root, self._by_path.get(path) if size > PIECE_SIZE else None)
         entry = None if source is None else self._disk.stat(self._earlier.path_of(source))
         return source if entry and entry.kind is EntryKind.FILE else None
 
-    def _tree(self, file: int) -> Tree | None:
+    def _tree(self, file: int) -> MerkleTree | None:
         if (source := self._source(file)) is None:
             return None
         if source not in self._trees:
             _, size, root = self._earlier.manifest.files[source]
             try:
-                tree = Tree(hash_pieces(self._disk, self._earlier.path_of(source), size))
+                tree = MerkleTree(hash_pieces(self._disk, self._earlier.path_of(source), size))
             except OSError as error:
                 if error.errno not in FILE_DAMAGE_ERRORS | {errno.EACCES}:
                     raise
                 tree = None
-            self._trees[source] = tree if tree and size > PIECE and tree.root == root else None
+            self._trees[source] = tree if tree and size > PIECE_SIZE and tree.root == root else None
         return self._trees[source]

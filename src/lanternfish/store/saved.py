@@ -10,12 +10,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypedDict
 
-from lanternfish.manifest import MAX_MANIFEST, Manifest, ShareUri, shown
-from lanternfish.manifest.encoding import recover_name
+from lanternfish.manifest import MAX_MANIFEST_BYTES, Manifest, ShareUri, shown
+from lanternfish.manifest.encoding import recover_collection_name
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.removal import delete_working_files
 from lanternfish.store.source import STAGING_FOLDER, StoreError, read_or_empty_if_damaged
-from lanternfish.wire.stamps import MAX_STAMP, STAMP_FILE, read_stamp
+from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME, MAX_FORMAT_STAMP_BYTES, parse_format_stamp
 
 STAGING_FORMAT_VERSION = 1  # The version of the staging folder's layout.
 _RECORD_NAME = re.compile("[0-9a-f]{32}")
@@ -66,7 +66,9 @@ def staging_folder_name(uri: ShareUri) -> str:
 
 
 def read_staging_format_version(disk: Disk, staging: Path) -> int:
-    return read_stamp(read_or_empty_if_damaged(disk, staging / STAMP_FILE, 0, MAX_STAMP))
+    return parse_format_stamp(
+        read_or_empty_if_damaged(disk, staging / FORMAT_VERSION_FILE_NAME, 0, MAX_FORMAT_STAMP_BYTES)
+    )
 
 
 def require_supported_staging_format(disk: Disk, staging: Path) -> None:
@@ -104,7 +106,7 @@ def unmark_other_saved_editions(disk: Disk, staging: Path, name: str) -> None:
                 disk, record.path / "manifest", max(0, entry.size - _NAME_TAIL_BYTES), _NAME_TAIL_BYTES
             )
             if (
-                recover_name(tail) == name
+                recover_collection_name(tail) == name
                 and read_staging_format_version(disk, record.path) <= STAGING_FORMAT_VERSION
             ):
                 delete_working_files(disk, record.path / "saved")
@@ -153,7 +155,7 @@ class DownloadRecord:
 
     def manifest(self) -> Manifest | None:
         """Returns the stored manifest, or None if its hash does not match the staging folder's name."""
-        encoded = read_or_empty_if_damaged(self.disk, self.path / "manifest", 0, MAX_MANIFEST)
+        encoded = read_or_empty_if_damaged(self.disk, self.path / "manifest", 0, MAX_MANIFEST_BYTES)
         return (
             Manifest(encoded)
             if staging_folder_name(ShareUri.for_manifest(encoded)) == self.path.name

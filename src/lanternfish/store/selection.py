@@ -9,7 +9,7 @@ from itertools import product
 from pathlib import Path
 
 from lanternfish.manifest import shown
-from lanternfish.manifest.names import collision_key, invalid_name_reason
+from lanternfish.manifest.names import file_name_collision_key, invalid_name_reason
 from lanternfish.store.disk import Disk, EntryKind, FileStat, to_manifest_names
 from lanternfish.store.source import STAGING_FOLDER, StoreError
 
@@ -71,9 +71,11 @@ class FileSelectionRules:
         """
         if not self.exclude:
             return False
-        paths = [collision_key("/".join(parts[: depth + 1])) for depth in range(len(parts))]
+        paths = [file_name_collision_key("/".join(parts[: depth + 1])) for depth in range(len(parts))]
         for_paths, for_names = _compiled(self.exclude)
-        return any(map(for_paths.match, paths)) or any(map(for_names.match, map(collision_key, parts)))
+        return any(map(for_paths.match, paths)) or any(
+            map(for_names.match, map(file_name_collision_key, parts))
+        )
 
     def omits_path(self, parts: PathComponents) -> bool:
         bad = self.skip_bad_names and any(map(invalid_name_reason, parts))
@@ -90,7 +92,9 @@ def _compiled(patterns: tuple[str, ...]) -> tuple[re.Pattern[str], re.Pattern[st
 
     def any_of(typed: Iterable[str]) -> re.Pattern[str]:
         variants = (
-            one for text in typed for one in _variants(collision_key(text.removeprefix("./").strip("/")))
+            one
+            for text in typed
+            for one in _variants(file_name_collision_key(text.removeprefix("./").strip("/")))
         )
         # A pattern also matches literally, since a file's own name may contain brackets.
         return re.compile("|".join(rf"{translate(one)}|{re.escape(one)}\Z" for one in variants) or "(?!)")
@@ -166,7 +170,7 @@ def select_files_to_share(disk: Disk, root: Path, rules: FileSelectionRules) -> 
                     selection.hidden.append(inner)
                 elif why := invalid_name_reason(inner[-1]):
                     selection.unacceptable[inner] = why
-                elif (twin := taken.setdefault(collision_key(inner[-1]), inner[-1])) != inner[-1]:
+                elif (twin := taken.setdefault(file_name_collision_key(inner[-1]), inner[-1])) != inner[-1]:
                     selection.unacceptable[inner] = f"is the same as {twin} on disks that ignore case"
                 elif found := disk.stat(path / listed):
                     waiting.append((inner, path / listed, found))

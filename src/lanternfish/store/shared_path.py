@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.manifest import PIECE, BadManifest, File, Manifest, Tree, merkle, shown
+from lanternfish.manifest import PIECE_SIZE, BadManifest, Manifest, ManifestFile, MerkleTree, merkle, shown
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.hashes import HashedFile, HashesByPath, hash_files
 from lanternfish.store.selection import (
@@ -51,12 +51,12 @@ class SharedPath:
         self.corrupted: list[tuple[str, ...]] = []  # The files that `open` found to be corrupted.
         self._disk = disk
         # The Merkle trees of files larger than one piece, keyed by root hash.
-        self._trees: dict[bytes, Tree] = {}
+        self._trees: dict[bytes, MerkleTree] = {}
         files = []
         for key, hashed in hashes.items():
-            tree = Tree(hashed.piece_hashes)
-            files.append(File(tuple((key or name).split("/")), hashed.size, tree.root))
-            if hashed.size > PIECE:
+            tree = MerkleTree(hashed.piece_hashes)
+            files.append(ManifestFile(tuple((key or name).split("/")), hashed.size, tree.root))
+            if hashed.size > PIECE_SIZE:
                 self._trees[tree.root] = tree
         self.manifest = _build_manifest(root, name, files, "" not in hashes)
         # `_dates` has each file's modification time when it was last known to match the manifest. `_edited`
@@ -87,7 +87,9 @@ class SharedPath:
         entries, selection.files = selection.files, {}
         # Build a manifest without hashes first, so that invalid names are refused now rather than after hours
         # of hashing.
-        _build_manifest(root, name, [File(parts or (name,), 0, b"") for parts in entries], () not in entries)
+        _build_manifest(
+            root, name, [ManifestFile(parts or (name,), 0, b"") for parts in entries], () not in entries
+        )
         hashes, corrupted = hash_files(disk, root, entries, cache)
         del entries  # With 100,000 files, keeping this mapping would raise peak memory use.
         shared_path = cls(disk, root, name, hashes)
@@ -99,7 +101,7 @@ class SharedPath:
         """Returns the file hashes from which this object can be rebuilt without reading the files."""
         return {
             self._key(file): HashedFile(
-                file.size, date, self._trees[file.root].piece_hashes if file.size > PIECE else file.root
+                file.size, date, self._trees[file.root].piece_hashes if file.size > PIECE_SIZE else file.root
             )
             for file, date in zip(self.manifest.files, self._dates, strict=True)
         }
@@ -110,7 +112,7 @@ class SharedPath:
     def read_piece(self, piece: int) -> bytes:
         first = self.manifest.file_spans(piece)[0]
         file = self.manifest.files[first.file]
-        proof = self._trees[file.root].proof(first.offset // PIECE) if file.size > PIECE else b""
+        proof = self._trees[file.root].proof(first.offset // PIECE_SIZE) if file.size > PIECE_SIZE else b""
         parcel = read_piece_with_proof(self._disk, self.manifest, piece, proof, self._path_of)
         if parcel is None:
             self._require_disk()
@@ -128,11 +130,15 @@ class SharedPath:
         for index, file in enumerate(self.manifest.files):
             if "/".join(file.path) == name and file.size <= most:
                 content = read_or_empty_if_damaged(self._disk, self._path_of(index), 0, file.size)
-                pieces = (content[at : at + PIECE] for at in range(0, len(content), PIECE))
+                pieces = (content[at : at + PIECE_SIZE] for at in range(0, len(content), PIECE_SIZE))
                 piece_hashes = b"".join(
-                    merkle.piece_hash(merkle.leaves(piece), file.size) for piece in pieces
+                    merkle.piece_hash(merkle.leaf_hashes(piece), file.size) for piece in pieces
                 )
-                return content if len(content) == file.size and Tree(piece_hashes).root == file.root else b""
+                return (
+                    content
+                    if len(content) == file.size and MerkleTree(piece_hashes).root == file.root
+                    else b""
+                )
         return b""
 
     def find_changed_files(self) -> ChangedFiles:
@@ -165,7 +171,7 @@ class SharedPath:
     def _is_intact(self, index: int) -> bool:
         file = self.manifest.files[index]
         try:
-            return Tree(hash_pieces(self._disk, self._path_of(index), file.size)).root == file.root
+            return MerkleTree(hash_pieces(self._disk, self._path_of(index), file.size)).root == file.root
         except OSError as error:
             if error.errno not in FILE_DAMAGE_ERRORS:
                 raise
@@ -180,7 +186,7 @@ class SharedPath:
                 errno.ENODEV, "the folder is empty, which may mean that its disk has gone", str(self.path)
             )
 
-    def _key(self, file: File) -> str:
+    def _key(self, file: ManifestFile) -> str:
         return "/".join(file.path) if self.manifest.is_folder else ""
 
     def _path_of(self, file: int) -> Path:
@@ -191,7 +197,7 @@ class SharedPath:
         )
 
 
-def _build_manifest(root: Path, name: str, files: list[File], is_folder: bool) -> Manifest:
+def _build_manifest(root: Path, name: str, files: list[ManifestFile], is_folder: bool) -> Manifest:
     try:
         return Manifest.build(name, files, is_folder=is_folder)
     except BadManifest as error:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Set
 from pathlib import Path
 from typing import Protocol
 
-from lanternfish.manifest import PIECE, Manifest, Tree, merkle, verified_parcel
+from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, build_verified_parcel, merkle
 from lanternfish.store.disk import Disk, EntryKind
 from lanternfish.store.retrying_reader import RetryingReader
 
@@ -55,7 +55,7 @@ def read_piece_with_proof(
         # Asking for a byte past the end detects a file that has grown.
         past_end = offset + size == manifest.files[file].size
         contents.append(read_or_empty_if_damaged(disk, path_of(file), offset, size + past_end))
-    return verified_parcel(manifest, piece, proof, contents)
+    return build_verified_parcel(manifest, piece, proof, contents)
 
 
 def read_or_empty_if_damaged(disk: Disk | RetryingReader, path: Path, offset: int, size: int) -> bytes:
@@ -69,9 +69,10 @@ def read_or_empty_if_damaged(disk: Disk | RetryingReader, path: Path, offset: in
 
 
 def hash_pieces(disk: Disk, path: Path, size: int) -> bytes:
-    """Returns the concatenated hashes of a file's pieces, from which `Tree` builds its root and proofs."""
+    """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built."""
     rows = (
-        merkle.leaves(read_exactly(disk, path, at, min(PIECE, size - at))) for at in range(0, size, PIECE)
+        merkle.leaf_hashes(read_exactly(disk, path, at, min(PIECE_SIZE, size - at)))
+        for at in range(0, size, PIECE_SIZE)
     )
     return b"".join([merkle.piece_hash(row, size) for row in rows])
 
@@ -81,7 +82,7 @@ def matches_merkle_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
     if not (before := disk.stat(path)) or before[:2] != (EntryKind.FILE, size):
         return False
     try:
-        return Tree(hash_pieces(disk, path, size)).root == root and disk.stat(path) == before
+        return MerkleTree(hash_pieces(disk, path, size)).root == root and disk.stat(path) == before
     except OSError as error:
         if error.errno not in FILE_DAMAGE_ERRORS | {errno.EACCES}:
             raise

@@ -4,12 +4,12 @@ from collections.abc import Iterable, Iterator
 from random import Random
 
 
-def first(count: int) -> int:
+def lowest_n_bits(count: int) -> int:
     """Returns the bitset that contains the numbers from 0 to `count` - 1."""
     return (1 << count) - 1
 
 
-def of(numbers: Iterable[int]) -> int:
+def bitset_of(numbers: Iterable[int]) -> int:
     # The bits are packed into bytes first. Setting them one at a time would copy the whole integer for each
     # of up to 80,000 pieces.
     packed = bytearray()
@@ -19,30 +19,30 @@ def of(numbers: Iterable[int]) -> int:
     return int.from_bytes(packed, "little")
 
 
-def lowest(bits: int) -> int:
+def lowest_set_bit(bits: int) -> int:
     return (bits & -bits).bit_length() - 1
 
 
-def runs(bits: int) -> Iterator[tuple[int, int]]:
+def set_bit_runs(bits: int) -> Iterator[tuple[int, int]]:
     """Yields each run of consecutive numbers in a bitset, as its first number and its length."""
     while bits:
-        start = lowest(bits)
-        count = lowest(~(bits >> start))
+        start = lowest_set_bit(bits)
+        count = lowest_set_bit(~(bits >> start))
         yield start, count
-        bits &= ~first(start + count)
+        bits &= ~lowest_n_bits(start + count)
 
 
-def members(bits: int) -> Iterator[int]:
-    for start, count in runs(bits):
+def set_bit_indexes(bits: int) -> Iterator[int]:
+    for start, count in set_bit_runs(bits):
         yield from range(start, start + count)
 
 
-def nth(bits: int, rank: int) -> int:
+def nth_set_bit(bits: int, rank: int) -> int:
     """Returns the number in a bitset that has exactly `rank` smaller numbers in the set."""
     number = 0
     while (width := bits.bit_length()) > 1:
         half = width // 2
-        lower = bits & first(half)
+        lower = bits & lowest_n_bits(half)
         if rank < (count := lower.bit_count()):
             bits = lower
         else:
@@ -50,15 +50,15 @@ def nth(bits: int, rank: int) -> int:
     return number
 
 
-def head(bits: int, count: int) -> int:
+def keep_lowest_bits(bits: int, count: int) -> int:
     """Returns the bitset of the `count` smallest numbers in a bitset."""
-    return bits if count >= bits.bit_count() else bits & first(nth(bits, count))
+    return bits if count >= bits.bit_count() else bits & lowest_n_bits(nth_set_bit(bits, count))
 
 
-def tail(bits: int, count: int) -> int:
+def keep_highest_bits(bits: int, count: int) -> int:
     """Returns the bitset of the `count` largest numbers in a bitset."""
-    return bits ^ head(bits, max(0, bits.bit_count() - count))
+    return bits ^ keep_lowest_bits(bits, max(0, bits.bit_count() - count))
 
 
-def any_of(bits: int, random: Random) -> int:
-    return nth(bits, random.randrange(bits.bit_count()))
+def random_set_bit(bits: int, random: Random) -> int:
+    return nth_set_bit(bits, random.randrange(bits.bit_count()))

@@ -4,10 +4,10 @@ import errno
 from collections.abc import Callable
 from typing import TypeVar
 
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.store import StoreError
 
-T = TypeVar("T")
+ResultT = TypeVar("ResultT")
 DISK_RETRY_INTERVAL_S = 3.0
 
 _ADVICE = {
@@ -32,8 +32,8 @@ class DiskQueue:
         self._on_refused = on_refused
         self._closed = False
 
-    def run(self, work: Callable[[], T], done: Callable[[T, float], None]) -> None:
-        def succeeded(result: T, now: float) -> None:
+    def run(self, work: Callable[[], ResultT], done: Callable[[ResultT, float], None]) -> None:
+        def succeeded(result: ResultT, now: float) -> None:
             self.busy, self.trouble = False, None
             if not self._closed:
                 done(result, now)
@@ -57,4 +57,4 @@ class DiskQueue:
 
     def close(self, last: Callable[[], object]) -> None:
         self._closed = True
-        self._host.run(self._queue, last, ignore, ignore)
+        self._host.run(self._queue, last, no_op_callback, no_op_callback)

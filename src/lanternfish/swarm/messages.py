@@ -12,18 +12,18 @@ from enum import IntEnum
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.swarm import bits
 from lanternfish.wire import Malformed, Reader
-from lanternfish.wire.parity import PARITY_CHUNKS
-from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
+from lanternfish.wire.parity import PARITY_CHUNKS_PER_PARCEL
+from lanternfish.wire.sizes import CHUNK_SIZE, MAX_PARCEL_BYTES
 
-CHUNKS_IN_PARCEL = MAX_PARCEL // CHUNK
+CHUNKS_IN_PARCEL = MAX_PARCEL_BYTES // CHUNK_SIZE
 PARITY_PARCEL_OFFSET = 1 << 23
 # The bitset of all of a parcel's parity chunks. In a downloader's bitsets, the parity chunks follow the data
 # chunks.
-PARITY_SET = bits.first(PARITY_CHUNKS) << CHUNKS_IN_PARCEL
-SPANS_IN_MESSAGE = 150
-WORDS_IN_MESSAGE = 110
-WORDS_IN_GREETING = 50
-GREETING_SIZE = 2 + 10 * WORDS_IN_GREETING
+PARITY_CHUNKS_BITSET = bits.lowest_n_bits(PARITY_CHUNKS_PER_PARCEL) << CHUNKS_IN_PARCEL
+MAX_CHUNK_RANGES_PER_MESSAGE = 150
+MAX_BITSET_WORDS_PER_MESSAGE = 110
+MAX_BITSET_WORDS_IN_GREETING = 50
+GREETING_SIZE = 2 + 10 * MAX_BITSET_WORDS_IN_GREETING
 DOWNLOAD_TOKEN_SIZE = 8
 # A download's first piece is divided into this many shares, each requested in one connection's handshake.
 FIRST_PIECE_SHARES = 6
@@ -55,59 +55,67 @@ class SeederMessage(IntEnum):
     FULL = 5  # The seeder's uplink is the bottleneck, so more connections to it would not be faster.
 
 
-def manifest_parts(uri: ShareUri) -> int:
-    return -(-uri.manifest_size // MAX_PARCEL)
+def manifest_parcel_count(uri: ShareUri) -> int:
+    return -(-uri.manifest_size // MAX_PARCEL_BYTES)
 
 
 def chunk_count(size: int) -> int:
-    return -(-size // CHUNK)
+    return -(-size // CHUNK_SIZE)
 
 
-def chunk_messages(number: int, parcel: bytes, chunks: int) -> list[bytes]:
+def encode_chunk_messages(number: int, parcel: bytes, chunks: int) -> list[bytes]:
     prefix = bytes([SeederMessage.CHUNK]) + number.to_bytes(3)
-    return [prefix + i.to_bytes() + parcel[i * CHUNK : (i + 1) * CHUNK] for i in bits.members(chunks)]
+    return [
+        prefix + i.to_bytes() + parcel[i * CHUNK_SIZE : (i + 1) * CHUNK_SIZE]
+        for i in bits.set_bit_indexes(chunks)
+    ]
 
 
-def split_parity(number: int, chunks: int) -> list[tuple[int, int]]:
+def split_data_and_parity(number: int, chunks: int) -> list[tuple[int, int]]:
     """Splits a bitset of data and parity chunks into the separate parcel numbers used on the wire."""
-    halves = (number, chunks & ~PARITY_SET), (number + PARITY_PARCEL_OFFSET, chunks >> CHUNKS_IN_PARCEL)
+    halves = (
+        (number, chunks & ~PARITY_CHUNKS_BITSET),
+        (number + PARITY_PARCEL_OFFSET, chunks >> CHUNKS_IN_PARCEL),
+    )
     return [half for half in halves if half[1]]
 
 
-def span_messages(kind: DownloaderMessage, chunks: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+def encode_chunk_range_messages(
+    kind: DownloaderMessage, chunks: Iterable[tuple[int, int]]
+) -> Iterator[bytes]:
     """Encodes WANT or CANCEL messages, from pairs of a parcel number and a bitset of its chunks."""
     spans = [
         number.to_bytes(3) + bytes([start, count - 1])
         for each in chunks
-        for number, members in split_parity(*each)
-        for start, count in bits.runs(members)
+        for number, members in split_data_and_parity(*each)
+        for start, count in bits.set_bit_runs(members)
     ]
-    for at in range(0, len(spans), SPANS_IN_MESSAGE):
-        yield bytes([kind]) + b"".join(spans[at : at + SPANS_IN_MESSAGE])
+    for at in range(0, len(spans), MAX_CHUNK_RANGES_PER_MESSAGE):
+        yield bytes([kind]) + b"".join(spans[at : at + MAX_CHUNK_RANGES_PER_MESSAGE])
 
 
-def read_spans(reader: Reader) -> list[tuple[int, int]]:
+def read_chunk_ranges(reader: Reader) -> list[tuple[int, int]]:
     spans = []
     while reader.remaining:
         number, start, count = reader.uint(3), reader.uint(1), reader.uint(1) + 1
         if start + count > CHUNKS_IN_PARCEL:
             raise Malformed("range of chunks extends beyond the largest possible parcel")
-        spans.append((number, bits.first(count) << start))
+        spans.append((number, bits.lowest_n_bits(count) << start))
     return spans
 
 
-def write_set(numbers: int, most_words: int) -> tuple[bytes, int]:
+def encode_bitset(numbers: int, most_words: int) -> tuple[bytes, int]:
     """Encodes as much of a bitset as fits in `most_words` 64-bit words. Also returns the bits left over."""
     words: list[bytes] = []
     while numbers and len(words) < most_words:
-        index = bits.lowest(numbers) // 64
-        word = numbers >> 64 * index & bits.first(64)
+        index = bits.lowest_set_bit(numbers) // 64
+        word = numbers >> 64 * index & bits.lowest_n_bits(64)
         words.append(index.to_bytes(2) + word.to_bytes(8))
         numbers ^= word << 64 * index
     return len(words).to_bytes() + b"".join(words), numbers
 
 
-def read_set(reader: Reader) -> int:
+def read_bitset(reader: Reader) -> int:
     """Decodes a bitset.
 
     A word's index has two bytes, so a peer cannot make this allocate more than 512 KiB.
@@ -138,14 +146,16 @@ class FirstPieceShare:
         piece = self.piece % manifest.piece_count
         count = chunk_count(manifest.parcel_size(piece))
         width = -(-count // FIRST_PIECE_SHARES)
-        chunks = bits.first(width) << width * (self.part - 1) & bits.first(count)
+        chunks = bits.lowest_n_bits(width) << width * (self.part - 1) & bits.lowest_n_bits(count)
         width += EXTRA_PARITY_CHUNKS_PER_SHARE
-        spares = bits.first(width) << CHUNKS_IN_PARCEL + width * (self.part - 1) & PARITY_SET
-        return manifest_parts(manifest.uri) + piece, chunks | spares
+        spares = (
+            bits.lowest_n_bits(width) << CHUNKS_IN_PARCEL + width * (self.part - 1) & PARITY_CHUNKS_BITSET
+        )
+        return manifest_parcel_count(manifest.uri) + piece, chunks | spares
 
 
 @dataclass(frozen=True, slots=True)
-class Hello:
+class DownloaderHello:
     """The downloader's first message, sent in the handshake so that the seeder can start sending at once."""
 
     # Identifies the connections of one download to one seeder. It cannot be linked to any other download or
@@ -169,7 +179,7 @@ class Hello:
         )
 
     @classmethod
-    def decode(cls, encoded: bytes) -> "Hello":
+    def decode(cls, encoded: bytes) -> "DownloaderHello":
         reader = Reader(encoded)
         token = reader.take(DOWNLOAD_TOKEN_SIZE)
         fair_rate = reader.uint(2)
@@ -183,14 +193,18 @@ class Hello:
 FULL_BITSET = -1  # The bitset that contains every number.
 
 
-def write_greeting(held: int, manifest: bytes = b"") -> bytes:
+def encode_seeder_greeting(held: int, manifest: bytes = b"") -> bytes:
     """Encodes the seeder's greeting, which lists the parcels that it has.
 
     Every greeting has the same length, because the rendezvous point can see the length. A very small manifest
     is sent in place of the padding.
     """
     enclosure = manifest if len(manifest) < GREETING_SIZE else b""
-    greeting = b"\1" + enclosure if held == FULL_BITSET else b"\0" + write_set(held, WORDS_IN_GREETING)[0]
+    greeting = (
+        b"\1" + enclosure
+        if held == FULL_BITSET
+        else b"\0" + encode_bitset(held, MAX_BITSET_WORDS_IN_GREETING)[0]
+    )
     return greeting.ljust(GREETING_SIZE, b"\0")
 
 
@@ -202,6 +216,6 @@ def read_enclosed_manifest(greeting: bytes, uri: ShareUri) -> bytes:
     return greeting[1 : 1 + uri.manifest_size]
 
 
-def read_greeting(greeting: bytes) -> int:
+def read_seeder_greeting(greeting: bytes) -> int:
     reader = Reader(greeting)
-    return FULL_BITSET if reader.uint(1) else read_set(reader)
+    return FULL_BITSET if reader.uint(1) else read_bitset(reader)

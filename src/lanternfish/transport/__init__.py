@@ -5,10 +5,17 @@ Upstream messages are small and ordered, and travel inside the acknowledgements.
 on circuits, relays or pieces.
 """
 
-from lanternfish.transport.congestion import Controller, Sample
-from lanternfish.transport.downlink import Downlink
-from lanternfish.transport.frames import MAX_UPSTREAM
+from lanternfish.transport.congestion import CongestionController, DeliverySample
+from lanternfish.transport.downlink import DownlinkAllocator
+from lanternfish.transport.frames import MAX_UPSTREAM_MESSAGE_BYTES
 from lanternfish.transport.receiver import Receiver
 from lanternfish.transport.sender import Sender
 
-__all__ = ["MAX_UPSTREAM", "Controller", "Downlink", "Receiver", "Sample", "Sender"]
+__all__ = [
+    "MAX_UPSTREAM_MESSAGE_BYTES",
+    "CongestionController",
+    "DeliverySample",
+    "DownlinkAllocator",
+    "Receiver",
+    "Sender",
+]

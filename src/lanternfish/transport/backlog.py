@@ -15,56 +15,59 @@ import math
 from collections import deque
 from collections.abc import Sequence
 
-from lanternfish.transport.congestion import Sample
-from lanternfish.transport.signals import Baseline, LossMonitor
+from lanternfish.transport.congestion import DeliverySample
+from lanternfish.transport.signals import LossMonitor, PathBaseDelay
 
 # The target backlog at the bottleneck is this many seconds of data plus this many cells. Fair queueing at
 # relays keeps that backlog from delaying other circuits.
-TARGET_DELAY_S = 0.2
-TARGET_CELLS = 2
+TARGET_QUEUE_DELAY_S = 0.2
+TARGET_EXTRA_QUEUED_CELLS = 2
 
 # Thresholds of queueing delay, in seconds. Jitter that does not reorder cells looks like a queue, so only a
-# delay above QUEUED_DELAY_S counts as one. Above OVERFULL_DELAY_S, the queue is assumed to be overflowing.
-QUEUED_DELAY_S = TARGET_DELAY_S / 2
-OVERFULL_DELAY_S = TARGET_DELAY_S * 2
+# delay above QUEUE_DETECTED_DELAY_S counts as one. Above OVERFULL_QUEUE_DELAY_S, the queue is assumed to be
+# overflowing.
+QUEUE_DETECTED_DELAY_S = TARGET_QUEUE_DELAY_S / 2
+OVERFULL_QUEUE_DELAY_S = TARGET_QUEUE_DELAY_S * 2
 
 # The pacing gains: the multiples of the estimated rate at which to send while the predicted backlog is below
 # the target and above the target.
-FILL_GAIN = 2.0
-DRAIN_GAIN = 0.5
+QUEUE_FILL_PACING_GAIN = 2.0
+QUEUE_DRAIN_PACING_GAIN = 0.5
 
 # After this many consecutive bursts that build no queue, the bursts become longer and use a higher pacing
 # gain. A connection therefore regains its rate quickly when competing traffic stops.
 HIGH_GAIN_AFTER_BURSTS = 2
-HIGH_GAIN = 3.0
-MAX_DOUBLINGS = 3  # Each burst that builds no queue doubles TARGET_CELLS, at most this many times.
+HIGH_PACING_GAIN = 3.0
+MAX_QUEUE_TARGET_DOUBLINGS = (
+    3  # Each burst that builds no queue doubles TARGET_EXTRA_QUEUED_CELLS, at most this many times.
+)
 
 # The highest initial rate, in cells per second. Eight connections that start together at this rate just fill
 # a downlink of 9 Mbit/s.
-MAX_INITIAL_RATE = 100.0
+MAX_INITIAL_CELLS_PER_S = 100.0
 # The highest pacing gain during startup. The gain is raised only as far as the downloader's rate hint.
-STARTUP_GAIN = 4.0
-MIN_RATE = 0.05  # The rate estimate never falls below this many cells per second.
+MAX_STARTUP_PACING_GAIN = 4.0
+MIN_ESTIMATED_CELLS_PER_S = 0.05  # The rate estimate never falls below this many cells per second.
 
 # The shortest intervals over which a rate is measured, in seconds, cells and round trips. A relay gives
 # priority to the first 8-16 cells of a quiet circuit, so a burst is measured over more cells than that. A
 # rate taken from a standing queue is used for a whole round trip, so it is measured over longer.
-BURST_SPAN_S = 0.05
-BURST_SPAN_CELLS = (16, 48)
-QUEUE_SPAN_S = 0.2
-QUEUE_SPAN_CELLS = 16
-QUEUE_SPAN_RTTS = 0.5
+MIN_BURST_RATE_SAMPLE_S = 0.05
+MIN_BURST_RATE_SAMPLE_CELLS = (16, 48)
+MIN_QUEUED_RATE_SAMPLE_S = 0.2
+MIN_QUEUED_RATE_SAMPLE_CELLS = 16
+MIN_QUEUED_RATE_SAMPLE_RTTS = 0.5
 # A rate sample with few cells is still accepted if its cell count multiplied by its duration in seconds
 # reaches this value.
 MIN_SAMPLE_CELL_SECONDS = 1.5
 
 # Relays drop cells that have been queued for too long, so the predicted backlog is capped at this many
 # seconds of data plus this many cells.
-MAX_BACKLOG_S = 1.5
-SPARE_CELLS = 16
+MAX_PREDICTED_BACKLOG_S = 1.5
+CONGESTION_WINDOW_SLACK_CELLS = 16
 
 # A round-trip time above this many seconds does not enlarge the congestion window any further.
-MAX_RTT_S = 4.0
+MAX_RTT_FOR_WINDOW_S = 4.0
 
 # A drain of the backlog is lengthened by this many seconds, to allow for error in the rate estimate.
 DRAIN_MARGIN_S = 0.08
@@ -74,24 +77,24 @@ MAX_HISTORY_SAMPLES = 256
 # Samples that are older than both this many seconds and this many cells are discarded, because no rate is
 # measured over so long an interval. A seeder has hundreds of slow connections, and a full history takes 50
 # KB.
-HISTORY_SPAN_S = MAX_RTT_S
-HISTORY_CELLS = 64
+SAMPLE_HISTORY_S = MAX_RTT_FOR_WINDOW_S
+SAMPLE_HISTORY_CELLS = 64
 # Samples sent less than this many seconds apart are skipped, so that a full history covers at least a second
 # at any rate.
-SAMPLE_INTERVAL_S = 0.005
+MIN_SAMPLE_SPACING_S = 0.005
 
 
-class BacklogController:
+class BacklogCongestionController:
     """The default `Controller`, which paces one connection to keep a target backlog at its bottleneck."""
 
     def __init__(self, fair_rate: float, rtt: float) -> None:
-        self.rate = self._first_rate = min(MAX_INITIAL_RATE, max(1.0, fair_rate / 2))
+        self.rate = self._first_rate = min(MAX_INITIAL_CELLS_PER_S, max(1.0, fair_rate / 2))
         # The downloader's estimate of the rate. It is reset to zero once the rate has been measured from a
         # standing queue.
         self._hint = fair_rate
         self._rtt = rtt
         self._max_rate = math.inf
-        self._baseline = Baseline()
+        self._baseline = PathBaseDelay()
         self._losses = LossMonitor()
 
         self._sent = 0
@@ -100,7 +103,7 @@ class BacklogController:
         self._last_empty = (0, 0.0)
         self._pauses: deque[int] = deque(maxlen=MAX_HISTORY_SAMPLES)
 
-        self._history: deque[Sample] = deque(maxlen=MAX_HISTORY_SAMPLES)
+        self._history: deque[DeliverySample] = deque(maxlen=MAX_HISTORY_SAMPLES)
         self._queued_run = 0  # The number of consecutive recent samples that met a queue.
         self._clean_bursts = 0
         self._burst_ends = 0
@@ -124,23 +127,23 @@ class BacklogController:
             # The receiver has lifted a limit that held the rate down, so resume from at least the initial
             # rate.
             self.rate = max(self.rate, self._first_rate)
-        self._max_rate = max(MIN_RATE, rate)
+        self._max_rate = max(MIN_ESTIMATED_CELLS_PER_S, rate)
         self._update_pacing()
 
-    def on_acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
+    def on_acknowledged(self, samples: Sequence[DeliverySample], rtt: float, now: float) -> None:
         self._rtt = rtt
         for sample in samples:
             queue = max(0.0, self._baseline.update_queue_delay(sample, now) - sample.reordering_s)
-            if not self._history or sample.sent >= self._history[-1].sent + SAMPLE_INTERVAL_S:
+            if not self._history or sample.sent >= self._history[-1].sent + MIN_SAMPLE_SPACING_S:
                 self._observe(sample, queue)
         if self._queued_run:
             self._follow_queue(queue)
-        if queue > OVERFULL_DELAY_S:
+        if queue > OVERFULL_QUEUE_DELAY_S:
             # The queueing delay has already reduced the rate, so losses from the same congestion must not
             # reduce it again.
             self._losses.ignore_losses(self._sent)
         self._losses.on_delivery_sample(sample, self.rate, rtt, self._sent)
-        self.rate = max(MIN_RATE, min(self.rate, self._max_rate, self._losses.ceiling))
+        self.rate = max(MIN_ESTIMATED_CELLS_PER_S, min(self.rate, self._max_rate, self._losses.ceiling))
         self._predict(sample, queue, now)
 
         if self._queued_run:
@@ -150,20 +153,26 @@ class BacklogController:
         if self._baseline.wants_drain:
             self._baseline.wants_drain = False
             # The delay that was attributed to reordering may hide a queue, which must be drained too.
-            backlog_s = min(queue, OVERFULL_DELAY_S) + sample.reordering_s
-            self._drain_until = now + (backlog_s + DRAIN_MARGIN_S + 4 / self.rate) / (1 - DRAIN_GAIN)
+            backlog_s = min(queue, OVERFULL_QUEUE_DELAY_S) + sample.reordering_s
+            self._drain_until = now + (backlog_s + DRAIN_MARGIN_S + 4 / self.rate) / (
+                1 - QUEUE_DRAIN_PACING_GAIN
+            )
         self._forget_old_samples()
         self._update_pacing()
 
     def _forget_old_samples(self) -> None:
         history = self._history
-        sent_before = history[-1].sent - HISTORY_SPAN_S
-        ordinal_before = history[-1].ordinal - HISTORY_CELLS
+        sent_before = history[-1].sent - SAMPLE_HISTORY_S
+        ordinal_before = history[-1].ordinal - SAMPLE_HISTORY_CELLS
         while len(history) > 1 and history[1].sent < sent_before and history[1].ordinal < ordinal_before:
             history.popleft()
 
-    def _observe(self, sample: Sample, queue: float) -> None:
-        if self._history and sample.sent - self._history[-1].sent > 2 * self._rtt + SPARE_CELLS / self.rate:
+    def _observe(self, sample: DeliverySample, queue: float) -> None:
+        if (
+            self._history
+            and sample.sent - self._history[-1].sent
+            > 2 * self._rtt + CONGESTION_WINDOW_SLACK_CELLS / self.rate
+        ):
             self._queued_run = 0  # An outage or a long pause says nothing about the path's rate.
             self._losses.ignore_losses(sample.ordinal)
         self._history.append(sample)
@@ -171,12 +180,12 @@ class BacklogController:
             self._pauses.popleft()
             if queue < 2 * self._target:
                 self._queued_run = 0  # An application-limited pause must not be mistaken for a slow path.
-        if queue > QUEUED_DELAY_S:
+        if queue > QUEUE_DETECTED_DELAY_S:
             self._queued_run += 1
             return
         self._queued_run = 0
-        cells = min(BURST_SPAN_CELLS[1], BURST_SPAN_CELLS[0] + self.rate / 8)
-        start = self._span(BURST_SPAN_S, cells, len(self._history))
+        cells = min(MIN_BURST_RATE_SAMPLE_CELLS[1], MIN_BURST_RATE_SAMPLE_CELLS[0] + self.rate / 8)
+        start = self._span(MIN_BURST_RATE_SAMPLE_S, cells, len(self._history))
         if start is not None:
             # Cells arrive bunched together after a stall, so the measured rate is capped at the sending rate.
             seconds = max(sample.arrived - start.arrived, sample.sent - start.sent)
@@ -184,22 +193,24 @@ class BacklogController:
 
     def _follow_queue(self, queue: float) -> None:
         run = min(self._queued_run, len(self._history))
-        span = max(QUEUE_SPAN_S, QUEUE_SPAN_RTTS * (self._rtt - queue))
-        start = self._span(span, QUEUE_SPAN_CELLS, run) or self._history[-run]
+        span = max(MIN_QUEUED_RATE_SAMPLE_S, MIN_QUEUED_RATE_SAMPLE_RTTS * (self._rtt - queue))
+        start = self._span(span, MIN_QUEUED_RATE_SAMPLE_CELLS, run) or self._history[-run]
         end = self._history[-1]
         # The receiver may report false arrival times, so the measured rate is capped at a small multiple of
         # the sending rate.
-        seconds = max(end.arrived - start.arrived, (end.sent - start.sent) / HIGH_GAIN)
+        seconds = max(end.arrived - start.arrived, (end.sent - start.sent) / HIGH_PACING_GAIN)
         cells = end.ordinal - start.ordinal
         # A few cells make a valid sample if they took long to arrive. Waiting for more cells would keep a
         # congested path overloaded in the meantime.
-        if seconds >= QUEUE_SPAN_S / 2 and cells >= min(
-            QUEUE_SPAN_CELLS / 2, max(2, MIN_SAMPLE_CELL_SECONDS / seconds)
+        if seconds >= MIN_QUEUED_RATE_SAMPLE_S / 2 and cells >= min(
+            MIN_QUEUED_RATE_SAMPLE_CELLS / 2, max(2, MIN_SAMPLE_CELL_SECONDS / seconds)
         ):
-            self.rate = self._losses.cells_through_bottleneck(start, end, queue > OVERFULL_DELAY_S) / seconds
+            self.rate = (
+                self._losses.cells_through_bottleneck(start, end, queue > OVERFULL_QUEUE_DELAY_S) / seconds
+            )
             self._hint = 0.0
 
-    def _span(self, seconds: float, cells: float, within: int) -> Sample | None:
+    def _span(self, seconds: float, cells: float, within: int) -> DeliverySample | None:
         """Returns the latest sample that precedes the newest by at least `seconds` and `cells`.
 
         Only the last `within` samples are searched.
@@ -212,25 +223,32 @@ class BacklogController:
                 return sample
         return None
 
-    def _predict(self, last: Sample, queue: float, now: float) -> None:
+    def _predict(self, last: DeliverySample, queue: float, now: float) -> None:
         clear_at = last.sent + queue + (self._sent - last.ordinal + 1) / self.rate
         sent, empty_at = self._last_empty
         if sent >= last.ordinal:
             clear_at = max(clear_at, empty_at + (self._sent - sent) / self.rate)
-        self._clear_at = min(clear_at, now + MAX_BACKLOG_S + SPARE_CELLS / self.rate)
+        self._clear_at = min(
+            clear_at, now + MAX_PREDICTED_BACKLOG_S + CONGESTION_WINDOW_SLACK_CELLS / self.rate
+        )
 
     def _update_pacing(self) -> None:
         ceiling = min(self._max_rate, self._losses.ceiling)
-        self.rate = rate = max(MIN_RATE, min(self.rate, ceiling))
+        self.rate = rate = max(MIN_ESTIMATED_CELLS_PER_S, min(self.rate, ceiling))
         gain = max(
-            HIGH_GAIN if self._clean_bursts >= HIGH_GAIN_AFTER_BURSTS else FILL_GAIN,
-            min(STARTUP_GAIN, self._hint / rate),
+            HIGH_PACING_GAIN if self._clean_bursts >= HIGH_GAIN_AFTER_BURSTS else QUEUE_FILL_PACING_GAIN,
+            min(MAX_STARTUP_PACING_GAIN, self._hint / rate),
         )
-        cells = TARGET_CELLS << min(self._clean_bursts, MAX_DOUBLINGS)
+        cells = TARGET_EXTRA_QUEUED_CELLS << min(self._clean_bursts, MAX_QUEUE_TARGET_DOUBLINGS)
         # A burst with a higher gain reaches the target backlog sooner, so the target is raised to keep the
         # burst long enough to measure.
-        self._target = (TARGET_DELAY_S if gain == FILL_GAIN else 2 * TARGET_DELAY_S) + cells / rate
+        self._target = (
+            TARGET_QUEUE_DELAY_S if gain == QUEUE_FILL_PACING_GAIN else 2 * TARGET_QUEUE_DELAY_S
+        ) + cells / rate
         self._service = 1 / rate
         self._fast = 1 / max(rate, min(gain * rate, ceiling))
-        self._slow = self._service / DRAIN_GAIN
-        self.window = 2 * rate * (min(self._rtt, MAX_RTT_S) + TARGET_DELAY_S) + SPARE_CELLS
+        self._slow = self._service / QUEUE_DRAIN_PACING_GAIN
+        self.window = (
+            2 * rate * (min(self._rtt, MAX_RTT_FOR_WINDOW_S) + TARGET_QUEUE_DELAY_S)
+            + CONGESTION_WINDOW_SLACK_CELLS
+        )

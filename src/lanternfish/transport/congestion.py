@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 
-class Sample(NamedTuple):
+class DeliverySample(NamedTuple):
     """The send time and arrival time of one acknowledged data cell."""
 
     ordinal: int  # The number of data cells sent so far, including this one.
@@ -21,7 +21,7 @@ class Sample(NamedTuple):
     reordering_s: float = 0.0
 
 
-class Controller(Protocol):
+class CongestionController(Protocol):
     """A congestion controller, which decides one connection's pacing rate and congestion window.
 
     Its constructor takes two initial estimates: a rate in cells per second, and a round-trip time in seconds.
@@ -39,5 +39,5 @@ class Controller(Protocol):
     def set_receiver_rate_limit(self, rate: float) -> None:
         """Sets the receiver's rate limit in cells per second, which may be infinite."""
 
-    def on_acknowledged(self, samples: Sequence[Sample], rtt: float, now: float) -> None:
+    def on_acknowledged(self, samples: Sequence[DeliverySample], rtt: float, now: float) -> None:
         """Processes new samples, given in the order sent. `rtt` is the last sample's round-trip time."""

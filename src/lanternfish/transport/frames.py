@@ -6,11 +6,11 @@ from dataclasses import dataclass
 from typing import Final
 
 from lanternfish.wire import Malformed, Reader
-from lanternfish.wire.reader import sized
-from lanternfish.wire.sizes import LAYER, MESSAGE, PAYLOAD
+from lanternfish.wire.reader import length_prefixed
+from lanternfish.wire.sizes import CIRCUIT_PAYLOAD_SIZE, ONION_LAYER_OVERHEAD, TRANSPORT_MESSAGE_SIZE
 
-PLAINTEXT = PAYLOAD - LAYER
-HEADER = PLAINTEXT - MESSAGE
+FRAME_PLAINTEXT_SIZE = CIRCUIT_PAYLOAD_SIZE - ONION_LAYER_OVERHEAD
+FRAME_HEADER_SIZE = FRAME_PLAINTEXT_SIZE - TRANSPORT_MESSAGE_SIZE
 
 # The kinds of downstream frame. They are plain integers, not an enum, because they are compared for every
 # cell.
@@ -26,15 +26,17 @@ PING: Final = 2
 # Each acknowledgement repeats the contents of the last several, so that losing a few acknowledgements loses
 # no information. The bitmap of received cells is shortened to make room for upstream messages, but never
 # below _MIN_BITMAP bytes.
-BITMAP_BITS = 4096
+ACK_BITMAP_BITS = 4096
 _MIN_BITMAP = 192  # bytes
-MARKS = 16  # An acknowledgement carries the arrival times of at most this many cells.
+MAX_ARRIVAL_TIMES_PER_ACK = 16  # An acknowledgement carries the arrival times of at most this many cells.
 
-MAX_UPSTREAM = 760  # The size of the largest upstream message, in bytes.
+MAX_UPSTREAM_MESSAGE_BYTES = 760  # The size of the largest upstream message, in bytes.
 
 _ACK = struct.Struct(">BQIeBIB")
 _MARK = struct.Struct(">II")
-MESSAGE_ROOM = PLAINTEXT - _ACK.size - MARKS * _MARK.size - 2 - _MIN_BITMAP
+MESSAGE_BYTES_PER_ACK_FRAME = (
+    FRAME_PLAINTEXT_SIZE - _ACK.size - MAX_ARRIVAL_TIMES_PER_ACK * _MARK.size - 2 - _MIN_BITMAP
+)
 
 _MAX_AGE = 2**32 - 1
 # The largest half-precision float. Rates are encoded as floats because they can be far below one cell per
@@ -42,26 +44,31 @@ _MAX_AGE = 2**32 - 1
 _MAX_ENCODED_RATE = 65504
 
 # The durations, in seconds, that one byte can encode: from a millisecond to a minute, in steps of 4%.
-DURATIONS = tuple(0.001 * 2 ** (code / 16) for code in range(256))
+DURATION_BY_BYTE_CODE_S = tuple(0.001 * 2 ** (code / 16) for code in range(256))
 
 
 # The acknowledgement frequencies that a sender may request, in cells per acknowledgement. The header carries
 # a four-bit index into this table.
-SPACINGS = (1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 40, 48, 56, 64, 80)
+CELLS_PER_ACK_CHOICES = (1, 2, 3, 4, 6, 8, 12, 16, 20, 24, 32, 40, 48, 56, 64, 80)
 
 
 def _duration_code(seconds: float) -> int:
     return min(255, round(16 * math.log2(max(1.0, seconds * 1000))))
 
 
-def header(kind: int, spacing: int, hold: float, rtt: float, confirmed: int) -> bytes:
+def encode_frame_header(kind: int, spacing: int, hold: float, rtt: float, confirmed: int) -> bytes:
     """Encodes the header of a downstream frame.
 
     The header requests an acknowledgement within `spacing` cells or `hold` seconds, whichever comes first. It
     also carries the round-trip time, and the low byte of the count of upstream messages delivered.
     """
     return bytes(
-        (kind << 4 | SPACINGS.index(spacing), _duration_code(hold), _duration_code(rtt), confirmed & 255)
+        (
+            kind << 4 | CELLS_PER_ACK_CHOICES.index(spacing),
+            _duration_code(hold),
+            _duration_code(rtt),
+            confirmed & 255,
+        )
     )
 
 
@@ -92,14 +99,16 @@ class Ack:
             len(self.messages),
         )
         marks = [_MARK.pack(n, min(_MAX_AGE, round((self.time - at) * 1e6))) for n, at in self.marks]
-        front = b"".join([fixed, *marks, *map(sized, self.messages)])
-        return (front + sized(self.bitmap[len(front) + 2 - PLAINTEXT :])).ljust(PLAINTEXT, b"\0")
+        front = b"".join([fixed, *marks, *map(length_prefixed, self.messages)])
+        return (front + length_prefixed(self.bitmap[len(front) + 2 - FRAME_PLAINTEXT_SIZE :])).ljust(
+            FRAME_PLAINTEXT_SIZE, b"\0"
+        )
 
     @classmethod
     def parse(cls, plaintext: bytes) -> "Ack":
         reader = Reader(plaintext)
         kind, micros, end, max_rate, mark_count, first, count = _ACK.unpack(reader.take(_ACK.size))
-        if kind not in (ACK, KEEPALIVE) or mark_count > MARKS or not max_rate >= 0:
+        if kind not in (ACK, KEEPALIVE) or mark_count > MAX_ARRIVAL_TIMES_PER_ACK or not max_rate >= 0:
             raise Malformed("acknowledgement frame has an invalid format")
         marks = _MARK.iter_unpack(reader.take(mark_count * _MARK.size))
         messages = tuple([reader.read_length_prefixed() for _ in range(count)])

@@ -1,32 +1,32 @@
 """The downloader's end of a connection, which delivers messages and reports which cells arrived and when.
 
 Congestion control runs at the sender, and the header of every cell tells the receiver how soon to
-acknowledge. The receiver only passes on the rate limit that `Downlink` sets.
+acknowledge. The receiver only passes on the rate limit that `DownlinkAllocator` sets.
 """
 
 import math
 from collections import deque
 from collections.abc import Callable
 
-from lanternfish.crypto import Keys, Opener, Sealer
-from lanternfish.host import Host, ignore
-from lanternfish.transport.downlink import Downlink
+from lanternfish.crypto import CellDecryptor, CellEncryptor, SessionKeys
+from lanternfish.host import Host, no_op_callback
+from lanternfish.transport.downlink import DownlinkAllocator
 from lanternfish.transport.frames import (
+    ACK_BITMAP_BITS,
     ANSWER,
-    BITMAP_BITS,
+    CELLS_PER_ACK_CHOICES,
     DATA,
-    DURATIONS,
-    HEADER,
-    MARKS,
+    DURATION_BY_BYTE_CODE_S,
+    FRAME_HEADER_SIZE,
+    FRAME_PLAINTEXT_SIZE,
+    MAX_ARRIVAL_TIMES_PER_ACK,
     PING,
-    PLAINTEXT,
     PONG,
-    SPACINGS,
     Ack,
 )
-from lanternfish.transport.signals import WORST_LOSS
-from lanternfish.transport.upstream import Outbox, Run
-from lanternfish.wire.sizes import PAYLOAD
+from lanternfish.transport.signals import MAX_RANDOM_LOSS_FRACTION
+from lanternfish.transport.upstream import MessageBatch, UpstreamSendQueue
+from lanternfish.wire.sizes import CIRCUIT_PAYLOAD_SIZE
 
 KEEPALIVE_INTERVAL_S = 10.0
 # After this many seconds without a cell from the seeder, acknowledgements request an answer.
@@ -37,17 +37,17 @@ WANT_ANSWER_AFTER_S = 9.0
 COALESCE_DELAY_S = 0.005
 
 # An unanswered acknowledgement is retransmitted after half a round trip, and then with exponential backoff.
-# The interval stays between FASTEST_RETRY_S and SLOWEST_RETRY_S seconds.
-SLOWEST_RETRY_S = 4.0
-FASTEST_RETRY_S = 0.02
-BACKOFF = 1.5
+# The interval stays between MIN_ACK_RETRANSMIT_INTERVAL_S and MAX_ACK_RETRANSMIT_INTERVAL_S seconds.
+MAX_ACK_RETRANSMIT_INTERVAL_S = 4.0
+MIN_ACK_RETRANSMIT_INTERVAL_S = 0.02
+ACK_RETRANSMIT_BACKOFF_FACTOR = 1.5
 
 # A clock's skew can fingerprint its machine, so each connection masks the real skew by adding a random skew
 # of up to this fraction to the times that it reports.
 MAX_CLOCK_SKEW = 100e-6
 
 MAX_PINGS_WAITING = 8  # When more pings than this are waiting to be sent, the oldest is dropped.
-_BITMAP_MASK = (1 << BITMAP_BITS) - 1
+_BITMAP_MASK = (1 << ACK_BITMAP_BITS) - 1
 
 
 class Receiver:
@@ -60,23 +60,23 @@ class Receiver:
     def __init__(
         self,
         host: Host,
-        keys: Keys,
+        keys: SessionKeys,
         now: float,
         *,
         wake: Callable[[float], object],
         on_message: Callable[[bytes, float], object],
         rtt: float,
-        downlink: Downlink | None = None,
+        downlink: DownlinkAllocator | None = None,
     ) -> None:
         self.rtt = rtt
         self.heard_at = now
-        self.on_pong: Callable[[int, float], object] = ignore
+        self.on_pong: Callable[[int, float], object] = no_op_callback
         self._drops = host.drops
-        self._sealer = Sealer(keys.send)
-        self._opener = Opener(keys.receive)
+        self._sealer = CellEncryptor(keys.send)
+        self._opener = CellDecryptor(keys.receive)
         self._wake = wake
         self._on_message = on_message
-        self._downlink = downlink or Downlink(host, lambda now: 0.0)
+        self._downlink = downlink or DownlinkAllocator(host, lambda now: 0.0)
         self._downlink.add_connection(self)
         self._closed = False
 
@@ -92,12 +92,12 @@ class Receiver:
         self._end_at = now
         self._bitmap = 0
         self._unreported = 0
-        self._marks: deque[tuple[int, float]] = deque(maxlen=MARKS)
+        self._marks: deque[tuple[int, float]] = deque(maxlen=MAX_ARRIVAL_TIMES_PER_ACK)
         self._meter = _Meter(now)
 
-        self._outbox = Outbox()
+        self._outbox = UpstreamSendQueue()
         # One batch of upstream messages for each acknowledgement that is about to be sent.
-        self._runs: deque[Run] = deque()
+        self._runs: deque[MessageBatch] = deque()
         self._pings: deque[int] = deque(maxlen=MAX_PINGS_WAITING)
         self._due = False
         self._copies = 1
@@ -147,7 +147,7 @@ class Receiver:
     def receive(self, payload: bytes, now: float) -> None:
         if self._closed:
             return
-        plaintext = self._opener.open(payload) if len(payload) == PAYLOAD else None
+        plaintext = self._opener.open(payload) if len(payload) == CIRCUIT_PAYLOAD_SIZE else None
         number = self._opener.number
         if plaintext is None or number >= 2**32 - 1:
             self._drops["channel cell forged or repeated"] += 1
@@ -156,22 +156,22 @@ class Receiver:
         kind = plaintext[0] >> 4
         if number > self._newest:
             self._newest = number
-            if plaintext[:HEADER] != self._header or kind == ANSWER:
-                self._apply_header(plaintext[:HEADER], now)
+            if plaintext[:FRAME_HEADER_SIZE] != self._header or kind == ANSWER:
+                self._apply_header(plaintext[:FRAME_HEADER_SIZE], now)
         if kind == DATA:
             self._record(number, now)
-            self._on_message(plaintext[HEADER:], now)
+            self._on_message(plaintext[FRAME_HEADER_SIZE:], now)
         elif kind == PONG:
-            self.on_pong(int.from_bytes(plaintext[HEADER : HEADER + 8]), now)
+            self.on_pong(int.from_bytes(plaintext[FRAME_HEADER_SIZE : FRAME_HEADER_SIZE + 8]), now)
         elif kind != ANSWER:
             self._drops["channel cell malformed"] += 1
 
     def _apply_header(self, header: bytes, now: float) -> None:
         self._header = header
-        self._every = SPACINGS[header[0] & 15]
+        self._every = CELLS_PER_ACK_CHOICES[header[0] & 15]
         self._mark_every = min(8, 1 + self._every // 8)
-        self._hold = DURATIONS[header[1]]
-        self.rtt = DURATIONS[header[2]]
+        self._hold = DURATION_BY_BYTE_CODE_S[header[1]]
+        self.rtt = DURATION_BY_BYTE_CODE_S[header[2]]
         if self._outbox.apply_confirmation(header[3]):
             self._retries = 0
         if self._unreported or self._outbox.has_unsent:
@@ -184,12 +184,12 @@ class Receiver:
         self._unreported = unreported = self._unreported + 1
         ahead = number + 1 - self._end
         if ahead > 0:
-            self._bitmap = (self._bitmap << ahead | 1) & _BITMAP_MASK if ahead < BITMAP_BITS else 1
+            self._bitmap = (self._bitmap << ahead | 1) & _BITMAP_MASK if ahead < ACK_BITMAP_BITS else 1
             self._end = number + 1
             self._end_at = now
             if not unreported % self._mark_every:
                 self._marks.append((number, self._clock(now)))
-        elif -ahead < BITMAP_BITS:
+        elif -ahead < ACK_BITMAP_BITS:
             self._bitmap |= 1 << -ahead
         if unreported >= self._every:
             self._acknowledge(now)
@@ -213,7 +213,7 @@ class Receiver:
             return None
         if self._pings:
             return self._sealer.seal(
-                (bytes([PING]) + self._pings.popleft().to_bytes(8)).ljust(PLAINTEXT, b"\0")
+                (bytes([PING]) + self._pings.popleft().to_bytes(8)).ljust(FRAME_PLAINTEXT_SIZE, b"\0")
             )
         if not self._runs:
             if not self._due:
@@ -223,9 +223,9 @@ class Receiver:
             self._unanswered(now),
             self._clock(now),
             self._end,
-            self._bitmap.to_bytes(BITMAP_BITS // 8),
+            self._bitmap.to_bytes(ACK_BITMAP_BITS // 8),
             tuple(self._marks),
-            self._downlink.max_rate(self, now) / (1 - min(self.loss, WORST_LOSS)),
+            self._downlink.max_rate(self, now) / (1 - min(self.loss, MAX_RANDOM_LOSS_FRACTION)),
             *self._runs.popleft(),
         )
         return self._sealer.seal(ack.encode())
@@ -241,7 +241,9 @@ class Receiver:
         wait = KEEPALIVE_INTERVAL_S
         if self._outbox.backlog or self._unanswered(now):
             retry = min(
-                SLOWEST_RETRY_S, max(FASTEST_RETRY_S, self.rtt / 2) * BACKOFF ** min(self._retries, 16)
+                MAX_ACK_RETRANSMIT_INTERVAL_S,
+                max(MIN_ACK_RETRANSMIT_INTERVAL_S, self.rtt / 2)
+                * ACK_RETRANSMIT_BACKOFF_FACTOR ** min(self._retries, 16),
             )
             # The sender allows a long acknowledgement delay on a slow connection to save cells. While data is
             # arriving, retransmissions must not cancel that saving.

@@ -8,7 +8,7 @@ from bisect import bisect
 from collections import deque
 from collections.abc import Callable
 
-from lanternfish.transport.congestion import Sample
+from lanternfish.transport.congestion import DeliverySample
 from lanternfish.transport.frames import Ack
 from lanternfish.wire import Malformed
 
@@ -21,10 +21,12 @@ REORDERING_WINDOW_S = 0.03
 # time constant of REORDERING_MEMORY_S.
 MAX_REORDERING_S = 1.0
 REORDERING_MEMORY_S = 30.0
-MAX_WATCHED_LOSSES = 32  # Only this many of the latest lost cells are watched for a late arrival.
+MAX_LOSSES_WATCHED_FOR_REORDERING = (
+    32  # Only this many of the latest lost cells are watched for a late arrival.
+)
 
 
-class Message:
+class DownstreamMessage:
     """One downstream message, shared by all the cells that transmit or retransmit it."""
 
     __slots__ = ("body", "copies")
@@ -35,7 +37,7 @@ class Message:
         self.copies = 0  # The number of copies that are in flight or queued for retransmission.
 
 
-class Flight:
+class InFlightTracker:
     """Tracks one connection's cells in flight, and its lost messages that await retransmission.
 
     The sender bounds this state by accepting no new message while too many are unacknowledged.
@@ -46,20 +48,20 @@ class Flight:
         self.reported = 0  # The value that `sent` had just after the highest acknowledged cell was sent.
         self.arrived = 0
         self.unacknowledged = 0  # The number of messages that are neither acknowledged nor withdrawn.
-        self.lost: deque[Message] = deque()
+        self.lost: deque[DownstreamMessage] = deque()
         # Each entry holds a cell's number, its ordinal among data cells, its send time and its message.
-        self._cells: deque[tuple[int, int, float, Message]] = deque()
+        self._cells: deque[tuple[int, int, float, DownstreamMessage]] = deque()
         self._skipped: deque[int] = deque()
         # For each cell that was recently declared lost, its number and the seconds by which it was overdue.
-        self._watched_losses: deque[tuple[int, float]] = deque(maxlen=MAX_WATCHED_LOSSES)
+        self._watched_losses: deque[tuple[int, float]] = deque(maxlen=MAX_LOSSES_WATCHED_FOR_REORDERING)
         self._reordering_s = 0.0  # How far the path has been seen to reorder, as of `_sampled_at`.
         self._sampled_at = 0.0  # The send time of the latest sample.
 
-    def add_message(self, body: bytes) -> Message:
+    def add_message(self, body: bytes) -> DownstreamMessage:
         self.unacknowledged += 1
-        return Message(body)
+        return DownstreamMessage(body)
 
-    def on_cell_sent(self, message: Message, number: int, now: float) -> None:
+    def on_cell_sent(self, message: DownstreamMessage, number: int, now: float) -> None:
         message.copies += 1
         self.sent += 1
         self._cells.append((number, self.sent, now, message))
@@ -68,7 +70,7 @@ class Flight:
         """Records a cell number that is deliberately never sent, to detect optimistic acknowledgements."""
         self._skipped.append(number)
 
-    def pop_lost_message(self) -> Message | None:
+    def pop_lost_message(self) -> DownstreamMessage | None:
         while self.lost:
             message = self.lost.popleft()
             message.copies -= 1
@@ -76,7 +78,7 @@ class Flight:
                 return message
         return None
 
-    def choose_tail_loss_probe(self) -> Message | None:
+    def choose_tail_loss_probe(self) -> DownstreamMessage | None:
         """Chooses the message to send as a tail-loss probe.
 
         A lost message comes first, then the newest message with only one copy in flight, then the newest
@@ -102,7 +104,7 @@ class Flight:
                 message.body = None
                 self.unacknowledged -= 1
 
-    def apply_ack(self, ack: Ack, rtt: float) -> list[Sample]:
+    def apply_ack(self, ack: Ack, rtt: float) -> list[DeliverySample]:
         """Applies an acknowledgement, and returns the new samples for the congestion controller."""
         top = ack.end - 1
         depth = 8 * len(ack.bitmap)
@@ -125,7 +127,9 @@ class Flight:
             if ordinal > self.reported:
                 self.reported = ordinal
                 if number in marks:
-                    samples.append(Sample(ordinal, self.arrived, sent, marks[number], self._reordering_s))
+                    samples.append(
+                        DeliverySample(ordinal, self.arrived, sent, marks[number], self._reordering_s)
+                    )
         if samples:
             self._reordering_s *= math.exp((self._sampled_at - samples[-1].sent) / REORDERING_MEMORY_S)
             self._sampled_at = samples[-1].sent
@@ -150,7 +154,7 @@ class Flight:
                 self._reordering_s = max(self._reordering_s, min(overdue_s, MAX_REORDERING_S))
 
     def _declare_lost(
-        self, missing: list[tuple[int, int, float, Message]], overdue: float, tolerance_s: float
+        self, missing: list[tuple[int, int, float, DownstreamMessage]], overdue: float, tolerance_s: float
     ) -> None:
         while missing and missing[-1][2] > overdue - tolerance_s:
             self._cells.appendleft(missing.pop())

@@ -1,8 +1,8 @@
 """The seeder's end of a connection, which decides what to send, when, and how often to be acknowledged.
 
-The uplink pulls cells with `next_payload`. The congestion controller sets the pacing rate, and `Flight`
-tracks which cells have arrived. This module combines the two. It also sends tail-loss probes when
-acknowledgements stop, and closes a connection that stays silent.
+The uplink pulls cells with `next_payload`. The congestion controller sets the pacing rate, and
+`InFlightTracker` tracks which cells have arrived. This module combines the two. It also sends tail-loss
+probes when acknowledgements stop, and closes a connection that stays silent.
 """
 
 import math
@@ -10,24 +10,33 @@ from bisect import bisect
 from collections import deque
 from collections.abc import Callable
 
-from lanternfish.crypto import Keys, Opener, Sealer
-from lanternfish.host import Host, ignore
-from lanternfish.transport.backlog import BacklogController
-from lanternfish.transport.congestion import Controller
-from lanternfish.transport.frames import ANSWER, DATA, PING, PLAINTEXT, PONG, SPACINGS, Ack, header
-from lanternfish.transport.recovery import Flight, Message
-from lanternfish.transport.upstream import Inbox
+from lanternfish.crypto import CellDecryptor, CellEncryptor, SessionKeys
+from lanternfish.host import Host, no_op_callback
+from lanternfish.transport.backlog import BacklogCongestionController
+from lanternfish.transport.congestion import CongestionController
+from lanternfish.transport.frames import (
+    ANSWER,
+    CELLS_PER_ACK_CHOICES,
+    DATA,
+    FRAME_PLAINTEXT_SIZE,
+    PING,
+    PONG,
+    Ack,
+    encode_frame_header,
+)
+from lanternfish.transport.recovery import DownstreamMessage, InFlightTracker
+from lanternfish.transport.upstream import UpstreamReorderBuffer
 from lanternfish.wire import Malformed
-from lanternfish.wire.sizes import MESSAGE, PAYLOAD
+from lanternfish.wire.sizes import CIRCUIT_PAYLOAD_SIZE, TRANSPORT_MESSAGE_SIZE
 
 # The sender accepts no new message while this many are unacknowledged. The limit equals 20 MB, or 90 Mbit/s
 # over a round trip of two seconds.
-MAX_IN_FLIGHT = 16384
+MAX_CELLS_IN_FLIGHT = 16384
 MAX_PONGS_WAITING = 8  # When more replies to pings than this are waiting, the oldest is dropped.
 
 # The idle timeout, in seconds. A live receiver sends a keepalive every ten seconds, and retransmits when it
 # gets no answer.
-DEAD_AFTER_S = 60.0
+CONNECTION_DEAD_AFTER_S = 60.0
 
 # Timers fire late and have coarse resolution. A sender that has fallen behind its pacing schedule may catch
 # up by MAX_PACING_CATCH_UP_S seconds, and the pacing timer is set at least TICK seconds ahead.
@@ -47,23 +56,23 @@ ROUND_TRIPS_BEFORE_BACKOFF = 4
 
 # An acknowledgement costs relays as much as a data cell, so the sender normally requests only one for every
 # 32 cells. The spacing is wider if several acknowledgements still arrive per round trip. The spacing narrows,
-# down to SLOW_SPACING cells, if 32 cells would take more than SLOW_ACK_INTERVAL_S seconds.
-USUAL_SPACING = 32
+# down to SLOW_PATH_CELLS_PER_ACK cells, if 32 cells would take more than SLOW_ACK_INTERVAL_S seconds.
+DEFAULT_CELLS_PER_ACK = 32
 ACKS_PER_RTT = 2.5
 SLOW_ACK_INTERVAL_S = 1.5
-SLOW_SPACING = 20
+SLOW_PATH_CELLS_PER_ACK = 20
 # On a relay shared by thousands of circuits, even 20 cells can take ten seconds, and retransmissions and
 # requests would wait as long. The slowest connections therefore aim for an acknowledgement every this many
 # seconds, but for no more than one per this many cells.
 SLOWEST_ACK_INTERVAL_S = 5.0
-SLOWEST_SPACING = 12
+SLOWEST_PATH_CELLS_PER_ACK = 12
 # A circuit that gets this many cells per second is on relays with spare capacity. More frequent
 # acknowledgements are affordable there, and reveal a dead path sooner.
 UNCONGESTED_RATE, UNCONGESTED_SPACING = 90.0, 16
 
 # A new connection has no measurements of its path, so it requests acknowledgements more often.
-FIRST_SPACING = 4
-FIRST_ACK_INTERVAL_S = 0.2
+INITIAL_CELLS_PER_ACK = 4
+INITIAL_ACK_INTERVAL_S = 0.2
 
 # Each new sample has a weight of one eighth in the smoothed round-trip time, as in TCP. When acknowledgements
 # are seconds apart the weight is higher, so that a transient queue still fades from the average in about
@@ -73,14 +82,14 @@ RTT_MEMORY_S = 8.0
 
 # The fraction of cells delivered is averaged over about this many cells, which makes it accurate to about one
 # percentage point.
-DELIVERY_CELLS = 1000
+DELIVERY_RATIO_WINDOW_CELLS = 1000
 # The fraction of cells delivered is unknown until this many cells are acknowledged or missing. An earlier
 # value would mostly reflect the losses of the connection's first burst.
-MIN_DELIVERY_CELLS = 600
+MIN_CELLS_FOR_DELIVERY_RATIO = 600
 
 # About one cell number in this many is skipped, to detect a receiver that acknowledges cells it never
 # received (an optimistic acknowledgement attack).
-SKIP_ONE_IN = 256
+SKIP_CELL_NUMBER_ONE_IN = 256
 
 
 class Sender:
@@ -94,7 +103,7 @@ class Sender:
     def __init__(
         self,
         host: Host,
-        keys: Keys,
+        keys: SessionKeys,
         now: float,
         *,
         wake: Callable[[float], object],
@@ -103,12 +112,12 @@ class Sender:
         on_dead: Callable[[float], object],
         fair_rate: float,
         rtt: float,
-        controller: Callable[[float, float], Controller] = BacklogController,
+        controller: Callable[[float, float], CongestionController] = BacklogCongestionController,
     ) -> None:
         self.rtt = rtt
         self._host = host
-        self._sealer = Sealer(keys.send)
-        self._opener = Opener(keys.receive)
+        self._sealer = CellEncryptor(keys.send)
+        self._opener = CellDecryptor(keys.receive)
         self._wake = wake
         self._supply = supply
         self._on_message = on_message
@@ -116,13 +125,13 @@ class Sender:
         self._closed = False
 
         self._controller = controller(fair_rate, rtt)
-        self._flight = Flight()
+        self._flight = InFlightTracker()
         self._settled = self._arrived = 0.0
-        self._inbox = Inbox()
+        self._inbox = UpstreamReorderBuffer()
         self._pongs: deque[bytes] = deque(maxlen=MAX_PONGS_WAITING)
         self._owes_answer = False
         self._newest_ack = -1
-        self._next_skip = host.random.randrange(1, SKIP_ONE_IN // 4)
+        self._next_skip = host.random.randrange(1, SKIP_CELL_NUMBER_ONE_IN // 4)
 
         self._next_at = now
         self._app_limited = True
@@ -130,7 +139,7 @@ class Sender:
         # The time of the latest acknowledged sample, or of the first message sent after an idle period.
         self._progress_at = now
         self._timer = host.timer(wake)
-        self._idle_timer = host.timer(self._die, now + DEAD_AFTER_S)
+        self._idle_timer = host.timer(self._die, now + CONNECTION_DEAD_AFTER_S)
         self._plan_feedback()
 
     @property
@@ -145,7 +154,7 @@ class Sender:
     @property
     def delivery_fraction(self) -> float | None:
         """The fraction of recent cells that arrived, or None until enough cells have been sent to tell."""
-        return self._arrived / self._settled if self._settled >= MIN_DELIVERY_CELLS else None
+        return self._arrived / self._settled if self._settled >= MIN_CELLS_FOR_DELIVERY_RATIO else None
 
     def missed_acks(self, now: float) -> float:
         """Estimates how many acknowledgements are overdue, from the cells in flight for over a round trip."""
@@ -165,7 +174,7 @@ class Sender:
         self._idle_timer.close()
         # The callbacks refer to the sender's owner. That reference cycle would keep every unacknowledged
         # message in memory until the next full garbage collection, which may be hours away.
-        self._supply = self._on_message = self._on_dead = ignore
+        self._supply = self._on_message = self._on_dead = no_op_callback
 
     def next_payload(self, now: float) -> bytes | None:
         """Returns the next payload if one may be sent now. Otherwise `wake` signals when to poll again."""
@@ -181,7 +190,7 @@ class Sender:
             return self._stalled(now)
         message = flight.pop_lost_message() if flight.lost else None
         if message is None:
-            body = self._supply(now) if flight.unacknowledged < MAX_IN_FLIGHT else None
+            body = self._supply(now) if flight.unacknowledged < MAX_CELLS_IN_FLIGHT else None
             if self._closed:
                 return None
             if body is None and not self._app_limited:
@@ -195,12 +204,12 @@ class Sender:
         self._probe_at = math.inf
         return self._transmit(message, self._header, now)
 
-    def _transmit(self, message: Message, head: bytes, now: float) -> bytes:
+    def _transmit(self, message: DownstreamMessage, head: bytes, now: float) -> bytes:
         sealer = self._sealer
         if sealer.count >= self._next_skip:
             self._flight.record_skipped_number(sealer.count)
             sealer.skip_cell_number()
-            self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_ONE_IN)
+            self._next_skip = sealer.count + self._host.random.randrange(2 * SKIP_CELL_NUMBER_ONE_IN)
         self._flight.on_cell_sent(message, sealer.count, now)
         earliest = now - MAX_PACING_CATCH_UP_S - self._host.lag
         self._next_at = (
@@ -208,12 +217,12 @@ class Sender:
         ) + self._controller.on_cell_sent(now)
         self._owes_answer = False
         assert message.body is not None
-        return sealer.seal(head + message.body.ljust(MESSAGE, b"\0"))
+        return sealer.seal(head + message.body.ljust(TRANSPORT_MESSAGE_SIZE, b"\0"))
 
     def _control(self, kind: int, content: bytes = b"") -> bytes:
         self._owes_answer = False
-        head = header(kind, self._spacing, self._hold, self.rtt, self._inbox.delivered)
-        return self._sealer.seal((head + content).ljust(PLAINTEXT, b"\0"))
+        head = encode_frame_header(kind, self._spacing, self._hold, self.rtt, self._inbox.delivered)
+        return self._sealer.seal((head + content).ljust(FRAME_PLAINTEXT_SIZE, b"\0"))
 
     def _stalled(self, now: float) -> bytes | None:
         """Sends a tail-loss probe if one is due, or else any answer that the receiver has requested.
@@ -229,7 +238,9 @@ class Sender:
                 self._probe_at = now + max(
                     pause, max(self.rtt, silence / ROUND_TRIPS_BEFORE_BACKOFF) / TAIL_LOSS_PROBES_PER_RTT
                 )
-                head = header(DATA, self._spacing, MIN_ACK_DELAY_S, self.rtt, self._inbox.delivered)
+                head = encode_frame_header(
+                    DATA, self._spacing, MIN_ACK_DELAY_S, self.rtt, self._inbox.delivered
+                )
                 return self._transmit(message, head, now)
             self._timer.set(max(self._probe_at, now + PACING_GRANULARITY_S))
         return self._control(ANSWER) if self._owes_answer else None
@@ -237,11 +248,11 @@ class Sender:
     def receive(self, payload: bytes, now: float) -> None:
         if self._closed:
             return
-        plaintext = self._opener.open(payload) if len(payload) == PAYLOAD else None
+        plaintext = self._opener.open(payload) if len(payload) == CIRCUIT_PAYLOAD_SIZE else None
         if plaintext is None:
             self._host.drops["channel cell forged or repeated"] += 1
             return
-        self._idle_timer.set(now + DEAD_AFTER_S)
+        self._idle_timer.set(now + CONNECTION_DEAD_AFTER_S)
         if plaintext[0] == PING:
             self._pongs.append(plaintext[1:9])
             self._wake(now)
@@ -259,7 +270,10 @@ class Sender:
         # Close the connection if the key is exhausted or the window is far exceeded. Probes and withdrawn
         # messages let a few cells past the window, which a hostile receiver could otherwise exploit to grow
         # the sender's memory without limit.
-        if self._sealer.is_key_exhausted or self._flight.sent - self._flight.reported > 2 * MAX_IN_FLIGHT:
+        if (
+            self._sealer.is_key_exhausted
+            or self._flight.sent - self._flight.reported > 2 * MAX_CELLS_IN_FLIGHT
+        ):
             self._die(now)
             return
         messages = self._inbox.insert_and_pop_ready(ack.first_message, ack.messages)
@@ -278,7 +292,7 @@ class Sender:
         flight = self._flight
         reported, arrived = flight.reported, flight.arrived
         samples = flight.apply_ack(ack, self.rtt)
-        kept = math.exp((reported - flight.reported) / DELIVERY_CELLS)
+        kept = math.exp((reported - flight.reported) / DELIVERY_RATIO_WINDOW_CELLS)
         self._settled = self._settled * kept + flight.reported - reported
         self._arrived = self._arrived * kept + flight.arrived - arrived
         if samples:
@@ -291,17 +305,19 @@ class Sender:
 
     def _plan_feedback(self) -> None:
         rate = self._controller.rate
-        least = min(SLOW_SPACING, max(SLOWEST_SPACING, rate * SLOWEST_ACK_INTERVAL_S))
+        least = min(SLOW_PATH_CELLS_PER_ACK, max(SLOWEST_PATH_CELLS_PER_ACK, rate * SLOWEST_ACK_INTERVAL_S))
         # When the seeder's own uplink is the bottleneck, fewer cells are in flight than the path's
         # bandwidth-delay product.
         in_flight = min(rate * self.rtt, self._flight.sent - self._flight.reported)
-        usual = max(min(USUAL_SPACING, rate * SLOW_ACK_INTERVAL_S), least)
+        usual = max(min(DEFAULT_CELLS_PER_ACK, rate * SLOW_ACK_INTERVAL_S), least)
         wanted = max(in_flight / ACKS_PER_RTT, UNCONGESTED_SPACING if rate >= UNCONGESTED_RATE else usual)
-        wanted = min(wanted, max(FIRST_SPACING, rate * FIRST_ACK_INTERVAL_S) + self._flight.reported / 2)
-        self._spacing = every = SPACINGS[bisect(SPACINGS, wanted) - 1]
+        wanted = min(
+            wanted, max(INITIAL_CELLS_PER_ACK, rate * INITIAL_ACK_INTERVAL_S) + self._flight.reported / 2
+        )
+        self._spacing = every = CELLS_PER_ACK_CHOICES[bisect(CELLS_PER_ACK_CHOICES, wanted) - 1]
         self._hold = min(MAX_ACK_DELAY_S, max(MIN_ACK_DELAY_S, 2 * every / rate))
-        self._header = header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
-        self._window = min(MAX_IN_FLIGHT, self._controller.window + 4 * every)
+        self._header = encode_frame_header(DATA, self._spacing, self._hold, self.rtt, self._inbox.delivered)
+        self._window = min(MAX_CELLS_IN_FLIGHT, self._controller.window + 4 * every)
 
     def _die(self, now: float) -> None:
         on_dead = self._on_dead

@@ -9,19 +9,19 @@ from collections import deque
 from collections.abc import Sequence
 from itertools import islice
 
-from lanternfish.transport.frames import MAX_UPSTREAM, MESSAGE_ROOM
+from lanternfish.transport.frames import MAX_UPSTREAM_MESSAGE_BYTES, MESSAGE_BYTES_PER_ACK_FRAME
 
 # The window of unconfirmed upstream messages. The limit in messages follows from the one-byte confirmation
 # counter. The limit in cells bounds what a seeder buffers out of order. The downloader holds back messages
 # beyond either limit, and the seeder ignores such messages.
-WINDOW_MESSAGES = 255
-WINDOW_CELLS = 8
+UPSTREAM_WINDOW_MESSAGES = 255
+UPSTREAM_WINDOW_CELLS = 8
 
 # The sequence number of a cell's first message, and all the messages in that cell.
-Run = tuple[int, tuple[bytes, ...]]
+MessageBatch = tuple[int, tuple[bytes, ...]]
 
 
-class Outbox:
+class UpstreamSendQueue:
     """The downloader's queue of upstream messages that the seeder has not yet confirmed."""
 
     __slots__ = ("_confirmed", "_messages", "_offered", "backlog")
@@ -39,27 +39,27 @@ class Outbox:
         return self._offered < len(self._messages)
 
     def add(self, message: bytes) -> None:
-        if len(message) > MAX_UPSTREAM:
+        if len(message) > MAX_UPSTREAM_MESSAGE_BYTES:
             raise ValueError(f"a message of {len(message)} bytes does not fit an acknowledgement")
         self._messages.append(message)
         self.backlog += 2 + len(message)
 
-    def batches_to_send(self) -> list[Run]:
+    def batches_to_send(self) -> list[MessageBatch]:
         """Packs the unconfirmed messages that fit in the window into batches, one batch per cell.
 
         The result always has at least one batch, which may be empty.
         """
         cells: list[list[bytes]] = [[]]
-        room = MESSAGE_ROOM
-        for message in islice(self._messages, WINDOW_MESSAGES):
+        room = MESSAGE_BYTES_PER_ACK_FRAME
+        for message in islice(self._messages, UPSTREAM_WINDOW_MESSAGES):
             if 2 + len(message) > room:
-                if len(cells) == WINDOW_CELLS:
+                if len(cells) == UPSTREAM_WINDOW_CELLS:
                     break
                 cells.append([])
-                room = MESSAGE_ROOM
+                room = MESSAGE_BYTES_PER_ACK_FRAME
             cells[-1].append(message)
             room -= 2 + len(message)
-        runs: list[Run] = []
+        runs: list[MessageBatch] = []
         number = self._confirmed
         for cell in cells:
             runs.append((number, tuple(cell)))
@@ -82,7 +82,7 @@ class Outbox:
         return True
 
 
-class Inbox:
+class UpstreamReorderBuffer:
     """The seeder's reorder buffer, which delivers each upstream message once and in sequence."""
 
     __slots__ = ("_early", "delivered")
@@ -94,9 +94,12 @@ class Inbox:
     def insert_and_pop_ready(self, first: int, messages: Sequence[bytes]) -> list[bytes]:
         """Stores one cell's messages, and returns the messages that can now be delivered in order."""
         early = self._early
-        if first <= self.delivered or sum(map(len, early.values())) < WINDOW_CELLS * MESSAGE_ROOM:
+        if (
+            first <= self.delivered
+            or sum(map(len, early.values())) < UPSTREAM_WINDOW_CELLS * MESSAGE_BYTES_PER_ACK_FRAME
+        ):
             for number, message in enumerate(messages, first):
-                if 0 <= number - self.delivered < WINDOW_MESSAGES:
+                if 0 <= number - self.delivered < UPSTREAM_WINDOW_MESSAGES:
                     early[number] = message
         ready = []
         while self.delivered in early:

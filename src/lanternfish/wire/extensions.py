@@ -8,7 +8,9 @@ from collections.abc import Iterator, Mapping
 
 from lanternfish.wire.reader import Malformed, Reader
 
-OVERHEAD = 2  # Each extension adds this many bytes to its value: one for its type and one for its length.
+EXTENSION_HEADER_SIZE = (
+    2  # Each extension adds this many bytes to its value: one for its type and one for its length.
+)
 
 
 class Extensions(Mapping[int, bytes]):
@@ -28,7 +30,7 @@ class Extensions(Mapping[int, bytes]):
         values, last, size = {}, 0, 0
         while kind := reader.uint(1):
             values[kind] = reader.take(reader.uint(1))
-            size += OVERHEAD + len(values[kind])
+            size += EXTENSION_HEADER_SIZE + len(values[kind])
             if kind <= last or size > max_size:
                 raise Malformed("extension fields are out of order or exceed their size limit")
             last = kind

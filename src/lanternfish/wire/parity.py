@@ -5,7 +5,7 @@ Reed-Solomon, from a library that has wheels for only some versions of Python. A
 neither offers nor requests parity chunks, exactly like a release that predates erasure coding.
 """
 
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 try:
     import reed_solomon_leopard
@@ -14,20 +14,22 @@ try:
 except ImportError:
     AVAILABLE = False
 
-PARITY_CHUNKS = 256
+PARITY_CHUNKS_PER_PARCEL = 256
 
 
-def encode(parcel: bytes) -> list[bytes]:
+def compute_parity_chunks(parcel: bytes) -> list[bytes]:
     """Returns the parcel's parity chunks."""
-    chunks = [parcel[at : at + CHUNK].ljust(CHUNK, b"\0") for at in range(0, len(parcel), CHUNK)]
-    return list(reed_solomon_leopard.encode(chunks, PARITY_CHUNKS))
+    chunks = [
+        parcel[at : at + CHUNK_SIZE].ljust(CHUNK_SIZE, b"\0") for at in range(0, len(parcel), CHUNK_SIZE)
+    ]
+    return list(reed_solomon_leopard.encode(chunks, PARITY_CHUNKS_PER_PARCEL))
 
 
-def restore(chunks: list[bytes], parity: dict[int, bytes]) -> list[bytes]:
+def recover_missing_chunks(chunks: list[bytes], parity: dict[int, bytes]) -> list[bytes]:
     """Returns a parcel's data chunks, with the missing (empty) chunks reconstructed from parity.
 
     The code detects no errors: if any input chunk is corrupt, the reconstructed chunks may be corrupt too.
     """
-    known = {index: chunk.ljust(CHUNK, b"\0") for index, chunk in enumerate(chunks) if chunk}
-    known |= reed_solomon_leopard.decode(len(chunks), PARITY_CHUNKS, known, parity)
+    known = {index: chunk.ljust(CHUNK_SIZE, b"\0") for index, chunk in enumerate(chunks) if chunk}
+    known |= reed_solomon_leopard.decode(len(chunks), PARITY_CHUNKS_PER_PARCEL, known, parity)
     return [known[index] for index in range(len(chunks))]

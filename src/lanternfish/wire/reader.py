@@ -38,6 +38,6 @@ class Reader:
         return self.take(self.remaining)
 
 
-def sized(field: bytes) -> bytes:
+def length_prefixed(field: bytes) -> bytes:
     """Prefixes a field with its length, so that a parser can tell the field from a cell's padding."""
     return len(field).to_bytes(2) + field

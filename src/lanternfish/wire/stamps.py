@@ -7,21 +7,25 @@ file in it. A change to any stored format must raise the version, and must keep 
 import re
 import zlib
 
-STAMP_FILE = "format"
-MAX_STAMP = 256
-UNSTAMPED = 0
+FORMAT_VERSION_FILE_NAME = "format"
+MAX_FORMAT_STAMP_BYTES = 256
+UNKNOWN_FORMAT_VERSION = 0
 
 
-def write_stamp(version: int) -> bytes:
+def encode_format_stamp(version: int) -> bytes:
     text = b"lanternfish format %d" % version
     return b"%s, check %08x\n" % (text, zlib.crc32(text))
 
 
-def read_stamp(stored: bytes) -> int:
-    """Returns the format version that a stamp records, or `UNSTAMPED` if the stamp is damaged.
+def parse_format_stamp(stored: bytes) -> int:
+    """Returns the format version that a stamp records, or `UNKNOWN_FORMAT_VERSION` if the stamp is damaged.
 
     A damaged stamp is treated as absent, because otherwise one flipped bit would lock the owner out of the
     folder.
     """
     found = re.match(rb"lanternfish format ([0-9]{1,9})", stored)
-    return int(found[1]) if found and stored.startswith(write_stamp(int(found[1]))) else UNSTAMPED
+    return (
+        int(found[1])
+        if found and stored.startswith(encode_format_stamp(int(found[1])))
+        else UNKNOWN_FORMAT_VERSION
+    )

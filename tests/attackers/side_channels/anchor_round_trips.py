@@ -23,7 +23,7 @@ from lab.memory_disk import MemoryDisk
 from lab.rigs.rendezvous import SimulatedUser
 from lab.world import SHARED, Original
 from lanternfish.directory import Relay, Side
-from lanternfish.directory.anchors import Anchors
+from lanternfish.directory.anchors import AnchorGuardAssignment
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
 from lanternfish.store import SharedPath
@@ -69,7 +69,7 @@ def reader_among_anchors(setting: Setting) -> Iterator[tuple[Net, SimulatedUser]
         patch.object(Net, "start", lambda net, relay: relay.outbound_only or start(net, relay)),
         running(setting) as net,
     ):
-        reader, anchors = SimulatedUser(net), Anchors(net.listed)
+        reader, anchors = SimulatedUser(net), AnchorGuardAssignment(net.listed)
         guards = reader.node.circuit_manager(Side.DOWNLOAD).paths.refresh_guards(net.sim.now)
         for relay in dict.fromkeys(relay for guard in guards for relay in anchors.relays_anchored_at(guard)):
             start(net, relay)
@@ -108,7 +108,7 @@ def rank(
     net: Net, setting: Setting, seeder: SimulatedUser, reader: SimulatedUser, samples: list[Sample]
 ) -> Result:
     """Ranks candidates by the likelihood of the samples, at the best guess of the reader's own round trip."""
-    anchors, outbound = Anchors(net.listed), list(net.hidden)
+    anchors, outbound = AnchorGuardAssignment(net.listed), list(net.hidden)
     column = {relay: number for number, relay in enumerate(outbound)}
 
     def rtt(name: str, other: str) -> float:

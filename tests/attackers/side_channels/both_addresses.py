@@ -13,8 +13,8 @@ from types import SimpleNamespace
 from lab.rigs.directory import NETWORK
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector
-from lanternfish.directory.periods import REAL
-from lanternfish.host import Host, ignore
+from lanternfish.directory.periods import PRODUCTION_TIMINGS
+from lanternfish.host import Host, no_op_callback
 from tests.attackers.side_channels.rig import Net, Setting
 
 PUBLIC_CONTACTS = 7  # three introduction points and four ring relays, for one collection
@@ -24,7 +24,11 @@ CONNECTIONS = 10
 def shares(pairs: int, relays: int = 3000) -> dict[str, float]:
     listed = Net(Setting(1, relays, 0)).listed
     client = SimpleNamespace(
-        current=listed, periods=REAL, on_answer=[], network=NETWORK, note_path_selection=ignore
+        current=listed,
+        periods=PRODUCTION_TIMINGS,
+        on_answer=[],
+        network=NETWORK,
+        note_path_selection=no_op_callback,
     )
     random, found = Random(1), Counter[str]()
 

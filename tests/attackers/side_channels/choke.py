@@ -11,9 +11,9 @@ from collections import Counter, defaultdict
 from functools import partial
 
 from lanternfish.directory import Relay, Side
-from lanternfish.host import ignore
-from lanternfish.link import WIRE_BYTES
-from lanternfish.onion import CARRY
+from lanternfish.host import no_op_callback
+from lanternfish.link import CELL_WIRE_BYTES
+from lanternfish.onion import END_TO_END_DATA_COMMAND
 from lanternfish.wire import sizes
 from tests.attackers.side_channels.rig import Hunt, Net, Result, Setting, running
 from tests.attackers.side_channels.slow_handshakes import NOWHERE
@@ -55,7 +55,7 @@ def _time_connections(net: Net, hunt: Hunt) -> dict[int, list[tuple[float, float
         delays[number].append((sent, now - sent))
 
     def send(circuit, now: float) -> None:
-        circuit.send(CARRY, TIME.pack(now), now)
+        circuit.send(END_TO_END_DATA_COMMAND, TIME.pack(now), now)
         hunt.victim.host.timer(partial(send, circuit), now + 1 / CELLS_PER_S)
 
     for _ in range(CONNECTIONS):
@@ -63,7 +63,7 @@ def _time_connections(net: Net, hunt: Hunt) -> dict[int, list[tuple[float, float
         net.sim.run(0.2)
     net.sim.run(8)
     for number, connection in enumerate(hunt._downloader.connections):
-        connection.set_callbacks(partial(note, number), ignore)
+        connection.set_callbacks(partial(note, number), no_op_callback)
     for connection in hunt.victim.connections:
         send(connection.circuit, net.sim.now)
     net.sim.run(3)
@@ -73,12 +73,12 @@ def _time_connections(net: Net, hunt: Hunt) -> dict[int, list[tuple[float, float
 def _burst(net: Net, relay: Relay) -> int:
     """Floods one relay for a moment, and returns the bytes that it took."""
     junk, steps, cells = (
-        bytes(sizes.CELL),
+        bytes(sizes.CELL_SIZE),
         round(BURST / STEP),
-        round(FLOOD * relay.capacity / WIRE_BYTES * STEP),
+        round(FLOOD * relay.capacity / CELL_WIRE_BYTES * STEP),
     )
     for _ in range(steps):
         for _ in range(cells):
             net.sim.inject(junk, NOWHERE, net.machines[relay])
         net.sim._advance(net.sim.now + STEP)
-    return steps * cells * WIRE_BYTES
+    return steps * cells * CELL_WIRE_BYTES

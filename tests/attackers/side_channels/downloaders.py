@@ -18,11 +18,11 @@ from lab.weather import ROUGH
 from lab.world import Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.periods import HOUR
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.rendezvous.messages import ServiceRequest
-from lanternfish.rendezvous.service import Listener
+from lanternfish.rendezvous.service import SeederListener
 from tests.attackers.side_channels.rig import Setting, Spy, running
 from tests.attackers.side_channels.round_trips import agreement, distance
 
@@ -48,7 +48,7 @@ def draws(seed: int) -> str:
 
         with (
             patch.object(CircuitManager, "build", counted),
-            nullcontext() if answers else patch.object(Listener, "_answer", ignore),
+            nullcontext() if answers else patch.object(SeederListener, "_answer", no_op_callback),
         ):
             world.downloader(original)
             world.sim.run(WATCHED_FOR)
@@ -96,7 +96,12 @@ def round_trips(seed: int) -> str:
 
         for _ in range(CONNECTIONS):
             RendezvousCircuit(
-                victim.host, victim.circuits, net.sim.now, seed_side=False, on_ready=ready, on_failed=ignore
+                victim.host,
+                victim.circuits,
+                net.sim.now,
+                seed_side=False,
+                on_ready=ready,
+                on_failed=no_op_callback,
             )
             net.sim.run(6)
         rtt = partial(distance, net, setting)

@@ -21,11 +21,11 @@ import click
 
 from lab.rigs.rendezvous import Downloader, Seeder, uri_for
 from lanternfish.directory import Relay, Side
-from lanternfish.link import DATA
+from lanternfish.link import DATA_CELL_KIND
 from lanternfish.manifest import ShareUri
 from lanternfish.onion.handshake import HopHandshake
 from lanternfish.relay.forwarding import ForwardingHop
-from lanternfish.rendezvous.topic import REPLICAS, Topic, day_of
+from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS, Topic, topic_day_number
 from tests.attackers.side_channels.rig import Net, Setting, running
 from tests.attackers.side_channels.round_trips import distance
 
@@ -66,7 +66,7 @@ def _time_circuits(
         forward(hop, inner, now)
 
     def note_arrival(hop: ForwardingHop, kind, body: bytes, now: float) -> None:
-        if kind is DATA and hop in sent_at:
+        if kind is DATA_CELL_KIND and hop in sent_at:
             own_padding = getattr(hop, "_delay", 0)
             round_trips[guard_of[hop._table]][hop].append(now - sent_at.pop(hop) - own_padding)
         backward(hop, kind, body, now)
@@ -89,9 +89,11 @@ def timing(setting: Setting, collections: int = 2000) -> list[int]:
         victim = seeder if seeding else Downloader(net, true).search()
         guards = victim.node.circuit_manager(setting.side).paths.refresh_guards(net.sim.now)
         round_trips = _time_circuits(net, guards, setting.seconds)
-        topics = {uri: Topic.for_day(uri, day_of(uri, victim.host.unix_time(net.sim.now))) for uri in uris}
+        topics = {
+            uri: Topic.for_day(uri, topic_day_number(uri, victim.host.unix_time(net.sim.now))) for uri in uris
+        }
         rings = {
-            uri: net.listed.ring_successors(topic.day, topic.position, REPLICAS)
+            uri: net.listed.ring_successors(topic.day, topic.position, DESCRIPTOR_REPLICAS)
             for uri, topic in topics.items()
         }
 

@@ -14,7 +14,7 @@ from unittest.mock import patch
 from lab.rigs.rendezvous import Downloader
 from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.rendezvous.client import RendezvousCircuit
 
@@ -47,7 +47,12 @@ def attack(seed: int, killed: float, *, spare: bool = True) -> Outcome:
         for number in range(ATTEMPTS):
             held.append(
                 RendezvousCircuit(
-                    user.host, user.circuits, sim.now, seed_side=False, on_ready=ignore, on_failed=ignore
+                    user.host,
+                    user.circuits,
+                    sim.now,
+                    seed_side=False,
+                    on_ready=no_op_callback,
+                    on_failed=no_op_callback,
                 )
             )
             if not spare:

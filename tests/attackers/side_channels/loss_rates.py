@@ -13,8 +13,8 @@ from contextlib import nullcontext
 
 from lab.rigs.lanes import mesh
 from lanternfish.directory import Relay, Side
-from lanternfish.link import Kind
-from lanternfish.onion import CARRY
+from lanternfish.link import CellKind
+from lanternfish.onion import END_TO_END_DATA_COMMAND
 from lanternfish.rendezvous.service.join import INITIAL_GREETING_RETRANSMIT_S
 from tests.attackers.side_channels.rig import Hunt, Result, Setting, running
 
@@ -38,7 +38,7 @@ class Meter:
 
     def on_cell(self, kind, body, now) -> None:
         self.hop.on_cell(kind, body, now)
-        if kind is Kind.DATA and self.hop._opener:
+        if kind is CellKind.DATA and self.hop._opener:
             self.rtt = self.rtt or now - self._started
             self.came += 1
             self.sent = self.hop._opener._next
@@ -97,7 +97,7 @@ def _measure(net, hunt: Hunt, seconds: float) -> list[Meter]:
 
 def _pour(host, circuit, gap: float, now: float) -> None:
     def send(now: float) -> None:
-        circuit.send(CARRY, b"", now)
+        circuit.send(END_TO_END_DATA_COMMAND, b"", now)
         timer.set(now + gap)
 
     timer = host.timer(send, now + host.random.uniform(0, gap))

@@ -7,7 +7,7 @@ padded mesh of middles.
 from contextlib import nullcontext
 
 from lab.rigs.lanes import mesh
-from lanternfish.link import WIRE_BYTES
+from lanternfish.link import CELL_WIRE_BYTES
 from tests.attackers.side_channels.long_links import rank
 from tests.attackers.side_channels.rig import Result, Setting, running
 from tests.attackers.side_channels.slow_handshakes import time_after_floods
@@ -17,5 +17,5 @@ FLOOD = 0.6  # of each middle's uplink, and so 15% of its downlink
 
 def attack(setting: Setting) -> Result:
     with nullcontext() if setting.fixed else mesh(), running(setting) as net:
-        hunt = time_after_floods(net, setting, lambda middle: FLOOD * middle.capacity / WIRE_BYTES)
+        hunt = time_after_floods(net, setting, lambda middle: FLOOD * middle.capacity / CELL_WIRE_BYTES)
         return rank(net, hunt, setting, lambda rtt: rtt)

@@ -18,8 +18,8 @@ from unittest.mock import patch
 
 from lab.rigs.lanes import mesh
 from lanternfish.directory import Relay, Side
-from lanternfish.host import ignore
-from lanternfish.link import WIRE_BYTES
+from lanternfish.host import no_op_callback
+from lanternfish.link import CELL_WIRE_BYTES
 from lanternfish.relay import admission
 from tests.attackers.side_channels.rig import Hunt, Prober, Result, Setting, running
 
@@ -33,7 +33,7 @@ OTHERS_PER_S = 2  # circuits that other users build through the middle
 def attack(setting: Setting) -> Result:
     divided = patch.multiple(
         admission,
-        RELAY_LIMITS=replace(admission.RELAY_LIMITS, max_sharing_sources=math.inf),
+        PER_RELAY_CIRCUIT_LIMITS=replace(admission.PER_RELAY_CIRCUIT_LIMITS, max_sharing_sources=math.inf),
         ALL_RELAYS_HANDSHAKES_PER_CELL=1e6,
     )
     with nullcontext() if setting.fixed else divided, mesh(), running(setting) as net:
@@ -43,16 +43,20 @@ def attack(setting: Setting) -> Result:
         middle = sorted(hunt.spy.round_trips, key=lambda relay: relay.capacity)[2]
         crowd = [relay for relay in net.machines if relay.side is Side.DOWNLOAD][:CROWD]
         guards = [relay for relay in candidates + net.candidates(Side.DOWNLOAD) if relay != middle]
-        rationed = admission.RELAY_LIMITS.handshakes_per_cell * middle.capacity / WIRE_BYTES
+        rationed = admission.PER_RELAY_CIRCUIT_LIMITS.handshakes_per_cell * middle.capacity / CELL_WIRE_BYTES
 
         def cross(now: float) -> None:
-            others.time([*sim.random.choices(guards, [g.capacity for g in guards]), middle], ignore, now)
+            others.time(
+                [*sim.random.choices(guards, [g.capacity for g in guards]), middle], no_op_callback, now
+            )
             others.host.timer(cross, now + 1 / OTHERS_PER_S)
 
-        def sweep(relays: list[Relay], rate: float, note=ignore) -> None:
+        def sweep(relays: list[Relay], rate: float, note=no_op_callback) -> None:
             for number, relay in enumerate(relays):
                 if relay != middle:
-                    ask = partial(prober.time, [relay, middle], ignore, on_busy=partial(note, [relay]))
+                    ask = partial(
+                        prober.time, [relay, middle], no_op_callback, on_busy=partial(note, [relay])
+                    )
                     prober.host.timer(ask, sim.now + number / rate)
             sim.run(len(relays) / rate)
 

@@ -16,15 +16,15 @@ from functools import partial
 from unittest.mock import patch
 
 from lab.rigs.rendezvous import Downloader, Seeder, uri_for
-from lanternfish.directory.periods import REAL
-from lanternfish.host import ignore
-from lanternfish.link import Kind
+from lanternfish.directory.periods import PRODUCTION_TIMINGS
+from lanternfish.host import no_op_callback
+from lanternfish.link import CellKind
 from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.relay.forwarding import ForwardingHop
 from lanternfish.relay.replays import ReplayCache
 from lanternfish.rendezvous.client import lookup, tally_query
 from lanternfish.rendezvous.service import announcer
-from lanternfish.rendezvous.topic import day_of
+from lanternfish.rendezvous.topic import topic_day_number
 from tests.attackers.side_channels.rig import Net, Result, Setting, running
 
 COLLECTIONS = 200
@@ -54,11 +54,15 @@ def attack(setting: Setting, seeding: bool) -> Result:
             task.close(sim.now)
         guard = Counter(table for table, _, _ in recorded).most_common(1)[0][0]
         kept = [(net.at[middle], create) for table, middle, create in recorded if table is guard]
-        sim.run(2 * REAL.demand)  # until the victim's own announcements and lookups no longer show
+        sim.run(
+            2 * PRODUCTION_TIMINGS.demand
+        )  # until the victim's own announcements and lookups no longer show
         for _ in range(1 if seeding else REPLAYS_OF_LOOKUPS):
             _replay(net, guard, kept)
         if not seeding:
-            sim.run(REAL.demand - victim.host.unix_time(sim.now) % REAL.demand + 1)
+            sim.run(
+                PRODUCTION_TIMINGS.demand - victim.host.unix_time(sim.now) % PRODUCTION_TIMINGS.demand + 1
+            )
         tallies = _ask(net, uris, then)
         sim.random.shuffle(uris)
         uris.sort(key=lambda uri: -sum(each.seeders if seeding else each.downloads for each in tallies[uri]))
@@ -71,9 +75,9 @@ def _replay(net: Net, guard, creates) -> None:
         machine.node.circuit_table._replays = ReplayCache()
     for middle, create in creates:
         link = guard.links.connect(middle.address, middle.key, sim.now)
-        circuit_id = OutboundCircuit(ignore, ignore).attach_to_link(link, sim.random)
+        circuit_id = OutboundCircuit(no_op_callback, no_op_callback).attach_to_link(link, sim.random)
         for delay in COPIES_AFTER:
-            guard.host.timer(partial(link.send, Kind.CREATE, circuit_id, create), sim.now + delay)
+            guard.host.timer(partial(link.send, CellKind.CREATE, circuit_id, create), sim.now + delay)
     sim.run(4)
 
 
@@ -81,10 +85,10 @@ def _ask(net: Net, uris, then: float) -> dict:
     """The tallies of each collection's topic of that earlier time."""
     asker, found = Downloader(net), []
     with (
-        patch.object(tally_query, "day_of", lambda uri, _: day_of(uri, then)),
+        patch.object(tally_query, "topic_day_number", lambda uri, _: topic_day_number(uri, then)),
         patch.object(tally_query, "TALLY_CIRCUITS_PER_S", 20),
     ):
-        tally_query.TallyQuery(
+        tally_query.SwarmSizeQuery(
             asker.host,
             asker.circuits,
             asker.node.directory_client,

@@ -24,11 +24,11 @@ from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.client.weights import PathWeights
 from lanternfish.directory.relay.standing_links import StandingLinks
-from lanternfish.host import ignore
-from lanternfish.link import Kind
+from lanternfish.host import no_op_callback
+from lanternfish.link import CellKind
 from lanternfish.node.relay import RelayNode
 from lanternfish.onion import Circuit, CloseReason
-from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
+from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceRequest
 from lanternfish.rendezvous.service.join import INITIAL_GREETING_RETRANSMIT_S
 from lanternfish.store import DownloadDestination, SharedPath
 from tests.attackers.hostile_peer import Stalker
@@ -131,7 +131,7 @@ def running(setting: Setting) -> Iterator[Net]:
     net = Net(setting)
     with (
         patch.object(DirectoryClient, "_restore", lambda client: setattr(client, "current", net.listed)),
-        patch.object(DirectoryClient, "_advance", ignore),
+        patch.object(DirectoryClient, "_advance", no_op_callback),
         patch("lanternfish.node.relay.RelayPublisher", _unpublished),
     ):
         for relay in net.machines | net.hidden:
@@ -165,17 +165,19 @@ class Spy:
     def _time(self, hop, middle: Relay, now: float) -> "_Stopwatch":
         # Once its circuit opens, a seeder waits and then greets. A downloader closes an introduction's.
         sign, pause = (
-            (Kind.DATA, INITIAL_GREETING_RETRANSMIT_S) if self._side is Side.SEED else (Kind.DESTROY, 0)
+            (CellKind.DATA, INITIAL_GREETING_RETRANSMIT_S)
+            if self._side is Side.SEED
+            else (CellKind.DESTROY, 0)
         )
         return _Stopwatch(hop, sign, now + pause, self.round_trips[middle])
 
 
 class _Stopwatch:
-    def __init__(self, hop, sign: Kind, started: float, times: list[float]) -> None:
+    def __init__(self, hop, sign: CellKind, started: float, times: list[float]) -> None:
         self.on_link_lost = hop.on_link_lost
         self._hop, self._sign, self._started, self._times = hop, sign, started, times
 
-    def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
+    def on_cell(self, kind: CellKind, body: bytes, now: float) -> None:
         if kind is self._sign:
             self._times.append(now - self._started)
             self._sign = None
@@ -198,7 +200,7 @@ class Hunt:
         else:
             seeder, self._downloader = Seeder(net, public=True), self.victim
             seeder.circuits.paths.pick_relay = lambda *_, **__: self.spy.relay
-            seeder.listener._answer = ignore
+            seeder.listener._answer = no_op_callback
         self._offer = seeder.offer()
         net.sim.run_until(lambda: seeder.findable, step=0.5)
 
@@ -223,7 +225,7 @@ class Prober(SimulatedUser):
         done: Callable[[float], object],
         now: float,
         keep: bool = False,
-        on_busy: Callable[[], object] = ignore,
+        on_busy: Callable[[], object] = no_op_callback,
     ) -> None:
         """`done` gets the seconds that the build took, or infinity if it failed."""
 
@@ -238,9 +240,18 @@ class Prober(SimulatedUser):
             done(math.inf)
 
         link = self.node.links.connect(path[0].address, path[0].key, now)
-        request = bytes([ServiceRequest.WAIT]) + self.host.random.randbytes(COOKIE_SIZE)
+        request = bytes([ServiceRequest.WAIT]) + self.host.random.randbytes(RENDEZVOUS_COOKIE_SIZE)
         circuit = Circuit(
-            self.host, _Nobody, link, path, request, now, opened, ignore, failed, low_retry=self.low_retry
+            self.host,
+            _Nobody,
+            link,
+            path,
+            request,
+            now,
+            opened,
+            no_op_callback,
+            failed,
+            low_retry=self.low_retry,
         )
 
     def dial(self, relays: Sequence[Relay]) -> None:
@@ -250,7 +261,7 @@ class Prober(SimulatedUser):
 
 
 class _Nobody:
-    on_circuit_opened = on_circuit_ended = ignore
+    on_circuit_opened = on_circuit_ended = no_op_callback
 
 
 def sharing(net: Net, name: str, size: int = 12_000_000) -> tuple[SimulatedUser, Original]:

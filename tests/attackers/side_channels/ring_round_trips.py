@@ -13,9 +13,9 @@ from unittest.mock import patch
 
 from lab.rigs.rendezvous import Downloader, uri_for
 from lanternfish.directory import Side
-from lanternfish.link import Kind
+from lanternfish.link import CellKind
 from lanternfish.relay import padding
-from lanternfish.rendezvous.topic import REPLICAS, Topic, day_of
+from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS, Topic, topic_day_number
 from tests.attackers.side_channels.rig import Result, Setting, Spy, running
 from tests.attackers.side_channels.round_trips import agreement, distance
 
@@ -34,12 +34,12 @@ class Forger:
 
     def _forge(self, now: float) -> None:
         if not self._hop.closed:
-            self._hop._flow_queue.push(Kind.DATA, bytes(64), now)
+            self._hop._flow_queue.push(CellKind.DATA, bytes(64), now)
             self._forged_at = now
             self._timer.set(now + FORGE_EVERY)
 
     def on_cell(self, kind, body, now) -> None:
-        if kind is Kind.DESTROY and self._forged_at:
+        if kind is CellKind.DESTROY and self._forged_at:
             self._times.append(now - self._forged_at)
         self._hop.on_cell(kind, body, now)
 
@@ -55,8 +55,13 @@ def attack(setting: Setting) -> Result:
         start = victim.host.unix_time(net.sim.now)
 
         def lands_on_the_spy(uri) -> bool:
-            topics = {Topic.for_day(uri, day_of(uri, at)) for at in (start, start + setting.seconds)}
-            return all(spy.relay in net.listed.ring_successors(t.day, t.position, REPLICAS) for t in topics)
+            topics = {
+                Topic.for_day(uri, topic_day_number(uri, at)) for at in (start, start + setting.seconds)
+            }
+            return all(
+                spy.relay in net.listed.ring_successors(t.day, t.position, DESCRIPTOR_REPLICAS)
+                for t in topics
+            )
 
         spy.meddle = lambda hop, middle, now: Forger(spy.host, hop, times[middle], now)
         victim.uri = next(filter(lands_on_the_spy, map(uri_for, itertools.count())))

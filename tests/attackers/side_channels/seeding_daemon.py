@@ -14,8 +14,8 @@ from unittest.mock import patch
 from lab import MBIT
 from lab.rigs.rendezvous import SimulatedUser
 from lanternfish.directory import Side
-from lanternfish.host import ignore
-from lanternfish.link import Kind
+from lanternfish.host import no_op_callback
+from lanternfish.link import CellKind
 from lanternfish.link.incoming import IncomingLink
 from tests.attackers.side_channels.rig import Prober, Setting, get, running, sharing
 
@@ -43,14 +43,14 @@ def picks_the_seeder(seed: int, stands_by: bool) -> bool:
             return False
         guard = max(used, key=lambda relay: len(used[relay].circuits))
         for _ in range(OTHER_CLIENTS):
-            Prober(net).time([guard], ignore, sim.now, keep=True)
+            Prober(net).time([guard], no_op_callback, sim.now, keep=True)
         sim.run(3)
 
         clients = [link for link in net.machines[guard].node.links._incoming if link.address not in net.at]
         sent, times, receive = {}, defaultdict(list), IncomingLink.receive
 
         def note(link, session, cell, source, now) -> None:
-            if link in sent and cell[0] & 15 == Kind.PONG:
+            if link in sent and cell[0] & 15 == CellKind.PONG:
                 on, then = sent.pop(link)
                 times[link, on].append(now - then)
             receive(link, session, cell, source, now)

@@ -12,10 +12,10 @@ from unittest.mock import patch
 
 from lab.rigs.lanes import mesh
 from lanternfish.directory import Relay, Side
-from lanternfish.link import WIRE_BYTES, handshake
+from lanternfish.link import CELL_WIRE_BYTES, handshake
 from lanternfish.link.acceptor import COOKIE_UPLINK_FRACTION
 from lanternfish.link.outgoing import OutgoingLink
-from lanternfish.relay.next_hops import HANDSHAKE_LIFETIME_S
+from lanternfish.relay.next_hops import REMEMBERED_HANDSHAKE_LIFETIME_S
 from lanternfish.relay.padding import PADDED_RTT_S
 from tests.attackers.side_channels.long_links import rank
 from tests.attackers.side_channels.rig import Hunt, Net, Result, Setting, running
@@ -34,7 +34,7 @@ def attack(setting: Setting) -> Result:
 
 
 def _trickle(middle: Relay) -> float:
-    return min(HELLOS_PER_S, COOKIE_UPLINK_FRACTION * middle.capacity / WIRE_BYTES)
+    return min(HELLOS_PER_S, COOKIE_UPLINK_FRACTION * middle.capacity / CELL_WIRE_BYTES)
 
 
 def _only_replies(link: OutgoingLink, now: float) -> None:
@@ -48,8 +48,8 @@ def time_after_floods(net: Net, setting: Setting, rate: Callable[[Relay], float]
     hunt.provoke(MEETINGS // 2, gap=0.05)
     middles = list(hunt.spy.round_trips)
     hunt.spy.round_trips.clear()
-    while sim.now + HANDSHAKE_LIFETIME_S < end:
-        sim.run(HANDSHAKE_LIFETIME_S)
+    while sim.now + REMEMBERED_HANDSHAKE_LIFETIME_S < end:
+        sim.run(REMEMBERED_HANDSHAKE_LIFETIME_S)
         for middle in middles:
             _flood(net, middle, rate(middle))
         sim.run(HEAD_START)
@@ -61,7 +61,9 @@ def time_after_floods(net: Net, setting: Setting, rate: Callable[[Relay], float]
 def _flood(net: Net, relay: Relay, rate: float) -> None:
     sim, machine = net.sim, net.machines[relay]
     # Only its outer MAC is right, which anybody can make.
-    hello = handshake.pad(handshake.hello(relay.key, bytes(handshake.NOISE_MESSAGE_SIZE), b""), sim.random)
+    hello = handshake.pad_to_cell_size(
+        handshake.encode_link_hello(relay.key, bytes(handshake.NOISE_MESSAGE_SIZE), b""), sim.random
+    )
     end = sim.now + FLOOD_TIME
 
     def send(now: float) -> None:

@@ -10,8 +10,8 @@ from collections import Counter
 from functools import partial
 
 from lanternfish.directory import Relay, Side
-from lanternfish.link import WIRE_BYTES
-from lanternfish.relay.admission import USER_LIMITS
+from lanternfish.link import CELL_WIRE_BYTES
+from lanternfish.relay.admission import PER_USER_CIRCUIT_LIMITS
 from tests.attackers.side_channels.rig import Hunt, Prober, Result, Setting, running
 
 PACE = 1.6  # the attacker's circuits, over those that a candidate rations among its users
@@ -32,8 +32,8 @@ def attack(setting: Setting) -> Result:
             prober.host.timer(partial(ask, prober, relay, gap), now + gap)
 
         for relay in net.candidates(Side.SEED):
-            rationed = USER_LIMITS.handshakes_per_cell * relay.capacity / WIRE_BYTES
-            addresses = math.ceil(rationed / USER_LIMITS.handshakes_per_second)
+            rationed = PER_USER_CIRCUIT_LIMITS.handshakes_per_cell * relay.capacity / CELL_WIRE_BYTES
+            addresses = math.ceil(rationed / PER_USER_CIRCUIT_LIMITS.handshakes_per_second)
             for _ in range(addresses):
                 prober = Prober(net)
                 prober.low_retry = True

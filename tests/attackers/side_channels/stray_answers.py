@@ -18,17 +18,17 @@ from unittest.mock import patch
 from lab import MBIT
 from lab.rigs.rendezvous import URI, Downloader
 from lanternfish.directory import Relay, Side
-from lanternfish.directory.relays import ONION_KEY_EXTENSION
-from lanternfish.host import ignore
-from lanternfish.link import Kind
+from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
+from lanternfish.host import no_op_callback
+from lanternfish.link import CellKind
 from lanternfish.onion import unknown_circuits
 from lanternfish.onion.handshake import OriginatorHandshake
 from lanternfish.onion.outbound import OutboundCircuit
 from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
 from lanternfish.rendezvous.client import IntroductionBatcher
-from lanternfish.rendezvous.introduction import Invitation, initiate_handshake, label
-from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceRequest
-from lanternfish.rendezvous.topic import day_of
+from lanternfish.rendezvous.introduction import Invitation, collection_label, initiate_handshake
+from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceRequest
+from lanternfish.rendezvous.topic import topic_day_number
 from lanternfish.wire import sizes
 from tests.attackers.side_channels.rig import Hunt, Net, Prober, Result, Setting, running
 from tests.attackers.side_channels.round_trips import distance
@@ -45,12 +45,16 @@ OTHER_STRAYS_PER_S = 2  # at the middle, from other users, so that its periods b
 def part_of_one_link(middle: Relay) -> int:
     cells = (
         middle.capacity
-        * unknown_circuits.ANSWER_UPLINK_FRACTION
-        * unknown_circuits.ANSWER_LIMIT_PERIOD_S
-        / sizes.CELL
+        * unknown_circuits.DESTROY_REPLY_UPLINK_FRACTION
+        * unknown_circuits.DESTROY_REPLY_LIMIT_PERIOD_S
+        / sizes.CELL_SIZE
     )
     return math.ceil(
-        min(max(cells, unknown_circuits.MIN_ANSWERS_PER_PERIOD), unknown_circuits.MAX_ANSWERS_PER_PERIOD) / 2
+        min(
+            max(cells, unknown_circuits.MIN_DESTROY_REPLIES_PER_PERIOD),
+            unknown_circuits.MAX_DESTROY_REPLIES_PER_PERIOD,
+        )
+        / 2
     )
 
 
@@ -78,13 +82,13 @@ class Inviter(Downloader):
         now, random = self.sim.now, self.host.random
         introducers, bundles = IntroductionBatcher(self.host, self.circuits), {}
         for _ in range(count):
-            day = day_of(URI, self.host.unix_time(now))
-            invitation = Invitation(day, point.id, random.randbytes(COOKIE_SIZE), hello)
+            day = topic_day_number(URI, self.host.unix_time(now))
+            invitation = Invitation(day, point.id, random.randbytes(RENDEZVOUS_COOKIE_SIZE), hello)
             initiator = initiate_handshake(
                 URI, descriptor.key, descriptor.connection_key, invitation.encode(), random
             )
-            introduction = label(URI, descriptor.key) + initiator.message
-            introducer = introducers.send(descriptor, introduction, ignore, now)
+            introduction = collection_label(URI, descriptor.key) + initiator.message
+            introducer = introducers.send(descriptor, introduction, no_op_callback, now)
             self.host.timer(partial(introducer.withdraw, introduction), now + 3)
             bundles[introducer] = None
         for introducer in bundles:
@@ -106,27 +110,27 @@ class Gatekeeper:
         )
 
     def _on_unknown_circuit(self, link, kind, circuit_id, body, now) -> None:
-        if kind is Kind.CREATE and link.address in self._net.at:
+        if kind is CellKind.CREATE and link.address in self._net.at:
             self.waiting[self._net.at[link.address]][link, circuit_id] = body
-        elif kind is Kind.DESTROY and link.address in self._net.at:
+        elif kind is CellKind.DESTROY and link.address in self._net.at:
             self.waiting[self._net.at[link.address]].pop((link, circuit_id), None)
 
     def admit(self, middle: Relay, most: int, now: float) -> list:
         hops = []
         for (link, circuit_id), create in list(self.waiting.pop(middle, {}).items())[-most:]:
-            self._honestly(link, Kind.CREATE, circuit_id, create, now)
+            self._honestly(link, CellKind.CREATE, circuit_id, create, now)
             hops += filter(None, [link.circuits.get(circuit_id)])
         return hops
 
 
 def probe(prober: Prober, guard: Relay, middle: Relay, times: dict[Relay, float], now: float) -> None:
     """Sends one CREATE that the middle cannot open, and notes how long the guard's verdict takes."""
-    wrong_key = replace(middle, extensions=middle.extensions | {ONION_KEY_EXTENSION: guard.key})
+    wrong_key = replace(middle, extensions=middle.extensions | {ONION_KEY_EXTENSION_TYPE: guard.key})
     link = prober.node.links.connect(guard.address, guard.key, now)
-    answered = OutboundCircuit(lambda kind, body, then: times.setdefault(guard, then - now), ignore)
+    answered = OutboundCircuit(lambda kind, body, then: times.setdefault(guard, then - now), no_op_callback)
     circuit_id = answered.attach_to_link(link, prober.host.random)
     create = OriginatorHandshake([guard, wrong_key, guard], b"", prober.host.random).create
-    link.send(Kind.CREATE, circuit_id, create, now)
+    link.send(CellKind.CREATE, circuit_id, create, now)
     prober.host.timer(lambda _: link.circuits.pop(circuit_id, None), now + 3)
 
 

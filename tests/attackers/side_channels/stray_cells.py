@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 from lab.rigs.lanes import mesh
 from lanternfish.directory import Side
-from lanternfish.link import Kind
+from lanternfish.link import CellKind
 from lanternfish.onion import outbound
 from tests.attackers.side_channels.rig import Hunt, Result, Setting, running
 from tests.attackers.side_channels.round_trips import distance
@@ -35,14 +35,14 @@ class Poker:
 
     def _poke(self, now: float) -> None:
         if not self._hop.closed:
-            self._hop._flow_queue.push(Kind.DATA, bytes(64), now)
+            self._hop._flow_queue.push(CellKind.DATA, bytes(64), now)
 
     def _poke_again(self, now: float) -> None:
         self._poke(now)
         self._poked_again_at = now
 
     def on_cell(self, kind, body, now) -> None:
-        if kind is Kind.DESTROY and self._poked_again_at:
+        if kind is CellKind.DESTROY and self._poked_again_at:
             self._times.append(now - self._poked_again_at)
         self._hop.on_cell(kind, body, now)
 

@@ -12,7 +12,7 @@ from random import Random
 from lab.rigs.lanes import mesh
 from lab.rigs.onion import without_dummy_handshakes
 from lanternfish.directory import Relay, Side
-from lanternfish.link.outgoing import IDLE_TIMEOUT_S, KEEPALIVE_INTERVAL_S
+from lanternfish.link.outgoing import KEEPALIVE_INTERVAL_S, OUTGOING_LINK_IDLE_TIMEOUT_S
 from tests.attackers.side_channels.rig import Hunt, Prober, Result, Setting, running
 
 OPEN_ANYWAY = 0.1  # of the links from guards to those middles, because of other users
@@ -60,7 +60,7 @@ def attack(setting: Setting) -> Result:
                     lambda _, job=(guard, others, beyond, 0): probe(*job), sim.now + number / CANDIDATES_PER_S
                 )
             sim.run(len(candidates) / CANDIDATES_PER_S + 25)
-            sim.run(max(0, min(IDLE_TIMEOUT_S + KEEPALIVE_INTERVAL_S, end - sim.now)))
+            sim.run(max(0, min(OUTGOING_LINK_IDLE_TIMEOUT_S + KEEPALIVE_INTERVAL_S, end - sim.now)))
             # A relay treats the two lengths differently, so rounds take turns with three hops and two.
             beyond = [] if beyond else [hunt.spy.relay]
         return net.rank(hunt.victim, setting.side, warm.__getitem__)

@@ -8,17 +8,17 @@ from hypothesis import strategies as st
 
 from lab.rigs.directory import consensus_of, fake_relay, network_of, records_of, secret
 from lanternfish.directory import Side
-from lanternfish.directory.authority.gossip import FRAGMENT_SIZE, MAX_FRAGMENTS
+from lanternfish.directory.authority.gossip import GOSSIP_FRAGMENT_SIZE, MAX_FRAGMENTS_PER_MESSAGE
 from lanternfish.directory.authority.votes import (
     MAX_CHANGES_PER_VOTE,
     Vote,
-    commitment_to,
-    limit_changes,
+    hash_commitment,
+    limit_vote_changes,
     merge_votes,
 )
 from lanternfish.directory.consensus import SignedHeader
 from lanternfish.directory.records import MAX_EXTENSIONS_SIZE, decode_relay
-from lanternfish.directory.relays import ONION_KEY_EXTENSION
+from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
 from lanternfish.wire import Extensions
 
 REVEALS = [secret(f"reveal {seat}")[:16] for seat in range(3)]
@@ -28,7 +28,7 @@ def base_of(relays):
     consensus = consensus_of(relays, 1)
     return replace(
         consensus,
-        signed=SignedHeader(replace(consensus.header, commitments=tuple(map(commitment_to, REVEALS))), {}),
+        signed=SignedHeader(replace(consensus.header, commitments=tuple(map(hash_commitment, REVEALS))), {}),
     )
 
 
@@ -89,7 +89,10 @@ def test_a_cheat_cannot_join_two_half_vouched_relays_to_put_one_subnet_on_both_s
 
 def test_a_cheat_cannot_have_a_newcomer_listed_without_its_onion_key():
     """Users would make their CREATEs under its lasting key, which is never erased."""
-    newcomer, stripped = fake_relay(0, extensions=Extensions({ONION_KEY_EXTENSION: secret(1)})), fake_relay(0)
+    newcomer, stripped = (
+        fake_relay(0, extensions=Extensions({ONION_KEY_EXTENSION_TYPE: secret(1)})),
+        fake_relay(0),
+    )
     assert not merged([], [newcomer], None, [stripped])
     assert not merged([], [newcomer], [], [stripped])
     assert merged([], [newcomer], [newcomer], [stripped]) == {newcomer.key: newcomer}
@@ -122,7 +125,7 @@ def test_the_largest_vote_fits_its_messages():
     largest = {"family": bytes(8), "address6": ("2600::1", 7)}
     extensions = Extensions({1: bytes(MAX_EXTENSIONS_SIZE - 2)})
     relays = [fake_relay(n, extensions=extensions, **largest) for n in range(MAX_CHANGES_PER_VOTE + 100)]
-    records = limit_changes(base.records, records_of(relays))
+    records = limit_vote_changes(base.records, records_of(relays))
     assert len(records) == MAX_CHANGES_PER_VOTE
     vote = Vote(
         records,
@@ -132,13 +135,13 @@ def test_the_largest_vote_fits_its_messages():
         extensions=Extensions(dict.fromkeys((1, 2, 3, 4), bytes(254))),
     )
     assert Vote.decode(vote.encode(base), base) == vote
-    assert len(vote.encode(base)) <= MAX_FRAGMENTS * FRAGMENT_SIZE
+    assert len(vote.encode(base)) <= MAX_FRAGMENTS_PER_MESSAGE * GOSSIP_FRAGMENT_SIZE
 
 
 def test_changes_that_are_outvoted_keep_neither_newcomers_nor_other_changes_waiting():
     numbers = range(2 * MAX_CHANGES_PER_VOTE)
     base, newcomers = records_of(map(fake_relay, numbers)), records_of(fake_relay(-n) for n in range(1, 20))
     rerated = records_of(fake_relay(n, capacity=1000) for n in numbers)
-    votes = [limit_changes(base, tuple(sorted(rerated + newcomers)), serial) for serial in range(30)]
+    votes = [limit_vote_changes(base, tuple(sorted(rerated + newcomers)), serial) for serial in range(30)]
     assert all(set(vote) >= set(newcomers) for vote in votes)
     assert set().union(*votes) >= set(rerated)

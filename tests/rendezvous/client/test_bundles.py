@@ -4,10 +4,10 @@ from lab import Weather
 from lab.world import Original, World
 from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous import descriptors
-from lanternfish.rendezvous.introduction import bundle, unbundle
+from lanternfish.rendezvous.introduction import bundle_introductions, unbundle_introductions
 from lanternfish.rendezvous.messages import ServiceRequest
 from lanternfish.rendezvous.service.intro_circuits import _OwnIntroCircuit
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 FILM = Original.make("film", [5_000_000])
 
@@ -49,14 +49,14 @@ def test_first_introductions_show_the_seeder_no_middle_but_those_of_the_lookups(
 
 def test_a_bundle_is_read_back_whole_or_not_at_all():
     introductions = [b"a" * 100, b"b" * 110]
-    assert unbundle(bundle(introductions)) == introductions
-    assert unbundle(bundle(introductions[:1])) == introductions[:1]
-    assert unbundle(bundle(introductions)[:-1]) == []
-    assert unbundle(bundle([*introductions, b"short"])) == []
+    assert unbundle_introductions(bundle_introductions(introductions)) == introductions
+    assert unbundle_introductions(bundle_introductions(introductions[:1])) == introductions[:1]
+    assert unbundle_introductions(bundle_introductions(introductions)[:-1]) == []
+    assert unbundle_introductions(bundle_introductions([*introductions, b"short"])) == []
 
 
 def test_a_malformed_bundle_does_not_cost_the_introductions_that_share_its_cell(monkeypatch):
-    receive, poison = _OwnIntroCircuit._receive, sized(bytes(8) + b"\xff" * 84)
+    receive, poison = _OwnIntroCircuit._receive, length_prefixed(bytes(8) + b"\xff" * 84)
     monkeypatch.setattr(
         _OwnIntroCircuit,
         "_receive",

@@ -10,10 +10,10 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import World
 from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import introducer
-from lanternfish.rendezvous.introduction import Invitation, initiate_handshake, label
+from lanternfish.rendezvous.introduction import Invitation, collection_label, initiate_handshake
 from lanternfish.rendezvous.messages import DescriptorPage, ServiceRequest
 from lanternfish.rendezvous.relay import descriptor_store
-from lanternfish.rendezvous.topic import DAY_S, day_of
+from lanternfish.rendezvous.topic import DAY_S, topic_day_number
 from lanternfish.wire import Malformed, Reader
 from tests.rendezvous.services_rig import FakeCircuitEnd
 
@@ -183,7 +183,9 @@ def test_clocks_an_hour_off_in_opposite_directions_across_midnight(sign):
     world = World(9, ROUGH_WITHOUT_JITTER, relays=8)
     time = world.authorities[0].host.unix_time(world.sim.now)
     links = (uri_for(n) for n in range(DAY_S))
-    uri = next(each for each in links if day_of(each, time - 600) != day_of(each, time + 600))
+    uri = next(
+        each for each in links if topic_day_number(each, time - 600) != topic_day_number(each, time + 600)
+    )
     seeder = Seeder(world, clock_error=sign * 3600)
     offer = seeder.offer(uri)
     Downloader(world, uri, clock_error=-sign * 3600).search().reach(offer.key)
@@ -209,12 +211,12 @@ def test_one_ephemeral_key_does_not_show_that_two_collections_have_one_seeder():
     world.sim.run_until(lambda: len(seeder.findable) == 2, 20)
     rendezvous = seeder.node.directory_client.current.relays[0]
     for uri, offer in offers.items():
-        day = day_of(uri, seeder.host.unix_time(world.sim.now))
+        day = topic_day_number(uri, seeder.host.unix_time(world.sim.now))
         invitation = Invitation(day, rendezvous.id, bytes(16), b"hello").encode()
         message = initiate_handshake(
             uri, offer.key, offer.descriptor.connection_key, invitation, Random(1)
         ).message
-        offer.answer_introduction(label(uri, offer.key) + message, world.sim.now)
+        offer.answer_introduction(collection_label(uri, offer.key) + message, world.sim.now)
     assert len(seeder.hellos) == 2
 
 

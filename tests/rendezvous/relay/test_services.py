@@ -4,13 +4,15 @@ from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import DescriptorPage, IntroduceStatus, ServiceCommand, ServiceRequest
 from lanternfish.rendezvous.relay import descriptor_store, introduction_point
 from lanternfish.wire import Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 from tests.rendezvous.services_rig import CLAIM, HERE, THERE, FakeCircuitEnd, ServicesRig
 
 
 @pytest.fixture
 def relay(monkeypatch):
-    monkeypatch.setattr(proof_of_work, "score", lambda subject, salt, nonce: int.from_bytes(nonce))
+    monkeypatch.setattr(
+        proof_of_work, "proof_of_work_score", lambda subject, salt, nonce: int.from_bytes(nonce)
+    )
     return ServicesRig()
 
 
@@ -56,7 +58,7 @@ def test_a_large_store_is_swept_in_steps(relay, monkeypatch):
 
 
 def test_a_full_topic_keeps_its_oldest_slots_and_bidders_and_rotates_the_rest(relay):
-    limit, seniors = descriptor_store.MAX_SLOTS_PER_TOPIC, descriptor_store.PROTECTED_OLDEST_SLOTS
+    limit, seniors = descriptor_store.MAX_DESCRIPTORS_PER_TOPIC, descriptor_store.PROTECTED_OLDEST_SLOTS
     salt = [relay.announce(n) for n in range(limit)][-1].price.salt
     relay.announce(20, salt=salt)
     # A proof without a salt does not count as a bid, because it could have been computed in advance.
@@ -67,17 +69,17 @@ def test_a_full_topic_keeps_its_oldest_slots_and_bidders_and_rotates_the_rest(re
 
 def test_bids_expire_when_their_salt_expires(relay):
     salt = relay.announce(0).price.salt
-    for n in range(descriptor_store.MAX_SLOTS_PER_TOPIC):
+    for n in range(descriptor_store.MAX_DESCRIPTORS_PER_TOPIC):
         relay.announce(n, 5000, salt)
     refusal = relay.announce(1000, 4000, salt)
     assert (refusal.stored, refusal.price.score) == (False, 5000)
-    relay.wait(2 * proof_of_work.SALT_PERIOD_S)
+    relay.wait(2 * proof_of_work.POW_SALT_PERIOD_S)
     receipt = relay.announce(1000)
     assert (receipt.stored, receipt.price.score) == (True, 1)
 
 
 def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
-    monkeypatch.setattr(descriptor_store, "MAX_SLOTS", 50)
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 50)
     receipts = [relay.announce(n, position=n.to_bytes(32)) for n in range(200)]
     assert sum(receipt.stored for receipt in receipts) == 50
     assert relay.announce(1, salt=receipts[-1].price.salt).stored
@@ -85,7 +87,7 @@ def test_the_whole_store_is_bounded_and_a_bid_still_gets_in(relay, monkeypatch):
 
 
 def test_a_full_store_admits_a_bid_for_a_small_topic_that_is_next_in_line_for_eviction(relay, monkeypatch):
-    monkeypatch.setattr(descriptor_store, "MAX_SLOTS", 2)
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 2)
     relay.announce(1)
     salt = relay.announce(2, position=THERE).price.salt
     assert relay.announce(3, salt=salt).stored
@@ -104,7 +106,7 @@ def test_readers_share_a_bounded_stream_of_pages_evenly(relay):
         relay.wait(0.002)
     assert (
         sum(len(end.sent) for end in readers)
-        <= 2 * descriptor_store.PAGES_PER_S + descriptor_store.PAGE_BURST + 1
+        <= 2 * descriptor_store.MAX_DESCRIPTOR_PAGES_PER_S + descriptor_store.DESCRIPTOR_PAGE_BURST + 1
     )
     assert len(readers[0].sent) >= 3  # This is the reader's equal share of the pages.
 
@@ -141,7 +143,7 @@ def test_a_proof_of_work_gets_past_a_full_introduction_queue_only_once(relay):
     assert [reply[0] for reply in replies].count(
         IntroduceStatus.ACCEPTED
     ) == introduction_point.MAX_QUEUED_PER_INTRO_CIRCUIT
-    salt = proof_of_work.BidQuote.read(Reader(replies[-1][1:])).salt
+    salt = proof_of_work.ProofOfWorkQuote.read(Reader(replies[-1][1:])).salt
     assert relay.introduce(999, 100, salt)[0] == IntroduceStatus.ACCEPTED
     assert relay.introduce(999, 100, salt)[0] == IntroduceStatus.BUSY
     relay.wait(0.1)
@@ -150,12 +152,12 @@ def test_a_proof_of_work_gets_past_a_full_introduction_queue_only_once(relay):
 
 def test_an_introduction_queued_behind_bidders_is_told_their_price(relay):
     relay.ask(ServiceRequest.LISTEN, CLAIM)
-    price = proof_of_work.BidQuote.read(Reader(relay.introduce(0)[1:]))
+    price = proof_of_work.ProofOfWorkQuote.read(Reader(relay.introduce(0)[1:]))
     for n in range(20):
         relay.introduce(n, 500 + n, price.salt)
     relay.wait(0.1)
     reply = relay.introduce(99)
-    assert (price.score, reply[0], proof_of_work.BidQuote.read(Reader(reply[1:])).score) == (
+    assert (price.score, reply[0], proof_of_work.ProofOfWorkQuote.read(Reader(reply[1:])).score) == (
         0,
         IntroduceStatus.ACCEPTED,
         507,
@@ -164,12 +166,14 @@ def test_an_introduction_queued_behind_bidders_is_told_their_price(relay):
 
 def test_a_cookie_joins_two_circuits_and_no_third(relay):
     downloader, seeder = FakeCircuitEnd(), FakeCircuitEnd()
-    assert relay.ask(ServiceRequest.JOIN, CLAIM + sized(b"hi")) is None
+    assert relay.ask(ServiceRequest.JOIN, CLAIM + length_prefixed(b"hi")) is None
     assert relay.ask(ServiceRequest.WAIT, CLAIM, downloader) == b""
     assert relay.ask(ServiceRequest.WAIT, CLAIM) is None
-    assert relay.ask(ServiceRequest.JOIN, CLAIM + sized(b"hi"), seeder) == b""
-    assert downloader.partner is seeder and (ServiceCommand.GREETING, sized(b"hi")) in downloader.sent
-    assert relay.ask(ServiceRequest.JOIN, CLAIM + sized(b"hi")) is None
+    assert relay.ask(ServiceRequest.JOIN, CLAIM + length_prefixed(b"hi"), seeder) == b""
+    assert (
+        downloader.partner is seeder and (ServiceCommand.GREETING, length_prefixed(b"hi")) in downloader.sent
+    )
+    assert relay.ask(ServiceRequest.JOIN, CLAIM + length_prefixed(b"hi")) is None
 
 
 @pytest.mark.parametrize("request_", list(ServiceRequest))

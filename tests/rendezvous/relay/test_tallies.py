@@ -5,7 +5,7 @@ from statistics import fmean
 
 import pytest
 
-from lanternfish.directory.periods import REAL
+from lanternfish.directory.periods import PRODUCTION_TIMINGS
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import (
     MAX_TALLIES_PER_REQUEST,
@@ -14,9 +14,9 @@ from lanternfish.rendezvous.messages import (
     TopicTally,
 )
 from lanternfish.rendezvous.relay import demand
-from lanternfish.rendezvous.relay.descriptor_store import MAX_SLOTS_PER_TOPIC, PREFERRED_PUBLIC_SLOTS
+from lanternfish.rendezvous.relay.descriptor_store import MAX_DESCRIPTORS_PER_TOPIC, PREFERRED_PUBLIC_SLOTS
 from lanternfish.wire import Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 from tests.rendezvous.services_rig import HERE, THERE, FakeCircuitEnd, ServicesRig
 
 MIRROR, FAKES = 5000, range(10_000, 10_500)
@@ -24,12 +24,14 @@ MIRROR, FAKES = 5000, range(10_000, 10_500)
 
 @pytest.fixture
 def relay(monkeypatch):
-    monkeypatch.setattr(proof_of_work, "score", lambda subject, salt, nonce: int.from_bytes(nonce))
+    monkeypatch.setattr(
+        proof_of_work, "proof_of_work_score", lambda subject, salt, nonce: int.from_bytes(nonce)
+    )
     return ServicesRig()
 
 
 def tally(relay, position=HERE):
-    return TopicTally.read(Reader(relay.ask(ServiceRequest.TALLY, sized(position))))
+    return TopicTally.read(Reader(relay.ask(ServiceRequest.TALLY, length_prefixed(position))))
 
 
 def look_up(relay, first=False):
@@ -44,13 +46,13 @@ def test_a_download_shows_only_in_the_next_period_and_asking_again_tells_nothing
     for n in range(400):
         look_up(relay, first=n < 100)
         assert tally(relay) == before
-    relay.wait(REAL.demand)
+    relay.wait(PRODUCTION_TIMINGS.demand)
     told = tally(relay).downloads
     assert 80 <= told <= 120 and told % demand.COUNT_ROUNDING_MULTIPLE == 0
     assert abs(tally(relay, THERE).downloads) <= 20
     look_up(relay, first=True)
     assert tally(relay).downloads == told
-    relay.wait(2 * REAL.demand)
+    relay.wait(2 * PRODUCTION_TIMINGS.demand)
     assert abs(tally(relay).downloads) <= 20
 
 
@@ -71,7 +73,7 @@ def test_a_tally_counts_slots_and_topics_per_request_are_limited(relay):
     for n in range(5):
         relay.announce(n, public=n < 2)
     assert (tally(relay).seeders, tally(relay).public) == (5, 2)
-    assert len(relay.ask(ServiceRequest.TALLY, sized(HERE * 100))) == MAX_TALLIES_PER_REQUEST * len(
+    assert len(relay.ask(ServiceRequest.TALLY, length_prefixed(HERE * 100))) == MAX_TALLIES_PER_REQUEST * len(
         tally(relay).encode()
     )
 
@@ -91,7 +93,10 @@ def test_a_new_public_seeder_is_named_to_every_reader_among_hundreds(relay, hot)
 def test_false_claims_to_be_public_do_not_hide_other_seeders(relay, hot):
     for n in [*range(100), *FAKES, *range(100, 200)]:
         relay.announce(n, public=n in FAKES)
-    assert sum(n not in FAKES for n in set(relay.read_all())) == MAX_SLOTS_PER_TOPIC - PREFERRED_PUBLIC_SLOTS
+    assert (
+        sum(n not in FAKES for n in set(relay.read_all()))
+        == MAX_DESCRIPTORS_PER_TOPIC - PREFERRED_PUBLIC_SLOTS
+    )
     replies = [look_up(relay) for _ in range(400 if hot else 20)]
     assert all(any(n not in FAKES for n in reply) for reply in replies[:20])
     assert fmean(n not in FAKES for reply in replies for n in reply) > 0.55
@@ -105,6 +110,6 @@ def test_false_claims_to_be_public_do_not_hide_other_seeders(relay, hot):
 
 def test_a_claim_to_be_public_does_not_beat_a_bid(relay):
     salt = relay.announce(0).price.salt
-    for n in range(MAX_SLOTS_PER_TOPIC):
+    for n in range(MAX_DESCRIPTORS_PER_TOPIC):
         relay.announce(n, salt=salt)
     assert not relay.announce(FAKES[0], public=True).stored

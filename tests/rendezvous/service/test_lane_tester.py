@@ -9,7 +9,7 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.directory import Side
 from lanternfish.directory.client.lanes import LANE_STAYS_WARM_S
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.onion import CloseReason
 from lanternfish.relay.admission import CircuitRefusal
 from lanternfish.rendezvous.service import announcer
@@ -60,7 +60,9 @@ def test_failures_that_a_peer_causes_do_not_activate_a_backup_lane():
     guards = circuits.paths.refresh_guards(sim.now)
     for _ in range(40):
         path = circuits.paths.path_to_rendezvous(guards[0], sim.now, circuits.circuits_per_relay)
-        circuit = circuits.build(path, b"", sim.now, on_open=ignore, on_cell=ignore, on_close=ignore)
+        circuit = circuits.build(
+            path, b"", sim.now, on_open=no_op_callback, on_cell=no_op_callback, on_close=no_op_callback
+        )
         # This happens when a last hop's DESTROY overtakes its CREATED.
         circuit._fail(CloseReason.UNREACHABLE, 1, sim.now)
         sim.run(0.5)

@@ -7,7 +7,7 @@ import pytest
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import connection as module
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
-from lanternfish.swarm.messages import Hello
+from lanternfish.swarm.messages import DownloaderHello
 
 
 @pytest.fixture
@@ -16,7 +16,7 @@ def peer():
         *, public: bool = False, complete: bool = True, full: bool = False, parity: bool = False
     ) -> PeerState:
         descriptor = Mock(public=public, complete=complete, has_parity=parity)
-        return PeerState(descriptor, has=bits.first(1000), full_until=1e9 * full)
+        return PeerState(descriptor, has=bits.lowest_n_bits(1000), full_until=1e9 * full)
 
     return make
 
@@ -28,7 +28,9 @@ def connect(monkeypatch, peer):
     monkeypatch.setattr(module.parity, "AVAILABLE", True)  # nothing is encoded, so any Python will do
 
     def make(rate: float, to: PeerState | None = None, *, new: bool = False) -> DownloadConnection:
-        hello = Hello(token=bytes(16), fair_rate=100, rtt=1.0, watch=False, wants_manifest=False, seeds=False)
+        hello = DownloaderHello(
+            token=bytes(16), fair_rate=100, rtt=1.0, watch=False, wants_manifest=False, seeds=False
+        )
         established = Mock(hello=hello.encode().ljust(64, b"\0"), circuit=Mock(rtt=0.5))
         connection = DownloadConnection(
             Mock(),

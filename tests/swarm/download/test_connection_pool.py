@@ -8,9 +8,13 @@ import pytest
 
 from lanternfish.swarm.download import connection_pool
 from lanternfish.swarm.download.connection_pool import MAX_IDLE_CONNECTIONS, ConnectionPool
-from lanternfish.swarm.download.connection_state import TRANSITIONS, Signal, State
-from lanternfish.swarm.download.multipath import Multipath
-from lanternfish.swarm.download.tuning import Tuning
+from lanternfish.swarm.download.connection_state import (
+    CONNECTION_STATE_TRANSITIONS,
+    ConnectionSignal,
+    ConnectionState,
+)
+from lanternfish.swarm.download.multipath import MultipathController
+from lanternfish.swarm.download.tuning import MultipathParameters
 from lanternfish.swarm.messages import DownloaderMessage
 
 CHUNKS_LEFT = 20_000
@@ -53,32 +57,37 @@ def rig(monkeypatch) -> Rig:
 
 
 def test_every_open_state_ends_when_the_connection_dies_and_nothing_leaves_the_closed_state():
-    for state in State:
-        assert TRANSITIONS.get((state, Signal.DEAD), State.CLOSED) is State.CLOSED
-        assert any(source is state for source, _ in TRANSITIONS) == (state is not State.CLOSED)
+    for state in ConnectionState:
+        assert (
+            CONNECTION_STATE_TRANSITIONS.get((state, ConnectionSignal.DEAD), ConnectionState.CLOSED)
+            is ConnectionState.CLOSED
+        )
+        assert any(source is state for source, _ in CONNECTION_STATE_TRANSITIONS) == (
+            state is not ConnectionState.CLOSED
+        )
 
 
 def test_a_connection_that_crawls_is_suspect_until_it_recovers(rig, connect):
     crawler, sound = rig.add(connect(2)), rig.add(connect(100))
     rig.review(0)
-    assert (crawler.state, sound.state) == (State.SUSPECT, State.ACTIVE)
+    assert (crawler.state, sound.state) == (ConnectionState.SUSPECT, ConnectionState.ACTIVE)
     crawler.rate = 50
     rig.review(0.3)
-    assert crawler.state is State.ACTIVE
+    assert crawler.state is ConnectionState.ACTIVE
 
 
 def test_an_idle_connection_is_not_suspect_for_missing_one_keepalive(rig, connect):
     idle = rig.add(connect(50), has_work=False)
     idle.receiver.heard_at = 0
     rig.review(5, 20)
-    assert idle.state is State.IDLE
+    assert idle.state is ConnectionState.IDLE
 
 
 def test_a_new_connection_is_not_suspect_for_falling_short_of_our_guess(rig, connect):
     newcomer = rig.add(connect(50, new=True))
     newcomer.rate, newcomer.receiver.loss = 10, 0.6
     rig.review(0)
-    assert newcomer.state is State.ACTIVE
+    assert newcomer.state is ConnectionState.ACTIVE
 
 
 def test_a_suspect_connection_is_closed_once_it_has_been_replaced(rig, connect):
@@ -86,7 +95,7 @@ def test_a_suspect_connection_is_closed_once_it_has_been_replaced(rig, connect):
     for _ in range(rig.pool.multipath.size):
         rig.add(connect(100))
     rig.review(0)
-    assert crawler.state is State.CLOSED and crawler not in rig.pool.connections
+    assert crawler.state is ConnectionState.CLOSED and crawler not in rig.pool.connections
 
 
 def test_a_surplus_connection_finishes_its_requests_before_it_closes(rig, connect):
@@ -94,10 +103,10 @@ def test_a_surplus_connection_finishes_its_requests_before_it_closes(rig, connec
     for _ in range(rig.pool.multipath.size):
         rig.add(connect(30))
     rig.review(0, 0.3)
-    assert slowest.state is State.DRAINING and not slowest.takes_requests
+    assert slowest.state is ConnectionState.DRAINING and not slowest.takes_requests
     slowest.outstanding = 0
     rig.review(0.6)
-    assert slowest.state is State.CLOSED
+    assert slowest.state is ConnectionState.CLOSED
 
 
 def test_a_silent_connection_counts_against_those_of_its_relays_that_carry_no_sound_one(rig, connect):
@@ -144,9 +153,9 @@ def test_a_peer_that_has_nothing_for_us_makes_way_for_an_untried_one(rig, connec
     idle = rig.add(connect(50), has_work=False)
     rig.announce_seeder()
     rig.review(5)
-    assert idle.state is State.IDLE
+    assert idle.state is ConnectionState.IDLE
     rig.review(20)
-    assert idle.state is State.CLOSED
+    assert idle.state is ConnectionState.CLOSED
 
 
 def test_connections_far_beyond_the_size_are_closed_if_they_bring_nothing(rig, connect):
@@ -160,7 +169,7 @@ def test_connections_far_beyond_the_size_are_closed_if_they_bring_nothing(rig, c
 
 def test_spares_are_kept_unless_the_network_is_crowded(rig, connect):
     def spares(size: int) -> int:
-        rig.pool.multipath = Multipath(Tuning(initial_size=size), 0)
+        rig.pool.multipath = MultipathController(MultipathParameters(initial_size=size), 0)
         rig.pool.connections.clear()
         for _ in range(size):
             rig.add(connect(50))

@@ -10,7 +10,7 @@ from lab.world import OUT, Original, User, World
 from lanternfish.rendezvous.client.lookup import FAST_POLL_INTERVAL_S
 from lanternfish.store.disk import EntryKind, walk_folder_tree
 from lanternfish.swarm.download import piece_writer
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [5_000_000, 40_000])
@@ -61,7 +61,7 @@ def test_a_restart_fetches_only_what_is_missing():
     reader.machine.restart()
     table = reader.download.fetch.table
     world.sim.run_until(lambda: reader.saved_at)
-    assert table.received_chunks * CHUNK < 1.02 * (reader.download.total_bytes - kept)
+    assert table.received_chunks * CHUNK_SIZE < 1.02 * (reader.download.total_bytes - kept)
 
 
 @pytest.mark.parametrize("restart", [True, False])

@@ -4,15 +4,15 @@ import pytest
 
 from lab import Weather
 from lab.world import Original, World
-from lanternfish.manifest import File, Manifest
+from lanternfish.manifest import Manifest, ManifestFile
 from lanternfish.rendezvous import descriptors
 from lanternfish.swarm import messages
 from lanternfish.swarm.messages import (
     CHUNKS_IN_PARCEL,
     FIRST_PIECE_SHARES,
     MAX_SHARE_CHUNKS,
+    DownloaderHello,
     FirstPieceShare,
-    Hello,
 )
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.wire import parity
@@ -41,7 +41,7 @@ def test_the_first_piece_is_verified_without_any_request_after_the_hellos(origin
 
 def test_a_seeder_without_parity_is_never_asked_for_it(monkeypatch):
     monkeypatch.setattr(descriptors, "_PARITY", 0)
-    monkeypatch.setattr(parity, "encode", lambda parcel: pytest.fail("parity was asked for"))
+    monkeypatch.setattr(parity, "compute_parity_chunks", lambda parcel: pytest.fail("parity was asked for"))
     world = seeded(ALBUM)
     reader = world.downloader(ALBUM)
     world.sim.run_until(lambda: reader.saved_at, 20)
@@ -72,7 +72,7 @@ def test_a_hello_does_not_tell_where_a_resumed_download_stands_or_what_a_reader_
 
 @pytest.mark.parametrize("size", [1, 5000, 100_000, 1 << 18, 1 << 30])
 def test_the_shares_cover_a_piece_once(size):
-    manifest = Manifest.build("one", [File(("file",), size, bytes(32))])
+    manifest = Manifest.build("one", [ManifestFile(("file",), size, bytes(32))])
     shares = [
         FirstPieceShare(0, part).parcel_and_chunks(manifest)[1] for part in range(1, FIRST_PIECE_SHARES + 1)
     ]
@@ -83,8 +83,8 @@ def test_the_shares_cover_a_piece_once(size):
 
 
 def test_hellos_have_one_length_and_those_of_earlier_releases_are_read():
-    plain = Hello(bytes(8), 2, 0.5, False, False, False)
-    asking = Hello(bytes(8), 2, 0.5, False, False, False, FirstPieceShare(7, 3))
+    plain = DownloaderHello(bytes(8), 2, 0.5, False, False, False)
+    asking = DownloaderHello(bytes(8), 2, 0.5, False, False, False, FirstPieceShare(7, 3))
     assert len(plain.encode()) == len(asking.encode())
-    assert Hello.decode(asking.encode()) == asking
-    assert Hello.decode(asking.encode()[:13]) == plain
+    assert DownloaderHello.decode(asking.encode()) == asking
+    assert DownloaderHello.decode(asking.encode()[:13]) == plain

@@ -8,7 +8,7 @@ from lanternfish.swarm.download.manifest_turns import (
     INITIAL_SILENCE_TIMEOUT_S,
     INITIAL_TURN_TIMEOUT_S,
     ManifestDeadline,
-    ManifestTurns,
+    ManifestSourceRotation,
 )
 
 TICK = 0.1
@@ -16,7 +16,7 @@ TICK = 0.1
 
 def holders(connected, sends):
     """Yields the time and the peer whose turn it is. The caller may change `connected` meanwhile."""
-    turns, received = ManifestTurns(), 0
+    turns, received = ManifestSourceRotation(), 0
     for tick in range(100_000):
         holder = turns.choose_current_peer(connected, received, tick * TICK)
         received += sends(holder)
@@ -45,7 +45,7 @@ def test_a_slow_peer_gets_a_long_enough_turn_although_new_identities_keep_arrivi
 
 
 def test_a_peer_without_a_rival_keeps_its_turn(peer):
-    turns, only = ManifestTurns(), peer()
+    turns, only = ManifestSourceRotation(), peer()
     assert [turns.choose_current_peer([only], 0, now) for now in (0, 100, 10_000)] == [only] * 3
 
 

@@ -8,11 +8,11 @@ import pytest
 from lab import MBIT
 from lab.world import Original, World
 from lanternfish.swarm.download import peer_ranking
-from lanternfish.swarm.download.multipath import Multipath, target_size
-from lanternfish.swarm.download.tuning import DEFAULT_TUNING
+from lanternfish.swarm.download.multipath import MultipathController, target_connection_count
+from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS
 
 FAR = 1_000_000  # chunks
-INITIAL_SIZE = DEFAULT_TUNING.initial_size
+INITIAL_SIZE = DEFAULT_MULTIPATH_PARAMETERS.initial_size
 
 
 @pytest.fixture
@@ -21,9 +21,9 @@ def rank():
     return lambda multipath, peers, now: peer_ranking.rank_peers(peers, False, multipath, random, now)
 
 
-def steer(working, chunks_left=FAR, *, backing_off=False) -> Multipath:
+def steer(working, chunks_left=FAR, *, backing_off=False) -> MultipathController:
     """The controller after it has watched these connections for ten seconds."""
-    multipath = Multipath(DEFAULT_TUNING, 0)
+    multipath = MultipathController(DEFAULT_MULTIPATH_PARAMETERS, 0)
     for step in range(1, 31):
         multipath.update_connection_target(working, chunks_left, backing_off, step / 3)
     return multipath
@@ -41,7 +41,7 @@ def test_a_nearly_finished_download_keeps_more_connections(connect):
 
 def test_an_old_download_ranks_with_a_shorter_and_younger_one():
     short, long, long_and_old = (
-        target_size(DEFAULT_TUNING, 100, chunks_left, age)
+        target_connection_count(DEFAULT_MULTIPATH_PARAMETERS, 100, chunks_left, age)
         for chunks_left, age in ((20_000, 60), (200_000, 60), (200_000, 600))
     )
     assert long < long_and_old == pytest.approx(short)
@@ -62,7 +62,7 @@ def test_a_restart_does_not_cost_a_download_its_age():
 
 
 def test_a_download_that_is_refused_from_the_start_expects_little_of_a_connection():
-    assert steer([], backing_off=True).typical_rate == DEFAULT_TUNING.min_connection_rate
+    assert steer([], backing_off=True).typical_rate == DEFAULT_MULTIPATH_PARAMETERS.min_connection_rate
 
 
 def test_peers_that_had_nothing_make_other_unfinished_peers_less_promising(rank, connect, peer):
@@ -130,13 +130,15 @@ def test_an_untried_peer_comes_before_a_second_connection_to_a_full_one(rank, co
 
 def test_a_peer_with_every_piece_is_tried_first(rank, peer):
     partial, complete = peer(complete=False), peer()
-    multipath = Multipath(DEFAULT_TUNING, 0)
+    multipath = MultipathController(DEFAULT_MULTIPATH_PARAMETERS, 0)
     assert sum(rank(multipath, [partial, complete], 0)[0] is complete for _ in range(200)) > 160
 
 
 def test_downloaders_who_know_the_same_do_not_all_choose_the_same(rank, peer):
     peers = [peer() for _ in range(10)]
-    chosen = Counter(rank(Multipath(DEFAULT_TUNING, 0), peers, 0)[0] for _ in range(100))
+    chosen = Counter(
+        rank(MultipathController(DEFAULT_MULTIPATH_PARAMETERS, 0), peers, 0)[0] for _ in range(100)
+    )
     assert max(chosen.values()) < 30
 
 

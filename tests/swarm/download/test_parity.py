@@ -8,7 +8,7 @@ import pytest
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL
 from lanternfish.wire import parity
-from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
+from lanternfish.wire.sizes import CHUNK_SIZE, MAX_PARCEL_BYTES
 
 pytestmark = pytest.mark.skipif(not parity.AVAILABLE, reason="this Python has no wheel of the library")
 
@@ -16,7 +16,7 @@ FIRST = CHUNKS_IN_PARCEL  # the index of a parcel's first parity chunk
 
 
 def chunk(content: bytes, index: int) -> bytes:
-    return content[index * CHUNK : (index + 1) * CHUNK].ljust(CHUNK, b"\0")
+    return content[index * CHUNK_SIZE : (index + 1) * CHUNK_SIZE].ljust(CHUNK_SIZE, b"\0")
 
 
 def fill(piece: PartialPiece, parcel: bytes, indexes, sender) -> None:
@@ -28,27 +28,31 @@ def fill(piece: PartialPiece, parcel: bytes, indexes, sender) -> None:
 def test_the_vector_of_the_protocol():
     parcel = bytes(n % 251 for n in range(3000))
     assert (
-        hashlib.sha256(b"".join(parity.encode(parcel))).hexdigest()[:32] == "674aa2177bb317bed888f8565fd2d94a"
+        hashlib.sha256(b"".join(parity.compute_parity_chunks(parcel))).hexdigest()[:32]
+        == "674aa2177bb317bed888f8565fd2d94a"
     )
 
 
-@pytest.mark.parametrize("size", [1, CHUNK, CHUNK + 1, 200_000, MAX_PARCEL])
+@pytest.mark.parametrize("size", [1, CHUNK_SIZE, CHUNK_SIZE + 1, 200_000, MAX_PARCEL_BYTES])
 @pytest.mark.parametrize("lost", [0.2, 1])
 def test_any_chunks_restore_a_parcel_if_there_are_enough(size, lost, peer):
     random, piece = Random(size), PartialPiece(0, size)
     parcel, count = random.randbytes(size), len(piece.chunks)
     fill(piece, parcel, [index for index in range(count) if random.random() >= lost], peer())
-    spares = parity.encode(parcel)
-    for index in random.sample(range(parity.PARITY_CHUNKS), piece.missing.bit_count()):
+    spares = parity.compute_parity_chunks(parcel)
+    for index in random.sample(range(parity.PARITY_CHUNKS_PER_PARCEL), piece.missing.bit_count()):
         piece.parity.append((FIRST + index, peer(), spares[index]))
     assert piece.assemble_parcel() == parcel
 
 
 def test_wrong_parity_is_blamed_on_its_sender_alone(peer):
     honest, liar = peer(), peer()
-    parcel, piece = Random(1).randbytes(10 * CHUNK - 5), PartialPiece(0, 10 * CHUNK - 5)
+    parcel, piece = Random(1).randbytes(10 * CHUNK_SIZE - 5), PartialPiece(0, 10 * CHUNK_SIZE - 5)
     fill(piece, parcel, range(8), honest)
-    piece.parity = [(FIRST + 3, honest, parity.encode(parcel)[3]), (FIRST + 4, liar, bytes(CHUNK))]
+    piece.parity = [
+        (FIRST + 3, honest, parity.compute_parity_chunks(parcel)[3]),
+        (FIRST + 4, liar, bytes(CHUNK_SIZE)),
+    ]
     assert piece.assemble_parcel() != parcel
     assert piece.discard_corrupt_ranges([range(len(parcel))]) == []
     assert (piece.missing, piece.lacking) == (0b11 << 8, 2)
@@ -58,7 +62,7 @@ def test_wrong_parity_is_blamed_on_its_sender_alone(peer):
 
 
 def test_noise_after_the_last_chunk_does_not_spoil_what_is_restored(peer):
-    parcel, piece = b"x" * (CHUNK + 1), PartialPiece(0, CHUNK + 1)
+    parcel, piece = b"x" * (CHUNK_SIZE + 1), PartialPiece(0, CHUNK_SIZE + 1)
     fill(piece, parcel + b"noise", [1], peer())
-    piece.parity = [(FIRST, peer(), parity.encode(parcel)[0])]
+    piece.parity = [(FIRST, peer(), parity.compute_parity_chunks(parcel)[0])]
     assert piece.assemble_parcel() == parcel

@@ -12,16 +12,16 @@ from lanternfish.swarm.download.request_table import RequestTable
 from lanternfish.swarm.download.scheduler import RequestScheduler
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 NOW = 100.0
 
 
 def wanting(parcels: int, chunks: int = 200) -> tuple[RequestTable, RequestScheduler]:
     table = RequestTable(
-        PiecePicker(Random(1), seeding=False), DownloadRateLimiter(), lambda _: chunks * CHUNK
+        PiecePicker(Random(1), seeding=False), DownloadRateLimiter(), lambda _: chunks * CHUNK_SIZE
     )
-    table.picker.unstarted = bits.first(parcels)
+    table.picker.unstarted = bits.lowest_n_bits(parcels)
     return table, RequestScheduler(table)
 
 
@@ -69,7 +69,7 @@ def test_a_parcels_last_losses_are_reported_early(connect):
     scheduler.assign([connection], NOW + 1)
     connection.receiver.acknowledge_early.assert_not_called()
     table.receive(
-        connection, max(connection.asked), bits.lowest(connection.asked[max(connection.asked)]), b""
+        connection, max(connection.asked), bits.lowest_set_bit(connection.asked[max(connection.asked)]), b""
     )
     scheduler.assign([connection], NOW + 2)
     connection.receiver.acknowledge_early.assert_called()
@@ -84,7 +84,7 @@ def test_losses_are_reported_early_once_a_parcel_has_had_its_first_pass(connect)
             table.receive(connection, 0, index, b"")
     scheduler.assign([connection], NOW + 1)
     latest = max(connection.asked)
-    table.receive(connection, latest, bits.lowest(connection.asked[latest]), b"")
+    table.receive(connection, latest, bits.lowest_set_bit(connection.asked[latest]), b"")
     scheduler.assign([connection], NOW + 2)
     connection.receiver.acknowledge_early.assert_called()
 
@@ -109,7 +109,7 @@ def test_a_connection_that_slows_down_gives_back_most_of_its_backlog(connect):
 def test_an_origin_is_not_asked_to_finish_what_the_swarm_has(connect):
     table, scheduler = wanting(100)
     origin = connect(50)
-    table.picker.count_availability([origin.peer.has, bits.first(50)])
+    table.picker.count_availability([origin.peer.has, bits.lowest_n_bits(50)])
     origin.peer.irreplaceable = table.picker.has_unique_pieces(origin.peer.has)
     table.start(0)
     scheduler.assign([origin], NOW)
@@ -180,7 +180,7 @@ def test_the_last_round_trip_is_insured_against_loss_if_relays_have_room(connect
 def test_a_parcel_that_parity_completes_is_cancelled_everywhere(connect, peer):
     table, scheduler = wanting(1, chunks=4)
     scheduler.assign(connections := [connect(100, peer(parity=True)) for _ in range(3)], NOW)
-    spares = [(each, bits.tail(each.asked[0], 1).bit_length() - 1) for each in connections]
+    spares = [(each, bits.keep_highest_bits(each.asked[0], 1).bit_length() - 1) for each in connections]
     assert not any(table.receive(connection, 0, index, b"") for connection, index in spares)
     assert table.receive(connections[0], 0, 0, b"")
     assert not any(connection.asked for connection in connections)
@@ -239,7 +239,7 @@ def test_a_viewers_parcel_that_failed_its_check_leaves_a_peer_that_withholds_it(
     # The parcel fails its next check too, and the liar is still the fastest.
     for index in range(30):
         piece = table.receive(honest, 0, index, b"")
-    piece.discard_corrupt_ranges([range(30 * CHUNK)])
+    piece.discard_corrupt_ranges([range(30 * CHUNK_SIZE)])
     table.reopen(piece)
     scheduler.assign(connections, NOW + 7)
     assert [connection.outstanding for connection in connections] == [0, 0, 30]
@@ -270,7 +270,7 @@ def test_a_peer_that_finished_a_parcel_keeps_it_when_another_peers_chunks_fail_t
         scheduler.assign(connections, NOW + second)
     for index in range(1, 30):
         piece = table.receive(honest, 0, index, b"")
-    assert not piece.discard_corrupt_ranges([range(30 * CHUNK)])
+    assert not piece.discard_corrupt_ranges([range(30 * CHUNK_SIZE)])
     table.reopen(piece)
     scheduler.assign(connections, NOW + 8.1)
     assert (liar.outstanding, honest.outstanding) == (0, 30)

@@ -3,12 +3,12 @@ from unittest.mock import MagicMock, Mock
 
 from lanternfish.swarm.download import stall_recovery
 from lanternfish.swarm.download.connection import PeerState
-from lanternfish.swarm.download.connection_state import State
+from lanternfish.swarm.download.connection_state import ConnectionState
 from lanternfish.swarm.download.stall_recovery import (
-    ALARM_AFTER_S,
     MIN_PROGRESS_CHUNKS,
     PEER_TRIAL_TIMEOUT_S,
     PEERS_TRIED_BEFORE_ALARM,
+    RAISE_FLOOD_ALARM_AFTER_S,
     STALLED_AFTER_S,
     StallRecovery,
 )
@@ -32,7 +32,7 @@ class Alarm(StallRecovery):
 
 def test_it_rings_only_when_many_peers_were_tried_in_vain_and_stops_when_chunks_flow():
     alarm, peers = Alarm(), [PeerState(SimpleNamespace(complete=True)) for _ in range(200)]
-    connection = Idle(peer=peers[0], opened_at=0, delivered=0, state=State.SUSPECT)
+    connection = Idle(peer=peers[0], opened_at=0, delivered=0, state=ConnectionState.SUSPECT)
     assert not alarm.rings(peers, [connection], 100)  # as behind a cut, where nobody can be invited
     for peer in peers[:PEERS_TRIED_BEFORE_ALARM]:
         alarm.record_peer_trial(peer, 100)
@@ -40,12 +40,12 @@ def test_it_rings_only_when_many_peers_were_tried_in_vain_and_stops_when_chunks_
     assert alarm.rings(peers, [connection], 100 + PEER_TRIAL_TIMEOUT_S + 1)
     connection.delivered = MIN_PROGRESS_CHUNKS
     assert not alarm.rings(peers, [connection], 110)
-    assert not alarm.rings(peers, [connection], 110 + 2 * ALARM_AFTER_S)
+    assert not alarm.rings(peers, [connection], 110 + 2 * RAISE_FLOOD_ALARM_AFTER_S)
 
 
 def test_it_rings_when_the_ring_names_nobody():
-    assert not Alarm().rings([], [], ALARM_AFTER_S - 1)
-    assert Alarm().rings([], [], ALARM_AFTER_S)
+    assert not Alarm().rings([], [], RAISE_FLOOD_ALARM_AFTER_S - 1)
+    assert Alarm().rings([], [], RAISE_FLOOD_ALARM_AFTER_S)
 
 
 def test_the_search_starts_slowly_with_complete_peers_and_then_speeds_up(monkeypatch):
@@ -66,7 +66,7 @@ def test_earlier_peers_are_asked_again_but_seldom_while_a_connection_that_seems_
     circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": False})
     recovery = StallRecovery(Mock(), circuits, 0, invite=Mock(), on_unanswered=None)
     earlier = [PeerState(Mock(complete=True), last_rate=50) for _ in range(20)]
-    withholder = Idle(peer=PeerState(Mock()), opened_at=0, delivered=1000, state=State.ACTIVE)
+    withholder = Idle(peer=PeerState(Mock()), opened_at=0, delivered=1000, state=ConnectionState.ACTIVE)
     withholder.peer.connections.append(withholder)
     for second in range(60):
         recovery.check_for_stall([withholder.peer, *earlier], [withholder], second)

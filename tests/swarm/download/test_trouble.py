@@ -14,11 +14,11 @@ import pytest
 
 from lab import MBIT, Weather
 from lab.world import Original, User, World
-from lanternfish.link import WIRE_BYTES
+from lanternfish.link import CELL_WIRE_BYTES
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 ATLAS = Original.make("atlas", [12_000_000])
-FULL_SPEED = 310 * 1400 / WIRE_BYTES  # chunks a second from a seeder with 4 Mbit/s
+FULL_SPEED = 310 * 1400 / CELL_WIRE_BYTES  # chunks a second from a seeder with 4 Mbit/s
 
 SEEDS = range(120)
 MAX_MISSES = 4

@@ -8,9 +8,9 @@ from lab import MBIT, Weather
 from lab.world import Original, User, World
 from lanternfish.node.user import UserNode
 from lanternfish.swarm import bits
-from lanternfish.swarm.messages import DownloaderMessage, span_messages
+from lanternfish.swarm.messages import DownloaderMessage, encode_chunk_range_messages
 from lanternfish.swarm.upload import seeding
-from lanternfish.transport.sender import DEAD_AFTER_S
+from lanternfish.transport.sender import CONNECTION_DEAD_AFTER_S
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 FILM = Original.make("film", [12_000_000])
@@ -31,7 +31,9 @@ def test_a_downloader_that_asks_for_too_many_parcels_at_once_loses_the_connectio
     world.sim.run(3)
     assert not seeder.machine.host.drops["malformed request"]
     [connection] = reader.download.fetch.pool.connections
-    [request] = span_messages(DownloaderMessage.WANT, [(parcel, bits.first(200)) for parcel in range(1, 41)])
+    [request] = encode_chunk_range_messages(
+        DownloaderMessage.WANT, [(parcel, bits.lowest_n_bits(200)) for parcel in range(1, 41)]
+    )
     connection.send_message(DownloaderMessage.WANT, world.sim.now, request[1:])
     world.sim.run(3)
     assert seeder.machine.host.drops["malformed request"] == 1
@@ -47,7 +49,7 @@ def test_more_connections_buy_no_more_of_the_uplink():
 
 
 def test_a_full_seeder_stays_within_its_limit_and_still_lets_a_newcomer_in(monkeypatch):
-    monkeypatch.setattr(seeding, "MAX_CONNECTIONS", 8)
+    monkeypatch.setattr(seeding, "MAX_UPLOAD_CONNECTIONS", 8)
     world, seeder = seeded(3 * MBIT)
     world.downloader(FILM, circuits=16)
     world.sim.run(10)
@@ -66,7 +68,7 @@ def test_a_closed_connection_is_freed_without_waiting_for_the_collector(request)
     request.addfinalizer(gc.enable)
     senders = [weakref.ref(connection._sender) for connection in seeder.seedings[0]._connections]
     downloader.download.close(world.sim.now)
-    world.sim.run(2 * DEAD_AFTER_S)
+    world.sim.run(2 * CONNECTION_DEAD_AFTER_S)
     assert [sender() for sender in senders] == [None] * 4
 
 

@@ -7,10 +7,10 @@ from collections.abc import Callable
 from functools import partial
 
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
-from lanternfish.crypto import derive
+from lanternfish.crypto import derive_key
 from lanternfish.directory import Side
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous.client import Lookup
+from lanternfish.rendezvous.client import DescriptorLookup
 from lanternfish.rendezvous.service import Announcer, PublishedDescriptor
 
 # The name under which the secret is stored. Existing homes depend on this exact string.
@@ -23,9 +23,9 @@ POINTER_LOOKUP_GRACE_S = 4.0
 
 def look_up_catalogue_pointer(
     user: UserNode, uri: CatalogueUri, side: Side, on_pointer: Callable[[SignedEditionPointer, float], None]
-) -> Lookup[SignedEditionPointer]:
+) -> DescriptorLookup[SignedEditionPointer]:
     host, decode = user.host, partial(SignedEditionPointer.decode, uri)
-    return Lookup(
+    return DescriptorLookup(
         host,
         user.circuit_manager(side),
         user.directory_client,
@@ -54,7 +54,7 @@ class CataloguePointerAnnouncer:
         self._on_findable = on_findable
         announcer = Announcer(user.host, user.circuit_manager(Side.SEED), user.directory_client, public=False)
         secret, topic = (
-            derive(user.host.persistent_secret(ANNOUNCER_SECRET_NAME), pointer.key),
+            derive_key(user.host.persistent_secret(ANNOUNCER_SECRET_NAME), pointer.key),
             CatalogueUri(pointer.key).announcement_uri,
         )
         self._published = PublishedDescriptor(

@@ -27,12 +27,12 @@ from lanternfish.client.events import (
 from lanternfish.client.task import user_message_for_error
 from lanternfish.client.tasks.one_shots import query_tallies
 from lanternfish.directory import Side
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.store import StoreError
-from lanternfish.swarm.download import store_queue
+from lanternfish.swarm.download import disk_job_queue_name
 
 # The job queue for locking copies and for scanning the mirror's folder, which must not run at the same time.
 MIRROR_JOB_QUEUE = "mirror claims"
@@ -146,7 +146,7 @@ class MirrorCurator:
         host, place = self._host, self._copies.folder_of_copy(uri)
         # Use the download's own job queue, so that the copy is moved only after the download has closed its
         # files.
-        queue = store_queue(uri)
+        queue = disk_job_queue_name(uri)
         self._withdrawn = uri
         self._update_keeper()
         try:
@@ -167,8 +167,8 @@ class MirrorCurator:
         finally:
             # If the copy cannot be restored now, it is restored when it is next locked or the folder is next
             # scanned.
-            host.run(queue, partial(self._copies.cancel_deletion, uri), ignore, ignore)
-        await host.await_blocking_job(queue, ignore)  # Wait for the job that restores the copy.
+            host.run(queue, partial(self._copies.cancel_deletion, uri), no_op_callback, no_op_callback)
+        await host.await_blocking_job(queue, no_op_callback)  # Wait for the job that restores the copy.
         self._withdrawn = None
         self._report(event)
 

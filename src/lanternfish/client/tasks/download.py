@@ -12,13 +12,13 @@ from lanternfish import system
 from lanternfish.client import events
 from lanternfish.client.events import Event
 from lanternfish.client.task import TransferTask, close_on_exit
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.library import has_staging_folder
 from lanternfish.library.requests import DownloadRequest, seeder_visibility_of
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.manifest import Manifest, ShareUri
-from lanternfish.runtime.disks import missing_disk_message, remember_disk
+from lanternfish.runtime.disks import missing_disk_message, remember_mount_point
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
@@ -35,7 +35,7 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from lanternfish.store.saved import DownloadRecord
-from lanternfish.swarm.download import Download, store_queue
+from lanternfish.swarm.download import Download, disk_job_queue_name
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
@@ -70,7 +70,7 @@ class DownloadTask(TransferTask):
         self.staging = Path(self.path, STAGING_FOLDER, staging_folder_name(self._uri))
         # This is the same job queue that the download uses, so this task's disk jobs run after the
         # download's.
-        self._queue = store_queue(self._uri)
+        self._queue = disk_job_queue_name(self._uri)
         self._download: Download | None = None
         # The event that reports a missing disk or folder, while the task is waiting for it.
         self._missing_disk_wait: events.WaitingEvent | None = None
@@ -181,7 +181,7 @@ class DownloadTask(TransferTask):
                         f"what had been fetched has gone from {folder}: reconnect its disk or put it back. "
                         f"To begin again there: lanternfish resume {self.id}"
                     )
-        remember_disk(home, folder)
+        remember_mount_point(home, folder)
         destination = DownloadDestination(
             self._uri,
             folder,
@@ -282,7 +282,7 @@ class DownloadTask(TransferTask):
         others = self.client.transfers.values() if self.request.replace else ()
         downloads = (task for task in others if isinstance(task, DownloadTask) and task is not self)
         if earlier := [task for task in downloads if task.resume_data.saved and self.is_update_of(task)]:
-            self.host.run(self._queue, find, found, ignore)
+            self.host.run(self._queue, find, found, no_op_callback)
 
     def check_saved_files(self, now: float) -> None:
         """Checks in the background whether the saved files are still present, and whether they have moved."""
@@ -482,7 +482,7 @@ class DownloadTask(TransferTask):
                 self._queue,
                 partial(self._playback_store.load_manifest_and_pieces, self.request),
                 found,
-                ignore,
+                no_op_callback,
             )
             self._close_playback_store(now)
 
@@ -518,7 +518,7 @@ class DownloadTask(TransferTask):
     def _close_playback_store(self, now: float) -> None:
         if self._contents_requested or self._playback_timer.armed or self._playback_store.is_open:
             self._playback_timer.cancel()
-            self.host.run(self._queue, self._playback_store.close, ignore, ignore)
+            self.host.run(self._queue, self._playback_store.close, no_op_callback, no_op_callback)
 
 
 class _PlaybackStore:

@@ -5,11 +5,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
-from lanternfish.host import Host, Signal
+from lanternfish.host import ConditionVariable, Host
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.store import DownloadDestination, StoreError
-from lanternfish.swarm.download import Download, store_queue
+from lanternfish.swarm.download import Download, disk_job_queue_name
 
 
 class AwaitableDownload:
@@ -17,7 +17,7 @@ class AwaitableDownload:
 
     def __init__(self, host: Host, download: Download) -> None:
         self.download = download
-        self.news = Signal(host)
+        self.news = ConditionVariable(host)
         self._host = host
         download.news_timer = host.timer(self.news.notify)
 
@@ -35,7 +35,7 @@ class AwaitableDownload:
         `options` are passed to `UserNode.start_download`.
         """
         destination = await user.host.await_blocking_job(
-            queue or store_queue(uri), claim, undo=DownloadDestination.close
+            queue or disk_job_queue_name(uri), claim, undo=DownloadDestination.close
         )
         return cls(user.host, user.start_download(uri, destination, user.host.now, **options))
 

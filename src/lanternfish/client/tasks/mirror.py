@@ -29,14 +29,14 @@ from lanternfish.client.task import TransferTask, user_message_for_error
 from lanternfish.client.tasks.curator import MIRROR_JOB_QUEUE, MirrorCurator
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.client.tasks.subscriber import CatalogueSubscriber
-from lanternfish.host import Semaphore, TaskGroup, ignore
+from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library import requests
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.node.user import UserNode
-from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_disk
+from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_mount_point
 from lanternfish.store import Disk, DownloadDestination, StoreError, downloads_saved_in_folder
 from lanternfish.store.selection import join_truncated
 
@@ -228,7 +228,12 @@ class CatalogueMirror:
                 self._news.notify()
                 # Record the copy as the latest edition, and hard-link its unchanged files. A failure wastes
                 # only disk space, and the next start tries again.
-                host.run("editions", partial(self._editions.record_and_deduplicate, path), ignore, ignore)
+                host.run(
+                    "editions",
+                    partial(self._editions.record_and_deduplicate, path),
+                    no_op_callback,
+                    no_op_callback,
+                )
                 while not await fetching.news.wait_until(
                     lambda: download.closed or not download.saved, COPY_PRESENCE_CHECK_INTERVAL_S
                 ):
@@ -258,7 +263,7 @@ class MirrorTask(TransferTask):
             # If the folder's disk is missing, the mirror waits for the disk instead.
             if not missing_disk_message(home, folder):
                 folder.mkdir(parents=True, exist_ok=True)
-                remember_disk(home, folder)
+                remember_mount_point(home, folder)
 
         folder, subscriptions = Path(request.to), SubscriptionTable(client.library.database)
         with await client.lock_seeding_roles(*seeding_roles_of(request)):

@@ -10,16 +10,16 @@ from lanternfish.client.events import FileListReceived
 from lanternfish.client.task import OneShotTask, close_on_exit
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.library import requests
 from lanternfish.library.validation import absolute_path, normalise_catalogue_link, normalise_share_link
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
-from lanternfish.rendezvous.client import TallyQuery
+from lanternfish.rendezvous.client import SwarmSizeQuery
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import DownloadDestination
-from lanternfish.swarm.download import OnDemandFetcher, store_queue
+from lanternfish.swarm.download import OnDemandFetcher, disk_job_queue_name
 from lanternfish.swarm.wait import WaitReason
 
 OneShotCoroutineFunction = Callable[[OneShotTask], Awaitable[object]]
@@ -52,7 +52,7 @@ async def list_files(uri: ShareUri, one_shot: OneShotTask) -> None:
         manifest = await fetching.news.wait_until(lambda: fetching.download.manifest)
     assert manifest
     await one_shot.host.await_blocking_job(
-        store_queue(uri), ignore
+        disk_job_queue_name(uri), no_op_callback
     )  # Wait until the download has removed its empty folder.
     one_shot.emit_event(
         FileListReceived(manifest.name, [("/".join(file.path), file.size) for file in manifest.files])
@@ -71,7 +71,7 @@ async def fetch_copies(
                 "the files were not repaired, because no intact copy could be reached; try again later"
             )
     # Wait until the download has closed its files, after which the caller may move the copies.
-    await one_shot.host.await_blocking_job(store_queue(uri), ignore)
+    await one_shot.host.await_blocking_job(disk_job_queue_name(uri), no_op_callback)
 
 
 async def ping(uri: ShareUri, interval: float, one_shot: OneShotTask) -> None:
@@ -86,7 +86,7 @@ async def query_tallies(
     """Returns the ring relays' counts of seeders and recent downloads for each collection."""
     host, circuits = user.host, user.circuit_manager(side)
     return await host.await_callback(
-        lambda done: TallyQuery(host, circuits, user.directory_client, uris, host.now, done)
+        lambda done: SwarmSizeQuery(host, circuits, user.directory_client, uris, host.now, done)
     )
 
 

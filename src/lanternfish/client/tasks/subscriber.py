@@ -23,7 +23,7 @@ from lanternfish.client.tasks.announcing import (
 )
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
-from lanternfish.host import Signal, TaskGroup, ignore
+from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
 from lanternfish.library.subscriptions import Subscription, SubscriptionTable
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
@@ -47,7 +47,7 @@ class CatalogueSubscriber:
         uri: CatalogueUri,
         subscriptions: SubscriptionTable,
         folder: Path,
-        report: Callable[[Event], object] = ignore,
+        report: Callable[[Event], object] = no_op_callback,
         *,
         disk: Disk = LOCAL_DISK,
         seed: bool = False,
@@ -62,7 +62,7 @@ class CatalogueSubscriber:
         # The newest pointer found on the ring, which may be older than the stored one.
         self.newest_on_ring: SignedEditionPointer | None = None
         self.refusal: str | None = None  # The reason that the newest edition cannot be used, if there is one.
-        self.news = Signal(user.host)
+        self.news = ConditionVariable(user.host)
         self._user = user
         self._host = user.host
         self._subscriptions = subscriptions
@@ -155,7 +155,7 @@ class CatalogueSubscriber:
                         self._seeded = pointer
                         editions.cancel_all_except([pointer])
                         with close_on_exit(
-                            host, CataloguePointerAnnouncer(self._user, pointer, host.now, ignore)
+                            host, CataloguePointerAnnouncer(self._user, pointer, host.now, no_op_callback)
                         ):
                             await fetching.news.wait_until(lambda: fetching.download.closed)
             except Malformed:
@@ -222,11 +222,11 @@ async def update_catalogues(links: Sequence[str], patience: float | None, one_sh
         host.run(
             CATALOGUE_JOB_QUEUE,
             partial(shutil.rmtree, system.to_long_path_form(scratch), ignore_errors=True),
-            ignore,
-            ignore,
+            no_op_callback,
+            no_op_callback,
         )
     await host.await_blocking_job(
-        CATALOGUE_JOB_QUEUE, ignore
+        CATALOGUE_JOB_QUEUE, no_op_callback
     )  # Wait until the temporary folder has been deleted.
     failures = []
     for subscriber in subscribers:

@@ -23,7 +23,7 @@ from lanternfish.client.events import FixityCheckLogged, WaitingEvent
 from lanternfish.client.task import OneShotTask, user_message_for_error
 from lanternfish.client.tasks.one_shots import fetch_copies
 from lanternfish.directory import Side
-from lanternfish.host import ignore
+from lanternfish.host import no_op_callback
 from lanternfish.library.library import Library
 from lanternfish.library.links import earlier_manifests, last_shared_manifest_and_rules
 from lanternfish.library.requests import FixityCheckOptions
@@ -43,7 +43,7 @@ from lanternfish.store import (
 )
 from lanternfish.store.hashes import refresh_cached_mtimes
 from lanternfish.store.selection import join_truncated
-from lanternfish.swarm.download import store_queue
+from lanternfish.swarm.download import disk_job_queue_name
 
 FIXITY_LOG_NAME = "fixity.log"
 FIXITY_JOB_QUEUE = "checking"
@@ -80,7 +80,7 @@ async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
     host, uri = one_shot.host, inspection.source.manifest.uri
     with one_shot.client.paused_for_repair(str(uri)):
         # Wait until the stopped download has closed its files, which it does in its last job.
-        await host.await_blocking_job(store_queue(uri), ignore)
+        await host.await_blocking_job(disk_job_queue_name(uri), no_op_callback)
         if (
             file_repair := await host.await_blocking_job(FIXITY_JOB_QUEUE, inspection.prepare_repair)
         ) is not None:

@@ -13,7 +13,7 @@ from aiohttp import web
 
 from lanternfish.daemon.player import PlaybackPieceReader
 from lanternfish.daemon.views import media_kind_of_file, mime_type_of_file
-from lanternfish.manifest import PIECE, Manifest, ShareUri
+from lanternfish.manifest import PIECE_SIZE, Manifest, ShareUri
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import DamagedPiecesError, StoreError
@@ -63,7 +63,7 @@ class MediaRequestHandler:
             response.set_status(206)
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         await response.prepare(request)
-        pieces = manifest.pieces_of_file(file)[start // PIECE : (stop + PIECE - 1) // PIECE]
+        pieces = manifest.pieces_of_file(file)[start // PIECE_SIZE : (stop + PIECE_SIZE - 1) // PIECE_SIZE]
         with (
             contextlib.suppress(Refused, DamagedPiecesError, StoreError, OSError),
             self._counted(manifest.uri),

@@ -15,18 +15,22 @@ from collections.abc import Callable
 
 from lanternfish.directory.authority.history import RelayHistoryEntry
 from lanternfish.directory.messages import MessageType
-from lanternfish.directory.periods import Periods
-from lanternfish.directory.trains import MAX_TRAIN_ATTEMPTS, TRAIN_DURATION_S, train_length
+from lanternfish.directory.periods import DirectoryTimings
+from lanternfish.directory.trains import (
+    MAX_PACKET_TRAIN_ATTEMPTS,
+    PACKET_TRAIN_DURATION_S,
+    packet_train_cell_count,
+)
 from lanternfish.host import Host, Timer
-from lanternfish.link import WIRE_BYTES, Kind, Link
+from lanternfish.link import CELL_WIRE_BYTES, CellKind, Link
 from lanternfish.wire import Address
 
 # The authority waits one round trip plus this long for a packet train, and then checks again at this
 # interval.
-TRAIN_TIMEOUT_S = 0.4
-MAX_TRAIN_WAIT_S = 2.0  # The authority stops waiting for a packet train after this long.
+PACKET_TRAIN_TIMEOUT_S = 0.4
+MAX_PACKET_TRAIN_WAIT_S = 2.0  # The authority stops waiting for a packet train after this long.
 # A relay's claimed bandwidth is accepted up to this multiple of the measured rate.
-CLAIM_TOLERANCE_FACTOR = 1.5
+BANDWIDTH_CLAIM_TOLERANCE_FACTOR = 1.5
 
 # A packet train that uses more than this fraction of the authority's own downlink shows only that the relay
 # is at least that fast. The relay's claim then gets the larger tolerance below.
@@ -35,7 +39,7 @@ SATURATED_CLAIM_TOLERANCE_FACTOR = 4
 
 # When more relays than this are waiting for their first measurement, new relays are listed without waiting
 # for one.
-MAX_UNMEASURED_BACKLOG = 64
+MAX_UNMEASURED_RELAYS = 64
 MIN_RATED_BYTES_PER_S = 8_000  # No relay is rated lower than this, however slow its measurements.
 # A relay's bandwidth rating changes only by more than this factor, which keeps consensus diffs small.
 RATING_HYSTERESIS_FACTOR = 1.25
@@ -48,7 +52,7 @@ class PacketTrain:
         self._cells = 0
         self._first = self._last = 0.0
 
-    def on_cell(self, kind: Kind, body: bytes, now: float) -> None:
+    def on_cell(self, kind: CellKind, body: bytes, now: float) -> None:
         if not self._cells:
             self._first = now
         self._cells += 1
@@ -58,13 +62,17 @@ class PacketTrain:
         """Does nothing, because the cells that arrived before the link was lost still count."""
 
     def has_ended(self, now: float) -> bool:
-        return self._cells > 0 and now > self._last + TRAIN_DURATION_S
+        return self._cells > 0 and now > self._last + PACKET_TRAIN_DURATION_S
 
     @property
     def rate(self) -> float:
         # The measured duration has a lower bound, because many traffic shapers let a short burst through at
         # more than the sustained rate.
-        return max(0, self._cells - 1) * WIRE_BYTES / max(self._last - self._first, TRAIN_DURATION_S / 2)
+        return (
+            max(0, self._cells - 1)
+            * CELL_WIRE_BYTES
+            / max(self._last - self._first, PACKET_TRAIN_DURATION_S / 2)
+        )
 
 
 class BandwidthRating:
@@ -88,7 +96,7 @@ class BandwidthScanner:
         self,
         host: Host,
         link_to: Callable[[Address, bytes, float], Link | None],
-        periods: Periods,
+        periods: DirectoryTimings,
         bandwidth: float,
         sign_credential: Callable[[bytes], bytes],
     ) -> None:
@@ -113,7 +121,7 @@ class BandwidthScanner:
 
     @property
     def is_backlogged(self) -> bool:
-        return len(self._newcomers) > MAX_UNMEASURED_BACKLOG
+        return len(self._newcomers) > MAX_UNMEASURED_RELAYS
 
     def rated_capacity(self, rating: BandwidthRating) -> int:
         return int(min(rating.claim, rating.history_entry.burst or self._periods.unproven))
@@ -153,25 +161,25 @@ class BandwidthScanner:
             self._record_measurement(rating, 0, now)
             self._timer.set(now)
             return
-        cells = train_length(min(rating.claim, self._bandwidth))
+        cells = packet_train_cell_count(min(rating.claim, self._bandwidth))
         circuit_id = self._host.random.randrange(1, 1 << 24)
         link.circuits[circuit_id] = train
         request = self._signed_credential(rating.key) + circuit_id.to_bytes(3) + cells.to_bytes(3)
         for _ in range(2):
             link.send_message(MessageType.GAUGE, request, now)
 
-        give_up_at = now + MAX_TRAIN_WAIT_S
+        give_up_at = now + MAX_PACKET_TRAIN_WAIT_S
 
         def finish(now: float) -> None:
             if now < give_up_at and not link.closed and not train.has_ended(now):
-                self._host.timer(finish, now + TRAIN_TIMEOUT_S)
+                self._host.timer(finish, now + PACKET_TRAIN_TIMEOUT_S)
                 return
             link.circuits.pop(circuit_id, None)
             if rating in self._rated:
                 self._record_measurement(rating, train.rate, now)
 
-        self._host.timer(finish, now + link.rtt + TRAIN_TIMEOUT_S)
-        self._free_at = now + cells * WIRE_BYTES / self._budget * self._periods.slowdown_factor(
+        self._host.timer(finish, now + link.rtt + PACKET_TRAIN_TIMEOUT_S)
+        self._free_at = now + cells * CELL_WIRE_BYTES / self._budget * self._periods.slowdown_factor(
             len(self._rated)
         )
         self._timer.set(self._free_at)
@@ -179,9 +187,11 @@ class BandwidthScanner:
     def _record_measurement(self, rating: BandwidthRating, rate: float, now: float) -> None:
         rating.best, rating.attempts = max(rating.best, rate), rating.attempts + 1
         at_our_limit = rating.best >= DOWNLINK_SATURATION_FRACTION * self._bandwidth
-        shown = rating.best * (SATURATED_CLAIM_TOLERANCE_FACTOR if at_our_limit else CLAIM_TOLERANCE_FACTOR)
+        shown = rating.best * (
+            SATURATED_CLAIM_TOLERANCE_FACTOR if at_our_limit else BANDWIDTH_CLAIM_TOLERANCE_FACTOR
+        )
         passed = at_our_limit or shown >= rating.claim
-        if not passed and rating.attempts < MAX_TRAIN_ATTEMPTS:
+        if not passed and rating.attempts < MAX_PACKET_TRAIN_ATTEMPTS:
             # The measurement is retried after a random delay, because another authority's packet train may
             # have interfered, and that authority will retry too.
             rating.timer.set(now + self._host.random.uniform(0, self._periods.retry * 2**rating.attempts))

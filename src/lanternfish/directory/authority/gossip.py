@@ -14,19 +14,21 @@ from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.consensus import DIGEST_SIZE, SignatureSubject, statement_to_sign
 from lanternfish.directory.forgeries import RateLimitedVerifier
 from lanternfish.directory.keys import AuthoritySecret
-from lanternfish.directory.messages import MessageType, listen, split
+from lanternfish.directory.messages import MessageType, register_message_handler, split_into_parts
 from lanternfish.directory.network import AuthorityInfo, Network
-from lanternfish.host import Host, ignore, trim
+from lanternfish.host import Host, evict_oldest_entries, no_op_callback
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-COPIES_PER_MESSAGE = 4  # Each vote or signature is sent this many times, because nothing is acknowledged.
+GOSSIP_COPIES_PER_MESSAGE = (
+    4  # Each vote or signature is sent this many times, because nothing is acknowledged.
+)
 RESEND_SPAN_STEP_FRACTION = 0.65  # All copies of a message are sent within this fraction of a voting step.
 # The fair-queueing weight of messages between authorities, relative to each client being served. The weight
 # is high because a late vote is useless.
 GOSSIP_QUEUE_WEIGHT = 1000
-FRAGMENT_SIZE = 1000
-MAX_FRAGMENTS = 97  # Enough fragments for a vote that contains the maximum number of changes.
+GOSSIP_FRAGMENT_SIZE = 1000
+MAX_FRAGMENTS_PER_MESSAGE = 97  # Enough fragments for a vote that contains the maximum number of changes.
 # When one authority has more partly received messages than this, the oldest is discarded.
 MAX_PARTIAL_MESSAGES_PER_SENDER = 32
 CLOCK_WARNING_INTERVAL_S = 600.0
@@ -61,8 +63,8 @@ class Gossip:
         secret: AuthoritySecret,
         locate: Callable[[AuthorityInfo], Address],
     ) -> None:
-        self.on_signed_message: Callable[[SignedMessage, int, float], None] = ignore
-        self.on_heard: Callable[[float], None] = ignore
+        self.on_signed_message: Callable[[SignedMessage, int, float], None] = no_op_callback
+        self.on_heard: Callable[[float], None] = no_op_callback
         self._host = host
         self._links = links
         self._directory_client = directory_client
@@ -75,7 +77,7 @@ class Gossip:
         # measured.
         self._clock_offsets: dict[int, tuple[float, float]] = {}
         self._clock_reported_at = -CLOCK_WARNING_INTERVAL_S
-        listen(host, links, MessageType.GOSSIP, self._on_message)
+        register_message_handler(host, links, MessageType.GOSSIP, self._on_message)
 
     def broadcast(self, signed_message: SignedMessage, now: float) -> None:
         """Sends a signed message to every authority except the message's author."""
@@ -83,7 +85,7 @@ class Gossip:
         sender = network.authority_index(self._secret.public)
         if sender is None:
             return
-        fragments = split(signed_message.body, FRAGMENT_SIZE) or [b""]
+        fragments = split_into_parts(signed_message.body, GOSSIP_FRAGMENT_SIZE) or [b""]
         label = bytes(
             [signed_message.subject, signed_message.author, len(fragments)]
         ) + signed_message.serial.to_bytes(8)
@@ -103,14 +105,14 @@ class Gossip:
                 link.set_message_weight(GOSSIP_QUEUE_WEIGHT)
                 link.send_message(MessageType.GOSSIP, message, now)
 
-        for copy in range(COPIES_PER_MESSAGE):
+        for copy in range(GOSSIP_COPIES_PER_MESSAGE):
             self._host.timer(
                 send,
                 now
                 + self._directory_client.periods.step
                 * RESEND_SPAN_STEP_FRACTION
                 * copy
-                / (COPIES_PER_MESSAGE - 1),
+                / (GOSSIP_COPIES_PER_MESSAGE - 1),
             )
 
     def clock_skew_warning(self, now: float) -> str | None:
@@ -138,7 +140,7 @@ class Gossip:
         if (
             max(sender, author) >= seats
             or subject not in tuple(SignatureSubject)
-            or not number < count <= MAX_FRAGMENTS
+            or not number < count <= MAX_FRAGMENTS_PER_MESSAGE
         ):
             raise Malformed("gossip message has an invalid authority number, subject or fragment number")
         unfinished = self._fragments.setdefault(sender, {})
@@ -152,7 +154,7 @@ class Gossip:
         self.on_heard(now)
         fragments = unfinished.setdefault(label, {})
         fragments[number] = fragment
-        trim(unfinished, MAX_PARTIAL_MESSAGES_PER_SENDER)
+        evict_oldest_entries(unfinished, MAX_PARTIAL_MESSAGES_PER_SENDER)
         if len(fragments) == count:
             body = b"".join(fragments[number] for number in range(count))
             self.on_signed_message(_parse_and_verify(label, body, network), sender, now)

@@ -9,18 +9,18 @@ import struct
 from collections.abc import Container
 from dataclasses import dataclass
 
-from lanternfish.directory.periods import DAY, HOUR, Periods
-from lanternfish.directory.records import MAX_RELAYS
+from lanternfish.directory.periods import DAY, HOUR, DirectoryTimings
+from lanternfish.directory.records import MAX_RELAYS_IN_CONSENSUS
 from lanternfish.host import Host
 
 SAVED_HISTORY_KEY = "relay-history"
-SAVE_INTERVAL_S = HOUR
+HISTORY_SAVE_INTERVAL_S = HOUR
 MAX_WEIGHTED_UPTIME_S = 8 * DAY
 # Each second of downtime removes this many seconds from a relay's weighted uptime.
 DOWNTIME_PENALTY_FACTOR = 4
 FORGET_BELOW_UPTIME_S = -HOUR  # An absent relay is forgotten when its weighted uptime falls below this value.
 # When more relays than this are absent, those with the lowest weighted uptime are forgotten.
-MAX_ABSENT_RELAYS = MAX_RELAYS
+MAX_ABSENT_RELAYS = MAX_RELAYS_IN_CONSENSUS
 
 _ENTRY = struct.Struct(">32siII")
 
@@ -39,7 +39,7 @@ class RelayHistoryEntry:
 class RelayHistory:
     """Keeps every relay's weighted uptime up to date, and saves the history periodically."""
 
-    def __init__(self, host: Host, periods: Periods, serving: Container[bytes], now: float) -> None:
+    def __init__(self, host: Host, periods: DirectoryTimings, serving: Container[bytes], now: float) -> None:
         """`serving` is a live view of the keys of the relays that this authority currently votes for."""
         self._host = host
         self._interval = periods.probe
@@ -65,7 +65,7 @@ class RelayHistory:
         for rank, key in enumerate(absent):
             if rank >= MAX_ABSENT_RELAYS or self._entries[key].weighted_uptime < FORGET_BELOW_UPTIME_S:
                 del self._entries[key]
-        if now >= self._saved_at + SAVE_INTERVAL_S:
+        if now >= self._saved_at + HISTORY_SAVE_INTERVAL_S:
             self._saved_at = now
             entries = (
                 _ENTRY.pack(k, int(s.weighted_uptime), s.burst, s.sustained) for k, s in self._entries.items()

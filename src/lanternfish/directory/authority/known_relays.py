@@ -2,13 +2,13 @@
 
 from collections import deque
 
-from lanternfish.directory.addresses import is_public, machine_prefix
-from lanternfish.directory.authority.votes import ownership_groups, subnet_group
+from lanternfish.directory.addresses import is_public_address, subscriber_ip_prefix
+from lanternfish.directory.authority.votes import ownership_groups, subnet_ownership_group
 from lanternfish.directory.enrolment import ListingRuling
 from lanternfish.directory.periods import DAY
-from lanternfish.directory.records import MAX_RELAYS
+from lanternfish.directory.records import MAX_RELAYS_IN_CONSENSUS
 from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, Relay, Side
-from lanternfish.host import trim
+from lanternfish.host import evict_oldest_entries
 from lanternfish.wire import Address
 
 MAX_RELAYS_PER_MACHINE = 2
@@ -52,14 +52,14 @@ class KnownRelays:
             return refusal
         if counts and self._admitted_today(address, now) >= MAX_ADMISSIONS_PER_DAY:
             return ListingRuling.CROWDED
-        if arrives and len(self.relays) >= MAX_RELAYS:
+        if arrives and len(self.relays) >= MAX_RELAYS_IN_CONSENSUS:
             return ListingRuling.FULL
         if counts:
             self._count_admission(address, now)
         self._free_readmissions.pop((relay.key, relay.address), None)
         self.add_unchecked(relay)
         if seen_at:
-            self._outbound_machines[relay.key] = machine_prefix(seen_at, self._testing)
+            self._outbound_machines[relay.key] = subscriber_ip_prefix(seen_at, self._testing)
         return None
 
     def allow_free_readmission(self, key: bytes, address: Address) -> None:
@@ -72,7 +72,7 @@ class KnownRelays:
             self._free_readmissions[key, address] = self._free_readmissions[
                 key, OUTBOUND_ONLY_ADDRESSES[relay.side]
             ] = None
-            trim(self._free_readmissions, MAX_REMEMBERED_ENTRIES)
+            evict_oldest_entries(self._free_readmissions, MAX_REMEMBERED_ENTRIES)
 
     def is_new_or_moved(self, relay: Relay, seen_at: Address | None) -> bool:
         """Whether a relay is new or has changed address.
@@ -80,7 +80,7 @@ class KnownRelays:
         A move counts as a new admission, because a relay could otherwise keep moving to avoid being measured.
         """
         if seen_at:
-            return self._outbound_machines.get(relay.key) != machine_prefix(seen_at, self._testing)
+            return self._outbound_machines.get(relay.key) != subscriber_ip_prefix(seen_at, self._testing)
         return relay.key not in self.relays or self.relays[relay.key].address != relay.address
 
     def add_unchecked(self, relay: Relay) -> None:
@@ -91,7 +91,7 @@ class KnownRelays:
             self._by_owner.setdefault(owner, {})[relay.key] = relay
         self._sides.pop(relay.key, None)
         self._sides[relay.key] = relay.side
-        trim(self._sides, MAX_REMEMBERED_ENTRIES)
+        evict_oldest_entries(self._sides, MAX_REMEMBERED_ENTRIES)
 
     def remove(self, key: bytes) -> None:
         relay = self.relays.pop(key, None)
@@ -110,7 +110,7 @@ class KnownRelays:
 
     def _refusal_reason(self, relay: Relay, address: Address) -> ListingRuling | None:
         addresses = (address, *relay.addresses[1:])
-        if not self._testing and not all(map(is_public, addresses)):
+        if not self._testing and not all(map(is_public_address, addresses)):
             return ListingRuling.PRIVATE
         related = [
             other
@@ -129,24 +129,27 @@ class KnownRelays:
 
     def _others_at(self, address: Address, relay: Relay) -> int:
         """Counts the other admitted relays on the machine that has the given address."""
-        where = machine_prefix(address, self._testing)
-        in_subnet = self._owned_by(subnet_group(address, self._testing), relay)
-        machines = [machine_prefix(each, self._testing) for other in in_subnet for each in other.addresses]
+        where = subscriber_ip_prefix(address, self._testing)
+        in_subnet = self._owned_by(subnet_ownership_group(address, self._testing), relay)
+        machines = [
+            subscriber_ip_prefix(each, self._testing) for other in in_subnet for each in other.addresses
+        ]
         machines += [each for key, each in self._outbound_machines.items() if key != relay.key]
         return machines.count(where)
 
     def _admitted_today(self, address: Address, now: float) -> int:
         return sum(
-            now - then < DAY for then in self._admissions.get(machine_prefix(address, self._testing), ())
+            now - then < DAY
+            for then in self._admissions.get(subscriber_ip_prefix(address, self._testing), ())
         )
 
     def _count_admission(self, address: Address, now: float) -> None:
         if self._testing:
             # On a testing network there is no daily limit, which would stop tests from restarting relays.
             return
-        where = machine_prefix(address, self._testing)
+        where = subscriber_ip_prefix(address, self._testing)
         self._admissions.setdefault(where, deque(maxlen=MAX_ADMISSIONS_PER_DAY)).append(now)
-        trim(self._admissions, MAX_REMEMBERED_ENTRIES)
+        evict_oldest_entries(self._admissions, MAX_REMEMBERED_ENTRIES)
 
 
 def _checked_fields(relay: Relay) -> tuple[object, ...]:

@@ -20,27 +20,27 @@ from dataclasses import replace
 from typing import Any
 
 from lanternfish.crypto import KEY_SIZE, PrivateKey
-from lanternfish.directory.addresses import is_ipv6, is_public, machine_prefix, subnet
+from lanternfish.directory.addresses import is_ipv6, is_public_address, provider_subnet, subscriber_ip_prefix
 from lanternfish.directory.authority.bandwidth import BandwidthRating, BandwidthScanner
 from lanternfish.directory.authority.history import RelayHistory
 from lanternfish.directory.authority.known_relays import KnownRelays
-from lanternfish.directory.calls import ReachabilityCalls, call_secret
+from lanternfish.directory.calls import ReachabilityCalls, reachability_call_secret
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
+    LISTING_RULINGS_BY_CODE,
     NONCE_SIZE,
-    RULINGS,
     ListingRuling,
-    credential_statement,
+    authority_credential_to_sign,
     encode_any_address,
     read_any_address,
-    read_description,
+    read_relay_description,
 )
-from lanternfish.directory.identities import accept_identities
+from lanternfish.directory.identities import install_identity_handler
 from lanternfish.directory.keys import AuthoritySecret
-from lanternfish.directory.messages import MessageType, listen
-from lanternfish.directory.records import Records, encode_relay, self_declared_fields
-from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, SUBNET_EXTENSION, Relay, relay_id
-from lanternfish.host import Host, Timer, trim
+from lanternfish.directory.messages import MessageType, register_message_handler
+from lanternfish.directory.records import EncodedRelayRecords, encode_relay, self_declared_fields
+from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, SUBNET_EXTENSION_TYPE, Relay, relay_id
+from lanternfish.host import Host, Timer, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
@@ -49,10 +49,10 @@ MAX_LISTED_BYTES_PER_S = 250_000_000 // 8
 
 # A candidate is a relay that has asked to be listed and is not yet admitted. Further requests are refused at
 # either of these limits.
-MAX_CANDIDATES = 4096
+MAX_CANDIDATE_RELAYS = 4096
 MAX_CANDIDATES_PER_MACHINE = 4
 MAX_CANDIDATE_MISSED_PROBES = 6
-PROBES_PER_CALL = 5
+PROBES_PER_REACHABILITY_CALL = 5
 MAX_REMEMBERED_RULINGS = 4096  # When more refusals than this are remembered, the oldest is forgotten.
 # The fraction of probes that are answered is averaged over about this many probes.
 ANSWER_RATE_WINDOW_PROBES = 32
@@ -134,11 +134,11 @@ class ReachabilityTester:
         self._rulings: dict[tuple[bytes, Address], ListingRuling] = {}
         self._probe_listed_relays(now)
         directory_client.listeners.append(self._probe_listed_relays)
-        accept_identities(host, links, self._link_key)
-        listen(host, links, MessageType.KNOCK, self._on_knock)
-        listen(host, links, MessageType.DESCRIPTION, self._on_description)
+        install_identity_handler(host, links, self._link_key)
+        register_message_handler(host, links, MessageType.KNOCK, self._on_knock)
+        register_message_handler(host, links, MessageType.DESCRIPTION, self._on_description)
 
-    def proposed_relay_records(self, now: float) -> Records:
+    def proposed_relay_records(self, now: float) -> EncodedRelayRecords:
         """Returns the encoded records of the relays that this authority wants in the next consensus."""
         records = []
         for key, relay in self._known_relays.relays.items():
@@ -150,7 +150,9 @@ class ReachabilityTester:
             wait = self._periods.measure_wait if awaited else self._periods.probation
             if listed or (uptime if awaited else max(uptime, history_entry.weighted_uptime)) >= wait:
                 if target.subnet:
-                    relay = replace(relay, extensions=relay.extensions | {SUBNET_EXTENSION: target.subnet})
+                    relay = replace(
+                        relay, extensions=relay.extensions | {SUBNET_EXTENSION_TYPE: target.subnet}
+                    )
                 records.append(encode_relay(self._with_rated_capacity(relay, rating, listed)))
         return tuple(sorted(records))
 
@@ -196,13 +198,13 @@ class ReachabilityTester:
                 target.timer.set(now + self._host.random.uniform(0, self._interval()))
                 target.address6 = relay.address6
                 target.misses6 = 0 if relay.address6 else MAX_IPV6_MISSED_PROBES
-                target.subnet = relay.extensions.get(SUBNET_EXTENSION)
+                target.subnet = relay.extensions.get(SUBNET_EXTENSION_TYPE)
                 self._known_relays.add_unchecked(self_declared_fields(relay))
                 self._rate(target, relay, now)
 
     def _add_target(self, key: bytes, address: Address, now: float) -> ProbeTarget:
         target = self._targets[key, address] = ProbeTarget(
-            key, address, self._secret.sign(credential_statement(key)), now
+            key, address, self._secret.sign(authority_credential_to_sign(key)), now
         )
         target.timer = self._host.timer(lambda now: self._probe(target, now))
         return target
@@ -210,19 +212,19 @@ class ReachabilityTester:
     def _on_knock(self, link: Link, reader: Reader, now: float) -> None:
         key, address = reader.take(KEY_SIZE), read_any_address(reader)
         self.note_inbound_traffic(now)
-        ruling = RULINGS.index(self._rule_on_request(key, address, link, now))
+        ruling = LISTING_RULINGS_BY_CODE.index(self._rule_on_request(key, address, link, now))
         addresses = encode_any_address(address) + encode_any_address(link.address)
         link.send_message(MessageType.RULING, bytes([ruling]) + addresses, now)
 
     def _rule_on_request(self, key: bytes, address: Address, link: Link, now: float) -> ListingRuling:
         source = link.address
         is_outbound = address in OUTBOUND_ONLY_ADDRESSES.values() and self._links.standing.get(key) is link
-        where = machine_prefix(source if is_outbound else address, self._testing)
-        if not self._testing and not is_public(source if is_outbound else address):
+        where = subscriber_ip_prefix(source if is_outbound else address, self._testing)
+        if not self._testing and not is_public_address(source if is_outbound else address):
             return ListingRuling.PRIVATE
         # The request must come from the address that it names. Otherwise anybody could direct the authority's
         # handshakes at a third party.
-        if address[0] != source[0] and where != machine_prefix(source, self._testing):
+        if address[0] != source[0] and where != subscriber_ip_prefix(source, self._testing):
             return ListingRuling.WRONG_ADDRESS
         if not self._is_of_our_family(source):
             return ListingRuling.UNREACHABLE
@@ -230,7 +232,7 @@ class ReachabilityTester:
         if target is None:
             if self._candidates[where] >= MAX_CANDIDATES_PER_MACHINE:
                 return ListingRuling.CROWDED
-            if len(self._candidates) >= MAX_CANDIDATES:
+            if len(self._candidates) >= MAX_CANDIDATE_RELAYS:
                 return ListingRuling.FULL
             target = self._add_target(key, address, now)
             target.candidate = where
@@ -273,13 +275,13 @@ class ReachabilityTester:
                 self.note_inbound_traffic(now)
                 self._note_outcome(target, answered=True)
                 target.misses = 0
-                target.probes_before_call = PROBES_PER_CALL
+                target.probes_before_call = PROBES_PER_REACHABILITY_CALL
                 target.timer.set(now)
 
         # Answers on the existing link are ignored until the relay has answered the call from a fresh port.
         target.link = None
         with suppress(Malformed):  # If the relay's key is cryptographically invalid, no call is sent.
-            self.calls.call(target.address, call_secret(self._link_key, target.key), answered)
+            self.calls.call(target.address, reachability_call_secret(self._link_key, target.key), answered)
 
     def _send_probe(self, target: ProbeTarget, seat: int, now: float) -> None:
         probe = bytes([seat]) + target.credential + self._directory_client.consensus.serial.to_bytes(8)
@@ -345,7 +347,7 @@ class ReachabilityTester:
         if link is not target.link:
             target.misses6 = 0
             return
-        relay = read_description(reader) if reader.remaining else None
+        relay = read_relay_description(reader) if reader.remaining else None
         if relay and (relay.key, relay.address) != (key, target.address):
             raise Malformed("description names a different relay from the one that was probed")
         if relay and target.outbound_only:
@@ -366,11 +368,11 @@ class ReachabilityTester:
         if target.outbound_only:
             # The real subnet is recorded even on a testing network. A testing subnet includes the source
             # port, which would differ for each authority.
-            target.subnet = subnet(link.address, testing=False)
+            target.subnet = provider_subnet(link.address, testing=False)
             self._admit_or_update(target, relay, now, seen_at=link.address)
             return
         if relay.address6 != target.address6 and (
-            not relay.address6 or self._testing or is_public(relay.address6)
+            not relay.address6 or self._testing or is_public_address(relay.address6)
         ):
             target.address6 = relay.address6
             target.misses6 = max(target.misses6, MAX_IPV6_MISSED_PROBES)
@@ -424,7 +426,7 @@ class ReachabilityTester:
 
     def _signed_credential(self, key: bytes) -> bytes:
         seat = self._directory_client.network.authority_index(self._secret.public)
-        return bytes([seat or 0]) + self._secret.sign(credential_statement(key))
+        return bytes([seat or 0]) + self._secret.sign(authority_credential_to_sign(key))
 
     def _stop_vouching(self, target: ProbeTarget, ruling: ListingRuling) -> None:
         """Stops voting for a relay.
@@ -440,7 +442,7 @@ class ReachabilityTester:
             self._scanner.remove(target.rating)
             target.rating = None
         self._rulings[name] = ruling
-        trim(self._rulings, MAX_REMEMBERED_RULINGS)
+        evict_oldest_entries(self._rulings, MAX_REMEMBERED_RULINGS)
         self._end_candidacy(target)
         if not listed or listed.address != target.address:
             target.timer.cancel()

@@ -15,57 +15,59 @@ from dataclasses import dataclass, field
 from statistics import median_low
 from typing import TypeVar
 
-from lanternfish.directory.addresses import subnet
+from lanternfish.directory.addresses import provider_subnet
 from lanternfish.directory.consensus import (
     DIGEST_SIZE,
     MAX_HEADER_EXTENSIONS_SIZE,
-    NO_COMMITMENT,
+    NO_RANDOM_COMMITMENT,
     RANDOM_COMMITMENT_SIZE,
     Consensus,
     ConsensusHeader,
-    encode_successor,
-    read_successor,
+    encode_successor_network,
+    read_successor_network,
 )
 from lanternfish.directory.network import Network
 from lanternfish.directory.records import (
     MAX_EXTENSIONS_SIZE,
-    MAX_RELAYS,
-    UNKNOWN_FLAGS,
-    Records,
-    apply_difference,
-    by_key,
+    MAX_RELAYS_IN_CONSENSUS,
+    RESERVED_FLAG_BITS,
+    EncodedRelayRecords,
+    apply_records_diff,
     decode_relay,
     digest_records,
-    encode_difference,
+    encode_records_diff,
     encode_relay,
+    records_by_relay_key,
     self_declared_fields,
 )
 from lanternfish.directory.relays import Relay, Side
-from lanternfish.directory.shared_random import VALUE_SIZE, SharedRandom
-from lanternfish.directory.versions import NO_ADVICE, UpgradeAdvice
+from lanternfish.directory.shared_random import SHARED_RANDOM_SIZE, SharedRandom
+from lanternfish.directory.versions import NO_UPGRADE_ADVICE, UpgradeAdvice
 from lanternfish.wire import NO_EXTENSIONS, Address, Extensions, Malformed, Reader
 
 # One vote changes at most this many relay records, to keep it small. Further changes wait for the next vote.
 MAX_CHANGES_PER_VOTE = 480
 
-T = TypeVar("T", bound=Hashable)
+HashableT = TypeVar("HashableT", bound=Hashable)
 
 
 @dataclass(frozen=True, slots=True)
 class Vote:
     """One authority's proposal for the next consensus, with its contribution to the shared random value."""
 
-    records: Records = field(repr=False)  # The records of the relays that the voting authority wants listed.
+    records: EncodedRelayRecords = field(
+        repr=False
+    )  # The records of the relays that the voting authority wants listed.
     reveal: bytes  # The random bytes that the authority committed to in the previous consensus.
     commitment: bytes
     successor: Network | None = None
-    advice: UpgradeAdvice = NO_ADVICE
+    advice: UpgradeAdvice = NO_UPGRADE_ADVICE
     extensions: Extensions = NO_EXTENSIONS  # Proposed extension fields for the consensus header.
 
     def encode(self, base: Consensus) -> bytes:
         start = base.serial.to_bytes(8) + base.header.digest + self.reveal + self.commitment
-        proposals = encode_successor(self.successor) + self.advice.encode() + self.extensions.encode()
-        return start + proposals + encode_difference(base.records, self.records)
+        proposals = encode_successor_network(self.successor) + self.advice.encode() + self.extensions.encode()
+        return start + proposals + encode_records_diff(base.records, self.records)
 
     @classmethod
     def decode(cls, encoded: bytes, base: Consensus) -> "Vote":
@@ -74,21 +76,23 @@ class Vote:
             raise Malformed("vote is based on a different consensus from ours")
         reveal = reader.take(RANDOM_COMMITMENT_SIZE)
         commitment = reader.take(RANDOM_COMMITMENT_SIZE)
-        successor = read_successor(reader)
+        successor = read_successor_network(reader)
         advice, extensions = UpgradeAdvice.read(reader), Extensions.read(reader, MAX_HEADER_EXTENSIONS_SIZE)
-        records = apply_difference(base.records, reader)
+        records = apply_records_diff(base.records, reader)
         for record in set(records).difference(base.records):
             decode_relay(record)
         return cls(records, reveal, commitment, successor, advice, extensions)
 
 
-def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
+def limit_vote_changes(
+    base: EncodedRelayRecords, opinion: EncodedRelayRecords, serial: int = 0
+) -> EncodedRelayRecords:
     """Limits a vote to `MAX_CHANGES_PER_VOTE` changes, preferring relays that joined or left.
 
     The changes are chosen in an order that is different for each `serial` but the same for every authority.
     An outvoted authority repeats its opinion for ever, and its changes must not crowd out the others.
     """
-    listed, wanted = by_key(base), by_key(opinion)
+    listed, wanted = records_by_relay_key(base), records_by_relay_key(opinion)
     changed = [key for key in listed | wanted if listed.get(key) != wanted.get(key)]
     changed.sort(
         key=lambda key: (key in listed and key in wanted, hashlib.sha256(serial.to_bytes(8) + key).digest())
@@ -98,12 +102,12 @@ def limit_changes(base: Records, opinion: Records, serial: int = 0) -> Records:
     return tuple(sorted(filter(None, wanted.values())))
 
 
-def commitment_to(reveal: bytes) -> bytes:
+def hash_commitment(reveal: bytes) -> bytes:
     return hashlib.sha256(b"lanternfish commitment" + reveal).digest()[:RANDOM_COMMITMENT_SIZE]
 
 
-def subnet_group(address: Address, testing: bool) -> bytes:
-    return b"subnet" + subnet(address, testing)
+def subnet_ownership_group(address: Address, testing: bool) -> bytes:
+    return b"subnet" + provider_subnet(address, testing)
 
 
 def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
@@ -112,16 +116,18 @@ def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
     Relays that share any identifier may have the same operator, so they must be on the same side of the
     network.
     """
-    subnets = [subnet_group(address, testing) for address in relay.addresses]
+    subnets = [subnet_ownership_group(address, testing) for address in relay.addresses]
     return [*subnets, b"family" + relay.family] if relay.family else subnets
 
 
-def merge_votes(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tuple[ConsensusHeader, Records]:
+def merge_votes(
+    base: Consensus, votes: Mapping[int, Vote], serial: int
+) -> tuple[ConsensusHeader, EncodedRelayRecords]:
     """Computes the consensus that follows `base`, from the votes keyed by authority number."""
     network = base.next_signers
     seats = range(len(network.authorities))
-    listed = by_key(base.records)
-    opinions = [by_key(votes[seat].records) if seat in votes else listed for seat in seats]
+    listed = records_by_relay_key(base.records)
+    opinions = [records_by_relay_key(votes[seat].records) if seat in votes else listed for seat in seats]
 
     settled: list[bytes] = []
     arrivals: list[Relay] = []
@@ -144,9 +150,11 @@ def merge_votes(base: Consensus, votes: Mapping[int, Vote], serial: int) -> tupl
 
     successor = _majority_value((vote.successor for vote in votes.values()), network)
     if successor:
-        commitments = (NO_COMMITMENT,) * len(successor.authorities)
+        commitments = (NO_RANDOM_COMMITMENT,) * len(successor.authorities)
     else:
-        commitments = tuple(votes[seat].commitment if seat in votes else NO_COMMITMENT for seat in seats)
+        commitments = tuple(
+            votes[seat].commitment if seat in votes else NO_RANDOM_COMMITMENT for seat in seats
+        )
     proposals: list[Vote | ConsensusHeader] = [votes.get(seat, base.header) for seat in seats]
     advice = UpgradeAdvice(
         recommended=median_low(proposal.advice.recommended for proposal in proposals),
@@ -179,15 +187,15 @@ def _next_shared_random(base: Consensus, votes: Mapping[int, Vote], serial: int)
     reveals = [
         vote.reveal
         for seat, vote in sorted(votes.items())
-        if commitment_to(vote.reveal) == base.header.commitments[seat]
+        if hash_commitment(vote.reveal) == base.header.commitments[seat]
     ]
     if len(reveals) < base.next_signers.majority_size:
         return base.header.shared_random
-    value = hashlib.sha256(b"lanternfish shared random" + b"".join(reveals)).digest()[:VALUE_SIZE]
+    value = hashlib.sha256(b"lanternfish shared random" + b"".join(reveals)).digest()[:SHARED_RANDOM_SIZE]
     return base.header.shared_random.with_next_value(value, serial)
 
 
-def _majority_value(values: Iterable[T], network: Network) -> T | None:
+def _majority_value(values: Iterable[HashableT], network: Network) -> HashableT | None:
     return next((value for value, count in Counter(values).items() if count >= network.majority_size), None)
 
 
@@ -224,7 +232,7 @@ def _merge_relay(incumbent: Relay | None, vouched: list[Relay], network: Network
         protocols=protocols,
         unknown_flags=sum(
             flag
-            for flag in UNKNOWN_FLAGS
+            for flag in RESERVED_FLAG_BITS
             if _majority_value((relay.unknown_flags & flag for relay in vouched), network)
         ),
         extensions=_merge_extensions(
@@ -264,7 +272,7 @@ def _without_side_conflicts(arrivals: list[Relay], settled: list[bytes], testing
     for relay in map(decode_relay, settled):
         sides.update(dict.fromkeys(ownership_groups(relay, testing), relay.side))
     admitted = []
-    for relay in arrivals[: MAX_RELAYS - len(settled)]:
+    for relay in arrivals[: MAX_RELAYS_IN_CONSENSUS - len(settled)]:
         if all(sides.get(owner, relay.side) is relay.side for owner in ownership_groups(relay, testing)):
             sides.update(dict.fromkeys(ownership_groups(relay, testing), relay.side))
             admitted.append(encode_relay(relay))

@@ -17,7 +17,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfish.directory.authority.gossip import Gossip, SignedMessage
-from lanternfish.directory.authority.votes import Vote, commitment_to, limit_changes, merge_votes
+from lanternfish.directory.authority.votes import Vote, hash_commitment, limit_vote_changes, merge_votes
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.consensus import (
     DIGEST_SIZE,
@@ -30,7 +30,7 @@ from lanternfish.directory.consensus import (
 )
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.network import Network
-from lanternfish.directory.records import Records, by_key
+from lanternfish.directory.records import EncodedRelayRecords, records_by_relay_key
 from lanternfish.directory.versions import UpgradeAdvice
 from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
@@ -51,8 +51,10 @@ FOUNDING_TIMEOUT_PERIODS = 12
 EARLY_CONSENSUS_CHURN_FRACTION = 0.01
 
 
-def _needs_early_consensus(listed: Records, opinion: Records) -> bool:
-    return len(by_key(listed).keys() ^ by_key(opinion).keys()) > EARLY_CONSENSUS_CHURN_FRACTION * len(listed)
+def _needs_early_consensus(listed: EncodedRelayRecords, opinion: EncodedRelayRecords) -> bool:
+    return len(
+        records_by_relay_key(listed).keys() ^ records_by_relay_key(opinion).keys()
+    ) > EARLY_CONSENSUS_CHURN_FRACTION * len(listed)
 
 
 class VotingRound:
@@ -65,7 +67,7 @@ class VotingRound:
         # Signed messages by subject and author. Two different messages under one key prove that the author
         # equivocated.
         self.heard: dict[tuple[SignatureSubject, int], list[SignedMessage]] = {}
-        self.outcome: tuple[ConsensusHeader, Records] | None = None
+        self.outcome: tuple[ConsensusHeader, EncodedRelayRecords] | None = None
 
     def unequivocal_messages(self, subject: SignatureSubject) -> dict[int, SignedMessage]:
         return {
@@ -84,7 +86,7 @@ class Voting:
         secret: AuthoritySecret,
         now: float,
         *,
-        opinion: Callable[[float], Records],
+        opinion: Callable[[float], EncodedRelayRecords],
         successor: Callable[[], Network | None],
         advice: UpgradeAdvice,
     ) -> None:
@@ -165,8 +167,8 @@ class Voting:
         self._voted = voted[-MAX_REMEMBERED_VOTES:]
         self._host.save_value(SAVED_SERIALS_KEY, b"".join(serial.to_bytes(8) for serial in self._voted))
         reveal = self._randomness(base.serial)
-        commitment = commitment_to(self._randomness(voting_round.serial))
-        records = limit_changes(base.records, opinion, voting_round.serial)
+        commitment = hash_commitment(self._randomness(voting_round.serial))
+        records = limit_vote_changes(base.records, opinion, voting_round.serial)
         body = Vote(records, reveal, commitment, self._successor(), self._advice).encode(base)
         self._sign_and_broadcast(
             voting_round, SignatureSubject.VOTE, hashlib.sha256(body).digest(), body, now

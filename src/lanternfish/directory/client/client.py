@@ -17,24 +17,24 @@ from typing import Any
 
 from lanternfish.directory.addresses import is_ipv6
 from lanternfish.directory.client.request import DirectoryRequest
-from lanternfish.directory.consensus import Consensus, decode_records
-from lanternfish.directory.messages import ConsensusPart, MessageType, listen
+from lanternfish.directory.consensus import Consensus, decode_relay_records
+from lanternfish.directory.messages import ConsensusPart, MessageType, register_message_handler
 from lanternfish.directory.network import Network
-from lanternfish.directory.periods import DAY, HOUR, MINUTE, periods
+from lanternfish.directory.periods import DAY, HOUR, MINUTE, timings_for_network
 from lanternfish.directory.relays import Relay, RelayList, relay_id
-from lanternfish.directory.versions import PROTOCOLS, UpgradeAdvice
+from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS, UpgradeAdvice
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
 SAVED_CONSENSUS_KEY = "relay-list"
-NEXT_SOURCE_AFTER_S = 1.0
+TRY_NEXT_SOURCE_AFTER_S = 1.0
 # A full consensus is downloaded from one source at a time. Another source is added each time this many
 # seconds pass.
 NEXT_LARGE_REQUEST_AFTER_S = 6.0
 MAX_FETCH_ROUND_S = MINUTE
 # Rounds of consensus requests are at least this far apart, however often `refresh_soon` is called.
-MIN_ROUND_INTERVAL_S = 0.5
+MIN_FETCH_ROUND_INTERVAL_S = 0.5
 # Relays and authorities are notified of each new consensus, so they poll this many times less often than
 # users.
 RELAY_POLL_SLOWDOWN_FACTOR = 3
@@ -50,7 +50,7 @@ STALE_CONSENSUS_AGE_S = 3 * HOUR
 # A user whose consensus is older than this asks the authorities as well as its guards.
 ASK_AUTHORITIES_ABOVE_AGE_S = DAY
 # The node reports that it is offline after requesting a consensus for this long without receiving any cell.
-CUT_OFF_AFTER_S = 10.0
+ASSUME_OFFLINE_AFTER_S = 10.0
 
 UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
@@ -89,7 +89,7 @@ class DirectoryClient:
         self.all_answered = False  # Whether every source answered in the last round of requests.
         # Callbacks for any answer from a source, which proves that this node's own connection works.
         self.on_answer: list[Callable[[Address, float], None]] = []
-        self.periods = periods(network)
+        self.periods = timings_for_network(network)
         self._host = host
         self._links = links
         self._caches = caches
@@ -124,8 +124,8 @@ class DirectoryClient:
         # The waiting time, in seconds, that an authority gave in its last BUSY message.
         self._queue_length = math.inf
         self._timer = host.timer(self._advance, now)
-        listen(host, links, MessageType.PART, self._on_part)
-        listen(host, links, MessageType.BUSY, self._on_busy)
+        register_message_handler(host, links, MessageType.PART, self._on_part)
+        register_message_handler(host, links, MessageType.BUSY, self._on_busy)
         self._restore()
 
     @property
@@ -145,7 +145,7 @@ class DirectoryClient:
     @property
     def is_offline(self) -> bool:
         """Whether no node has answered for some time, as happens on a network that blocks UDP."""
-        return self.unanswered_for_s >= CUT_OFF_AFTER_S
+        return self.unanswered_for_s >= ASSUME_OFFLINE_AFTER_S
 
     @property
     def wait_reason(self) -> str | None:
@@ -187,7 +187,7 @@ class DirectoryClient:
         """Checks for a newer consensus now, asking `source` first if it is one of the usual sources."""
         if not self._in_round and not self._busy_rounds:
             self._preferred = source
-            self._timer.set_no_later_than(max(now, self._ended + MIN_ROUND_INTERVAL_S))
+            self._timer.set_no_later_than(max(now, self._ended + MIN_FETCH_ROUND_INTERVAL_S))
 
     def note_path_selection(self, now: float) -> None:
         """Records that the user is choosing a path, which restores the full rate of consensus polling."""
@@ -198,7 +198,7 @@ class DirectoryClient:
         """Adopts a consensus whose signatures have been verified, if it is newer than the current one."""
         if consensus.recency_key <= self.consensus.recency_key:
             return
-        self._relays = decode_records(consensus.records, self._relays)
+        self._relays = decode_relay_records(consensus.records, self._relays)
         previous, self.consensus = self.consensus, consensus
         if advice_changed := self.upgrade_advice != previous.header.advice:
             self._report_upgrade_advice()
@@ -224,7 +224,7 @@ class DirectoryClient:
             consensus = self.consensus.parse_and_verify_next(
                 self._host.load_saved_value(SAVED_CONSENSUS_KEY) or b""
             )
-            self._relays = decode_records(consensus.records, {})
+            self._relays = decode_relay_records(consensus.records, {})
         except Malformed:
             # Nothing usable was saved: this is a first start, or the saved consensus belongs to another
             # network or has an older format.
@@ -251,7 +251,7 @@ class DirectoryClient:
             relays = (
                 []
                 if self.upgrade_advice.mandatory_upgrade_message
-                else [r for r in relays if r.protocols.overlaps(PROTOCOLS)]
+                else [r for r in relays if r.protocols.overlaps(SUPPORTED_PROTOCOL_VERSIONS)]
             )
         return RelayList(self.consensus.serial, relays, self.consensus.header.shared_random)
 
@@ -289,13 +289,13 @@ class DirectoryClient:
             self._requests.append(DirectoryRequest(self._links, address, key, self.consensus, low_retry))
             if low_retry and self._caches is not None:
                 self._at_authorities.append(self._requests[-1])
-            self._next_source_at = now + NEXT_SOURCE_AFTER_S
+            self._next_source_at = now + TRY_NEXT_SOURCE_AFTER_S
         if not self._requests or now >= self._began + MAX_FETCH_ROUND_S:
             self._end_round(now)
             return
         wait_reason = self._large_requests[1 + int((now - self._began) / NEXT_LARGE_REQUEST_AFTER_S) :]
         self._timer.set(
-            min(now + NEXT_SOURCE_AFTER_S, self._next_source_at if self._sources_to_try else math.inf)
+            min(now + TRY_NEXT_SOURCE_AFTER_S, self._next_source_at if self._sources_to_try else math.inf)
         )
         for request in self._requests:
             if request not in wait_reason:

@@ -9,8 +9,8 @@ import struct
 from collections.abc import Callable
 
 from lanternfish.directory.client.tenure import DrawRateLimiter, RelayTenure
-from lanternfish.directory.periods import DAY, Periods
-from lanternfish.directory.relays import ID_SIZE, Relay
+from lanternfish.directory.periods import DAY, DirectoryTimings
+from lanternfish.directory.relays import RELAY_ID_SIZE, Relay
 from lanternfish.host import Host
 from lanternfish.wire import Malformed, Reader
 
@@ -26,7 +26,7 @@ MIN_GUARD_LIFETIME_FRACTION = 1 / 3
 # guard is forgotten.
 MAX_REMEMBERED_GUARDS = 24
 
-_TENURE = struct.Struct(f">{ID_SIZE}sQQ")
+_TENURE = struct.Struct(f">{RELAY_ID_SIZE}sQQ")
 
 # A function that draws a random relay, given the relays to avoid.
 DrawRelay = Callable[[list[Relay]], Relay | None]
@@ -35,7 +35,7 @@ DrawRelay = Callable[[list[Relay]], Relay | None]
 class GuardSample:
     """A user's guards for downloading or for seeding, in order of preference, saved across restarts."""
 
-    def __init__(self, host: Host, name: str, periods: Periods) -> None:
+    def __init__(self, host: Host, name: str, periods: DirectoryTimings) -> None:
         # The sampled guards that are in the current consensus, in order of preference.
         self.members: list[Relay] = []
         self._host = host
@@ -103,7 +103,7 @@ class GuardSample:
         try:
             self._budget.paid_until = reader.uint(8)
             while reader.remaining:
-                id = reader.take(ID_SIZE)
+                id = reader.take(RELAY_ID_SIZE)
                 self._expiry_times[id] = reader.uint(8)
         except Malformed:
             pass  # No guards have been saved yet, so this is a first start.

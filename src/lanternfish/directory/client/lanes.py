@@ -14,8 +14,8 @@ from dataclasses import dataclass
 
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
 from lanternfish.directory.client.tenure import DrawRateLimiter, RelayTenure
-from lanternfish.directory.periods import Periods
-from lanternfish.directory.relays import ID_SIZE, Relay
+from lanternfish.directory.periods import DirectoryTimings
+from lanternfish.directory.relays import RELAY_ID_SIZE, Relay
 from lanternfish.host import Host
 
 # Each lane adds a random delay of up to this much to its round trip. The range equals the spread of
@@ -36,7 +36,7 @@ LANE_RATE_EXPONENT = 2
 LANE_RATE_DECAY_S = 20.0
 LANE_RATE_WINDOW_S = 2.0  # The rates that a lane's circuits report are averaged over this long.
 
-_ROW = struct.Struct(f">{ID_SIZE}s{ID_SIZE}sdQQQ")
+_ROW = struct.Struct(f">{RELAY_ID_SIZE}s{RELAY_ID_SIZE}sdQQQ")
 
 
 @dataclass(slots=True, repr=False)
@@ -74,7 +74,7 @@ class Lanes:
     Only changes in the consensus, never circuit failures, cause a middle relay to be replaced.
     """
 
-    def __init__(self, host: Host, name: str, periods: Periods) -> None:
+    def __init__(self, host: Host, name: str, periods: DirectoryTimings) -> None:
         self.by_guard: dict[bytes, Lane] = {}
         self._host = host
         self._name = name

@@ -8,10 +8,10 @@ reachable relays get the rest.
 from collections.abc import Callable, Iterable
 from random import Random
 
-from lanternfish.directory.addresses import subnet
-from lanternfish.directory.anchors import Anchors
+from lanternfish.directory.addresses import provider_subnet
+from lanternfish.directory.anchors import AnchorGuardAssignment
 from lanternfish.directory.client.weights import MIDDLE_TRAFFIC_FRACTION, WeightedRelayPool
-from lanternfish.directory.relays import SUBNET_EXTENSION, Relay, RelayList
+from lanternfish.directory.relays import SUBNET_EXTENSION_TYPE, Relay, RelayList
 
 # Outbound-only relays get at most this fraction of middle hops, so that an attacker who adds many of them
 # cannot capture every circuit.
@@ -25,7 +25,7 @@ class OutboundMiddles:
 
     def __init__(self, listed: RelayList) -> None:
         self._capacity = sum(relay.capacity for relay in listed.relays + listed.outbound)
-        self._anchors = Anchors(listed)
+        self._anchors = AnchorGuardAssignment(listed)
         # The outbound-only relays that each guard can extend to, by guard id.
         self._pools: dict[bytes, WeightedRelayPool] = {}
 
@@ -43,7 +43,7 @@ class OutboundMiddles:
             placed = [
                 relay
                 for relay in self._anchors.relays_anchored_at(guard)
-                if SUBNET_EXTENSION in relay.extensions
+                if SUBNET_EXTENSION_TYPE in relay.extensions
             ]
             self._pools[guard.id] = WeightedRelayPool(placed, lambda relay: relay.capacity)
         pool = self._pools[guard.id]
@@ -71,5 +71,7 @@ class OutboundMiddles:
 
 
 def _shares_subnet(outbound: Relay, others: Iterable[Relay]) -> bool:
-    seen_at = outbound.extensions.get(SUBNET_EXTENSION)
-    return any(subnet(address, testing=False) == seen_at for other in others for address in other.addresses)
+    seen_at = outbound.extensions.get(SUBNET_EXTENSION_TYPE)
+    return any(
+        provider_subnet(address, testing=False) == seen_at for other in others for address in other.addresses
+    )

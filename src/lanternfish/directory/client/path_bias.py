@@ -12,7 +12,7 @@ circuit still counts towards the guard's load.
 
 import math
 
-from lanternfish.host import trim
+from lanternfish.host import evict_oldest_entries
 
 SUCCESS_EWMA_WEIGHT = 0.1  # The weight of each new circuit in the moving average of a guard's success rate.
 # A guard's failure rate decays by a factor of e in this time. Otherwise a guard that gets no circuits could
@@ -48,7 +48,7 @@ class PathBias:
         new ones.
         """
         self.cut_circuit_load[guard_id] = self.cut_circuit_load.pop(guard_id, 0.0) + life_left
-        trim(self.cut_circuit_load, MAX_TRACKED_GUARDS)
+        evict_oldest_entries(self.cut_circuit_load, MAX_TRACKED_GUARDS)
 
     def reduce_cut_circuit_load(self, part: float) -> None:
         """Discounts the cut circuits after the user has closed the fraction `part` of its open circuits.
@@ -72,4 +72,4 @@ class PathBias:
     def _record(self, guard_id: bytes, success: float, now: float) -> None:
         self._failures.pop(guard_id, None)
         self._failures[guard_id] = 1 - success, now
-        trim(self._failures, MAX_TRACKED_GUARDS)
+        evict_oldest_entries(self._failures, MAX_TRACKED_GUARDS)

@@ -12,7 +12,7 @@ from functools import lru_cache, partial
 from types import MappingProxyType
 from typing import Any
 
-from lanternfish.directory.addresses import is_ipv6, subnet
+from lanternfish.directory.addresses import is_ipv6, provider_subnet
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.guard_sample import GuardSample
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT, Guards
@@ -21,7 +21,7 @@ from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.path_bias import WARN_BELOW_SUCCESS_RATIO, PathBias
 from lanternfish.directory.client.weights import PathWeights, RelayPenalties, WeightedRelayPool
 from lanternfish.directory.relays import Relay, RelayList, Side
-from lanternfish.host import Host, ignore, trim
+from lanternfish.host import Host, evict_oldest_entries, no_op_callback
 
 GUARD_REVIEW_INTERVAL_S = 10.0
 PATH_BIAS_WARNING_INTERVAL_S = 3600.0
@@ -63,7 +63,7 @@ class PathSelector:
         self._outbound_middles = OutboundMiddles(self._listed)
         self._review_at = -math.inf
         # A callback that receives the current guards before any path uses them.
-        self.on_guards: Callable[[list[Relay], float], None] = ignore
+        self.on_guards: Callable[[list[Relay], float], None] = no_op_callback
         directory_client.on_answer.append(self._guards.on_any_node_answered)
 
     def listed_relay(self, relay_id: bytes) -> Relay | None:
@@ -177,7 +177,7 @@ class PathSelector:
     def on_relay_failed(self, relay: Relay, now: float) -> None:
         self._avoided_until.pop(relay.id, None)
         self._avoided_until[relay.id] = now + AVOID_FAILED_RELAY_S
-        trim(self._avoided_until, MAX_AVOIDED_RELAYS)
+        evict_oldest_entries(self._avoided_until, MAX_AVOIDED_RELAYS)
 
     def penalise_relay(self, relay: Relay, now: float) -> None:
         """Lowers the weight of a relay that may have degraded a circuit. This never selects a new guard."""
@@ -406,11 +406,11 @@ class PathSelector:
 
     def _related(self, relay: Relay, others: Iterable[Relay]) -> bool:
         testing = self._directory_client.network.testing
-        subnets = [subnet(address, testing) for address in relay.addresses]
+        subnets = [provider_subnet(address, testing) for address in relay.addresses]
         return any(
             other.id == relay.id
             or (relay.family and other.family == relay.family)
-            or any(subnet(address, testing) in subnets for address in other.addresses)
+            or any(provider_subnet(address, testing) in subnets for address in other.addresses)
             for other in others
         )
 

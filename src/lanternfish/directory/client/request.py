@@ -9,7 +9,7 @@ from itertools import islice
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import (
     INITIAL_REQUEST_PARTS,
-    MAX_PARTS_ASKED,
+    MAX_PARTS_PER_REQUEST,
     NO_DOCUMENT_ID,
     ConsensusPart,
     ConsensusRequest,
@@ -19,13 +19,13 @@ from lanternfish.link import Link, Links
 from lanternfish.wire import Address
 
 # A requested part counts as lost if nothing arrives for one round trip plus this long.
-ANSWER_TIMEOUT_S = 0.5
-MAX_SILENT_ASKS = 5
+CONSENSUS_PART_TIMEOUT_S = 0.5
+MAX_UNANSWERED_REQUESTS = 5
 
 # The window of parts in flight grows by one for each part that arrives, and shrinks by
 # `WINDOW_DECREASE_PER_LOSS` for each lost part. Ordinary random loss therefore hardly slows the transfer,
 # whereas an overflowing modem queue keeps the window at its minimum.
-MIN_WINDOW_PARTS, MAX_WINDOW_PARTS = MAX_PARTS_ASKED, 5 * MAX_PARTS_ASKED
+MIN_WINDOW_PARTS, MAX_WINDOW_PARTS = MAX_PARTS_PER_REQUEST, 5 * MAX_PARTS_PER_REQUEST
 WINDOW_DECREASE_PER_LOSS = 4
 # The window holds at least two requests, so that the answers to one request reveal the loss of the other
 # without a timeout.
@@ -70,7 +70,7 @@ class DirectoryRequest:
 
     @property
     def is_source_silent(self) -> bool:
-        return self._silent_asks >= MAX_SILENT_ASKS
+        return self._silent_asks >= MAX_UNANSWERED_REQUESTS
 
     @property
     def is_neighbour_busy(self) -> bool:
@@ -139,4 +139,6 @@ class DirectoryRequest:
             )
 
     def _timeout(self) -> float:
-        return ANSWER_TIMEOUT_S + (self.link.rtt if self.link and self.link.is_open else ANSWER_TIMEOUT_S)
+        return CONSENSUS_PART_TIMEOUT_S + (
+            self.link.rtt if self.link and self.link.is_open else CONSENSUS_PART_TIMEOUT_S
+        )

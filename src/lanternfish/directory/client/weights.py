@@ -13,7 +13,7 @@ from itertools import accumulate
 from random import Random
 
 from lanternfish.directory.relays import Relay, RelayList, Side
-from lanternfish.host import trim
+from lanternfish.host import evict_oldest_entries
 
 # Each side's guards carry this fraction of all relayed bytes, because a path to a hidden seeder has five
 # relays.
@@ -45,10 +45,10 @@ LANE_MIDDLE_TRAFFIC_FRACTION = 1 / 5
 MIN_SPARE_CAPACITY_FRACTION = 0.1
 
 # After this many rejected random draws, the exact probability of every relay is computed instead.
-DRAWS_BEFORE_SCAN = 24
+DRAWS_BEFORE_LINEAR_SCAN = 24
 
 PENALTY_WEIGHT_FACTOR = 0.35  # Each penalty multiplies a relay's selection weight by this factor.
-PENALTY_DECAY_S = 20.0  # A relay's penalties decay by a factor of e in this time.
+RELAY_PENALTY_DECAY_S = 20.0  # A relay's penalties decay by a factor of e in this time.
 MAX_PENALTIES_PER_RELAY = 6
 MAX_PENALISED_RELAYS = 4096  # When more relays than this have penalties, the oldest entry is forgotten.
 
@@ -66,7 +66,7 @@ class WeightedRelayPool:
         """Draws a relay in proportion to its weight times its `weight_factor`, which is between 0 and 1."""
         if not self.relays:
             return None
-        for _ in range(DRAWS_BEFORE_SCAN):
+        for _ in range(DRAWS_BEFORE_LINEAR_SCAN):
             relay = self.relays[
                 bisect(self._totals, random.random() * self._totals[-1], hi=len(self.relays) - 1)
             ]
@@ -159,11 +159,11 @@ class RelayPenalties:
         penalties = min(MAX_PENALTIES_PER_RELAY, self._count(relay, now) + 1)
         self._penalties.pop(relay.id, None)
         self._penalties[relay.id] = penalties, now
-        trim(self._penalties, MAX_PENALISED_RELAYS)
+        evict_oldest_entries(self._penalties, MAX_PENALISED_RELAYS)
 
     def weight_factor(self, relay: Relay, now: float) -> float:
         return math.pow(PENALTY_WEIGHT_FACTOR, self._count(relay, now))
 
     def _count(self, relay: Relay, now: float) -> float:
         penalties, then = self._penalties.get(relay.id, (0.0, now))
-        return penalties * math.exp((then - now) / PENALTY_DECAY_S)
+        return penalties * math.exp((then - now) / RELAY_PENALTY_DECAY_S)

@@ -7,30 +7,30 @@ requester.
 from lanternfish.directory.client.client import MAX_BUSY_BACKOFF_S, DirectoryClient
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import (
+    CONSENSUS_PART_SIZE,
     DOCUMENT_ID_SIZE,
     INITIAL_REQUEST_PARTS,
-    MAX_PARTS_ASKED,
+    MAX_PARTS_PER_REQUEST,
     NO_DOCUMENT_ID,
-    PART_SIZE,
     ConsensusPart,
     ConsensusRequest,
     MessageType,
     document_id,
-    listen,
-    split,
+    register_message_handler,
+    split_into_parts,
 )
-from lanternfish.directory.records import Records
-from lanternfish.host import Host, budget, trim
+from lanternfish.directory.records import EncodedRelayRecords
+from lanternfish.host import Host, budget, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.wire import Reader
 
 # The cache keeps this many past consensuses to compute diffs from, and forgets the oldest. Consensuses share
 # their unchanged records, so each costs only 8 bytes per relay.
-KEPT_CONSENSUSES = 48
+MAX_CACHED_CONSENSUSES = 48
 # More encoded documents than requesters can make the cache build for any one consensus.
-KEPT_DOCUMENTS = KEPT_CONSENSUSES + 16
+MAX_CACHED_DOCUMENTS = MAX_CACHED_CONSENSUSES + 16
 # The limit on the parts of all cached documents together. The largest possible document fits within it.
-KEPT_PARTS = budget.LIST_BYTES.max_entries // PART_SIZE
+MAX_CACHED_DOCUMENT_PARTS = budget.LIST_BYTES.max_entries // CONSENSUS_PART_SIZE
 
 # Limits on the queueing delay in an authority's uplink. Above the first, the authority refuses new links, and
 # above the second it answers BUSY. The first limit is lower because refusing a link costs one cell, whereas
@@ -51,7 +51,9 @@ class DirectoryCache:
         self._links = links
         self._directory_client = directory_client
         self._sheds_load = sheds_load
-        self._history: dict[bytes, Records] = {}  # The relay records of recent consensuses, by header digest.
+        self._history: dict[
+            bytes, EncodedRelayRecords
+        ] = {}  # The relay records of recent consensuses, by header digest.
         # The serial and the parts of each encoded document, by document id.
         self._documents: dict[bytes, tuple[int, list[bytes]]] = {}
         # The ids of the documents built for the newest consensus, by the version that the requester holds.
@@ -59,7 +61,7 @@ class DirectoryCache:
         self._queue_ends_at = self._began_at = 0.0
         self._keep(directory_client.consensus, 0)
         directory_client.on_consensus.append(self._keep)
-        listen(host, links, MessageType.ASK, self._on_ask)
+        register_message_handler(host, links, MessageType.ASK, self._on_ask)
         if sheds_load:
             links.is_busy = lambda: (
                 links.uplink.backlog_s > REFUSE_LINKS_ABOVE_BACKLOG_S or host.load > MAX_CPU_LOAD
@@ -68,10 +70,10 @@ class DirectoryCache:
     def _keep(self, consensus: Consensus, now: float) -> None:
         self._names.clear()
         self._history[consensus.header.digest] = consensus.records
-        trim(self._history, KEPT_CONSENSUSES)
+        evict_oldest_entries(self._history, MAX_CACHED_CONSENSUSES)
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
-        if self._sheds_load and self._links.queued_message_count(link.address) >= MAX_PARTS_ASKED:
+        if self._sheds_load and self._links.queued_message_count(link.address) >= MAX_PARTS_PER_REQUEST:
             # A requester that already has many parts queued is ignored. Otherwise one client could keep the
             # queue so long that all new clients were refused.
             self._host.drops["asked again before being served"] += 1
@@ -126,8 +128,8 @@ class DirectoryCache:
         if name is None or name not in self._documents:
             document = consensus.encode_document(ask.serial, base)
             name = self._names[audience] = document_id(document)
-            self._documents[name] = consensus.serial, split(document, PART_SIZE)
-            trim(self._documents, KEPT_DOCUMENTS)
-            while sum(len(parts) for _, parts in self._documents.values()) > KEPT_PARTS:
+            self._documents[name] = consensus.serial, split_into_parts(document, CONSENSUS_PART_SIZE)
+            evict_oldest_entries(self._documents, MAX_CACHED_DOCUMENTS)
+            while sum(len(parts) for _, parts in self._documents.values()) > MAX_CACHED_DOCUMENT_PARTS:
                 del self._documents[next(iter(self._documents))]
         return name

@@ -10,10 +10,10 @@ from collections.abc import Callable, Iterator
 
 from lanternfish.crypto import KEY_SIZE, PrivateKey
 from lanternfish.directory.client.client import DirectoryClient
-from lanternfish.directory.messages import split
+from lanternfish.directory.messages import split_into_parts
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.relays import relay_id
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 
 SAVED_ONION_KEYS_KEY = "onion-keys"
 # Each onion key's lifetime is drawn from this range, so that relays that started together do not rotate
@@ -31,7 +31,7 @@ class OnionKeys:
     """A relay's current and previous onion keys, which are saved across restarts and rotated about weekly."""
 
     def __init__(self, host: Host, directory_client: DirectoryClient, identity: PrivateKey) -> None:
-        self.on_change: Callable[[], None] = ignore
+        self.on_change: Callable[[], None] = no_op_callback
         self._host = host
         self._directory_client = directory_client
         self._identity = identity
@@ -41,7 +41,7 @@ class OnionKeys:
         self._listed_at = int.from_bytes(saved[:8])
         self._expires_at = int.from_bytes(saved[8:16])
         # The relay's valid onion keys, newest last.
-        self._keys = [PrivateKey(secret) for secret in split(saved[16:], KEY_SIZE)]
+        self._keys = [PrivateKey(secret) for secret in split_into_parts(saved[16:], KEY_SIZE)]
         if not self._keys:
             self._rotate()
         directory_client.on_consensus.append(lambda consensus, now: self._follow_the_list())

@@ -15,28 +15,28 @@ from statistics import mode
 from typing import Any
 
 from lanternfish.crypto import SIGNATURE_SIZE, PrivateKey
-from lanternfish.directory.addresses import subnet
-from lanternfish.directory.calls import CallRateLimiter, call_secret
+from lanternfish.directory.addresses import provider_subnet
+from lanternfish.directory.calls import ReachabilityCallFilter, reachability_call_secret
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.enrolment import (
+    LISTING_RULINGS_BY_CODE,
     NONCE_SIZE,
-    RULINGS,
     ListingRuling,
     as_outbound_only,
-    credential_statement,
+    authority_credential_to_sign,
     encode_any_address,
-    encode_description,
+    encode_relay_description,
     read_any_address,
 )
 from lanternfish.directory.forgeries import RateLimitedVerifier
 from lanternfish.directory.keys import AuthorityKey
-from lanternfish.directory.messages import MessageType, listen
+from lanternfish.directory.messages import MessageType, register_message_handler
 from lanternfish.directory.network import AuthorityInfo
-from lanternfish.directory.records import MAX_CAPACITY
+from lanternfish.directory.records import MAX_ENCODABLE_RELAY_CAPACITY
 from lanternfish.directory.relay.onion_keys import OnionKeys
 from lanternfish.directory.relay.standing_links import StandingLinks
-from lanternfish.directory.relays import ONION_KEY_EXTENSION, Relay, Side
-from lanternfish.directory.trains import MAX_TRAIN_ATTEMPTS, send_train, train_length
+from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE, Relay, Side
+from lanternfish.directory.trains import MAX_PACKET_TRAIN_ATTEMPTS, packet_train_cell_count, send_packet_train
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
@@ -63,11 +63,11 @@ CONSENSUS_PROPAGATION_DELAY_S = 3.0
 LISTING_REPORT_DELAY_S = 15.0
 # A relay sends at most this many packet trains to one authority in each `remeasure` period, so that a hostile
 # authority cannot waste its bandwidth.
-MAX_TRAINS_PER_AUTHORITY = 3 * MAX_TRAIN_ATTEMPTS
+MAX_PACKET_TRAINS_PER_AUTHORITY = 3 * MAX_PACKET_TRAIN_ATTEMPTS
 
 # The placeholder address that a relay listening on all interfaces announces until the authorities tell it its
 # public address.
-UNKNOWN_HOST = "127.0.0.1"
+PLACEHOLDER_OWN_IP = "127.0.0.1"
 WRONG_ADDRESS_RULINGS = (ListingRuling.WRONG_ADDRESS, ListingRuling.PRIVATE)
 
 NO_ANSWER_MESSAGE = (
@@ -95,7 +95,7 @@ REACHABLE_MESSAGE = (
 class AuthorityContact:
     """The state of a relay's registration with one authority."""
 
-    calls: CallRateLimiter
+    calls: ReachabilityCallFilter
     knock_link: Link | None = None
     probe_link: Link | None = None
     # The authority's identifying signature, cached once it has been verified.
@@ -146,10 +146,10 @@ class RelayPublisher:
         if side:
             host.save_value(SAVED_SIDE_KEY, side.value.encode())
         if ip_address(address[0]).is_unspecified:
-            address = UNKNOWN_HOST, address[1]
+            address = PLACEHOLDER_OWN_IP, address[1]
         self.onion_keys = OnionKeys(host, directory_client, identity)
         self.onion_keys.on_change = lambda: self._set_own_record(self._relay)
-        capacity = max(1, min(round(upload), MAX_CAPACITY))
+        capacity = max(1, min(round(upload), MAX_ENCODABLE_RELAY_CAPACITY))
         self._set_own_record(
             Relay(identity.public, address, self._side_at(address), capacity, address6=address6)
         )
@@ -165,9 +165,9 @@ class RelayPublisher:
         self._timer = host.timer(self._on_timer, now)
         directory_client.listeners.append(self._timer.set)
         links.accept_reachability_calls(self._admits_call)
-        listen(host, links, MessageType.PROBE, self._on_probe)
-        listen(host, links, MessageType.GAUGE, self._on_gauge)
-        listen(host, links, MessageType.RULING, self._on_ruling)
+        register_message_handler(host, links, MessageType.PROBE, self._on_probe)
+        register_message_handler(host, links, MessageType.GAUGE, self._on_gauge)
+        register_message_handler(host, links, MessageType.RULING, self._on_ruling)
 
     def request_delisting(self, now: float) -> None:
         """Asks the authorities to leave this relay out of the next consensus."""
@@ -210,7 +210,7 @@ class RelayPublisher:
             (side for side in Side if side.value.encode() == self._host.load_saved_value(SAVED_SIDE_KEY)),
             None,
         )
-        neighbourhood = subnet(address, self._directory_client.network.testing)
+        neighbourhood = provider_subnet(address, self._directory_client.network.testing)
         return kept or list(Side)[hashlib.sha256(neighbourhood).digest()[0] % 2]
 
     def _remember_side(self, key: str) -> None:
@@ -218,14 +218,16 @@ class RelayPublisher:
             self._host.save_value(key, self._relay.side.value.encode())
 
     def _set_own_record(self, relay: Relay) -> None:
-        relay = replace(relay, extensions=relay.extensions | {ONION_KEY_EXTENSION: self.onion_keys.newest})
+        relay = replace(
+            relay, extensions=relay.extensions | {ONION_KEY_EXTENSION_TYPE: self.onion_keys.newest}
+        )
         self._relay = relay
         self._name = relay.key + encode_any_address(relay.address)
-        self._description = encode_description(relay, self._family)
+        self._description = encode_relay_description(relay, self._family)
         outbound = as_outbound_only(relay)
         self._outbound_address = outbound.address
         self._outbound_name = relay.key + encode_any_address(outbound.address)
-        self._outbound_description = encode_description(outbound, self._family)
+        self._outbound_description = encode_relay_description(outbound, self._family)
 
     def _authorities(self) -> tuple[AuthorityInfo, ...]:
         return self._directory_client.network.authorities
@@ -233,7 +235,7 @@ class RelayPublisher:
     def _contact(self, member: AuthorityInfo) -> AuthorityContact:
         if member.key not in self._contacts:
             self._contacts[member.key] = AuthorityContact(
-                CallRateLimiter(call_secret(self._identity, member.key.link))
+                ReachabilityCallFilter(reachability_call_secret(self._identity, member.key.link))
             )
         return self._contacts[member.key]
 
@@ -403,7 +405,7 @@ class RelayPublisher:
         contact = next((contact for contact in self._contacts.values() if contact.knock_link is link), None)
         if contact is None:
             return
-        ruling = RULINGS[min(reader.uint(1), len(RULINGS) - 1)]
+        ruling = LISTING_RULINGS_BY_CODE[min(reader.uint(1), len(LISTING_RULINGS_BY_CODE) - 1)]
         # An authority of an older release sends only the ruling, without the addresses.
         if not reader.remaining:
             contact.ruling = ruling
@@ -474,9 +476,11 @@ class RelayPublisher:
         if contact is None:
             raise Malformed("request for a packet train is not signed by an authority")
         recent = [(id, then) for id, then in contact.trains if now - then < self._periods.remeasure]
-        if len(recent) < MAX_TRAINS_PER_AUTHORITY and all(id != circuit_id for id, _ in recent):
+        if len(recent) < MAX_PACKET_TRAINS_PER_AUTHORITY and all(id != circuit_id for id, _ in recent):
             contact.trains = [*recent, (circuit_id, now)]
-            send_train(link, circuit_id, max(1, min(cells, train_length(self._relay.capacity))), now)
+            send_packet_train(
+                link, circuit_id, max(1, min(cells, packet_train_cell_count(self._relay.capacity))), now
+            )
 
     def _authenticate(
         self, link: Link, reader: Reader, now: float
@@ -491,7 +495,7 @@ class RelayPublisher:
             return None, None
         member, contact = members[seat], self._contact(members[seat])
         if signature != contact.credential and not self._verifier.is_genuine(
-            member.key, credential_statement(self._relay.key), signature, link.address, now
+            member.key, authority_credential_to_sign(self._relay.key), signature, link.address, now
         ):
             return None, None
         contact.credential = signature

@@ -9,10 +9,10 @@ import math
 from dataclasses import dataclass
 
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory.anchors import Anchors
+from lanternfish.directory.anchors import AnchorGuardAssignment
 from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
-from lanternfish.directory.identities import identity_message
-from lanternfish.directory.messages import MessageType, listen
+from lanternfish.directory.identities import encode_identity_message
+from lanternfish.directory.messages import MessageType, register_message_handler
 from lanternfish.directory.relays import relay_id
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
@@ -29,7 +29,7 @@ IDENTITY_MESSAGE_COPIES = 2
 
 
 @dataclass(slots=True)
-class Neighbour:
+class StandingLinkState:
     """The state of an outbound-only relay's link to one anchor guard or authority."""
 
     is_authority: bool
@@ -54,11 +54,11 @@ class StandingLinks:
         self._links = links
         self._directory_client = directory_client
         self._identity = identity
-        self._neighbours: dict[AddressAndKey, Neighbour] = {}
+        self._neighbours: dict[AddressAndKey, StandingLinkState] = {}
         self._timer = host.timer(self._retry_due_links)
         directory_client.listeners.append(self._choose_neighbours)
         links.on_opened = self._on_opened
-        listen(host, links, MessageType.STANDING, self._on_confirmed)
+        register_message_handler(host, links, MessageType.STANDING, self._on_confirmed)
 
     @property
     def linked_anchor_count(self) -> int:
@@ -80,13 +80,13 @@ class StandingLinks:
             self._choose_neighbours(now)
 
     def _choose_neighbours(self, now: float) -> None:
-        wanted: dict[AddressAndKey, Neighbour] = {}
+        wanted: dict[AddressAndKey, StandingLinkState] = {}
         if self.active:
             for member in self._directory_client.network.authorities:
-                wanted[member.address, member.key.link] = Neighbour(is_authority=True)
+                wanted[member.address, member.key.link] = StandingLinkState(is_authority=True)
             if listed := self._directory_client.current:
-                for guard in Anchors(listed).guards_for_relay(relay_id(self._identity.public)):
-                    wanted[guard.address, guard.key] = Neighbour(is_authority=False)
+                for guard in AnchorGuardAssignment(listed).guards_for_relay(relay_id(self._identity.public)):
+                    wanted[guard.address, guard.key] = StandingLinkState(is_authority=False)
             self._timer.set(now)
         for address_and_key, neighbour in self._neighbours.items():
             if address_and_key in wanted:
@@ -117,7 +117,9 @@ class StandingLinks:
             self._identify(link, key, now)
 
     def _identify(self, link: Link, key: bytes, now: float) -> None:
-        link.send_message(MessageType.IDENTITY, identity_message(self._identity, key, link.standing), now)
+        link.send_message(
+            MessageType.IDENTITY, encode_identity_message(self._identity, key, link.standing), now
+        )
 
     def _on_confirmed(self, link: Link, reader: Reader, now: float) -> None:
         for neighbour in self._neighbours.values():

@@ -2,17 +2,17 @@
 
 from lanternfish.rendezvous.client.circuit_pool import CircuitPool
 from lanternfish.rendezvous.client.introducer import IntroductionBatcher
-from lanternfish.rendezvous.client.lookup import Lookup, SeederLookup
+from lanternfish.rendezvous.client.lookup import DescriptorLookup, SeederLookup
 from lanternfish.rendezvous.client.preemptive_circuits import PreemptiveCircuits
 from lanternfish.rendezvous.client.rendezvous_circuit import RendezvousCircuit
-from lanternfish.rendezvous.client.tally_query import TallyQuery
+from lanternfish.rendezvous.client.tally_query import SwarmSizeQuery
 
 __all__ = [
     "CircuitPool",
+    "DescriptorLookup",
     "IntroductionBatcher",
-    "Lookup",
     "PreemptiveCircuits",
     "RendezvousCircuit",
     "SeederLookup",
-    "TallyQuery",
+    "SwarmSizeQuery",
 ]

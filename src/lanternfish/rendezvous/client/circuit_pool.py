@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 
 from lanternfish.directory import Relay
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.onion import Circuit, CircuitManager
 from lanternfish.rendezvous.client.rendezvous_circuit import RendezvousCircuit
 from lanternfish.rendezvous.descriptors import SeederDescriptor
@@ -16,7 +16,7 @@ MAX_CONCURRENT_BUILDS = 12
 
 # An unused spare circuit is closed after this long, because keeping it alive any longer would cost the relays
 # as much as building a replacement.
-MAX_SPARE_IDLE_S = 20.0
+MAX_SPARE_CIRCUIT_IDLE_S = 20.0
 
 # The pause after a failed build, which avoids a tight retry loop when the network is down.
 BUILD_FAILURE_BACKOFF_S = 0.25
@@ -41,9 +41,9 @@ class CircuitPool:
     def __init__(self, host: Host, circuits: CircuitManager) -> None:
         self._host = host
         self._circuits = circuits
-        self.on_ready: Callable[[float], None] = ignore
+        self.on_ready: Callable[[float], None] = no_op_callback
         # Called when a circuit fails after it has been taken from the pool.
-        self.on_failed: Callable[[RendezvousCircuit, float], None] = ignore
+        self.on_failed: Callable[[RendezvousCircuit, float], None] = no_op_callback
         # Every spare circuit, open or not, with whether it was built for a public seeder.
         self._spares: dict[RendezvousCircuit, bool] = {}
         # The open spare circuits, with the time since which each has been idle.
@@ -54,7 +54,7 @@ class CircuitPool:
         return len(self._ready_since)
 
     def replenish(
-        self, for_public: int, for_hidden: int, now: float, max_idle_time: float = MAX_SPARE_IDLE_S
+        self, for_public: int, for_hidden: int, now: float, max_idle_time: float = MAX_SPARE_CIRCUIT_IDLE_S
     ) -> None:
         """Closes expired spares, and builds more until there are enough for public and hidden seeders."""
         for rendezvous, since in list(self._ready_since.items()):

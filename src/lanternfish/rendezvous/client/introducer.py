@@ -9,14 +9,18 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from lanternfish.directory import Relay
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.descriptors import IntroCircuitAddress, SeederDescriptor
-from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES, bid_divisor, bundle
+from lanternfish.rendezvous.introduction import (
+    MAX_INTRODUCTION_BYTES,
+    bundle_introductions,
+    pow_bid_size_divisor,
+)
 from lanternfish.rendezvous.messages import IntroduceStatus, ServiceRequest, last_hop_failed
-from lanternfish.rendezvous.proof_of_work import NO_SALT, BidQuote, Proof, ProofSearch
+from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWork, ProofOfWorkQuote, ProofOfWorkSearch
 from lanternfish.wire import Malformed, Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 # Each introduction is sent to this many introduction points, because the cell from an introduction point to
 # the seeder is never retransmitted. A bundle of more introductions than this gets one extra copy, because its
@@ -49,18 +53,18 @@ class Introducer:
         self._intro_circuits = host.random.sample(
             list(dict.fromkeys(descriptor.intro_circuits)), len(set(descriptor.intro_circuits))
         )
-        self._attempts: dict[IntroCircuitAddress, Circuit | ProofSearch] = {}
+        self._attempts: dict[IntroCircuitAddress, Circuit | ProofOfWorkSearch] = {}
         self._accepted_at = -math.inf
         self._bid = 0
 
     def has_room_for(self, introduction: bytes) -> bool:
         """Returns whether another introduction can still be added to the bundle before it is first sent."""
-        size = len(bundle([*self._on_undeliverable, introduction]))
+        size = len(bundle_introductions([*self._on_undeliverable, introduction]))
         return self._first_send.armed and self._takes_bundles and size <= MAX_INTRODUCTION_BYTES
 
     def add(self, introduction: bytes, on_undeliverable: Callable[[float], None]) -> None:
         self._on_undeliverable[introduction] = on_undeliverable
-        self._introduction = bundle(list(self._on_undeliverable))
+        self._introduction = bundle_introductions(list(self._on_undeliverable))
 
     def start(self, warm_paths: Sequence[Sequence[Relay]], now: float) -> None:
         """Schedules the first send for the end of this event-loop turn, so that the bundle can still grow.
@@ -78,7 +82,7 @@ class Introducer:
         for intro_circuit in [
             intro_circuit for intro_circuit in self._intro_circuits if intro_circuit not in self._attempts
         ]:
-            if copies and self._send_to(intro_circuit, Proof(), now):
+            if copies and self._send_to(intro_circuit, ProofOfWork(), now):
                 copies -= 1
         self._warm_paths = []
         if not self._intro_circuits and self._accepted_at == -math.inf:
@@ -107,7 +111,7 @@ class Introducer:
             return
         self._first_send.cancel()
         for attempt in self._attempts.values():
-            if isinstance(attempt, ProofSearch):
+            if isinstance(attempt, ProofOfWorkSearch):
                 attempt.cancel()
             else:
                 attempt.close(now)
@@ -116,7 +120,7 @@ class Introducer:
     def _send_first(self, now: float) -> None:
         self.send(now, INTRODUCTION_COPIES + (len(self._on_undeliverable) > INTRODUCTION_COPIES))
 
-    def _send_to(self, intro_circuit: IntroCircuitAddress, proof: Proof, now: float) -> bool:
+    def _send_to(self, intro_circuit: IntroCircuitAddress, proof: ProofOfWork, now: float) -> bool:
         self._intro_circuits.remove(intro_circuit)
         relay = self._circuits.paths.listed_relay(intro_circuit.relay_id)
         path = None if relay is None else self._path_to(relay, now)
@@ -125,10 +129,13 @@ class Introducer:
         self._intro_circuits.append(intro_circuit)
         self._attempts[intro_circuit] = self._circuits.build(
             path,
-            bytes([ServiceRequest.INTRODUCE]) + intro_circuit.id + proof.encode() + sized(self._introduction),
+            bytes([ServiceRequest.INTRODUCE])
+            + intro_circuit.id
+            + proof.encode()
+            + length_prefixed(self._introduction),
             now,
-            on_open=partial(self._on_reply, intro_circuit, 0 if proof.salt == NO_SALT else self._bid),
-            on_cell=ignore,
+            on_open=partial(self._on_reply, intro_circuit, 0 if proof.salt == NO_POW_SALT else self._bid),
+            on_cell=no_op_callback,
             on_close=partial(self._on_circuit_failed, intro_circuit),
             padded=True,
         )
@@ -147,7 +154,7 @@ class Introducer:
         reader = Reader(reply)
         try:
             delivery = reader.uint(1)
-            price = BidQuote.read(reader) if delivery != IntroduceStatus.NO_INTRO_CIRCUIT else None
+            price = ProofOfWorkQuote.read(reader) if delivery != IntroduceStatus.NO_INTRO_CIRCUIT else None
         except Malformed:
             self._host.drops["malformed delivery report"] += 1
             delivery, price = IntroduceStatus.NO_INTRO_CIRCUIT, None
@@ -158,19 +165,22 @@ class Introducer:
         else:
             self._raise_bid(intro_circuit, price, now)
 
-    def _raise_bid(self, intro_circuit: IntroCircuitAddress, price: BidQuote, now: float) -> None:
+    def _raise_bid(self, intro_circuit: IntroCircuitAddress, price: ProofOfWorkQuote, now: float) -> None:
         # We bid only if no copy of the introduction is in flight or was recently accepted. A crowd of honest
         # downloaders can also fill an introduction circuit, and should not raise the price merely to deliver
         # duplicates.
         if self._attempts or now < self._accepted_at + ACCEPTED_INTRODUCTION_WAIT_S:
             return
         self._bid = min(MAX_INTRODUCTION_BID, max(MIN_INTRODUCTION_BID, 2 * price.score, 2 * self._bid))
-        subject, target = intro_circuit.id + self._introduction, self._bid * bid_divisor(self._introduction)
-        self._attempts[intro_circuit] = ProofSearch(
+        subject, target = (
+            intro_circuit.id + self._introduction,
+            self._bid * pow_bid_size_divisor(self._introduction),
+        )
+        self._attempts[intro_circuit] = ProofOfWorkSearch(
             self._host, subject, price.salt, target, partial(self._on_proof_found, intro_circuit)
         )
 
-    def _on_proof_found(self, intro_circuit: IntroCircuitAddress, proof: Proof, now: float) -> None:
+    def _on_proof_found(self, intro_circuit: IntroCircuitAddress, proof: ProofOfWork, now: float) -> None:
         del self._attempts[intro_circuit]
         if not self._send_to(intro_circuit, proof, now):
             self.send(now, copies=1)

@@ -5,8 +5,8 @@ from typing import Any, Generic, TypeVar
 
 from lanternfish.directory import Relay
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.versions import PROTOCOLS
-from lanternfish.host import Host, TokenBucket, trim
+from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS
+from lanternfish.host import Host, TokenBucket, evict_oldest_entries
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.descriptors import Descriptor, SeederDescriptor
@@ -17,7 +17,13 @@ from lanternfish.rendezvous.messages import (
     ServiceRequest,
     last_hop_failed,
 )
-from lanternfish.rendezvous.topic import HOT_TOPIC_REPLICAS, REPLICAS, RESERVE_REPLICAS, Topic, day_of
+from lanternfish.rendezvous.topic import (
+    DESCRIPTOR_REPLICAS,
+    HOT_TOPIC_REPLICAS,
+    RESERVE_DESCRIPTOR_REPLICAS,
+    Topic,
+    topic_day_number,
+)
 from lanternfish.wire import Malformed, Reader
 
 PARALLEL_RING_READERS = 3
@@ -29,11 +35,11 @@ SLOW_POLL_INTERVAL_S = 15.0
 # about this long.
 CONGESTED_LOOKUP_PAUSE_S = 120.0
 MAX_UNANSWERED_POLLS = 4  # After this many unanswered polls in a row, the circuit is assumed to be dead.
-POLL_TIMEOUT_S = 1.5
+RING_POLL_TIMEOUT_S = 1.5
 # A ring relay may have just restarted, be dishonest or be flooded, so one of a lookup's circuits keeps moving
 # to other relays. It moves sooner if the current relay has no descriptors.
-EMPTY_RELAY_ROTATION_S = 5.0
-RELAY_ROTATION_S = 20.0
+EMPTY_RING_RELAY_ROTATION_INTERVAL_S = 5.0
+RING_RELAY_ROTATION_INTERVAL_S = 20.0
 AVOID_FAILED_RING_RELAY_S = 20.0
 LOOKUP_RETRY_PAUSE_S = 0.5
 NO_PATH_BACKOFF_S = 2.0
@@ -49,15 +55,15 @@ HOT_TOPIC_MEMORY_S = 300.0
 MAX_REMEMBERED_PEERS = 2048
 # A token bucket limits the new descriptors accepted from each ring relay, so that one relay cannot bury the
 # real seeders under fake ones.
-DESCRIPTOR_BURST = 80.0
+DESCRIPTOR_BURST_PER_RELAY = 80.0
 # This rate is doubled while no announced seeder works, because the real seeder's descriptor may then be the
 # last one on the relay.
 DESCRIPTORS_PER_RELAY_PER_S = 1.0
 
-R = TypeVar("R", bound=Descriptor)
+DescriptorT = TypeVar("DescriptorT", bound=Descriptor)
 
 
-class Lookup(Generic[R]):
+class DescriptorLookup(Generic[DescriptorT]):
     """Watches the ring for one topic's descriptors, and reports the new ones to `on_descriptor`.
 
     A descriptor is reported if `decode` accepts it, and no later version from the same signer has been seen.
@@ -70,8 +76,8 @@ class Lookup(Generic[R]):
         directory_client: DirectoryClient,
         uri: ShareUri,
         now: float,
-        decode: Callable[[bytes], R],
-        on_descriptor: Callable[[R, float], object],
+        decode: Callable[[bytes], DescriptorT],
+        on_descriptor: Callable[[DescriptorT, float], object],
     ) -> None:
         self.answered = False  # Whether any ring relay has answered yet.
         # Set by the owner when its connections are so slow that polling would be a large part of its traffic.
@@ -168,7 +174,7 @@ class Lookup(Generic[R]):
         return (self.congested and not self._wants_more_seeders) or self._circuits.budget.is_backing_off(now)
 
     def _topic(self, now: float) -> Topic:
-        return Topic.for_day(self._uri, day_of(self._uri, self._host.unix_time(now)))
+        return Topic.for_day(self._uri, topic_day_number(self._uri, self._host.unix_time(now)))
 
     def _ring(self, topic: Topic, count: int) -> list[Relay]:
         return (
@@ -179,8 +185,14 @@ class Lookup(Generic[R]):
 
     def _candidates(self, topic: Topic, hot: bool, now: float) -> list[Relay]:
         """Returns the ring relays to try, in order: replicas, reserves, and relays that recently failed."""
-        ring = self._ring(topic, HOT_TOPIC_REPLICAS if hot else REPLICAS + RESERVE_REPLICAS)
-        first, rest = (ring[REPLICAS:], ring[:REPLICAS]) if hot else (ring[:REPLICAS], ring[REPLICAS:])
+        ring = self._ring(
+            topic, HOT_TOPIC_REPLICAS if hot else DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS
+        )
+        first, rest = (
+            (ring[DESCRIPTOR_REPLICAS:], ring[:DESCRIPTOR_REPLICAS])
+            if hot
+            else (ring[:DESCRIPTOR_REPLICAS], ring[DESCRIPTOR_REPLICAS:])
+        )
         self._host.random.shuffle(first)
         self._avoided_until = {id: until for id, until in self._avoided_until.items() if until > now}
         taken = [reader.relay_id for reader in self._readers]
@@ -196,23 +208,23 @@ class Lookup(Generic[R]):
         descriptor = topic.decrypt_descriptor(sealed)
         if descriptor in self._descriptors:
             return True
-        bucket = self._buckets.pop(relay_id, None) or TokenBucket(DESCRIPTOR_BURST)
+        bucket = self._buckets.pop(relay_id, None) or TokenBucket(DESCRIPTOR_BURST_PER_RELAY)
         self._buckets[relay_id] = bucket
-        trim(self._buckets, 2 * HOT_TOPIC_REPLICAS)
+        evict_oldest_entries(self._buckets, 2 * HOT_TOPIC_REPLICAS)
         if not bucket.try_take(DESCRIPTORS_PER_RELAY_PER_S * (1 + self._alarmed), now):
             return False
         signed = self._decode(descriptor)
         self._descriptors[descriptor] = signed.key
-        trim(self._descriptors, MAX_REMEMBERED_PEERS)
+        evict_oldest_entries(self._descriptors, MAX_REMEMBERED_PEERS)
         if signed.version > self._versions.get(signed.key, -1):
             self._versions.pop(signed.key, None)
             self._versions[signed.key] = signed.version
-            trim(self._versions, MAX_REMEMBERED_PEERS)
+            evict_oldest_entries(self._versions, MAX_REMEMBERED_PEERS)
             self._on_descriptor(signed, now)
         return True
 
 
-class SeederLookup(Lookup[SeederDescriptor]):
+class SeederLookup(DescriptorLookup[SeederDescriptor]):
     """Looks up the seeders of a collection, skipping those that share no protocol version with this node."""
 
     def __init__(
@@ -225,7 +237,7 @@ class SeederLookup(Lookup[SeederDescriptor]):
         on_descriptor: Callable[[SeederDescriptor, float], object],
     ) -> None:
         def report_if_compatible(descriptor: SeederDescriptor, now: float) -> None:
-            if descriptor.protocols.overlaps(PROTOCOLS):
+            if descriptor.protocols.overlaps(SUPPORTED_PROTOCOL_VERSIONS):
                 on_descriptor(descriptor, now)
             else:
                 self._incompatible = True
@@ -245,7 +257,7 @@ class SeederLookup(Lookup[SeederDescriptor]):
 class _RingReader:
     """Reads a topic's descriptors over one circuit, from one ring relay at a time."""
 
-    def __init__(self, lookup: Lookup[Any], now: float, rotates: bool) -> None:
+    def __init__(self, lookup: DescriptorLookup[Any], now: float, rotates: bool) -> None:
         self.relay_id = b""
         self._rotates = rotates
         self._lookup = lookup
@@ -300,23 +312,28 @@ class _RingReader:
             self._circuit.send(
                 ServiceCommand.POLL, self._cursor.to_bytes(4) + bytes([self._lookup.flood_alarm_raised]), now
             )
-            self._timer.set(now + self._circuit.rtt + POLL_TIMEOUT_S)
+            self._timer.set(now + self._circuit.rtt + RING_POLL_TIMEOUT_S)
 
     def _should_move(self, now: float) -> bool:
-        stay = RELAY_ROTATION_S if self._found else EMPTY_RELAY_ROTATION_S
+        stay = RING_RELAY_ROTATION_INTERVAL_S if self._found else EMPTY_RING_RELAY_ROTATION_INTERVAL_S
         if self._rotates and self._lookup.wants_more_seeders and now > self._built_at + stay:
             return True
         if self._is_at_wrong_relay(now):
             return True
         # A reserve relay receives no more announcements once the replica that it replaced has recovered, so
         # the reader does not stay there for long.
-        stands_in = all(relay.id != self.relay_id for relay in self._lookup._ring(self._topic, REPLICAS))
+        stands_in = all(
+            relay.id != self.relay_id for relay in self._lookup._ring(self._topic, DESCRIPTOR_REPLICAS)
+        )
         return stands_in and now > self._built_at + AVOID_FAILED_RING_RELAY_S
 
     def _is_at_wrong_relay(self, now: float) -> bool:
         topic = self._lookup._topic(now)
         ring = self._lookup._ring(
-            topic, HOT_TOPIC_REPLICAS if self._at_overflow_replica else REPLICAS + RESERVE_REPLICAS
+            topic,
+            HOT_TOPIC_REPLICAS
+            if self._at_overflow_replica
+            else DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS,
         )
         return topic != self._topic or all(relay.id != self.relay_id for relay in ring)
 

@@ -7,7 +7,7 @@ from lanternfish.rendezvous.client.circuit_pool import CircuitPool
 # The number of circuits kept ready for public seeders, and again for hidden seeders. More circuits do not
 # make downloads start sooner (journal/daemon.md).
 SPARE_CIRCUITS_PER_SEEDER_KIND = 2
-REPLENISH_INTERVAL_S = 2.0
+CIRCUIT_POOL_REFILL_INTERVAL_S = 2.0
 
 # Preemptive circuits are replaced much less often than a download's spare circuits, because every idle user
 # adds this load to the network.
@@ -37,7 +37,7 @@ class PreemptiveCircuits:
         circuit_pool.reset_idle_times(now)
         circuit_pool.set_ping_interval(DOWNLOADING_PING_INTERVAL_S, now)
         # Refilling is postponed, so that the new builds do not delay the download's first lookups.
-        self._timer.set(now + REPLENISH_INTERVAL_S)
+        self._timer.set(now + CIRCUIT_POOL_REFILL_INTERVAL_S)
         return circuit_pool
 
     def close(self, now: float) -> None:
@@ -45,7 +45,7 @@ class PreemptiveCircuits:
         self._circuit_pool.close(now)
 
     def _replenish(self, now: float) -> None:
-        self._timer.set(now + REPLENISH_INTERVAL_S)
+        self._timer.set(now + CIRCUIT_POOL_REFILL_INTERVAL_S)
         self._circuit_pool.replenish(
             SPARE_CIRCUITS_PER_SEEDER_KIND, SPARE_CIRCUITS_PER_SEEDER_KIND, now, MAX_PREEMPTIVE_IDLE_S
         )

@@ -5,15 +5,20 @@ from dataclasses import dataclass
 
 from lanternfish.crypto import Initiator
 from lanternfish.directory import Relay, Side
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.client.introducer import Introducer, IntroductionBatcher
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import SeederDescriptor
-from lanternfish.rendezvous.introduction import MAX_HELLO_BYTES, Invitation, initiate_handshake, label
-from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceCommand, ServiceRequest
-from lanternfish.rendezvous.topic import day_of
+from lanternfish.rendezvous.introduction import (
+    MAX_HELLO_BYTES,
+    Invitation,
+    collection_label,
+    initiate_handshake,
+)
+from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceCommand, ServiceRequest
+from lanternfish.rendezvous.topic import topic_day_number
 from lanternfish.wire import Malformed, Reader
 
 # This exceeds the introduction timeout, so a rendezvous circuit is pinged only while it is an unused spare.
@@ -62,7 +67,7 @@ class RendezvousCircuit:
         self._circuits = circuits
         self._on_ready = on_ready
         self._on_failed = on_failed
-        self._cookie = host.random.randbytes(COOKIE_SIZE)
+        self._cookie = host.random.randbytes(RENDEZVOUS_COOKIE_SIZE)
         self._invited: _PendingInvitation | None = None
         self._deadline = host.timer(self._fail)
         self._retry = host.timer(self._send_again)
@@ -142,7 +147,7 @@ class RendezvousCircuit:
         self.circuit.spare = False
         if descriptor.public and not self._only_own_guards_available:
             self._circuits.seed_guards.close_if_last_hop_becomes_guard(self.circuit)
-        day = day_of(uri, self._host.unix_time(now))
+        day = topic_day_number(uri, self._host.unix_time(now))
         invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
         try:
             initiator = initiate_handshake(
@@ -152,7 +157,7 @@ class RendezvousCircuit:
             self.cause = "the seeder's key is unusable"
             self._deadline.set(now)
             return
-        introduction = label(uri, descriptor.key) + initiator.message
+        introduction = collection_label(uri, descriptor.key) + initiator.message
         self.cause = "the seeder does not answer"
         self._deadline.set(now + INTRODUCTION_TIMEOUT_S)
         if via is None:
@@ -207,8 +212,8 @@ class RendezvousCircuit:
             self._host.drops["forged greeting"] += 1
             return
         self._stop(now)
-        self.circuit.on_cell = ignore
-        self.circuit.on_close = ignore
+        self.circuit.on_cell = no_op_callback
+        self.circuit.on_close = no_op_callback
         invited.on_open(Connection(self.circuit, keys, invited.hello, greeting), now)
 
     def _on_circuit_failed(self, why: CloseReason, now: float) -> None:

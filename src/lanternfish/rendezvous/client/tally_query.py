@@ -10,13 +10,13 @@ from functools import partial
 
 from lanternfish.directory import Relay
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.messages import MAX_TALLIES_PER_REQUEST, ServiceRequest, TopicTally
-from lanternfish.rendezvous.topic import REPLICAS, Topic, day_of
+from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS, Topic, topic_day_number
 from lanternfish.wire import Malformed, Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 TALLY_CIRCUITS_PER_S = 4.0
 MAX_CONCURRENT_TALLY_CIRCUITS = 16  # Further requests are queued.
@@ -25,7 +25,7 @@ MAX_CONCURRENT_TALLY_CIRCUITS = 16  # Further requests are queued.
 RingPositions = dict[ShareUri, bytes]
 
 
-class TallyQuery:
+class SwarmSizeQuery:
     """Collects the ring relays' tallies for a set of collections, and passes them to `on_done`.
 
     Failed requests are not retried, so a collection may get fewer tallies than it has replicas, or none.
@@ -64,8 +64,8 @@ class TallyQuery:
         # The request that is currently being filled for each relay, by relay id.
         latest: dict[bytes, RingPositions] = {}
         for uri in self._tallies:
-            topic = Topic.for_day(uri, day_of(uri, self._host.unix_time(now)))
-            for relay in relays.ring_successors(topic.day, topic.position, REPLICAS):
+            topic = Topic.for_day(uri, topic_day_number(uri, self._host.unix_time(now)))
+            for relay in relays.ring_successors(topic.day, topic.position, DESCRIPTOR_REPLICAS):
                 if relay.id not in latest or len(latest[relay.id]) == MAX_TALLIES_PER_REQUEST:
                     latest[relay.id] = {}
                     requests.append((relay, latest[relay.id]))
@@ -90,10 +90,10 @@ class TallyQuery:
         if path := circuits.paths.choose_path(now, last=relay, busy=circuits.circuits_per_relay):
             self._in_flight[number] = circuits.build(
                 path,
-                bytes([ServiceRequest.TALLY]) + sized(b"".join(positions.values())),
+                bytes([ServiceRequest.TALLY]) + length_prefixed(b"".join(positions.values())),
                 now,
                 on_open=partial(self._on_reply, number, positions),
-                on_cell=ignore,
+                on_cell=no_op_callback,
                 on_close=partial(self._on_circuit_failed, number),
                 padded=True,
             )

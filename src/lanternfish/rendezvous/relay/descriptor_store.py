@@ -15,9 +15,9 @@ from lanternfish.host import Host, budget
 from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import (
-    ALARM_DURATION_S,
     DESCRIPTORS_PER_CELL,
     DESCRIPTORS_PER_REPLY,
+    FLOOD_ALARM_DURATION_S,
     MAX_TALLIES_PER_REQUEST,
     MIN_ANNOUNCEMENT_POW_SCORE,
     Announcement,
@@ -28,15 +28,15 @@ from lanternfish.rendezvous.messages import (
     act_when_confirmed,
 )
 from lanternfish.rendezvous.relay.demand import DemandCounter
-from lanternfish.rendezvous.topic import POSITION_SIZE
+from lanternfish.rendezvous.topic import RING_POSITION_SIZE
 from lanternfish.wire import Reader
 
 # When a topic or the whole store is full, a new announcement evicts the lowest bid if it bids more, and is
 # refused otherwise. Within a topic, announcements without bids evict each other in rotation, so that a
 # downloader eventually learns of every seeder in a large swarm.
 # Few enough that a downloader can try all the seeders at three ring relays within a minute.
-MAX_SLOTS_PER_TOPIC = 64
-MAX_SLOTS = budget.ANNOUNCEMENTS.max_entries
+MAX_DESCRIPTORS_PER_TOPIC = 64
+MAX_STORED_DESCRIPTORS = budget.ANNOUNCEMENTS.max_entries
 # This many of a topic's oldest descriptors cannot be evicted by newer announcements for the same topic.
 PROTECTED_OLDEST_SLOTS = 4
 # Public seeders use the least relay capacity, so this many of their descriptors are evicted last among equal
@@ -50,9 +50,11 @@ EXPIRY_SWEEP_INTERVAL_S = 10.0
 TOPICS_PER_SWEEP_STEP = 1000
 SWEEP_STEP_INTERVAL_S = 0.02
 
-PAGES_PER_POLL = 4
-PAGES_PER_S = 100.0  # The rate limit on pages sent to all downloaders together, about 1 Mbit/s.
-PAGE_BURST = 64
+DESCRIPTOR_PAGES_PER_POLL = 4
+MAX_DESCRIPTOR_PAGES_PER_S = (
+    100.0  # The rate limit on pages sent to all downloaders together, about 1 Mbit/s.
+)
+DESCRIPTOR_PAGE_BURST = 64
 MIN_PUSH_INTERVAL_S = 0.5  # Changes to a topic are pushed to each connected downloader at most this often.
 # A topic with more connected downloaders than this gets no pushes, and they must poll. Otherwise one
 # announcement would make the relay send too many cells.
@@ -101,7 +103,7 @@ class _StoredTopic:
 
     def note_alarm(self, flag: bytes, now: float) -> None:
         if any(flag):
-            self.alarm_until = now + ALARM_DURATION_S
+            self.alarm_until = now + FLOOD_ALARM_DURATION_S
 
     def is_hot(self, now: float, arriving: int = 0) -> bool:
         """Returns whether the topic is busy enough that downloaders should be redirected to further relays.
@@ -152,7 +154,7 @@ class DescriptorStore:
     def handle_announcement(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         announcement = Announcement.read(request)
         position, claim, proof = announcement.position, announcement.claim, announcement.proof
-        score = proof_of_work.score(position + claim, proof.salt, proof.nonce)
+        score = proof_of_work.proof_of_work_score(position + claim, proof.salt, proof.nonce)
         if score < MIN_ANNOUNCEMENT_POW_SCORE:
             self._host.drops["announcement lacks proof of work"] += 1
             return None
@@ -180,7 +182,7 @@ class DescriptorStore:
         else:
             self._host.drops["announcement outbid"] += 1
             self._forget_if_unused(position)
-        quote = proof_of_work.BidQuote(self._salts.current_salt(now), price)
+        quote = proof_of_work.ProofOfWorkQuote(self._salts.current_salt(now), price)
         return AnnouncementReceipt(stored, topic.is_hot(now), quote, now < topic.alarm_until).encode()
 
     def handle_lookup(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
@@ -188,7 +190,7 @@ class DescriptorStore:
 
         Sending that page changes no state, so it does not wait for the circuit to be confirmed.
         """
-        position = request.take(POSITION_SIZE)
+        position = request.take(RING_POSITION_SIZE)
         flags = request.take(min(2, request.remaining))
         page = self._first_page(self._topics.get(position) or _StoredTopic(now), now)
         add_reader = partial(self._add_reader, circuit_end, position, flags, page.hot, page.through)
@@ -217,11 +219,11 @@ class DescriptorStore:
 
     def handle_tally_request(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         positions, reply = (
-            Reader(request.read_length_prefixed()[: MAX_TALLIES_PER_REQUEST * POSITION_SIZE]),
+            Reader(request.read_length_prefixed()[: MAX_TALLIES_PER_REQUEST * RING_POSITION_SIZE]),
             b"",
         )
         while positions.remaining:
-            position = positions.take(POSITION_SIZE)
+            position = positions.take(RING_POSITION_SIZE)
             slots = self._topics[position].slots if position in self._topics else {}
             public = sum(slot.public for slot in slots.values())
             reply += TopicTally(len(slots), public, self._demand.published_count(position, now)).encode()
@@ -248,9 +250,9 @@ class DescriptorStore:
 
     def _topic_to_evict_from(self, topic: _StoredTopic) -> _StoredTopic | None:
         """Returns the topic that must lose a slot before `topic` can gain one, or None if there is room."""
-        if len(topic.slots) >= MAX_SLOTS_PER_TOPIC:
+        if len(topic.slots) >= MAX_DESCRIPTORS_PER_TOPIC:
             return topic
-        if self.slot_count < MAX_SLOTS * self._host.room:
+        if self.slot_count < MAX_STORED_DESCRIPTORS * self._host.room:
             return None
         while True:  # The whole store is full, so the topics lose slots in round-robin order.
             position, other = next(iter(self._topics.items()))
@@ -359,7 +361,7 @@ class _ReaderSession:
 
     def _queue_up(self, now: float) -> None:
         self._timer.cancel()
-        self._pages_owed = PAGES_PER_POLL
+        self._pages_owed = DESCRIPTOR_PAGES_PER_POLL
         self._scheduler.add(self, now)
 
 
@@ -377,9 +379,9 @@ class _PageScheduler:
         self._timer.set_no_later_than(now)
 
     def _send(self, now: float) -> None:
-        self._free_at = max(self._free_at, now - PAGE_BURST / PAGES_PER_S)
+        self._free_at = max(self._free_at, now - DESCRIPTOR_PAGE_BURST / MAX_DESCRIPTOR_PAGES_PER_S)
         while self.waiting and self._free_at <= now:
-            self._free_at += 1 / PAGES_PER_S
+            self._free_at += 1 / MAX_DESCRIPTOR_PAGES_PER_S
             reader, _ = self.waiting.popitem(last=False)
             if reader.send_page(now):
                 self.waiting[reader] = None

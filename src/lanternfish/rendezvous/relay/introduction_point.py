@@ -9,17 +9,26 @@ circuits.
 from bisect import insort
 from functools import partial
 
-from lanternfish.host import Host, TokenBucket, budget, trim
+from lanternfish.host import Host, TokenBucket, budget, evict_oldest_entries
 from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.descriptors import INTRO_CIRCUIT_ID_SIZE, intro_circuit_id
-from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES, MIN_INTRODUCTION_BYTES, bid_divisor
-from lanternfish.rendezvous.messages import CLAIM_SIZE, IntroduceStatus, ServiceCommand, act_when_confirmed
+from lanternfish.rendezvous.introduction import (
+    MAX_INTRODUCTION_BYTES,
+    MIN_INTRODUCTION_BYTES,
+    pow_bid_size_divisor,
+)
+from lanternfish.rendezvous.messages import (
+    CLAIM_SECRET_SIZE,
+    IntroduceStatus,
+    ServiceCommand,
+    act_when_confirmed,
+)
 from lanternfish.wire import Malformed, Reader, sizes
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
-INTRO_CELLS_PER_S = 4.0
-INTRO_CELL_BURST = 4.0
+MAX_INTRODUCTIONS_PER_CIRCUIT_PER_S = 4.0
+INTRODUCTION_BURST_PER_CIRCUIT = 4.0
 
 # When an introduction circuit's queue or the relay's total is full, a new introduction evicts that circuit's
 # lowest bid if it bids more, and is refused otherwise.
@@ -42,7 +51,7 @@ class _IntroCircuit:
         # Pairs of bid and introduction, sorted by highest bid and then by age.
         self.waiting: list[tuple[int, bytes]] = []
         self.price = 0  # The highest bid among the introductions that did not fit in the last cell sent.
-        self.bucket = TokenBucket(INTRO_CELL_BURST)
+        self.bucket = TokenBucket(INTRODUCTION_BURST_PER_CIRCUIT)
         self.timer = host.timer(partial(point._deliver, self))
 
 
@@ -53,11 +62,11 @@ class IntroductionPoint:
         self._host = host
         self._salts = proof_of_work.SaltIssuer(host)
         self._intro_circuits: dict[bytes, _IntroCircuit] = {}
-        self._spent: dict[proof_of_work.Proof, None] = {}
+        self._spent: dict[proof_of_work.ProofOfWork, None] = {}
         self.waiting_count = 0
 
     def register_intro_circuit(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
-        id = intro_circuit_id(request.take(CLAIM_SIZE))
+        id = intro_circuit_id(request.take(CLAIM_SECRET_SIZE))
         return act_when_confirmed(circuit_end, request, partial(self._register, id, circuit_end), now)
 
     def _register(self, id: bytes, circuit_end: CircuitEnd, now: float) -> bytes:
@@ -75,7 +84,7 @@ class IntroductionPoint:
     def forward_introduction(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes:
         id, proof, introduction = (
             request.take(INTRO_CIRCUIT_ID_SIZE),
-            proof_of_work.Proof.read(request),
+            proof_of_work.ProofOfWork.read(request),
             request.read_length_prefixed(),
         )
         if not MIN_INTRODUCTION_BYTES <= len(introduction) <= MAX_INTRODUCTION_BYTES:
@@ -84,7 +93,7 @@ class IntroductionPoint:
         if intro_circuit is None:
             return bytes([IntroduceStatus.NO_INTRO_CIRCUIT])
         waiting, bid = intro_circuit.waiting, self._bid(id, proof, introduction, now)
-        price = proof_of_work.BidQuote(self._salts.current_salt(now), intro_circuit.price).encode()
+        price = proof_of_work.ProofOfWorkQuote(self._salts.current_salt(now), intro_circuit.price).encode()
         if len(waiting) >= MAX_QUEUED_PER_INTRO_CIRCUIT or (
             waiting and self.waiting_count >= MAX_QUEUED_INTRODUCTIONS
         ):
@@ -98,28 +107,30 @@ class IntroductionPoint:
         intro_circuit.timer.set_no_later_than(now)
         return bytes([IntroduceStatus.ACCEPTED]) + price
 
-    def _bid(self, id: bytes, proof: proof_of_work.Proof, introduction: bytes, now: float) -> int:
+    def _bid(self, id: bytes, proof: proof_of_work.ProofOfWork, introduction: bytes, now: float) -> int:
         if (
-            proof.salt == proof_of_work.NO_SALT
+            proof.salt == proof_of_work.NO_POW_SALT
             or proof in self._spent
             or self._salts.expires_at(proof.salt, now) <= now
         ):
             return 0
         self._spent[proof] = None
-        trim(self._spent, MAX_REMEMBERED_PROOFS)
-        return proof_of_work.score(id + introduction, proof.salt, proof.nonce) // bid_divisor(introduction)
+        evict_oldest_entries(self._spent, MAX_REMEMBERED_PROOFS)
+        return proof_of_work.proof_of_work_score(
+            id + introduction, proof.salt, proof.nonce
+        ) // pow_bid_size_divisor(introduction)
 
     def _deliver(self, intro_circuit: _IntroCircuit, now: float) -> None:
-        if intro_circuit.bucket.available_tokens(INTRO_CELLS_PER_S, now) > 0:
+        if intro_circuit.bucket.available_tokens(MAX_INTRODUCTIONS_PER_CIRCUIT_PER_S, now) > 0:
             intro_circuit.bucket.spend()
             payload, waiting = b"", intro_circuit.waiting
-            while waiting and len(payload) + 2 + len(waiting[0][1]) <= sizes.PAYLOAD:
-                payload += sized(waiting.pop(0)[1])
+            while waiting and len(payload) + 2 + len(waiting[0][1]) <= sizes.CIRCUIT_PAYLOAD_SIZE:
+                payload += length_prefixed(waiting.pop(0)[1])
                 self.waiting_count -= 1
             intro_circuit.price = waiting[0][0] if waiting else 0
             intro_circuit.circuit_end.send(ServiceCommand.INTRODUCTIONS, payload, now)
         if intro_circuit.waiting:
-            intro_circuit.timer.set(now + 1 / INTRO_CELLS_PER_S)
+            intro_circuit.timer.set(now + 1 / MAX_INTRODUCTIONS_PER_CIRCUIT_PER_S)
 
     def _circuit_closed(self, id: bytes, circuit_end: CircuitEnd, now: float) -> None:
         intro_circuit = self._intro_circuits.get(id)

@@ -7,11 +7,11 @@ from functools import partial
 
 from lanternfish.host import Host
 from lanternfish.onion import CircuitEnd
-from lanternfish.rendezvous.messages import COOKIE_SIZE, ServiceCommand
+from lanternfish.rendezvous.messages import RENDEZVOUS_COOKIE_SIZE, ServiceCommand
 from lanternfish.wire import Reader
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
-GREETING_COPIES = 2  # The seeder's handshake reply is forwarded twice, in case one copy is lost.
+HANDSHAKE_REPLY_COPIES = 2  # The seeder's handshake reply is forwarded twice, in case one copy is lost.
 
 
 class RendezvousPoint:
@@ -22,7 +22,7 @@ class RendezvousPoint:
         self._waiting: dict[bytes, CircuitEnd] = {}
 
     def register_downloader(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
-        cookie = request.take(COOKIE_SIZE)
+        cookie = request.take(RENDEZVOUS_COOKIE_SIZE)
         if cookie in self._waiting:
             self._host.drops["rendezvous cookie already in use"] += 1
             return None
@@ -31,13 +31,13 @@ class RendezvousPoint:
         return b""
 
     def join_seeder_circuit(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
-        cookie, reply = request.take(COOKIE_SIZE), request.read_length_prefixed()
+        cookie, reply = request.take(RENDEZVOUS_COOKIE_SIZE), request.read_length_prefixed()
         downloader = self._waiting.pop(cookie, None)
         if downloader is None:
             self._host.drops["unknown rendezvous cookie"] += 1
             return None
-        for _ in range(GREETING_COPIES):
-            downloader.send(ServiceCommand.GREETING, sized(reply), now)
+        for _ in range(HANDSHAKE_REPLY_COPIES):
+            downloader.send(ServiceCommand.GREETING, length_prefixed(reply), now)
         downloader.splice(circuit_end)
         return b""
 

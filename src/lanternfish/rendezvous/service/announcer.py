@@ -13,31 +13,31 @@ import math
 from collections import deque
 from collections.abc import Callable
 
-from lanternfish.crypto import derive
+from lanternfish.crypto import derive_key
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.descriptors import Descriptor
 from lanternfish.rendezvous.messages import (
-    ALARM_DURATION_S,
-    CLAIM_SIZE,
+    CLAIM_SECRET_SIZE,
     DEFER_UNTIL_CONFIRMED,
+    FLOOD_ALARM_DURATION_S,
     MIN_ANNOUNCEMENT_POW_SCORE,
     Announcement,
     AnnouncementReceipt,
     ServiceRequest,
     last_hop_failed,
 )
-from lanternfish.rendezvous.proof_of_work import NO_SALT, BidQuote, Proof, ProofSearch
+from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWork, ProofOfWorkQuote, ProofOfWorkSearch
 from lanternfish.rendezvous.topic import (
+    DESCRIPTOR_REPLICAS,
     HOT_TOPIC_REPLICAS,
     MAX_CLOCK_SKEW_S,
-    REPLICAS,
-    RESERVE_REPLICAS,
+    RESERVE_DESCRIPTOR_REPLICAS,
     Topic,
-    day_of,
+    topic_day_number,
 )
 from lanternfish.wire import Malformed, Reader
 
@@ -45,19 +45,19 @@ from lanternfish.wire import Malformed, Reader
 # lengthens the interval, so that its total rate of announcements stays within `REANNOUNCEMENTS_PER_S`.
 MIN_REANNOUNCE_INTERVAL_S = 30.0
 REANNOUNCEMENTS_PER_S = 0.75
-INTERVALS_PER_LIFETIME = 3
+REANNOUNCEMENTS_PER_SLOT_LIFETIME = 3
 # The largest value that fits in the announcement's lifetime field. A ring relay may grant less.
 MAX_REQUESTED_LIFETIME_S = 2**16 - 1
 # Further announcements are queued. The queue is bounded, because it holds at most one entry for each topic at
 # each relay.
 MAX_CONCURRENT_ANNOUNCEMENTS = 32
-DAY_CHECK_INTERVAL_S = 300.0
+DAY_ROLLOVER_CHECK_INTERVAL_S = 300.0
 
 # An ordinary seeder announces a hot (very popular) topic to this many overflow replicas. An original or
 # public seeder announces to all of them.
 HOT_TOPIC_EXTRA_REPLICAS = 2
 FULL_TOPIC_REANNOUNCE_S = 15.0
-BIDDING_REANNOUNCE_S = FULL_TOPIC_REANNOUNCE_S / 3
+REANNOUNCE_INTERVAL_WHILE_BIDDING_S = FULL_TOPIC_REANNOUNCE_S / 3
 NEW_BID_PAUSE_S = 1.0
 # The delay before retrying a failed announcement, which doubles with each failure.
 INITIAL_RETRY_BACKOFF_S = 0.25
@@ -213,14 +213,17 @@ class PublishedDescriptor:
         assert self._descriptor is not None
         host = self.announcer.host
         days = sorted(
-            {day_of(self._uri, host.unix_time(now) + s) for s in (-MAX_CLOCK_SKEW_S, MAX_CLOCK_SKEW_S)}
+            {
+                topic_day_number(self._uri, host.unix_time(now) + s)
+                for s in (-MAX_CLOCK_SKEW_S, MAX_CLOCK_SKEW_S)
+            }
         )
         topics = [Topic.for_day(self._uri, day) for day in days]
         self._topics = {
             t: self._topics.get(t) or t.encrypt_descriptor(self._descriptor.encode(), host.random)
             for t in topics
         }
-        self._timer.set(now + DAY_CHECK_INTERVAL_S)
+        self._timer.set(now + DAY_ROLLOVER_CHECK_INTERVAL_S)
         self.reassign_ring_relays(now)
 
     def _relays_for(self, topic: Topic) -> list[Relay]:
@@ -229,15 +232,19 @@ class PublishedDescriptor:
             return []
         chosen: list[Relay] = []
         working, hot = 0, False
-        for relay in relays.ring_successors(topic.day, topic.position, REPLICAS + RESERVE_REPLICAS):
-            if working < REPLICAS:
+        for relay in relays.ring_successors(
+            topic.day, topic.position, DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS
+        ):
+            if working < DESCRIPTOR_REPLICAS:
                 placement = self._placements.get((topic, relay.id))
                 chosen.append(relay)
                 working += placement is None or not placement.failing
                 hot |= placement is not None and placement.hot
         if hot:
-            overflow = relays.ring_successors(topic.day, topic.position, HOT_TOPIC_REPLICAS)[REPLICAS:]
-            overflow.sort(key=lambda relay: derive(self.secret, b"extra" + relay.id))
+            overflow = relays.ring_successors(topic.day, topic.position, HOT_TOPIC_REPLICAS)[
+                DESCRIPTOR_REPLICAS:
+            ]
+            overflow.sort(key=lambda relay: derive_key(self.secret, b"extra" + relay.id))
             chosen += (
                 overflow if self.origin or self.announcer.public else overflow[:HOT_TOPIC_EXTRA_REPLICAS]
             )
@@ -262,12 +269,12 @@ class _Placement:
         self.alarm_until = self._nominal_bids_paused_until = now
         self._published = published
         self._announcer = published.announcer
-        self._claim = derive(published.secret, b"claim" + topic.position + relay.id, CLAIM_SIZE)
-        self._proof: Proof | None = None
-        self._salt, self._target = NO_SALT, MIN_ANNOUNCEMENT_POW_SCORE
+        self._claim = derive_key(published.secret, b"claim" + topic.position + relay.id, CLAIM_SECRET_SIZE)
+        self._proof: ProofOfWork | None = None
+        self._salt, self._target = NO_POW_SALT, MIN_ANNOUNCEMENT_POW_SCORE
         self._failures = 0
         self._sent = b""
-        self._search: ProofSearch | None = None
+        self._search: ProofOfWorkSearch | None = None
         self._circuit: Circuit | None = None
         self._closed = False
         self._timer = self._announcer.host.timer(self._prepare, now)
@@ -299,11 +306,11 @@ class _Placement:
             self._announcer.enqueue(self, now)
         else:
             subject = self.topic.position + self._claim
-            self._search = ProofSearch(
+            self._search = ProofOfWorkSearch(
                 self._announcer.host, subject, self._salt, self._target, self._on_proof_found
             )
 
-    def _on_proof_found(self, proof: Proof, now: float) -> None:
+    def _on_proof_found(self, proof: ProofOfWork, now: float) -> None:
         self._proof, self._search = proof, None
         self._announcer.enqueue(self, now)
 
@@ -318,7 +325,7 @@ class _Placement:
             return False
         self._sent = self._published.encrypted_for_topic(self.topic)
         lifetime = min(
-            int(announcer.reannounce_interval_s * INTERVALS_PER_LIFETIME), MAX_REQUESTED_LIFETIME_S
+            int(announcer.reannounce_interval_s * REANNOUNCEMENTS_PER_SLOT_LIFETIME), MAX_REQUESTED_LIFETIME_S
         )
         announcement = Announcement(
             self.topic.position, self._claim, lifetime, self._proof, self._sent, announcer.public
@@ -329,7 +336,7 @@ class _Placement:
             request,
             now,
             on_open=self._on_circuit_open,
-            on_cell=ignore,
+            on_cell=no_op_callback,
             on_close=self._on_circuit_failed,
         )
         return True
@@ -353,7 +360,7 @@ class _Placement:
         self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
         pause = self._announcer.reannounce_interval_s * self._announcer.host.random.uniform(0.75, 1.25)
         self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
-        self.alarm_until = now + ALARM_DURATION_S * receipt.alarm
+        self.alarm_until = now + FLOOD_ALARM_DURATION_S * receipt.alarm
         if not (self._published.origin and self.contested):
             self._target = MIN_ANNOUNCEMENT_POW_SCORE
         elif self._published.needs_proof_of_work(self.topic, now):
@@ -365,7 +372,7 @@ class _Placement:
         self._timer.set(now + pause if self._sent == self._published.encrypted_for_topic(self.topic) else now)
         self._published.on_announcement_result(now)
 
-    def _make_nominal_bid(self, price: BidQuote, now: float) -> float:
+    def _make_nominal_bid(self, price: ProofOfWorkQuote, now: float) -> float:
         """Prepares a cheap bid, which keeps an original seeder's slot as long as few other seeders bid.
 
         Returns the delay before the next announcement, in seconds.
@@ -377,9 +384,9 @@ class _Placement:
         elif self._salt != price.salt and (self.refused or now >= self._nominal_bids_paused_until):
             self._salt, self._proof = price.salt, None
             return NEW_BID_PAUSE_S
-        return FULL_TOPIC_REANNOUNCE_S if self.stored else BIDDING_REANNOUNCE_S
+        return FULL_TOPIC_REANNOUNCE_S if self.stored else REANNOUNCE_INTERVAL_WHILE_BIDDING_S
 
-    def _bid(self, price: BidQuote) -> float:
+    def _bid(self, price: ProofOfWorkQuote) -> float:
         """Prepares a bid above the relay's median bid, doubling the last bid if that one was refused.
 
         Returns the delay before the next announcement, in seconds.
@@ -391,8 +398,12 @@ class _Placement:
         target = min(MAX_SLOT_BID, max(MIN_SLOT_BID, needed, 2 * self._target * lost_a_bid))
         enough = self._target >= MAX_SLOT_BID or (self.stored and self._target > price.score)
         if enough and self._salt == price.salt:
-            return FULL_TOPIC_REANNOUNCE_S if self.stored else BIDDING_REANNOUNCE_S
-        pause = BIDDING_REANNOUNCE_S if self.stored and self.is_bidding_for_slot else NEW_BID_PAUSE_S
+            return FULL_TOPIC_REANNOUNCE_S if self.stored else REANNOUNCE_INTERVAL_WHILE_BIDDING_S
+        pause = (
+            REANNOUNCE_INTERVAL_WHILE_BIDDING_S
+            if self.stored and self.is_bidding_for_slot
+            else NEW_BID_PAUSE_S
+        )
         self._salt, self._target, self._proof = price.salt, target, None
         return pause
 

@@ -11,9 +11,9 @@ from lanternfish.rendezvous.descriptors import (
     IntroCircuitAddress,
     intro_circuit_id,
 )
-from lanternfish.rendezvous.introduction import unbundle
+from lanternfish.rendezvous.introduction import unbundle_introductions
 from lanternfish.rendezvous.messages import (
-    CLAIM_SIZE,
+    CLAIM_SECRET_SIZE,
     DEFER_UNTIL_CONFIRMED,
     ServiceCommand,
     ServiceRequest,
@@ -161,7 +161,11 @@ class _OwnIntroCircuit:
                 self._failures = 0
                 self._timer.set(now + NO_PATH_BACKOFF_S)
                 return
-            self.relay, self.claim, self._failures = path[-1], owner._host.random.randbytes(CLAIM_SIZE), 0
+            self.relay, self.claim, self._failures = (
+                path[-1],
+                owner._host.random.randbytes(CLAIM_SECRET_SIZE),
+                0,
+            )
         self._built_at = now
         self._confirmed = False
         request = bytes([ServiceRequest.LISTEN]) + self.claim + DEFER_UNTIL_CONFIRMED
@@ -197,7 +201,7 @@ class _OwnIntroCircuit:
                 and reader.remaining > 2
                 and (each := reader.read_length_prefixed())
             ):
-                for introduction in unbundle(each):
+                for introduction in unbundle_introductions(each):
                     self._owner._on_introduction(introduction, now)
         except Malformed:
             self._owner._host.drops["malformed introductions"] += 1

@@ -3,14 +3,14 @@
 from collections.abc import Callable
 from functools import partial
 
-from lanternfish.crypto import Keys
+from lanternfish.crypto import SessionKeys
 from lanternfish.directory import Relay
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.introduction import Invitation
 from lanternfish.rendezvous.messages import ServiceCommand, ServiceRequest, last_hop_failed
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 MAX_BUILD_ATTEMPTS = 3
 
@@ -23,7 +23,7 @@ BUSY_RELAY_BACKOFF_S = 1.0
 # allows one circuit.
 RETRY_BUDGET_SLACK_S = 0.05
 # After this long the downloader will have given up, so the seeder stops waiting for the retry budget.
-JOIN_TIMEOUT_S = 8.0
+RENDEZVOUS_JOIN_TIMEOUT_S = 8.0
 # After this many retransmissions, the seeder leaves the connection to its own idle timeout.
 MAX_GREETING_RETRANSMITS = 6
 INITIAL_GREETING_RETRANSMIT_S = 0.5
@@ -42,7 +42,7 @@ class RendezvousJoin:
         circuits: CircuitManager,
         route: Callable[[float], tuple[Relay, ...] | None],
         invitation: Invitation,
-        keys: Keys,
+        keys: SessionKeys,
         reply: bytes,
         greeting: bytes,
         now: float,
@@ -55,7 +55,7 @@ class RendezvousJoin:
         self._reply = reply  # The second handshake message, which contains the encrypted greeting.
         self._greeting = greeting
         self._done = done
-        self._deadline = now + JOIN_TIMEOUT_S
+        self._deadline = now + RENDEZVOUS_JOIN_TIMEOUT_S
         self._builds = self._repeats = 0
         self._building: dict[int, Circuit] = {}
         self._circuit: Circuit | None = None
@@ -84,10 +84,10 @@ class RendezvousJoin:
         self._builds += 1
         self._building[self._builds] = self._circuits.build(
             path,
-            bytes([ServiceRequest.JOIN]) + self._invitation.cookie + sized(self._reply),
+            bytes([ServiceRequest.JOIN]) + self._invitation.cookie + length_prefixed(self._reply),
             now,
             on_open=partial(self._on_circuit_open, self._builds),
-            on_cell=ignore,
+            on_cell=no_op_callback,
             on_close=partial(self._on_circuit_failed, self._builds),
         )
         if len(path) > 1 and self._builds < MAX_BUILD_ATTEMPTS:
@@ -105,7 +105,7 @@ class RendezvousJoin:
     def _on_circuit_open(self, build: int, _reply: bytes, now: float) -> None:
         self._circuit = self._building.pop(build)
         self.abandon(now)
-        self._circuit.on_close = ignore
+        self._circuit.on_close = no_op_callback
         self._greeting_timer.set(now + INITIAL_GREETING_RETRANSMIT_S)
         hello = self._invitation.hello
         self._done(
@@ -121,4 +121,4 @@ class RendezvousJoin:
             self._greeting_timer.set(
                 now + INITIAL_GREETING_RETRANSMIT_S * GREETING_BACKOFF_FACTOR**self._repeats
             )
-        self._circuit.send(ServiceCommand.GREETING, sized(self._reply), now)
+        self._circuit.send(ServiceCommand.GREETING, length_prefixed(self._reply), now)

@@ -7,10 +7,10 @@ after a test fails, because the seeder chooses a test's last hop itself.
 
 from functools import partial
 
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.onion import Circuit, CircuitManager, CloseReason
 from lanternfish.rendezvous.messages import ServiceRequest
-from lanternfish.wire.reader import sized
+from lanternfish.wire.reader import length_prefixed
 
 LANE_CHECK_INTERVAL_S = 0.5
 # An unused lane is tested after this long, which is half of the time for which a lane stays eligible for
@@ -20,7 +20,7 @@ IDLE_LANE_TEST_AFTER_S = 90.0
 # of further circuits.
 MIN_LANE_TEST_INTERVAL_S = 3.0
 # A tally request for no topics, which changes no state at the last hop.
-LANE_TEST_REQUEST = bytes([ServiceRequest.TALLY]) + sized(b"")
+LANE_TEST_REQUEST = bytes([ServiceRequest.TALLY]) + length_prefixed(b"")
 
 
 class LaneTester:
@@ -55,7 +55,7 @@ class LaneTester:
                     LANE_TEST_REQUEST,
                     now,
                     on_open=partial(self._passed, guard.id),
-                    on_cell=ignore,
+                    on_cell=no_op_callback,
                     on_close=partial(self._failed, guard.id, lane.suspect),
                 )
 

@@ -3,21 +3,26 @@
 from collections.abc import Callable
 from functools import partial
 
-from lanternfish.crypto import KEY_SIZE, derive
+from lanternfish.crypto import KEY_SIZE, derive_key
 from lanternfish.directory import Relay, Side
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.client.client import NO_RELAY_ANSWERS_MESSAGE
-from lanternfish.host import Host, trim
+from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import SeederDescriptor, SeederKeys
-from lanternfish.rendezvous.introduction import LABEL_SIZE, Invitation, label, respond_to_handshake
+from lanternfish.rendezvous.introduction import (
+    COLLECTION_LABEL_SIZE,
+    Invitation,
+    collection_label,
+    respond_to_handshake,
+)
 from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescriptor
 from lanternfish.rendezvous.service.intro_circuits import IntroCircuitSet
 from lanternfish.rendezvous.service.join import RendezvousJoin
 from lanternfish.rendezvous.service.lane_tester import LaneTester
-from lanternfish.rendezvous.topic import day_of
+from lanternfish.rendezvous.topic import topic_day_number
 from lanternfish.wire import Malformed, Reader
 
 # A seeder has at most this many sets of introduction circuits, because each set causes traffic even when
@@ -41,7 +46,7 @@ def _secret_for(secret: bytes, public: bool) -> bytes:
     A relay that learnt a seeder's address while it was public therefore cannot recognise its keys once it is
     hidden.
     """
-    return derive(secret, b"public" if public else b"hidden")
+    return derive_key(secret, b"public" if public else b"hidden")
 
 
 def seeder_keys_of(secret: bytes, uri: ShareUri) -> list[bytes]:
@@ -49,7 +54,7 @@ def seeder_keys_of(secret: bytes, uri: ShareUri) -> list[bytes]:
     return [SeederKeys(_secret_for(secret, public), uri).key for public in (False, True)]
 
 
-class Listener:
+class SeederListener:
     """Accepts downloaders' connections for all the collections that one seeder offers."""
 
     def __init__(
@@ -67,10 +72,10 @@ class Listener:
         self._public = public
         self._announcer = Announcer(host, circuits, directory_client, public)
         self._lane_tester = LaneTester(host, circuits)
-        self._offers: dict[bytes, Offer] = {}  # Keyed by the label that starts each introduction.
-        self._sets: dict[IntroCircuitSet, list[Offer]] = {}
+        self._offers: dict[bytes, OfferedCollection] = {}  # Keyed by the label that starts each introduction.
+        self._sets: dict[IntroCircuitSet, list[OfferedCollection]] = {}
         self._replay_cache: dict[bytes, None] = {}
-        self._joins: dict[RendezvousJoin, Offer] = {}
+        self._joins: dict[RendezvousJoin, OfferedCollection] = {}
         directory_client.listeners.append(self._list_changed)
 
     def offer(
@@ -82,7 +87,7 @@ class Listener:
         admit: AdmitCallback,
         on_open: Callable[[Connection, float], object],
         on_findable: Callable[[float], object],
-    ) -> "Offer":
+    ) -> "OfferedCollection":
         """Starts announcing a collection and accepting connections for it.
 
         `admit` receives a downloader's hello, and returns the seeder's greeting, or None to ignore the
@@ -92,7 +97,7 @@ class Listener:
             intro_circuits = self._open_intro_circuits(now)
         else:
             intro_circuits = min(self._sets, key=lambda intro_circuits: len(self._sets[intro_circuits]))
-        offer = Offer(self, intro_circuits, uri, complete, now, admit, on_open, on_findable)
+        offer = OfferedCollection(self, intro_circuits, uri, complete, now, admit, on_open, on_findable)
         assert offer._label not in self._offers, "offered twice"
         self._offers[offer._label] = offer
         self._sets[intro_circuits].append(offer)
@@ -103,7 +108,7 @@ class Listener:
         def deliver(introduction: bytes, now: float) -> None:
             # An introduction is answered only if it arrived on a circuit listed in that collection's
             # descriptor. Otherwise an attacker could test whether two collections have the same seeder.
-            offer = self._offers.get(introduction[:LABEL_SIZE])
+            offer = self._offers.get(introduction[:COLLECTION_LABEL_SIZE])
             if offer is not None and offer._intro_circuits is intro_circuits:
                 offer.answer_introduction(introduction, now)
             else:
@@ -131,9 +136,9 @@ class Listener:
         for offer in list(self._offers.values()):
             offer._published.reassign_ring_relays(now)
 
-    def _answer(self, offer: "Offer", introduction: bytes, now: float) -> str | None:
+    def _answer(self, offer: "OfferedCollection", introduction: bytes, now: float) -> str | None:
         """Answers an introduction and returns None, or returns the reason for ignoring the introduction."""
-        message = introduction[LABEL_SIZE:]
+        message = introduction[COLLECTION_LABEL_SIZE:]
         # The replay cache key includes the collection's label. Otherwise an attacker could send the same
         # ephemeral key to two collections, and learn from the rejected replay that they have the same seeder.
         replay_key = offer._label + message[:KEY_SIZE]
@@ -148,7 +153,7 @@ class Listener:
             invitation = Invitation.read(Reader(responder.payload))
         except Malformed:
             return "malformed introduction"
-        if abs(invitation.day - day_of(offer._uri, self._host.unix_time(now))) > 1:
+        if abs(invitation.day - topic_day_number(offer._uri, self._host.unix_time(now))) > 1:
             return "introduction too old"
         relays = self._directory_client.current
         rendezvous_point = None if relays is None else relays.get_reachable(invitation.rendezvous_point_id)
@@ -156,7 +161,7 @@ class Listener:
             return "rendezvous point not allowed"
 
         self._replay_cache[replay_key] = None
-        trim(self._replay_cache, REPLAY_CACHE_INTRODUCTIONS)
+        evict_oldest_entries(self._replay_cache, REPLAY_CACHE_INTRODUCTIONS)
         greeting = offer._admit(invitation.hello, now)
         if greeting is None:
             return "introduction not admitted"
@@ -183,7 +188,7 @@ class Listener:
         if connection is not None:
             offer._on_open(connection, now)
 
-    def _withdraw(self, offer: "Offer", now: float) -> None:
+    def _withdraw(self, offer: "OfferedCollection", now: float) -> None:
         del self._offers[offer._label]
         for join in [join for join, owner in self._joins.items() if owner is offer]:
             del self._joins[join]
@@ -196,12 +201,12 @@ class Listener:
             self._lane_tester.stop(now)
 
 
-class Offer:
+class OfferedCollection:
     """One collection that a seeder offers, with its keys, its descriptor and its connection callbacks."""
 
     def __init__(
         self,
-        listener: Listener,
+        listener: SeederListener,
         intro_circuits: IntroCircuitSet,
         uri: ShareUri,
         complete: bool,
@@ -217,7 +222,7 @@ class Offer:
         self._listener = listener
         self._intro_circuits = intro_circuits
         self._uri = uri
-        self._label = label(uri, self.key)
+        self._label = collection_label(uri, self.key)
         self._complete = complete
         self._admit = admit
         self._on_open = on_open

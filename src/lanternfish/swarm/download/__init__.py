@@ -5,9 +5,9 @@ and `piece_writer` commits it to disk.
 """
 
 from lanternfish.swarm.download.availability_check import AvailabilityCheck
-from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
-from lanternfish.swarm.download.download import Download, store_queue
-from lanternfish.swarm.download.idle_pools import IdlePools
+from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
+from lanternfish.swarm.download.download import Download, disk_job_queue_name
+from lanternfish.swarm.download.idle_pools import IdleConnectionPools
 from lanternfish.swarm.download.on_demand import OnDemandFetcher
 from lanternfish.swarm.download.ping import Pinger
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
@@ -15,11 +15,11 @@ from lanternfish.swarm.download.throttle import DownloadRateLimiter
 __all__ = [
     "AvailabilityCheck",
     "ConnectionPool",
+    "ConnectionPoolOwner",
     "Download",
     "DownloadRateLimiter",
-    "IdlePools",
+    "IdleConnectionPools",
     "OnDemandFetcher",
     "Pinger",
-    "PoolOwner",
-    "store_queue",
+    "disk_job_queue_name",
 ]

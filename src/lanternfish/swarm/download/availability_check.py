@@ -7,14 +7,14 @@ lost file may be a single piece among thousands.
 
 from collections.abc import Callable
 
-from lanternfish.host import Host, ignore
+from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import Manifest
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import PeerState
-from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
-from lanternfish.swarm.download.fetch import Fetch
+from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
+from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
-from lanternfish.swarm.messages import manifest_parts
+from lanternfish.swarm.messages import manifest_parcel_count
 
 # A seeder fails the check once it falls this many seconds behind the minimum rate, so that a very slow seeder
 # cannot prolong the check indefinitely.
@@ -22,7 +22,7 @@ SEEDER_TIMEOUT_S = 120.0
 MIN_SEEDER_BYTES_PER_S = 20_000
 # After this many seeders have failed, the check concludes that no other seeder has the collection.
 MAX_SEEDERS_TRIED = 4
-REVIEW_INTERVAL_S = 0.5
+AVAILABILITY_REVIEW_INTERVAL_S = 0.5
 
 
 class AvailabilityCheck:
@@ -35,7 +35,7 @@ class AvailabilityCheck:
         self,
         host: Host,
         manifest: Manifest,
-        new_pool: Callable[[PoolOwner, float], ConnectionPool],
+        new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
         throttle: DownloadRateLimiter,
         now: float,
         is_own_key: Callable[[bytes], bool],
@@ -47,7 +47,7 @@ class AvailabilityCheck:
         self._throttle = throttle
         self._is_own_key = is_own_key
         self._on_verdict = on_verdict
-        self._everything = bits.first(manifest_parts(manifest.uri) + manifest.piece_count)
+        self._everything = bits.lowest_n_bits(manifest_parcel_count(manifest.uri) + manifest.piece_count)
         self._tried: list[bytes] = []  # The keys of the seeders that have been tried.
         self._begin_attempt(now)
         self._timer = host.timer(self._review, now)
@@ -59,16 +59,16 @@ class AvailabilityCheck:
     def _begin_attempt(self, now: float) -> None:
         """Starts a new fetch, so that pieces from one seeder are not credited to the next seeder."""
         self._seeder: PeerState | None = None
-        self._missing = bits.first(self._manifest.piece_count)
+        self._missing = bits.lowest_n_bits(self._manifest.piece_count)
         self._deadline = now + SEEDER_TIMEOUT_S
-        self._fetch = Fetch(
+        self._fetch = PieceFetcher(
             self._host,
             self._manifest.uri,
             self._new_pool,
             self._throttle,
             now,
             seeding=False,
-            on_manifest=ignore,
+            on_manifest=no_op_callback,
             on_piece=self._on_piece,
         )
         self._fetch.disable_endgame()
@@ -96,7 +96,7 @@ class AvailabilityCheck:
         self._fetch.table.free_completed_parcels()
 
     def _review(self, now: float) -> None:
-        self._timer.set(now + REVIEW_INTERVAL_S)
+        self._timer.set(now + AVAILABILITY_REVIEW_INTERVAL_S)
         if not self._seeder:
             if now > self._deadline or len(self._tried) >= MAX_SEEDERS_TRIED:
                 self._conclude(False, now)

@@ -9,15 +9,19 @@ from typing import Any
 from lanternfish.host import Host
 from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.swarm import messages
-from lanternfish.swarm.download.connection_state import TRANSITIONS, Signal, State
+from lanternfish.swarm.download.connection_state import (
+    CONNECTION_STATE_TRANSITIONS,
+    ConnectionSignal,
+    ConnectionState,
+)
 from lanternfish.swarm.messages import DownloaderMessage, SeederMessage
-from lanternfish.transport import Downlink, Receiver
+from lanternfish.transport import DownlinkAllocator, Receiver
 from lanternfish.wire import parity
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 # A connection's rate is averaged over this many seconds, or over this many chunks if that takes longer.
-RATE_WINDOW_S = 1.0
-RATE_WINDOW_CHUNKS = 16
+RATE_AVERAGING_WINDOW_S = 1.0
+RATE_AVERAGING_WINDOW_CHUNKS = 16
 MIN_CHUNKS_PER_S = 0.25
 
 # About this many chunks arrive while a new request waits for an acknowledgement to carry it to the seeder.
@@ -70,11 +74,11 @@ DEAD_SILENCE_RATIO = 2.0
 # A connection that received a cell this recently may be used to invite its seeder to open another connection.
 RESPONSIVE_WITHIN_S = 0.7
 # A connection counts as idle once its peer has had no piece that the download needs for this long.
-IDLE_AFTER_S = 1.0
+CONNECTION_IDLE_AFTER_S = 1.0
 
 # The fair-queueing weight of a download's acknowledgements in the user's own uplink, so that seeding does not
 # delay downloading.
-ACKNOWLEDGEMENT_WEIGHT = 16
+ACK_FAIR_QUEUE_WEIGHT = 16
 
 # The backoff before inviting a peer again doubles with each unanswered invitation, up to the first limit. The
 # second limit applies while the download has no connections at all.
@@ -121,7 +125,10 @@ class PeerState:
     @property
     def connections_counted_on(self) -> int:
         """The number of connections to this peer that are healthy or are expected to open soon."""
-        sound = sum(connection.state in (State.ACTIVE, State.IDLE) for connection in self.connections)
+        sound = sum(
+            connection.state in (ConnectionState.ACTIVE, ConnectionState.IDLE)
+            for connection in self.connections
+        )
         return sound + self.invitations - self.late_invitations
 
     def is_uplink_full(self, now: float) -> bool:
@@ -137,7 +144,7 @@ class PeerState:
             return False
         if self.failures and self.invitations > self.late_invitations:
             return False  # A peer that has failed gets only one invitation at a time, until it answers again.
-        return not any(connection.state is State.IDLE for connection in self.connections)
+        return not any(connection.state is ConnectionState.IDLE for connection in self.connections)
 
     def on_descriptor(self, descriptor: SeederDescriptor) -> None:
         if descriptor != self.descriptor:
@@ -186,7 +193,7 @@ class PeerState:
 
     def on_disconnected(self, connection: "DownloadConnection", now: float) -> None:
         self.connections.remove(connection)
-        served = connection.delivered and now <= connection.had_work_at + IDLE_AFTER_S
+        served = connection.delivered and now <= connection.had_work_at + CONNECTION_IDLE_AFTER_S
         self.last_rate = connection.rate_when_heard if served else 0
         self.has_served |= connection.delivered > 0
         if not self.connections:
@@ -226,7 +233,7 @@ class PeerState:
 
 
 class DownloadConnection:
-    """One connection to a seeder, with its outstanding requests, its measured rate and its `State`."""
+    """One connection to a seeder, with its outstanding requests, measured rate and `ConnectionState`."""
 
     def __init__(
         self,
@@ -237,13 +244,13 @@ class DownloadConnection:
         *,
         on_message: Callable[["DownloadConnection", bytes, float], None],
         on_close: Callable[["DownloadConnection", float], None],
-        downlink: Downlink | None,
+        downlink: DownlinkAllocator | None,
         slow_start: bool,
     ) -> None:
         self.peer = peer
         self.circuit = established.circuit
         self.opened_at = now
-        hello = messages.Hello.decode(established.hello)
+        hello = messages.DownloaderHello.decode(established.hello)
         self.watching = hello.watch
         self.share = hello.share
         self.urgent = False  # If set, the next requests are sent immediately and in duplicate.
@@ -264,7 +271,7 @@ class DownloadConnection:
         # The connection's recent peak rate, which decays slowly. It is zero until the rate has been measured.
         self.usual_rate = 0.0
         self.measured_for: float = 0
-        self.state = State.ACTIVE
+        self.state = ConnectionState.ACTIVE
         # The last time that this connection's peer had a piece that the download needs.
         self.had_work_at = now
         self._drain_deadline = math.inf
@@ -288,7 +295,7 @@ class DownloadConnection:
             downlink=downlink,
         )
         self.circuit.source = self.receiver.next_payload
-        self.circuit.weight = ACKNOWLEDGEMENT_WEIGHT
+        self.circuit.weight = ACK_FAIR_QUEUE_WEIGHT
         self.circuit.set_ping_interval(CIRCUIT_PING_AFTER_S, now)
         established.set_callbacks(self.receiver.receive, lambda now: on_close(self, now))
 
@@ -311,7 +318,7 @@ class DownloadConnection:
 
     @property
     def has_measured_rate(self) -> bool:
-        return self.measured_for > RATE_WINDOW_S
+        return self.measured_for > RATE_AVERAGING_WINDOW_S
 
     @property
     def is_irreplaceable(self) -> bool:
@@ -321,30 +328,34 @@ class DownloadConnection:
 
     @property
     def takes_requests(self) -> bool:
-        return self.state is not State.DRAINING
+        return self.state is not ConnectionState.DRAINING
 
-    def classify_health(self, min_rate: float, now: float) -> Signal:
+    def classify_health(self, min_rate: float, now: float) -> ConnectionSignal:
         """Classifies the connection's health.
 
         A connection with outstanding requests is degraded if it is slower than `min_rate`.
         """
         silence = self.silence_ratio(now)
         if silence > DEAD_SILENCE_RATIO or now > self._drain_deadline:
-            return Signal.DEAD
+            return ConnectionSignal.DEAD
         choked = (
             self.receiver.loss > DEGRADED_LOSS_FRACTION
             and self.rate < DEGRADED_USUAL_RATE_FRACTION * self.usual_rate
         )
         crawling = self.has_measured_rate and self.rate < min_rate
         if self.outstanding and (silence > SUSPECT_SILENCE_RATIO or choked or crawling):
-            return Signal.DEGRADED
+            return ConnectionSignal.DEGRADED
         drained = not self.takes_requests and not self.outstanding
-        return Signal.NO_WORK if drained or now > self.had_work_at + IDLE_AFTER_S else Signal.HEALTHY
+        return (
+            ConnectionSignal.NO_WORK
+            if drained or now > self.had_work_at + CONNECTION_IDLE_AFTER_S
+            else ConnectionSignal.HEALTHY
+        )
 
-    def apply_signal(self, signal: Signal, now: float) -> bool:
+    def apply_signal(self, signal: ConnectionSignal, now: float) -> bool:
         """Applies a signal to the connection's state machine. Returns whether the state changed."""
-        state = TRANSITIONS.get((self.state, signal))
-        if state is State.DRAINING:
+        state = CONNECTION_STATE_TRANSITIONS.get((self.state, signal))
+        if state is ConnectionState.DRAINING:
             self._drain_deadline = now + (2 * self.request_pipeline_s if self.delivered else 0)
         self.state = state or self.state
         return state is not None
@@ -391,7 +402,7 @@ class DownloadConnection:
             return
         self.measured_for += elapsed
         memory = min(
-            max(RATE_WINDOW_S, RATE_WINDOW_CHUNKS / self.rate),
+            max(RATE_AVERAGING_WINDOW_S, RATE_AVERAGING_WINDOW_CHUNKS / self.rate),
             INITIAL_ESTIMATE_WEIGHT_S + self.measured_for / 2,
         )
         weight = 1 - math.exp(-elapsed / memory)
@@ -443,9 +454,9 @@ class DownloadConnection:
             cancels[number] = cancels.get(number, 0) | chunks
         wants = [(number, chunks & self.asked.get(number, 0)) for number, chunks in self._wants]
         self._cancels, self._wants = [], []
-        for message in messages.span_messages(DownloaderMessage.CANCEL, cancels.items()):
+        for message in messages.encode_chunk_range_messages(DownloaderMessage.CANCEL, cancels.items()):
             self.receiver.send(message, now)
-        for message in messages.span_messages(DownloaderMessage.WANT, wants):
+        for message in messages.encode_chunk_range_messages(DownloaderMessage.WANT, wants):
             self.receiver.send(message, now, urgent=self.urgent or self._expected_since >= now)
         self.urgent = False
 
@@ -468,12 +479,12 @@ class DownloadConnection:
             "seeder": self.peer.descriptor.key.hex()[:8],
             "public": self.peer.descriptor.public,
             "health": "silent" if self.silence_ratio(now) > 1 else "flowing" if self.outstanding else "idle",
-            "rate": round(self.rate * CHUNK) if self.outstanding else 0,
+            "rate": round(self.rate * CHUNK_SIZE) if self.outstanding else 0,
             "rtt_ms": round(self.receiver.rtt * 1000),
             "loss": round(self.receiver.loss, 3),
         }
 
     def close(self, now: float) -> None:
-        self.state = State.CLOSED
+        self.state = ConnectionState.CLOSED
         self.receiver.close()
         self.circuit.close(now)

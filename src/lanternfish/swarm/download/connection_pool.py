@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
-from lanternfish.crypto import derive
+from lanternfish.crypto import derive_key
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import Host
 from lanternfish.manifest import ShareUri
@@ -22,19 +22,19 @@ from lanternfish.swarm.download.connection import (
     DownloadConnection,
     PeerState,
 )
-from lanternfish.swarm.download.connection_state import Signal, State
-from lanternfish.swarm.download.multipath import Multipath
+from lanternfish.swarm.download.connection_state import ConnectionSignal, ConnectionState
+from lanternfish.swarm.download.multipath import MultipathController
 from lanternfish.swarm.download.peer_list import PeerList
 from lanternfish.swarm.download.peer_ranking import rank_peers
 from lanternfish.swarm.download.stall_recovery import PEER_TRIAL_TIMEOUT_S, StallRecovery
-from lanternfish.swarm.download.trace import Trace
-from lanternfish.swarm.download.tuning import DEFAULT_TUNING, Tuning
-from lanternfish.swarm.messages import DownloaderMessage, FirstPieceShare, Hello, SeederMessage
+from lanternfish.swarm.download.trace import DownloadTraceWriter
+from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
+from lanternfish.swarm.messages import DownloaderHello, DownloaderMessage, FirstPieceShare, SeederMessage
 from lanternfish.swarm.wait import WaitReason
-from lanternfish.transport import Downlink
+from lanternfish.transport import DownlinkAllocator
 from lanternfish.wire import Malformed, Reader
 
-MAX_INVITATIONS = 16
+MAX_PENDING_INVITATIONS = 16
 
 # Up to this many idle connections may be kept in addition to the pool's size, because they cost almost
 # nothing.
@@ -53,7 +53,7 @@ HOLDINGS_REFRESH_INTERVAL_S = 15.0
 _CHUNK = int(SeederMessage.CHUNK)
 
 
-class PoolOwner(Protocol):
+class ConnectionPoolOwner(Protocol):
     """The user of a connection pool, such as a download, which receives its chunks and events."""
 
     def wants_manifest(self) -> bool: ...
@@ -78,7 +78,7 @@ class PoolOwner(Protocol):
 
 
 class ConnectionPool:
-    """Finds one collection's seeders, and keeps as many connections to them as `Multipath` asks for."""
+    """Finds one collection's seeders, and keeps as many connections as `MultipathController` asks for."""
 
     def __init__(
         self,
@@ -86,23 +86,23 @@ class ConnectionPool:
         circuits: CircuitManager,
         directory_client: DirectoryClient,
         uri: ShareUri,
-        owner: PoolOwner,
+        owner: ConnectionPoolOwner,
         now: float,
         circuit_pool: CircuitPool | None = None,
-        downlink: Downlink | None = None,
+        downlink: DownlinkAllocator | None = None,
         size: int | None = None,
-        tuning: Tuning = DEFAULT_TUNING,
+        tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
     ) -> None:
         """If `size` is given, the pool keeps exactly that many connections."""
         self.connections: list[DownloadConnection] = []
-        self.multipath = Multipath(tuning, now, size)
+        self.multipath = MultipathController(tuning, now, size)
         self.seeds = False  # Whether the downloader will seed the pieces that this pool fetches.
         # Called when the owner has finished with the pool. Code that replaces this callback must eventually
         # close the pool.
         self.on_released: Callable[[float], None] = self.close
         self._host = host
         self._tuning = tuning
-        self._trace = Trace(host, now)
+        self._trace = DownloadTraceWriter(host, now)
         self._circuits = circuits
         self._downlink = downlink
         self._directory_client = directory_client
@@ -159,10 +159,12 @@ class ConnectionPool:
     def adjust_connections(self, chunks_left: int, now: float) -> None:
         self._observe(now)
         backing_off = self._circuits.budget.is_backing_off(now)
-        self.multipath.update_connection_target(self._in_state(State.ACTIVE), chunks_left, backing_off, now)
+        self.multipath.update_connection_target(
+            self._in_state(ConnectionState.ACTIVE), chunks_left, backing_off, now
+        )
         self._trace.log_controller_state(self.multipath, self.connections, chunks_left, backing_off, now)
         for connection in self._surplus(now):
-            self._signal(connection, Signal.SURPLUS, now)
+            self._signal(connection, ConnectionSignal.SURPLUS, now)
         if backing_off:
             self._withdraw_surplus_invitations(now)
         late = self._late_invitations(now)
@@ -183,12 +185,12 @@ class ConnectionPool:
         self._finder.flood_alarm_raised = False
         self._finder.wants_more_seeders = False
 
-    def change_owner(self, owner: PoolOwner, now: float) -> None:
+    def change_owner(self, owner: ConnectionPoolOwner, now: float) -> None:
         self._owner = owner
         self.maintain_while_idle(now)
 
     def drop_connection(self, connection: DownloadConnection, now: float) -> None:
-        self._signal(connection, Signal.DEAD, now)
+        self._signal(connection, ConnectionSignal.DEAD, now)
 
     def ban(self, peer: PeerState, now: float) -> None:
         if not peer.banned:
@@ -219,7 +221,7 @@ class ConnectionPool:
         for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
             rendezvous.update_descriptor(descriptor, now)
 
-    def _in_state(self, state: State) -> list[DownloadConnection]:
+    def _in_state(self, state: ConnectionState) -> list[DownloadConnection]:
         return [connection for connection in self.connections if connection.state is state]
 
     def _observe(self, now: float) -> None:
@@ -235,11 +237,11 @@ class ConnectionPool:
 
     def _surplus(self, now: float) -> list[DownloadConnection]:
         """Returns the connections that the download should close or drain."""
-        active, idle = self._in_state(State.ACTIVE), self._in_state(State.IDLE)
+        active, idle = self._in_state(ConnectionState.ACTIVE), self._in_state(ConnectionState.IDLE)
         surplus = []
         if len(active) >= max(1, self.multipath.size - 1):
             # Suspect connections are closed once enough active connections have replaced them.
-            surplus += self._in_state(State.SUSPECT)
+            surplus += self._in_state(ConnectionState.SUSPECT)
         if worst := self.multipath.connection_to_drop(active, bool(self._candidates(now)), now):
             surplus.append(worst)
         longest_idle = min(idle, key=lambda connection: connection.had_work_at, default=None)
@@ -261,16 +263,16 @@ class ConnectionPool:
             return False
         return any(not peer.connections for peer in self._peer_list.invitable_peers(False, now))
 
-    def _signal(self, connection: DownloadConnection, signal: Signal, now: float) -> None:
+    def _signal(self, connection: DownloadConnection, signal: ConnectionSignal, now: float) -> None:
         if not connection.apply_signal(signal, now):
             return
         self._trace.log_state_transition(connection, signal, now)
-        if signal is Signal.DEGRADED:
+        if signal is ConnectionSignal.DEGRADED:
             self._penalise_path(connection, now)
             _pass_on_rate(connection, now)
-        if connection.state is State.IDLE:
+        if connection.state is ConnectionState.IDLE:
             connection.peer.on_no_wanted_pieces(now)
-        if connection.state is State.CLOSED:
+        if connection.state is ConnectionState.CLOSED:
             self._remove(connection, now)
 
     def _remove(self, connection: DownloadConnection, now: float) -> None:
@@ -326,7 +328,7 @@ class ConnectionPool:
                     connection.subscribe_to_holdings(now)
 
     def _all_idle(self) -> bool:
-        return all(connection.state is State.IDLE for connection in self.connections)
+        return all(connection.state is ConnectionState.IDLE for connection in self.connections)
 
     def _vacancies(self, now: float) -> int:
         """Returns how many more invitations to send.
@@ -338,8 +340,12 @@ class ConnectionPool:
         if self.multipath.fixed or self._circuits.budget.is_backing_off(now):
             return vacancies
         states = Counter(connection.state for connection in self.connections)
-        leaving = len(self._late_invitations(now)) + states[State.SUSPECT] + states[State.DRAINING]
-        return vacancies + min(states[State.IDLE], MAX_IDLE_CONNECTIONS) + min(leaving, size)
+        leaving = (
+            len(self._late_invitations(now))
+            + states[ConnectionState.SUSPECT]
+            + states[ConnectionState.DRAINING]
+        )
+        return vacancies + min(states[ConnectionState.IDLE], MAX_IDLE_CONNECTIONS) + min(leaving, size)
 
     def _in_use(self) -> list[Circuit]:
         lasting = [connection.circuit for connection in self.connections if connection.takes_requests]
@@ -353,7 +359,7 @@ class ConnectionPool:
         if self._directory_client.current is None:
             return
         spares = self._circuit_pool
-        while self._vacancies(now) > 0 and len(self._invited) < MAX_INVITATIONS and len(spares):
+        while self._vacancies(now) > 0 and len(self._invited) < MAX_PENDING_INVITATIONS and len(spares):
             reachable = (
                 peer for peer in self._candidates(now) if spares.spares_suitable_for(peer.descriptor, now)
             )
@@ -368,7 +374,7 @@ class ConnectionPool:
         vacancies = max(0, self._vacancies(now))
         wanted = min(self.multipath.size // self._tuning.connections_per_spare, self._tuning.max_spares)
         if self._candidates(now) or not (known or self._circuits.budget.is_backing_off(now)):
-            wanted += min(vacancies, MAX_INVITATIONS)
+            wanted += min(vacancies, MAX_PENDING_INVITATIONS)
         # A public seeder needs a rendezvous point on the seed side. Such a rendezvous point also suits a
         # hidden seeder.
         public = any(peer.descriptor.public for peer in known)
@@ -378,8 +384,8 @@ class ConnectionPool:
         self._finder.congested = self.multipath.is_congested
 
     def _send_invitation(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
-        hello = Hello(
-            token=derive(self._secret, peer.descriptor.key, messages.DOWNLOAD_TOKEN_SIZE),
+        hello = DownloaderHello(
+            token=derive_key(self._secret, peer.descriptor.key, messages.DOWNLOAD_TOKEN_SIZE),
             fair_rate=messages.round_up_rate(2 * self.multipath.typical_rate),
             rtt=rendezvous.circuit.rtt,
             watch=not peer.connections and not peer.invitations,
@@ -390,7 +396,9 @@ class ConnectionPool:
         # Sending the invitation over an open connection avoids building a circuit to one of the peer's
         # introduction points.
         carriers = [each for each in peer.connections if each.can_carry_invitation(now) and not peer.failures]
-        carrier = max(carriers, key=lambda each: (each.state is not State.SUSPECT, each.rate), default=None)
+        carrier = max(
+            carriers, key=lambda each: (each.state is not ConnectionState.SUSPECT, each.rate), default=None
+        )
         via = partial(self._introduce, carrier) if carrier else None
         peer.on_invited(now)
         self._stall_recovery.record_peer_trial(peer, now)
@@ -405,7 +413,7 @@ class ConnectionPool:
             introducers=self._introducers,
             on_open=on_open,
         )
-        if via and any(connection.state is State.SUSPECT for connection in peer.connections):
+        if via and any(connection.state is ConnectionState.SUSPECT for connection in peer.connections):
             rendezvous.resend_via_intro_points(now)
 
     def _is_enclosed(self, peer: PeerState) -> bool:
@@ -429,7 +437,7 @@ class ConnectionPool:
         peer = self._invited.pop(rendezvous)
         peer.on_invitation_answered(now)
         try:
-            has = messages.read_greeting(established.greeting)
+            has = messages.read_seeder_greeting(established.greeting)
         except Malformed:
             self.ban(peer, now)
         if peer.banned:
@@ -457,7 +465,7 @@ class ConnectionPool:
             self._owner.on_chunk(connection, number, message[4], message[5:], now)
             return
         try:
-            parcels = messages.read_set(Reader(message[1:]))
+            parcels = messages.read_bitset(Reader(message[1:]))
         except Malformed:
             self._host.drops["malformed news"] += 1
             return
@@ -473,7 +481,9 @@ def _pass_on_rate(failing: DownloadConnection, now: float) -> None:
     if failing.peer.is_uplink_full(now):
         siblings = (each for each in failing.peer.connections if each is not failing)
         heirs = [
-            each for each in siblings if each.classify_health(0, now) in (Signal.HEALTHY, Signal.NO_WORK)
+            each
+            for each in siblings
+            if each.classify_health(0, now) in (ConnectionSignal.HEALTHY, ConnectionSignal.NO_WORK)
         ]
         for heir in heirs:
             heir.inherit_rate(failing.usual_rate / len(heirs))

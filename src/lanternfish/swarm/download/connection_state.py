@@ -3,7 +3,7 @@
 from enum import Enum, auto
 
 
-class State(Enum):
+class ConnectionState(Enum):
     """The state of a download's connection, which decides whether it gets requests or is replaced."""
 
     # The connection has requests and is delivering. Only active connections count towards the pool's size.
@@ -15,7 +15,7 @@ class State(Enum):
     CLOSED = auto()
 
 
-class Signal(Enum):
+class ConnectionSignal(Enum):
     """The input to a connection's state machine.
 
     The connection observes the first four signals itself, and the multipath controller decides the last.
@@ -30,22 +30,22 @@ class Signal(Enum):
 
 
 # A signal that is not listed for a state leaves the state unchanged.
-TRANSITIONS = {
-    (State.ACTIVE, Signal.NO_WORK): State.IDLE,
-    (State.ACTIVE, Signal.DEGRADED): State.SUSPECT,
-    (State.ACTIVE, Signal.DEAD): State.CLOSED,
+CONNECTION_STATE_TRANSITIONS = {
+    (ConnectionState.ACTIVE, ConnectionSignal.NO_WORK): ConnectionState.IDLE,
+    (ConnectionState.ACTIVE, ConnectionSignal.DEGRADED): ConnectionState.SUSPECT,
+    (ConnectionState.ACTIVE, ConnectionSignal.DEAD): ConnectionState.CLOSED,
     # A surplus connection is drained first, because closing it would waste a round trip of cells that relays
     # have already carried.
-    (State.ACTIVE, Signal.SURPLUS): State.DRAINING,
-    (State.IDLE, Signal.HEALTHY): State.ACTIVE,
-    (State.IDLE, Signal.DEGRADED): State.SUSPECT,
-    (State.IDLE, Signal.DEAD): State.CLOSED,
-    (State.IDLE, Signal.SURPLUS): State.CLOSED,
-    (State.SUSPECT, Signal.HEALTHY): State.ACTIVE,
-    (State.SUSPECT, Signal.NO_WORK): State.IDLE,
-    (State.SUSPECT, Signal.DEAD): State.CLOSED,
-    (State.SUSPECT, Signal.SURPLUS): State.CLOSED,
-    (State.DRAINING, Signal.NO_WORK): State.CLOSED,
-    (State.DRAINING, Signal.DEGRADED): State.CLOSED,
-    (State.DRAINING, Signal.DEAD): State.CLOSED,
+    (ConnectionState.ACTIVE, ConnectionSignal.SURPLUS): ConnectionState.DRAINING,
+    (ConnectionState.IDLE, ConnectionSignal.HEALTHY): ConnectionState.ACTIVE,
+    (ConnectionState.IDLE, ConnectionSignal.DEGRADED): ConnectionState.SUSPECT,
+    (ConnectionState.IDLE, ConnectionSignal.DEAD): ConnectionState.CLOSED,
+    (ConnectionState.IDLE, ConnectionSignal.SURPLUS): ConnectionState.CLOSED,
+    (ConnectionState.SUSPECT, ConnectionSignal.HEALTHY): ConnectionState.ACTIVE,
+    (ConnectionState.SUSPECT, ConnectionSignal.NO_WORK): ConnectionState.IDLE,
+    (ConnectionState.SUSPECT, ConnectionSignal.DEAD): ConnectionState.CLOSED,
+    (ConnectionState.SUSPECT, ConnectionSignal.SURPLUS): ConnectionState.CLOSED,
+    (ConnectionState.DRAINING, ConnectionSignal.NO_WORK): ConnectionState.CLOSED,
+    (ConnectionState.DRAINING, ConnectionSignal.DEGRADED): ConnectionState.CLOSED,
+    (ConnectionState.DRAINING, ConnectionSignal.DEAD): ConnectionState.CLOSED,
 }

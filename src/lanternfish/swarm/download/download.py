@@ -12,23 +12,23 @@ from lanternfish.store import DownloadDestination, PieceSet, PieceStore, StoreEr
 from lanternfish.store.reuse import PieceReuseBatchResult
 from lanternfish.swarm import bits
 from lanternfish.swarm.disk_queue import DISK_RETRY_INTERVAL_S, DiskQueue
-from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
-from lanternfish.swarm.download.fetch import Fetch
+from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
+from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.piece_writer import PieceWriter
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.upload.seeding import Seeding
 from lanternfish.swarm.wait import WaitReason
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 PROGRESS_CHECK_INTERVAL_S = 1.0
 
 # The user is told why a download is waiting once no data has arrived for this long.
 STALL_REPORT_DELAY_S = 4.0
 
-NewSeeding = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
+SeedingFactory = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
 
-def store_queue(uri: ShareUri) -> str:
+def disk_job_queue_name(uri: ShareUri) -> str:
     """Returns the name of the job queue that runs a download's disk operations."""
     return f"store {uri.info_hash[:4].hex()}"
 
@@ -43,8 +43,8 @@ class Download:
         destination: DownloadDestination,
         now: float,
         *,
-        new_pool: Callable[[PoolOwner, float], ConnectionPool],
-        new_seeding: NewSeeding | None,
+        new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
+        new_seeding: SeedingFactory | None,
         throttle: DownloadRateLimiter,
         files: Collection[int] | None,
     ) -> None:
@@ -72,9 +72,9 @@ class Download:
         # about.
         self._set_aside = 0
         self._piece_writer: PieceWriter | None = None
-        self._disk_queue = DiskQueue(host, store_queue(uri), self._fail)
+        self._disk_queue = DiskQueue(host, disk_job_queue_name(uri), self._fail)
         self._new_fetch = partial(
-            Fetch,
+            PieceFetcher,
             host,
             uri,
             new_pool,
@@ -85,7 +85,7 @@ class Download:
         )
         # Fetching starts before the disk has been checked, because finding seeders takes seconds and is
         # nearly always necessary.
-        self.fetch: Fetch | None = self._new_fetch(now)
+        self.fetch: PieceFetcher | None = self._new_fetch(now)
         self._rate = 0.0
         self._chunks_seen = 0
         self._moved_at = now
@@ -177,7 +177,7 @@ class Download:
         if not self._destination.reuse:
             self._want(self._wanted - self.held, now)
         if self.fetch:
-            self.fetch.pool.multipath.set_age_from_stored_chunks(self.verified_bytes // CHUNK, now)
+            self.fetch.pool.multipath.set_age_from_stored_chunks(self.verified_bytes // CHUNK_SIZE, now)
         self._piece_writer = PieceWriter(
             self._host, self._disk_queue, self._destination, self.store, self.held, self._wanted, self
         )
@@ -193,7 +193,7 @@ class Download:
         assert self.store and self._piece_writer
         if self._new_seeding:
             self.seeding = self._new_seeding(
-                self.store, bits.of(self.held), now, self._piece_writer.queue_recheck
+                self.store, bits.bitset_of(self.held), now, self._piece_writer.queue_recheck
             )
             if self.fetch:
                 self.fetch.pool.ignore_own_key(self.seeding.key)
@@ -202,7 +202,7 @@ class Download:
         assert self.manifest
         if pieces:
             self.fetch = self.fetch or self._new_fetch(now)
-            self.fetch.want_pieces(self.manifest, bits.of(pieces), now)
+            self.fetch.want_pieces(self.manifest, bits.bitset_of(pieces), now)
 
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         assert self._piece_writer
@@ -228,7 +228,7 @@ class Download:
         self.held.update(pieces)
         self._progress(self._size(pieces))
         if self.seeding:
-            self.seeding.add_held_pieces(bits.of(pieces), now)
+            self.seeding.add_held_pieces(bits.bitset_of(pieces), now)
         else:
             self._start_seeding(now)
 
@@ -241,12 +241,12 @@ class Download:
         self._progress(-self._size(pieces))
         self._want(self._wanted.filter_members(pieces), now)
         if self.seeding:
-            self.seeding.remove_held_pieces(bits.of(pieces))
+            self.seeding.remove_held_pieces(bits.bitset_of(pieces))
 
     def on_found_intact(self, pieces: list[int], now: float) -> None:
         """Offers pieces again that failed verification while being served, but passed when reread."""
         if self.seeding:
-            self.seeding.add_held_pieces(bits.of(pieces), now)
+            self.seeding.add_held_pieces(bits.bitset_of(pieces), now)
 
     def on_saved(self, path: Path, now: float) -> None:
         self.saved = path
@@ -288,7 +288,7 @@ class Download:
         """Updates the download's rate, and reports why it is waiting whenever the reason changes."""
         self._timer.set(now + PROGRESS_CHECK_INTERVAL_S)
         chunks = self.fetch.table.received_chunks if self.fetch else 0
-        self._rate += ((chunks - self._chunks_seen) * CHUNK / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
+        self._rate += ((chunks - self._chunks_seen) * CHUNK_SIZE / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now
         # Any received chunk counts as progress, because on a slow connection a whole manifest or piece can

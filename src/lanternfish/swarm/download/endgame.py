@@ -42,7 +42,7 @@ STALLED_RATE_FRACTION = 0.125
 PARCEL_MAJORITY_FRACTION = 0.6
 
 
-def end_game(
+def rebalance_endgame_requests(
     table: RequestTable, connections: list[DownloadConnection], relays_have_room: bool, now: float
 ) -> None:
     """Rebalances requests once every parcel has been started, so that the last chunk arrives soonest."""
@@ -105,9 +105,9 @@ def _request_redundant_chunks(
             else MAX_SLOW_START_CHUNKS_PER_PARCEL - asked[connection]
         )
         count = math.ceil(max(0, min(share, room)))
-        chunks = bits.head(piece.free, count)
+        chunks = bits.keep_lowest_bits(piece.free, count)
         if connection.has_parity and piece.unasked_parity:
-            chunks |= bits.tail(piece.unasked_parity, count - chunks.bit_count())
+            chunks |= bits.keep_highest_bits(piece.unasked_parity, count - chunks.bit_count())
         elif (
             count
             and piece.lacking <= MAX_DUPLICATED_CHUNKS
@@ -136,7 +136,9 @@ def _steal_work(
         count = int(min(count, connection.max_outstanding_chunks - connection.outstanding))
         if count < 1:
             return
-        if chunks := bits.tail(chunks & partial_piece.missing & ~connection.asked.get(number, 0), count):
+        if chunks := bits.keep_highest_bits(
+            chunks & partial_piece.missing & ~connection.asked.get(number, 0), count
+        ):
             table.request_chunks(connection, partial_piece, chunks, now)
             slowest.cancel(number, chunks)
 
@@ -148,6 +150,6 @@ def _cancel_other_parcels(table: RequestTable, connection: DownloadConnection, a
     """
     in_flight = int(connection.rate * connection.receiver.rtt / 2)
     for number, chunks in [each for each in connection.asked.items() if each[0] not in awaited]:
-        if unsent := chunks ^ bits.head(chunks, max(0, in_flight)):
+        if unsent := chunks ^ bits.keep_lowest_bits(chunks, max(0, in_flight)):
             table.cancel_chunk_requests(connection, number, unsent)
         in_flight -= chunks.bit_count()

@@ -8,13 +8,13 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from lanternfish.host import Host
-from lanternfish.manifest import Manifest, ShareUri, verify_head, verify_piece
-from lanternfish.manifest.manifest import MAX_PIECES
+from lanternfish.manifest import Manifest, ShareUri, verify_piece, verify_piece_hashes
+from lanternfish.manifest.manifest import MAX_PIECES_PER_COLLECTION
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
-from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
-from lanternfish.swarm.download.first_piece import FirstPiece
-from lanternfish.swarm.download.manifest_turns import ManifestDeadline, ManifestTurns
+from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
+from lanternfish.swarm.download.first_piece import FirstPiecePrefetch
+from lanternfish.swarm.download.manifest_turns import ManifestDeadline, ManifestSourceRotation
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.request_table import RequestTable
@@ -26,26 +26,26 @@ from lanternfish.swarm.messages import (
     PARITY_PARCEL_OFFSET,
     FirstPieceShare,
     chunk_count,
-    manifest_parts,
+    manifest_parcel_count,
 )
 from lanternfish.wire import parity
-from lanternfish.wire.sizes import CHUNK, MAX_PARCEL
+from lanternfish.wire.sizes import CHUNK_SIZE, MAX_PARCEL_BYTES
 
-ASSIGN_INTERVAL_S = 0.1
-REVIEW_INTERVAL_S = 0.3
+REQUEST_ASSIGNMENT_INTERVAL_S = 0.1
+CONNECTION_REVIEW_INTERVAL_S = 0.3
 
 # A manifest of up to this size is requested in every connection's handshake, which saves a round trip.
-SMALL_MANIFEST_BYTES = 16 * CHUNK
+SMALL_MANIFEST_BYTES = 16 * CHUNK_SIZE
 
 
-class Fetch:
+class PieceFetcher:
     """Fetches a manifest and pieces from seeders, and passes each one to its owner once it is verified."""
 
     def __init__(
         self,
         host: Host,
         uri: ShareUri,
-        new_pool: Callable[[PoolOwner, float], ConnectionPool],
+        new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
         throttle: DownloadRateLimiter,
         now: float,
         *,
@@ -57,7 +57,7 @@ class Fetch:
         self._uri = uri
         self._on_manifest = on_manifest
         self._on_piece = on_piece
-        self._parts = manifest_parts(uri)
+        self._parts = manifest_parcel_count(uri)
         self._manifest: Manifest | None = None
         # The parts of the manifest received so far, or None when the manifest is not being fetched.
         self._manifest_parts: dict[int, PartialPiece] | None = None
@@ -65,12 +65,12 @@ class Fetch:
         self._heads: dict[int, Callable[[int, bytes, float], None]] = {}
         self._deadline = ManifestDeadline(chunk_count(uri.manifest_size))
         # Chooses a single peer to send the manifest. It exists only after a manifest was wrong or overdue.
-        self._turns: ManifestTurns | None = None
+        self._turns: ManifestSourceRotation | None = None
         self._closed = False
         self._review_at = now
         self.table = RequestTable(PiecePicker(host.random, seeding), throttle, self._size_of)
         self._scheduler = RequestScheduler(self.table)
-        self._first_piece = FirstPiece(self.table)
+        self._first_piece = FirstPiecePrefetch(self.table)
         # If the whole collection is wanted, a piece may be requested before the manifest has arrived.
         self.wants_every_piece = False
         self.pool = new_pool(self, now)
@@ -79,7 +79,7 @@ class Fetch:
 
     def want_manifest(self) -> None:
         self._manifest_parts = {}
-        self.table.start_over(bits.first(self._parts))
+        self.table.start_over(bits.lowest_n_bits(self._parts))
 
     def want_pieces(self, manifest: Manifest, pieces: int, now: float) -> None:
         self._manifest = manifest
@@ -101,7 +101,7 @@ class Fetch:
         """
         self._heads.update({piece + self._parts: on_head for piece in pieces})
         self._scheduler.awaited = []
-        self.want_pieces(manifest, bits.of(pieces), now)
+        self.want_pieces(manifest, bits.bitset_of(pieces), now)
 
     def disable_endgame(self) -> None:
         """Turns off redundant requests, which would double the cost of fetching a few pieces at a time."""
@@ -109,7 +109,7 @@ class Fetch:
 
     def prioritise_pieces(self, pieces: Iterable[int]) -> None:
         numbers = [piece + self._parts for piece in pieces]
-        self.table.picker.preferred = bits.of(numbers)
+        self.table.picker.preferred = bits.bitset_of(numbers)
         # Requests for hashes only are not made urgent, because parity chunks cover a whole parcel and cannot
         # speed them up.
         self._scheduler.awaited = [number for number in numbers if number not in self._heads]
@@ -141,7 +141,9 @@ class Fetch:
         if not (is_able and is_whole) or is_sparing or self.pool.connections:
             return None
         # Downloaders who will seed start with a random piece, so that they have different pieces to exchange.
-        return self._first_piece.next_share(self._host.random.randrange(MAX_PIECES) * self.pool.seeds)
+        return self._first_piece.next_share(
+            self._host.random.randrange(MAX_PIECES_PER_COLLECTION) * self.pool.seeds
+        )
 
     def on_open(self, connection: DownloadConnection, enclosure: bytes, now: float) -> None:
         if connection.share:
@@ -166,8 +168,8 @@ class Fetch:
         peer = connection.peer
         # The peer's bitset is limited to pieces that exist, because a claim to millions of pieces would slow
         # every operation on it.
-        real = bits.first(self._parts + self._manifest.piece_count) if self._manifest else FULL_BITSET
-        peer.clamp_holdings(bits.first(self._parts), real)
+        real = bits.lowest_n_bits(self._parts + self._manifest.piece_count) if self._manifest else FULL_BITSET
+        peer.clamp_holdings(bits.lowest_n_bits(self._parts), real)
         self.table.cancel_parcel_requests(connection, ~peer.has)
         self._timer.set_no_later_than(now)
 
@@ -177,18 +179,18 @@ class Fetch:
 
     def _size_of(self, number: int) -> int:
         if self._manifest is None:
-            return min(MAX_PARCEL, self._uri.manifest_size - number * MAX_PARCEL)
+            return min(MAX_PARCEL_BYTES, self._uri.manifest_size - number * MAX_PARCEL_BYTES)
         size = self._manifest.piece_hashes_size if number in self._heads else self._manifest.parcel_size
         return size(number - self._parts)
 
     def _tick(self, now: float) -> None:
-        self._timer.set(now + ASSIGN_INTERVAL_S)
+        self._timer.set(now + REQUEST_ASSIGNMENT_INTERVAL_S)
         if self._manifest:
             for connection in list(self._first_piece.waiting):
                 for held in self._first_piece.register_share(connection, self._manifest, now):
                     self.on_chunk(connection, *held, now)
         if now >= self._review_at:
-            self._review_at = now + REVIEW_INTERVAL_S
+            self._review_at = now + CONNECTION_REVIEW_INTERVAL_S
             peers, picker = self.pool.peers, self.table.picker
             picker.count_availability([s.has for s in peers], [s.taken for s in peers])
             for peer in peers:
@@ -196,7 +198,7 @@ class Fetch:
             if self._manifest and not self.table.parcels_left:
                 self.pool.maintain_while_idle(now)
             else:
-                self.pool.adjust_connections(self.table.parcels_left * MAX_PARCEL // CHUNK, now)
+                self.pool.adjust_connections(self.table.parcels_left * MAX_PARCEL_BYTES // CHUNK_SIZE, now)
         if self._manifest_parts is not None:
             self._give_turns(now)
         self._scheduler.relays_have_room = self.pool.allows_redundant_requests(now)
@@ -216,7 +218,7 @@ class Fetch:
 
     def _check(self, manifest: Manifest, partial_piece: PartialPiece) -> tuple[bytes, list[range]]:
         parcel = partial_piece.assemble_parcel()
-        verify = verify_head if partial_piece.number in self._heads else verify_piece
+        verify = verify_piece_hashes if partial_piece.number in self._heads else verify_piece
         return parcel, verify(manifest, partial_piece.number - self._parts, parcel)
 
     def _on_checked(self, partial_piece: PartialPiece, result: tuple[bytes, list[range]], now: float) -> None:
@@ -252,7 +254,7 @@ class Fetch:
         senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
         if len(senders) == 1:
             self.pool.ban(senders[0], now)
-        self._turns = self._turns or ManifestTurns()
+        self._turns = self._turns or ManifestSourceRotation()
         self.want_manifest()
         self._give_turns(now)
 
@@ -261,7 +263,7 @@ class Fetch:
         if self._turns is None:
             if not (self._deadline.is_overdue(received, now) and len(peers) > 1):
                 return
-            self._turns = ManifestTurns()
+            self._turns = ManifestSourceRotation()
         holder = self._turns.choose_current_peer(peers, received, now)
         if holder and holder is not self.table.only:
             self.table.only = holder

@@ -9,18 +9,23 @@ here until the request table can accept them.
 from lanternfish.manifest import Manifest
 from lanternfish.swarm.download.connection import DownloadConnection
 from lanternfish.swarm.download.request_table import RequestTable
-from lanternfish.swarm.messages import FIRST_PIECE_SHARES, MAX_SHARE_CHUNKS, FirstPieceShare, manifest_parts
+from lanternfish.swarm.messages import (
+    FIRST_PIECE_SHARES,
+    MAX_SHARE_CHUNKS,
+    FirstPieceShare,
+    manifest_parcel_count,
+)
 
 # A received chunk: the parcel's number, the chunk's index within the parcel, and the chunk's bytes.
-Chunk = tuple[int, int, bytes]
+ReceivedChunk = tuple[int, int, bytes]
 
 
-class FirstPiece:
+class FirstPiecePrefetch:
     """Assigns shares of the first piece to handshakes, and holds their chunks until the manifest arrives."""
 
     def __init__(self, table: RequestTable) -> None:
         # The chunks received on each connection whose share is not yet in the request table.
-        self.waiting: dict[DownloadConnection, list[Chunk]] = {}
+        self.waiting: dict[DownloadConnection, list[ReceivedChunk]] = {}
         self._table = table
         self._piece: int | None = None
         self._shares = 0
@@ -32,11 +37,13 @@ class FirstPiece:
         self._shares += 1
         return FirstPieceShare(self._piece, self._shares) if self._shares <= FIRST_PIECE_SHARES else None
 
-    def buffer_chunk(self, connection: DownloadConnection, chunk: Chunk) -> None:
+    def buffer_chunk(self, connection: DownloadConnection, chunk: ReceivedChunk) -> None:
         if len(self.waiting[connection]) < MAX_SHARE_CHUNKS:
             self.waiting[connection].append(chunk)
 
-    def register_share(self, connection: DownloadConnection, manifest: Manifest, now: float) -> list[Chunk]:
+    def register_share(
+        self, connection: DownloadConnection, manifest: Manifest, now: float
+    ) -> list[ReceivedChunk]:
         """Enters a connection's share in the request table, and returns the chunks that were held for it."""
         assert connection.share
         table = self._table
@@ -46,7 +53,7 @@ class FirstPiece:
         partial_piece = table.open.get(number)
         useful = 0
         is_head = partial_piece and partial_piece.size < manifest.parcel_size(
-            number - manifest_parts(manifest.uri)
+            number - manifest_parcel_count(manifest.uri)
         )
         if partial_piece and not partial_piece.failed_verification and not is_head:
             useful = chunks & (partial_piece.missing | partial_piece.unasked_parity)

@@ -12,10 +12,10 @@ from lanternfish.swarm.download.connection_pool import ConnectionPool
 IDLE_POOL_LIFETIME_S = 60.0
 # When more idle connection pools than this are kept, the one that has been idle longest is closed.
 MAX_IDLE_POOLS = 4
-REVIEW_INTERVAL_S = 2.0
+IDLE_POOL_REVIEW_INTERVAL_S = 2.0
 
 
-class IdlePools:
+class IdleConnectionPools:
     """Holds the connection pools that no fetch is using, at most one for each collection."""
 
     def __init__(self, host: Host) -> None:
@@ -44,4 +44,4 @@ class IdlePools:
             else:
                 pool.maintain_while_idle(now)
         if self._pools:
-            self._timer.set(now + REVIEW_INTERVAL_S)
+            self._timer.set(now + IDLE_POOL_REVIEW_INTERVAL_S)

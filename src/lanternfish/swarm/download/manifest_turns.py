@@ -9,14 +9,14 @@ jump the queue. A peer that sends nothing loses its turn within seconds.
 import math
 from collections.abc import Sequence
 
-from lanternfish.host import trim
+from lanternfish.host import evict_oldest_entries
 from lanternfish.swarm.download.connection import PeerState
-from lanternfish.swarm.download.peer_list import MAX_PEERS
+from lanternfish.swarm.download.peer_list import MAX_KNOWN_PEERS
 
 # The second half of a manifest is overdue once it has taken this many times as long as the first half, plus
 # this many seconds. Starting again with one peer then costs less than the time already wasted.
-OVERDUE_FACTOR = 2.0
-OVERDUE_SLACK_S = 10.0
+MANIFEST_OVERDUE_FACTOR = 2.0
+MANIFEST_OVERDUE_SLACK_S = 10.0
 
 # A peer's turn to send the manifest ends after the first timeout, or after the second timeout without a
 # chunk. Both timeouts double with each turn in which that peer failed, so that a slow but honest peer
@@ -41,11 +41,14 @@ class ManifestDeadline:
         if received:
             self._began_at = min(self._began_at, now)
         if received >= self._half:
-            self._due_at = min(self._due_at, now + OVERDUE_FACTOR * (now - self._began_at) + OVERDUE_SLACK_S)
+            self._due_at = min(
+                self._due_at,
+                now + MANIFEST_OVERDUE_FACTOR * (now - self._began_at) + MANIFEST_OVERDUE_SLACK_S,
+            )
         return now > self._due_at
 
 
-class ManifestTurns:
+class ManifestSourceRotation:
     """Gives peers turns at sending the whole manifest, and ends a turn that takes too long."""
 
     def __init__(self) -> None:
@@ -78,7 +81,7 @@ class ManifestTurns:
             self._failures[holder] = min(self._failures.pop(holder) + 1, MAX_TIMEOUT_DOUBLINGS)
         self._holder = next((peer for peer in self._failures if peer in connected), None)
         self._began_at = self._heard_at = now
-        trim(self._failures, MAX_PEERS)
+        evict_oldest_entries(self._failures, MAX_KNOWN_PEERS)
         return self._holder
 
     def next_peer(self, connected: Sequence[PeerState]) -> PeerState | None:

@@ -22,30 +22,32 @@ from collections.abc import Sequence
 from statistics import fmean
 
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
-from lanternfish.swarm.download.tuning import Tuning
+from lanternfish.swarm.download.tuning import MultipathParameters
 
-# A download with this rate, remaining work and age keeps `Tuning.reference_size` connections.
+# A download with this rate, remaining work and age keeps `MultipathParameters.reference_size` connections.
 REFERENCE_CHUNKS_PER_S = 200.0
 REFERENCE_REMAINING_CHUNKS = 20_000
-REFERENCE_AGE_S = 60.0
-MIN_AGE_S = 20.0  # A download that is younger than this gets the priority of a download of this age.
+REFERENCE_DOWNLOAD_AGE_S = 60.0
+MIN_EFFECTIVE_DOWNLOAD_AGE_S = (
+    20.0  # A download that is younger than this gets the priority of a download of this age.
+)
 # A resumed download is treated as if it had fetched its stored chunks at this rate. The rate is low, so that
 # a restart never sends a download to the back of the queue.
 RESUMED_CHUNKS_PER_S = 50.0
 
 # The number of connections changes only when its smoothed target differs from it by more than this.
-SIZE_HYSTERESIS_CONNECTIONS = 0.75
+CONNECTION_COUNT_HYSTERESIS = 0.75
 # The total rate that a download assumes until it has measured a connection.
 INITIAL_CHUNKS_PER_S = 1200.0
 
 
-def target_size(tuning: Tuning, rate: float, chunks_left: int, age: float) -> float:
+def target_connection_count(tuning: MultipathParameters, rate: float, chunks_left: int, age: float) -> float:
     """Returns the number of connections for a download of this total rate, remaining work and age."""
     priority = (
-        max(age, MIN_AGE_S)
+        max(age, MIN_EFFECTIVE_DOWNLOAD_AGE_S)
         / max(chunks_left, tuning.min_remaining_chunks)
         * REFERENCE_REMAINING_CHUNKS
-        / REFERENCE_AGE_S
+        / REFERENCE_DOWNLOAD_AGE_S
     )
     size = tuning.reference_size * math.pow(priority, tuning.priority_exponent)
     size *= math.pow(rate / REFERENCE_CHUNKS_PER_S, tuning.rate_exponent)
@@ -53,13 +55,13 @@ def target_size(tuning: Tuning, rate: float, chunks_left: int, age: float) -> fl
     return min(size, rate / tuning.min_connection_rate)
 
 
-class Multipath:
+class MultipathController:
     """Decides how many connections one download keeps, and which connection it should replace next.
 
     With a `fixed_size`, the number never changes, and only broken connections are replaced.
     """
 
-    def __init__(self, tuning: Tuning, now: float, fixed_size: int | None = None) -> None:
+    def __init__(self, tuning: MultipathParameters, now: float, fixed_size: int | None = None) -> None:
         self.tuning = tuning
         self.fixed = fixed_size is not None
         self.size = fixed_size or tuning.initial_size  # The number of connections that should be active.
@@ -116,7 +118,7 @@ class Multipath:
             self._smoothed_size += (wanted - self._smoothed_size) * -math.expm1(
                 -elapsed / tuning.size_smoothing_s
             )
-            if abs(self._smoothed_size - self.size) > SIZE_HYSTERESIS_CONNECTIONS:
+            if abs(self._smoothed_size - self.size) > CONNECTION_COUNT_HYSTERESIS:
                 self.size = round(self._smoothed_size)
 
     def connection_to_drop(
@@ -168,7 +170,7 @@ class Multipath:
         # connections to further peers.
         full_peers = sum(peer.is_uplink_full(now) for peer in peers)
         self.is_congested = rate < tuning.congested_download_rate and not full_peers
-        wanted = target_size(tuning, rate, chunks_left, self.age_s(now))
+        wanted = target_connection_count(tuning, rate, chunks_left, self.age_s(now))
         wanted = max(wanted, 1 + tuning.size_per_full_peer * full_peers)
         return min(wanted, tuning.max_size, 1 + sum(self._useful_connections(peer, now) for peer in peers))
 

@@ -6,8 +6,8 @@ from functools import partial
 from lanternfish.host import Host
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.swarm import bits
-from lanternfish.swarm.download.connection_pool import ConnectionPool, PoolOwner
-from lanternfish.swarm.download.fetch import Fetch
+from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
+from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.wait import WaitReason
 
@@ -25,7 +25,7 @@ class OnDemandFetcher:
         self,
         host: Host,
         uri: ShareUri,
-        new_pool: Callable[[PoolOwner, float], ConnectionPool],
+        new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
         throttle: DownloadRateLimiter,
         now: float,
         on_news: Callable[[float], object],
@@ -39,7 +39,7 @@ class OnDemandFetcher:
         self._on_news = on_news
         self._cache: dict[int, bytes] = {}
         self._asked: set[int] = set()
-        self._fetch = Fetch(
+        self._fetch = PieceFetcher(
             host,
             uri,
             new_pool,
@@ -62,12 +62,14 @@ class OnDemandFetcher:
         missing = [piece for piece in pieces if self.cached_parcel(piece) is None]
         if new := [piece for piece in missing if piece not in self._asked]:
             self._asked.update(new)
-            self._fetch.want_pieces(self.manifest, bits.of(new), now)
+            self._fetch.want_pieces(self.manifest, bits.bitset_of(new), now)
         self._fetch.prioritise_pieces(missing)
 
     def drop_unrequested_pieces(self, pieces: Sequence[int]) -> None:
         """Stops wanting the given pieces, except those that have already been requested from a peer."""
-        self._asked.difference_update(bits.members(self._fetch.drop_unrequested_pieces(bits.of(pieces))))
+        self._asked.difference_update(
+            bits.set_bit_indexes(self._fetch.drop_unrequested_pieces(bits.bitset_of(pieces)))
+        )
 
     def cached_parcel(self, piece: int) -> bytes | None:
         """Returns a piece's verified parcel, or None if the piece is not in the cache."""

@@ -4,9 +4,9 @@ from collections import defaultdict
 
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
-from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, PARITY_SET, chunk_count
+from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, PARITY_CHUNKS_BITSET, chunk_count
 from lanternfish.wire import parity
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 # Up to this many chunks from failed verifications are kept as evidence, to identify the peer that sent bad
 # data. Beyond that, the oldest are discarded.
@@ -42,12 +42,12 @@ class PartialPiece:
         self.chunks = [b""] * count
         # The peer that sent each chunk. The senders of parity chunks are appended at the end.
         self.senders: list[PeerState | None] = [None] * count
-        self.missing = bits.first(count)
+        self.missing = bits.lowest_n_bits(count)
         # The number of further chunks, either data or parity, that are needed to complete the parcel.
         self.lacking = count
         # The parity chunks received, each as its index, its sender and its bytes.
         self.parity: list[tuple[int, PeerState, bytes]] = []
-        self.unasked_parity = PARITY_SET
+        self.unasked_parity = PARITY_CHUNKS_BITSET
         # The bitset of chunks that are missing and not currently requested from any peer.
         self.free = self.missing
         # The connections on which any chunk of this parcel has been requested.
@@ -62,7 +62,7 @@ class PartialPiece:
     def is_unstarted(self) -> bool:
         """Whether no chunk of this parcel has arrived, and none is currently requested."""
         asked = any(self.number in connection.asked for connection in self.connections)
-        return not (asked or self.failed_verification or self.parity) and self.free == bits.first(
+        return not (asked or self.failed_verification or self.parity) and self.free == bits.lowest_n_bits(
             len(self.chunks)
         )
 
@@ -78,9 +78,11 @@ class PartialPiece:
 
         This may decode parity chunks, so call it on a worker thread.
         """
-        self.chunks[-1] = self.chunks[-1][: self.size - (len(self.chunks) - 1) * CHUNK]
+        self.chunks[-1] = self.chunks[-1][: self.size - (len(self.chunks) - 1) * CHUNK_SIZE]
         spares = {index - CHUNKS_IN_PARCEL: chunk for index, _, chunk in self.parity}
-        return b"".join(parity.restore(self.chunks, spares) if spares else self.chunks)[: self.size]
+        return b"".join(parity.recover_missing_chunks(self.chunks, spares) if spares else self.chunks)[
+            : self.size
+        ]
 
     def discard_corrupt_ranges(self, wrong: list[range]) -> list[PeerState]:
         """Discards the chunks that overlap the `wrong` byte ranges, and returns the peers certainly at fault.
@@ -94,13 +96,13 @@ class PartialPiece:
         # If chunks were reconstructed from parity, no peer is blamed yet, because one bad chunk corrupts
         # every reconstructed chunk. The reconstructed chunks are fetched directly first.
         for span in [] if self.missing else wrong:
-            indexes = range(span.start // CHUNK, chunk_count(span.stop))
+            indexes = range(span.start // CHUNK_SIZE, chunk_count(span.stop))
             sent = [(i, sender, self.chunks[i]) for i in indexes if (sender := self.senders[i])]
             if len({sender for _, sender, _ in sent}) == 1:
                 guilty.append(sent[0][1])
             else:
                 self.suspects = (self.suspects + sent)[-MAX_SUSPECT_CHUNKS:]
-            self.missing |= bits.first(len(indexes)) << indexes.start
+            self.missing |= bits.lowest_n_bits(len(indexes)) << indexes.start
         self.free = self.missing
         self.lacking = self.missing.bit_count()
         return guilty
@@ -109,5 +111,5 @@ class PartialPiece:
         """Returns the peers whose earlier chunks differ from the parcel, which must now be verified."""
         right = dict(enumerate(self.chunks))
         if any(index not in right for index, _, _ in self.suspects):
-            right |= enumerate(parity.encode(self.assemble_parcel()), CHUNKS_IN_PARCEL)
+            right |= enumerate(parity.compute_parity_chunks(self.assemble_parcel()), CHUNKS_IN_PARCEL)
         return [sender for index, sender, chunk in self.suspects if chunk != right[index]]

@@ -6,7 +6,7 @@ from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.swarm.download.connection import PeerState
 
 # When a download knows this many peers, a new peer replaces the unconnected peer that has failed most often.
-MAX_PEERS = 256
+MAX_KNOWN_PEERS = 256
 
 
 class PeerList:
@@ -24,7 +24,7 @@ class PeerList:
         if peer := self.peers.get(descriptor.key):
             peer.on_descriptor(descriptor)
             return peer
-        if len(self.peers) >= MAX_PEERS:
+        if len(self.peers) >= MAX_KNOWN_PEERS:
             unused = [peer for peer in self.peers.values() if not peer.connections and not peer.invitations]
             if not unused:
                 return None

@@ -6,12 +6,12 @@ from random import Random
 from statistics import fmean
 
 from lanternfish.swarm.download.connection import PeerState
-from lanternfish.swarm.download.connection_state import State
-from lanternfish.swarm.download.multipath import Multipath
+from lanternfish.swarm.download.connection_state import ConnectionState
+from lanternfish.swarm.download.multipath import MultipathController
 
 
 def rank_peers(
-    known: Collection[PeerState], stranded: bool, multipath: Multipath, random: Random, now: float
+    known: Collection[PeerState], stranded: bool, multipath: MultipathController, random: Random, now: float
 ) -> list[PeerState]:
     """Returns the peers that are worth another connection, the best first.
 
@@ -56,7 +56,9 @@ def rank_peers(
 def _expected_rate(peer: PeerState, typical_rate: float) -> float:
     """Estimates the rate that one more connection to a peer would get."""
     measured = [
-        each for each in peer.connections if each.has_measured_rate and each.state is not State.SUSPECT
+        each
+        for each in peer.connections
+        if each.has_measured_rate and each.state is not ConnectionState.SUSPECT
     ]
     if measured:
         return fmean(connection.rate_when_heard for connection in measured)

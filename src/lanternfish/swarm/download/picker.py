@@ -44,11 +44,11 @@ class PiecePicker:
         if not (candidates := self.unstarted & has):
             return None
         if urgent := candidates & self.preferred:
-            return bits.lowest(urgent)
+            return bits.lowest_set_bit(urgent)
         if not self._seeding and not self._held_by_more_than[0]:
             # Without a swarm there is no need for rarest-first, and disks write faster in sequential order.
-            return bits.lowest(candidates)
+            return bits.lowest_set_bit(candidates)
         for common in self._held_by_more_than:
             if rare := candidates & ~common:
-                return bits.any_of(rare, self._random)
-        return bits.any_of(candidates, self._random)
+                return bits.random_set_bit(rare, self._random)
+        return bits.random_set_bit(candidates, self._random)

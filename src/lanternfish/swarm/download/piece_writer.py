@@ -16,7 +16,7 @@ from lanternfish.swarm.disk_queue import DiskQueue
 
 # Verified pieces are committed in batches at this interval, because syncing fifty pieces costs the same as
 # syncing one.
-COMMIT_INTERVAL_S = 0.25
+PIECE_COMMIT_INTERVAL_S = 0.25
 
 # One commit writes at most this many pieces. On a slow disk, committing the whole backlog at once would show
 # no progress for seconds.
@@ -100,7 +100,7 @@ class PieceWriter:
         if self._disk_queue.busy:
             return
         urgent = len(self._checked) >= min(len(self._lacking), MAX_PIECES_PER_COMMIT)
-        commit_at = now if urgent else self._committed_at + COMMIT_INTERVAL_S
+        commit_at = now if urgent else self._committed_at + PIECE_COMMIT_INTERVAL_S
         if self._checked and now >= commit_at:
             parcels = {
                 piece: self._checked.pop(piece) for piece in list(self._checked)[:MAX_PIECES_PER_COMMIT]

@@ -10,7 +10,7 @@ from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool
 from lanternfish.swarm.wait import WaitReason
 
-REVIEW_INTERVAL_S = 0.25
+PINGER_REVIEW_INTERVAL_S = 0.25
 
 # At most this many pings are awaiting a reply. Older pings are forgotten as lost.
 MAX_UNANSWERED_PINGS = 256
@@ -69,7 +69,7 @@ class Pinger:
         self._losses = 0
 
     def _review(self, now: float) -> None:
-        self._review_timer.set(now + REVIEW_INTERVAL_S)
+        self._review_timer.set(now + PINGER_REVIEW_INTERVAL_S)
         for connection in self._pool.connections:
             connection.had_work_at = now
         self._pool.adjust_connections(0, now)

@@ -11,7 +11,7 @@ from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, FULL_BITSET
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 # At most this many parcels are in memory, counted from their first request until they are on disk. At the
 # limit no new parcel is started, which is also how a slow disk slows the download.
@@ -52,7 +52,7 @@ class RequestTable:
         self, connection: DownloadConnection, partial_piece: PartialPiece, chunks: int, now: float
     ) -> None:
         connection.request_chunks(partial_piece.number, chunks, now)
-        self.throttle.spend(chunks.bit_count() * CHUNK)
+        self.throttle.spend(chunks.bit_count() * CHUNK_SIZE)
         if connection not in partial_piece.connections:
             partial_piece.connections.append(connection)
         partial_piece.free &= ~chunks

@@ -91,7 +91,7 @@ class RequestScheduler:
             self._bypass_silent_seeders(connection, now)
             self._report_losses_early(connection, now)
         if table.open and not table.picker.unstarted and not self.endgame_disabled:
-            endgame.end_game(table, connections, self.relays_have_room, now)
+            endgame.rebalance_endgame_requests(table, connections, self.relays_have_room, now)
         for partial_piece in table.open.values():
             if partial_piece.failed_verification:
                 self._rotate_failed_parcel(partial_piece, connections, now)
@@ -129,7 +129,9 @@ class RequestScheduler:
         ):
             for number, chunks in reversed(list(connection.asked.items())):
                 if (excess := int(connection.outstanding - depth)) > 0:
-                    self._table.cancel_chunk_requests(connection, number, bits.tail(chunks, excess))
+                    self._table.cancel_chunk_requests(
+                        connection, number, bits.keep_highest_bits(chunks, excess)
+                    )
 
     def _top_up(self, connection: DownloadConnection, now: float) -> None:
         table, depth = self._table, min(_pipeline_depth(connection, now), connection.max_outstanding_chunks)
@@ -150,7 +152,7 @@ class RequestScheduler:
                     MIN_REQUEST_CHUNKS, depth - connection.outstanding, connection.rate * REQUEST_BATCH_TIME_S
                 )
                 batch = min(batch, connection.max_outstanding_chunks - connection.outstanding)
-                chunks = bits.head(chunks, int(batch))
+                chunks = bits.keep_lowest_bits(chunks, int(batch))
             table.request_chunks(connection, partial_piece, chunks, now)
         connection.had_work_at = now
 
@@ -184,7 +186,10 @@ class RequestScheduler:
             unproven = not any(other.delivered for other in partial_piece.connections)
             if unproven and connection.peer.has >> number & 1 and not partial_piece.failed_verification:
                 self._table.request_chunks(
-                    connection, partial_piece, bits.tail(partial_piece.missing, MIN_REQUEST_CHUNKS), now
+                    connection,
+                    partial_piece,
+                    bits.keep_highest_bits(partial_piece.missing, MIN_REQUEST_CHUNKS),
+                    now,
                 )
                 return
 
@@ -203,7 +208,7 @@ class RequestScheduler:
                     - connection.outstanding
                 )
                 unasked = partial_piece.missing & ~connection.asked.get(number, 0)
-                if chunks := bits.head(unasked, max(0, int(room))):
+                if chunks := bits.keep_lowest_bits(unasked, max(0, int(room))):
                     self._table.request_chunks(connection, partial_piece, chunks, now)
 
     def _report_losses_early(self, connection: DownloadConnection, now: float) -> None:

@@ -13,7 +13,7 @@ from lanternfish.host import Host
 from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
-from lanternfish.swarm.download.connection_state import State
+from lanternfish.swarm.download.connection_state import ConnectionState
 
 # A download is stalled when it has known of peers for this long without receiving this many chunks.
 STALLED_AFTER_S = 5.0
@@ -22,7 +22,7 @@ MIN_PROGRESS_CHUNKS = 16
 # When too many trials are running, a peer that has been silent for this long, enough for two invitations, is
 # dropped to make room. Three ring relays can name about 200 peers.
 SILENT_PEER_TIMEOUT_S = 5.0
-MAX_CONCURRENT_TRIALS = 80
+MAX_CONCURRENT_PEER_TRIALS = 80
 # A stalled download first tries one new peer per second, and doubles that rate at this interval. It starts
 # slowly because each trial takes three circuits, and most stalls end when a broken connection is replaced.
 TRIAL_RATE_DOUBLING_S = 1.0
@@ -35,7 +35,7 @@ KNOWN_PEER_RETRY_INTERVAL_S = 12.0
 # The flood alarm is raised after this long without progress. The alarm makes seeders compute proofs of work,
 # so a local fault must not raise it. A peer therefore counts as tried only once it has been invited, which
 # requires a working circuit.
-ALARM_AFTER_S = 12.0
+RAISE_FLOOD_ALARM_AFTER_S = 12.0
 # The flood alarm is raised only after this many peers, or half of all known peers, have been tried in vain.
 PEERS_TRIED_BEFORE_ALARM = 48
 
@@ -90,7 +90,9 @@ class StallRecovery:
             )
         elif self.searching:
             self._stop_search(now)
-        self.alarmed = now >= self._flowed_at + ALARM_AFTER_S and self._tried_in_vain(peers, connections, now)
+        self.alarmed = now >= self._flowed_at + RAISE_FLOOD_ALARM_AFTER_S and self._tried_in_vain(
+            peers, connections, now
+        )
 
     def reset_while_idle(self, now: float) -> None:
         """Records that no pieces are wanted, so that the lack of data does not count as a stall."""
@@ -124,7 +126,7 @@ class StallRecovery:
         # is slow, and retrying the same peers would add to the load. One known peer is still retried
         # occasionally, so that a fast seeder cannot displace the others and then withhold data.
         waiting.sort(key=lambda peer: (peer.tried_at, not peer.descriptor.complete))
-        if any(each.delivered and each.state is State.ACTIVE for each in connections):
+        if any(each.delivered and each.state is ConnectionState.ACTIVE for each in connections):
             is_due = now > max(self._flowed_at, self._sent_at) + KNOWN_PEER_RETRY_INTERVAL_S
             untried = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
             waiting = untried or (waiting[:1] if is_due else [])
@@ -132,7 +134,7 @@ class StallRecovery:
         for peer in waiting[:allowed]:
             if self._circuits.build_delay_s(now) or self._circuits.budget.is_backing_off(now):
                 break
-            if len(self._building) + len(self._invited) + len(connections) >= MAX_CONCURRENT_TRIALS:
+            if len(self._building) + len(self._invited) + len(connections) >= MAX_CONCURRENT_PEER_TRIALS:
                 if self._invited and now > self._invited[0].invited_at + SILENT_PEER_TIMEOUT_S:
                     self._give_up(self._invited.pop(0), now)
                 else:

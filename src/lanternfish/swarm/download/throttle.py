@@ -4,7 +4,7 @@ import math
 
 from lanternfish.host import TokenBucket
 
-BURST_TIME_S = 1.0
+RATE_LIMIT_BURST_S = 1.0
 
 
 class DownloadRateLimiter:
@@ -17,7 +17,7 @@ class DownloadRateLimiter:
     def available_bytes(self, now: float) -> float:
         if self.rate is None:
             return math.inf
-        self._bucket.burst = self.rate * BURST_TIME_S
+        self._bucket.burst = self.rate * RATE_LIMIT_BURST_S
         return self._bucket.available_tokens(self.rate, now)
 
     def spend(self, size: int) -> None:

@@ -10,13 +10,13 @@ from weakref import WeakKeyDictionary
 
 from lanternfish.host import Host
 from lanternfish.swarm.download.connection import DownloadConnection
-from lanternfish.swarm.download.connection_state import Signal
-from lanternfish.swarm.download.multipath import Multipath
+from lanternfish.swarm.download.connection_state import ConnectionSignal
+from lanternfish.swarm.download.multipath import MultipathController
 
 _download_numbers = count()
 
 
-class Trace:
+class DownloadTraceWriter:
     """Writes one download's controller events to `Host.trace`, and does nothing while that is unset."""
 
     def __init__(self, host: Host, now: float) -> None:
@@ -31,14 +31,16 @@ class Trace:
             public = connection.peer.descriptor.public
             self._write("opened", now, connection=self._number(connection), public=public)
 
-    def log_state_transition(self, connection: DownloadConnection, signal: Signal, now: float) -> None:
+    def log_state_transition(
+        self, connection: DownloadConnection, signal: ConnectionSignal, now: float
+    ) -> None:
         if self._host.trace:
             number = self._number(connection)
             self._write("transition", now, connection=number, signal=signal.name, state=connection.state.name)
 
     def log_controller_state(
         self,
-        multipath: Multipath,
+        multipath: MultipathController,
         connections: Sequence[DownloadConnection],
         chunks_left: int,
         backing_off: bool,

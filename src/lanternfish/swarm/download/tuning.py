@@ -8,10 +8,11 @@ from dataclasses import dataclass
 
 
 @dataclass(frozen=True, slots=True)
-class Tuning:
+class MultipathParameters:
     """The values that decide how many connections a download keeps, to which peers, and for how long."""
 
-    # These values set the number of connections that a download keeps. See `multipath.target_size`.
+    # These values set the number of connections that a download keeps. See
+    # `multipath.target_connection_count`.
     initial_size: int = 6
     max_size: int = 24
     # The number of connections for a download with the reference rate, remaining work and age.
@@ -84,4 +85,4 @@ class Tuning:
     max_spares: int = 2
 
 
-DEFAULT_TUNING = Tuning()
+DEFAULT_MULTIPATH_PARAMETERS = MultipathParameters()

@@ -9,11 +9,11 @@ from typing import Any
 from lanternfish.host import Host
 from lanternfish.rendezvous import Connection
 from lanternfish.swarm import bits, messages
-from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, DownloaderMessage, Hello, SeederMessage
+from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, DownloaderHello, DownloaderMessage, SeederMessage
 from lanternfish.swarm.upload.piece_reader import PieceReader
 from lanternfish.transport import Sender
 from lanternfish.wire import Malformed, Reader, parity
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 # A connection that requests more parcels than this at once is closed. An honest downloader requests far
 # fewer.
@@ -51,7 +51,7 @@ class UploadConnection:
         on_introduction: Callable[[bytes, float], None],
         on_close: Callable[["UploadConnection", float], None],
     ) -> None:
-        hello = Hello.decode(established.hello)
+        hello = DownloaderHello.decode(established.hello)
         self.token = hello.token
         self.circuit = established.circuit
         self.sent_chunks = 0
@@ -71,7 +71,7 @@ class UploadConnection:
         self._loading = False
         self._closed = False
         self._watched = hello.watch
-        self._advertised = messages.read_greeting(established.greeting) & piece_reader.everything
+        self._advertised = messages.read_seeder_greeting(established.greeting) & piece_reader.everything
         self._seeds = hello.seeds
         self._knows_taken = 0
         self._turns = self._turns_passed = 0
@@ -93,9 +93,9 @@ class UploadConnection:
         self.circuit.source = self._poll
         established.set_callbacks(self._sender.receive, self.close)
         if hello.wants_manifest:
-            self._want([(0, bits.first(messages.CHUNKS_IN_PARCEL))])
+            self._want([(0, bits.lowest_n_bits(messages.CHUNKS_IN_PARCEL))])
         if hello.share and parity.AVAILABLE:
-            self._want(messages.split_parity(*hello.share.parcel_and_chunks(piece_reader.manifest)))
+            self._want(messages.split_data_and_parity(*hello.share.parcel_and_chunks(piece_reader.manifest)))
         self._refill(now)
         self._sender.notify_data_ready(now)
 
@@ -145,7 +145,7 @@ class UploadConnection:
         return {
             "relays": [relay.id.hex()[:8] for relay in self.circuit.path],
             "health": "flowing" if self.has_pending_requests else "idle",
-            "rate": round(self._sender.rate * CHUNK) if self.has_pending_requests else 0,
+            "rate": round(self._sender.rate * CHUNK_SIZE) if self.has_pending_requests else 0,
             "rtt_ms": round(self._sender.rtt * 1000),
         }
 
@@ -163,9 +163,9 @@ class UploadConnection:
             match reader.uint(1):
                 case DownloaderMessage.WANT:
                     self.asked_at = now
-                    self._want(messages.read_spans(reader))
+                    self._want(messages.read_chunk_ranges(reader))
                 case DownloaderMessage.CANCEL:
-                    self._cancel(messages.read_spans(reader), now)
+                    self._cancel(messages.read_chunk_ranges(reader), now)
                 case DownloaderMessage.WATCH if not self._watched:
                     self._watched = self._announcement_due = True
                 case DownloaderMessage.WATCH if not self._announcement_due:
@@ -244,17 +244,17 @@ class UploadConnection:
             self._sender.notify_data_ready(now)
 
     def _queue_chunks(self, number: int, parcel: bytes) -> None:
-        real = bits.first(messages.chunk_count(len(parcel)))
+        real = bits.lowest_n_bits(messages.chunk_count(len(parcel)))
         # A slow connection queues only a few chunks at a time. Otherwise hundreds of slow connections would
         # each hold a whole parcel in memory.
-        chunks = bits.head(self._wanted.get(number, 0) & real, 4 * self._read_ahead_chunks)
+        chunks = bits.keep_lowest_bits(self._wanted.get(number, 0) & real, 4 * self._read_ahead_chunks)
         self._remove_request(number, chunks | ~real)
         # A parcel is marked as taken when its chunks are queued, and not when it is requested, because a new
         # connection cancels most of its first requests.
         if self._seeds:
             self._piece_reader.taken |= 1 << number % PARITY_PARCEL_OFFSET
             self._knows_taken |= 1 << number % PARITY_PARCEL_OFFSET
-        self._ready.extend(messages.chunk_messages(number, parcel, chunks))
+        self._ready.extend(messages.encode_chunk_messages(number, parcel, chunks))
 
     def _poll(self, now: float) -> bytes | None:
         payload = self._sender.next_payload(now)
@@ -280,14 +280,14 @@ class UploadConnection:
             (SeederMessage.HAVE, held & ~self._advertised),
         ):
             if changed:
-                encoded, left = messages.write_set(changed, messages.WORDS_IN_MESSAGE)
+                encoded, left = messages.encode_bitset(changed, messages.MAX_BITSET_WORDS_PER_MESSAGE)
                 self._advertised ^= changed ^ left
                 return bytes([kind]) + encoded
         if self._full_message_due:
             self._full_message_due = False
             return bytes([SeederMessage.FULL, 0])
         if taken := self._newly_taken():
-            encoded, _ = messages.write_set(taken, messages.WORDS_IN_MESSAGE)
+            encoded, _ = messages.encode_bitset(taken, messages.MAX_BITSET_WORDS_PER_MESSAGE)
             # TAKEN is only a hint, so parcels that did not fit in this message are not announced in another.
             self._knows_taken |= taken
             return bytes([SeederMessage.TAKEN]) + encoded

@@ -7,16 +7,16 @@ from functools import partial
 from lanternfish.host import Host
 from lanternfish.store import DamagedPiecesError, PieceSource
 from lanternfish.swarm import bits
-from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, manifest_parts
+from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, manifest_parcel_count
 from lanternfish.wire import parity
-from lanternfish.wire.sizes import MAX_PARCEL
+from lanternfish.wire.sizes import MAX_PARCEL_BYTES
 
 # One least-recently-used cache of this many parcels serves all of a node's collections. It helps because slow
 # connections take a parcel a few chunks at a time, and a swarm requests the same new parcels.
 MAX_CACHED_PARCELS = 48
 
 # Pieces that could not be read are offered again after this long, because a disconnected disk may return.
-UNREADABLE_RETRY_S = 30.0
+UNREADABLE_PIECE_RETRY_S = 30.0
 
 # Damaged pieces are reread periodically and offered again if they verify, because their file may have been
 # repaired or their disk remounted. To spare the disk, each piece that is still damaged delays the next round
@@ -44,9 +44,9 @@ class PieceReader:
         self._on_damage = on_damage
         self.manifest = source.manifest
         self._hash = source.manifest.uri.info_hash
-        self.parts = manifest_parts(source.manifest.uri)
-        self.everything = bits.first(self.parts + source.manifest.piece_count)
-        self.held = pieces << self.parts | bits.first(self.parts)
+        self.parts = manifest_parcel_count(source.manifest.uri)
+        self.everything = bits.lowest_n_bits(self.parts + source.manifest.piece_count)
+        self.held = pieces << self.parts | bits.lowest_n_bits(self.parts)
         self.is_origin = self.held == self.everything
         # The bitset of parcels that have been sent, at least in part, to downloaders who seed.
         self.taken = 0
@@ -106,10 +106,10 @@ class PieceReader:
 
     def _read(self, number: int) -> bytes:
         if number >= PARITY_PARCEL_OFFSET:
-            return b"".join(parity.encode(self._read(number - PARITY_PARCEL_OFFSET)))
+            return b"".join(parity.compute_parity_chunks(self._read(number - PARITY_PARCEL_OFFSET)))
         if number >= self.parts:
             return self._source.read_piece(number - self.parts)
-        return self._source.manifest.encoded[number * MAX_PARCEL : (number + 1) * MAX_PARCEL]
+        return self._source.manifest.encoded[number * MAX_PARCEL_BYTES : (number + 1) * MAX_PARCEL_BYTES]
 
     def _loaded(self, number: int, parcel: bytes, now: float) -> None:
         self._cache[self._hash, number] = parcel
@@ -128,12 +128,12 @@ class PieceReader:
             self.held &= ~(1 << number)
             if isinstance(error, DamagedPiecesError):
                 self._damaged |= 1 << number
-                self._recheck_timer.set_no_later_than(now + UNREADABLE_RETRY_S)
+                self._recheck_timer.set_no_later_than(now + UNREADABLE_PIECE_RETRY_S)
                 self._on_damage(number - self.parts, now)
                 self._start_scrub(now)
             else:
                 self._unreadable |= 1 << number
-                self._retry.set_no_later_than(now + UNREADABLE_RETRY_S)
+                self._retry.set_no_later_than(now + UNREADABLE_PIECE_RETRY_S)
         for then in self._waiting.pop(asked):
             then(None, now)
 
@@ -145,14 +145,14 @@ class PieceReader:
         self._unchecked &= self._damaged
         self._rechecking = bool(self._unchecked) and not self._closed
         if self._rechecking:
-            number = bits.lowest(self._unchecked)
+            number = bits.lowest_set_bit(self._unchecked)
             self._unchecked ^= 1 << number
             self.load(number, partial(self._rechecked, number))
         elif not self._damaged:
             self._scrubbed = False
         elif not self._closed:
             self._recheck_timer.set(
-                now + max(UNREADABLE_RETRY_S, self._damaged.bit_count() * RECHECK_DELAY_PER_PIECE_S)
+                now + max(UNREADABLE_PIECE_RETRY_S, self._damaged.bit_count() * RECHECK_DELAY_PER_PIECE_S)
             )
 
     def _rechecked(self, number: int, parcel: bytes | None, now: float) -> None:
@@ -173,5 +173,5 @@ class PieceReader:
 
     def _scrub(self, start: int, _parcel: bytes | None, now: float) -> None:
         if not self._closed and (rest := self.held >> start):
-            number = start + bits.lowest(rest)
+            number = start + bits.lowest_set_bit(rest)
             self.load(number, partial(self._scrub, number + 1))

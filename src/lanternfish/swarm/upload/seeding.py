@@ -9,19 +9,19 @@ from typing import Any
 from lanternfish.host import Host
 from lanternfish.link import Uplink
 from lanternfish.rendezvous import Connection
-from lanternfish.rendezvous.service import Listener
+from lanternfish.rendezvous.service import SeederListener
 from lanternfish.store import PieceSource
 from lanternfish.swarm import messages
-from lanternfish.swarm.messages import Hello
+from lanternfish.swarm.messages import DownloaderHello
 from lanternfish.swarm.upload.connection import UploadConnection
 from lanternfish.swarm.upload.piece_reader import ParcelCache, PieceReader
 from lanternfish.swarm.wait import WaitReason
 from lanternfish.wire import Malformed
-from lanternfish.wire.sizes import CHUNK
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 # The limit on upload connections across all of a node's collections. At the limit, a new connection replaces
 # an idle one, or one of the downloader that has the most. If neither exists, the new connection is refused.
-MAX_CONNECTIONS = 512
+MAX_UPLOAD_CONNECTIONS = 512
 EVICTABLE_AFTER_IDLE_S = 20.0
 
 # The limit on unacknowledged chunks that a seeder keeps for retransmission: 100 MB, or two seconds at 400
@@ -52,7 +52,7 @@ MISSED_ACK_WEIGHT_FACTOR = 0.02
 # chance.
 FULL_UPLINK_FRACTION = 0.95
 
-REVIEW_INTERVAL_S = 0.25
+UPLOAD_REVIEW_INTERVAL_S = 0.25
 UPLINK_CHECK_INTERVAL_S = 0.7
 DAMAGE_REPORT_INTERVAL_S = 2.0
 # The seeder checks its announcements at this interval, and reports a problem that it sees twice in a row.
@@ -74,12 +74,15 @@ class Seeder:
     def has_room(self, token: bytes, now: float) -> bool:
         if self._uplink.is_crowded(now):
             return False
-        return len(self._connections) < MAX_CONNECTIONS or self._eviction_candidate(token, now) is not None
+        return (
+            len(self._connections) < MAX_UPLOAD_CONNECTIONS
+            or self._eviction_candidate(token, now) is not None
+        )
 
     def add(self, connection: UploadConnection, now: float) -> None:
         self._connections.append(connection)
-        self._timer.set_no_later_than(now + REVIEW_INTERVAL_S)
-        if len(self._connections) > MAX_CONNECTIONS:
+        self._timer.set_no_later_than(now + UPLOAD_REVIEW_INTERVAL_S)
+        if len(self._connections) > MAX_UPLOAD_CONNECTIONS:
             (self._eviction_candidate(connection.token, now) or connection).close(now)
 
     def remove(self, connection: UploadConnection) -> None:
@@ -119,7 +122,7 @@ class Seeder:
                 if full and 2 * waited[connection.token] > established[connection.token]:
                     connection.report_uplink_full(now)
         if self._connections:
-            self._timer.set(now + REVIEW_INTERVAL_S)
+            self._timer.set(now + UPLOAD_REVIEW_INTERVAL_S)
 
     def _set_weights(self, now: float) -> None:
         """Sets the connections' weights, so that the uplink is shared per downloader, not per circuit."""
@@ -164,7 +167,7 @@ class Seeding:
     def __init__(
         self,
         seeder: Seeder,
-        listener: Listener,
+        listener: SeederListener,
         source: PieceSource,
         pieces: int,
         now: float,
@@ -223,7 +226,7 @@ class Seeding:
             "downloaders": len({connection.token for connection in self._connections}),
             "channels": len(self._connections),
             "circuits": [connection.status() for connection in self._connections],
-            "sent_bytes": chunks * CHUNK,
+            "sent_bytes": chunks * CHUNK_SIZE,
             "damaged_pieces": self._damaged_pieces - self._piece_reader.recovered,
         }
 
@@ -260,7 +263,7 @@ class Seeding:
 
     def _admit(self, hello: bytes, now: float) -> bytes | None:
         try:
-            token = Hello.decode(hello).token
+            token = DownloaderHello.decode(hello).token
         except Malformed:
             self._host.drops["malformed hello"] += 1
             return None
@@ -268,7 +271,7 @@ class Seeding:
             self._host.drops["no room for a downloader"] += 1
             return None
         held = messages.FULL_BITSET if self._complete else self._piece_reader.held
-        return messages.write_greeting(held, self.manifest.encoded)
+        return messages.encode_seeder_greeting(held, self.manifest.encoded)
 
     def _on_open(self, established: Connection, now: float) -> None:
         connection = UploadConnection(
