@@ -14,7 +14,7 @@ leaks or misreports data. After the fixes, a new attacker began again. This entr
 | 3 | 2c8f69c | 29 | 0 | 13 | 13 | 3 |
 | 3, after the fixes | fedc5b2 | 5 | 0 | 3 | 2 | 0 |
 | 4 | 3f85e29 to 596f0c7 | 32 | 0 | 14 | 14 | 4 |
-| 4, during the fixes | 7607311 to e93ee24 | 16 | 0 | 10 | 6 | 0 |
+| 4, during the fixes | 7607311 to 7a3af36 | 18 | 0 | 12 | 6 | 0 |
 
 **No round has come back clean.** Neither the third nor the fourth found a way to lose a file, but each found as many
 leaks as the second.
@@ -103,13 +103,16 @@ A fourth attacker began on the code of round 3, and went on against each fix as 
 | cause | what happened | the rule now |
 |---|---|---|
 | A guess acted in silence (5) | A new subfolder inherited an empty pattern from its neighbours, or inherited nothing. The fingerprints of early collections were crowded out, or lost to damage. | Inheritance and fingerprints are deleted. A doubt [becomes a question](asking-first.md). |
-| The new question missed a sign (8) | A wildcard in a path, a collection's own name, a rotated file, a copy of a file that had changed, a pattern forgotten after damage, an empty pattern meant for one of several paths, an earlier release's pattern, and a list too long to show the private file. | Each is asked about, and the likeliest files come first. |
+| The new question missed a sign (10) | A wildcard in a path, a collection's own name, a rotated file, a copy of a file that had changed, a pattern forgotten after damage, an empty pattern meant for one of several paths, an earlier release's pattern, and a list too long to show the private file. | Each is asked about, and the likeliest files come first. |
 | One folder or link had two places (9) | Two spellings of a path overwrote each other's rules. A copy, a seeded download or a disk that came back served a link with an excluded file. A move behind a symbolic link ended earlier links and hid rot, or dropped the collection. | A request lists each real path once. Links follow a move. A new exclusion reaches every place that serves the same link. |
 | A download was also its owner's collection (7) | Checks ignored what had been published from it, and repairs undid a published redaction. Sharing it signed its rot. Downloading or updating it forgot added files. | Such a path has one baseline, which notes the download and the links that it covers. |
 | A check used an old fact (5) | A stale restore passed. A repaired file's new date made its next rot an edit. An acceptance was replayed after a restart. A schedule missed later collections, and failed checks of other paths were not shown. | A check also compares with the latest link, and refreshes dates. Schedules follow their catalogue. |
 | A state was not looked at again (3) | A deleted copy stayed saved in a mirror and in a seeding download. A mirror believed its catalogue's sizes. | Both look for their folders. |
 | A request was forgotten (3) | A failed publication lost its descriptions and its `--without`. A command ignored a stopped daemon's list, and its hidden links. | The next request builds on an unsigned one. Commands read the daemon's transfers. |
 | A guard knew one form only (8) | An empty `--subfolders`, a wildcard after `--csv`, a mistyped exclusion that another folder remembered, another home, a lost or rotten key, a bag's tag file, and a master named as the log. | Each is refused. |
+
+Two storms on real processes, with kills and full disks, broke no promise. The second one's first run did fail, because its script counted as lost a file that it
+had overwritten itself. It was replaced by one that excuses only that file.
 
 ## What is kept on purpose
 

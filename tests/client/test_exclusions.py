@@ -486,3 +486,21 @@ def test_an_earlier_releases_pattern_is_asked_about_after_its_folder_was_renamed
     write_checksummed_cache(LOCAL_DISK, rules_file, FileSelectionRules(exclude=("private",)))
     with pytest.raises(Refused, match=r"may be private: .*names"):
         offer(put(tmp_path / "renamed", {"tape": b"1", "private/names": b"2"}), tmp_path / "home")
+
+
+def test_an_excluded_file_that_is_rotated_into_another_collection_is_asked_about_once(owner, voices):
+    maps = put(owner.folder / "maps", {"sheet": b"sheet"})
+    owner.do("share", path=voices, exclude=["names.csv"])
+    put(Path(voices), {"interviews/names.csv": b"begun again"})
+    put(maps, {"2026.csv": b"private, with another row"})
+    owner.do("share", path=voices)
+    confirm(owner, "share", path=str(maps))
+    put(maps, {"prices.csv": b"public"})
+    owner.do("share", path=str(maps))
+
+
+def test_lifting_several_paths_lists_a_file_that_was_excluded_since_the_last_request(owner, voices):
+    paths = [voices, str(put(owner.folder / "maps", {"sheet": b"sheet"}))]
+    owner.do("publish", paths=paths, title="Harbour", exclude=["interviews"])
+    put(Path(voices), {"interviews/later": b"added since"})
+    assert "interviews/later" in question(owner, "publish", paths=paths, exclude=[""])[0]

@@ -52,6 +52,7 @@ FILE_METADATA_HASH_BYTES = 8
 CONFIRMATION_CODE_CHARACTERS = 6
 MAX_NAMES_SHOWN = 3
 
+_WAS_EXCLUDED = "which you had excluded"
 _DAMAGED = "The record of where your excluded files were has been damaged, so a move would go unnoticed. "
 
 
@@ -78,8 +79,8 @@ class ConfirmationRequest:
 
     def to_refusal_error(self) -> Refused:
         return Refused(
-            f"{self.text} Add an --exclude for any that is private. To give them all out, repeat the command"
-            f" with --confirm {self.code}"
+            f"{self.text} Nothing was changed. Add an --exclude for any that is private. To give them all"
+            f" out, repeat the command with --confirm {self.code}"
         )
 
 
@@ -139,24 +140,36 @@ def review_files_to_share(
         for one in requests
         if isinstance(one, ShareRequest | PublishCatalogueRequest)
     )
-    # `--exclude ''` clears the exclusions of every path in a command, although the user may have meant only
-    # one path. So clearing counts as deliberate only if it affects a single path.
-    is_lifting = sum(rules.clears_exclusions for by_path in stated for rules in by_path.values()) == 1
+    lifts = sum(rules.clears_exclusions for by_path in stated for rules in by_path.values())
     suspects: dict[Path, _SuspectFile] = {}
     for root, selected in selections.items() if record or before.exclusion_rules_by_path else ():
-        links = before.issued_links_of_path(root)
-        suspects |= auditor.files_needing_confirmation(
-            Path(root),
-            selected.selection,
-            library.file_hashes_of_link(links[0].document) if links else {},
-            is_lifting=is_lifting,
+        links, selection = before.issued_links_of_path(root), selected.selection
+        lifted = _lifted_files(draft, transfers[root], root, selection) if lifts else set()
+        unlifted = {parts: stat for parts, stat in selection.files.items() if parts not in lifted}
+        suspects |= auditor.suspects(
+            Path(root), unlifted, library.file_hashes_of_link(links[0].document) if links else {}
         )
+        # `--exclude ''` applies to all of a command's paths, although its author may have had one in mind.
+        for parts in lifted if lifts > 1 else ():
+            suspects[join_manifest_path(Path(root), *parts)] = _SuspectFile(
+                selection.files[parts], _WAS_EXCLUDED
+            )
     question = _question(auditor.alarm, auditor.missing, suspects) if suspects else None
-    changes = auditor.excluded_file_changes(is_confirmed=question is not None)
-    exclusions = _exclusions_for_other_places(library, before, [one for one in changes if changes[one]])
+    changes = auditor.changes(is_confirmed=question is not None)
+    exclusions = _exclusions_for_other_places(library, before, auditor.newly_excluded)
     # A damaged record of excluded files is replaced only after the user has been warned about it.
     is_stored = question if is_damaged else changes
     return SharingReview(selections, question, changes if is_stored else None, exclusions)
+
+
+def _lifted_files(
+    draft: LibrarySnapshot, id: str, root: str, selection: FileSelection
+) -> set[PathComponents]:
+    """Returns the selected files that remain excluded until the request has been carried out."""
+    rules = draft.effective_rules(
+        root, FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))), id
+    )
+    return {parts for parts in selection.files if rules.barred_by or rules.excludes(parts)}
 
 
 def _exclusions_for_other_places(
@@ -280,27 +293,27 @@ class _ExclusionAuditor:
         self._excluded = [entry for entries in found.values() for entry in entries]
         self._present = present = withheld.stat_excluded_files(record)
         self._watched_paths = {entry.encoded_path for entry in present}
-        # If an excluded file has moved, and this request also excludes its new path, the user is not asked.
-        arrived = {
-            one[1:] for one in self._excluded if one.size and one.encoded_path not in self._watched_paths
-        }
+        # A file that has disappeared needs no question if this request excludes it at its new location.
+        self.newly_excluded = [one for one in self._excluded if one.encoded_path not in self._watched_paths]
+        arrived = {one[1:] for one in self.newly_excluded if one.size}
         self.missing = {entry for entry, now in present.items() if now is None and entry[1:] not in arrived}
         self.alarm = _DAMAGED if is_damaged else _describe_missing(self.missing)
-        self._changed = [entry.path for entry, now in present.items() if now and now != entry]
+        # A log is rotated by renaming it and beginning a new one, which leaves nothing missing.
+        self._changed = {entry: now for entry, now in present.items() if now and now != entry}
+        self._changed_by_suffix = {one.path.suffix: one.path for one in self._changed if one.path.suffix}
+        self._changed_by_stem = {one.path.stem: one.path for one in self._changed}
         # Look for copies of newly excluded files only in paths that already had exclusions. A user who first
         # excludes a folder of drafts does not mean to exclude the final copies.
-        newly_excluded = (
+        known_private = (
             entry for root in found if before.own_exclusion_patterns(root) for entry in found[root]
         )
-        self._copies = withheld.ExcludedCopyFinder(
-            {*record, *filter(None, present.values()), *newly_excluded}
-        )
+        self._copies = withheld.ExcludedCopyFinder({*record, *filter(None, present.values()), *known_private})
         moved = {entry.path for entry in self.missing}
         self._patterns = FileSelectionRules(exclude=_related_patterns(before, selections, moved))
         self._missing_by_name = {entry.path.name: entry.path for entry in sorted(self.missing) if entry.size}
 
-    def files_needing_confirmation(
-        self, root: Path, selection: FileSelection, given_out: HashesByPath, *, is_lifting: bool
+    def suspects(
+        self, root: Path, files: Mapping[PathComponents, FileStat], given_out: HashesByPath
     ) -> dict[Path, _SuspectFile]:
         """Returns the selected files that need confirmation. `given_out` has the latest link's files."""
 
@@ -316,53 +329,53 @@ class _ExclusionAuditor:
                     return pattern
             return None
 
-        # An excluded file may have been renamed even though its path still exists: log rotation renames a
-        # file and creates a new one in its place.
-        changed = [path for path in self._changed if path.is_relative_to(root)]
-        by_suffix, by_stem = (
-            {one.suffix: one for one in changed if one.suffix},
-            {one.stem: one for one in changed},
-        )
         root_pattern = None if given_out else pattern_for(to_manifest_names([root.name]))
         suspects = {}
-        for parts, stat in selection.files.items():
+        for parts, stat in files.items():
             path, old = join_manifest_path(root, *parts), given_out.get("/".join(parts))
             is_new = old is None or (old.size, old.modified) != (stat.size, stat.modified)
-            if not (is_new or self.missing) or ((old or is_lifting) and bytes(path) in self._watched_paths):
-                continue  # The file has been shared as it is, or its exclusion has been lifted on purpose.
-            originals = [
-                one.path for one in self._copies.originals_of(path, stat) if is_new or one in self.missing
-            ]
-            stems = (by_stem.get(path.name[:length]) for length in range(len(path.name)) if changed)
-            if is_new and path.name in self._missing_by_name:
-                originals.append(self._missing_by_name[path.name])
             if bytes(path) in self._watched_paths:
-                suspects[path] = _SuspectFile(stat, "which you had excluded")
-            elif originals:
-                suspects[path] = _SuspectFile(stat, f"like {shown(min(originals))}, which you excluded")
+                reason = None if old else _WAS_EXCLUDED
+            elif original := self._original_of(path, stat, is_new=is_new):
+                reason = f"like {shown(original)}, which you excluded"
             elif not old and (pattern := root_pattern or pattern_for(parts)):
-                suspects[path] = _SuspectFile(
-                    stat, f"you excluded '{shown(pattern)}' from another collection"
-                )
-            elif not old and (source := by_suffix.get(path.suffix) or next(filter(None, stems), None)):
-                suspects[path] = _SuspectFile(stat, f"perhaps saved from {shown(source)}, which you excluded")
-            elif is_new and self.alarm:
-                suspects[path] = _SuspectFile(stat, None)
+                reason = f"you excluded '{shown(pattern)}' from another collection"
+            elif not old and (source := self._changed_namesake(path)):
+                reason = f"perhaps saved from {shown(source)}, which you excluded"
+            else:
+                reason = None
+            if reason or (is_new and self.alarm):
+                suspects[path] = _SuspectFile(stat, reason)
         return suspects
 
-    def excluded_file_changes(self, *, is_confirmed: bool) -> withheld.ExcludedFiles:
-        """Returns the changes that the request makes to the record of excluded files.
+    def _original_of(self, path: Path, stat: FileStat, *, is_new: bool) -> Path | None:
+        """Returns an excluded file that may have been copied or moved to a path.
 
-        An excluded file that is missing stays in the record until the user confirms the request.
+        A file that has been shared as it is needs a question only if its original has just gone missing.
         """
-        excluded_paths = {entry.encoded_path for entry in self._excluded}
-        unwatched = [
-            entry
-            for entry, now in self._present.items()
-            if entry.encoded_path in excluded_paths
-            or (now is None and (is_confirmed or entry not in self.missing))
-        ]
-        changes = dict.fromkeys(unwatched, False) | dict.fromkeys(self._excluded, True)
+        if is_new and path.name in self._missing_by_name:
+            return self._missing_by_name[path.name]
+        originals = self._copies.originals_of(path, stat) if is_new or self.missing else []
+        return min((one.path for one in originals if is_new or one in self.missing), default=None)
+
+    def _changed_namesake(self, path: Path) -> Path | None:
+        """Returns an excluded file that has changed, and that has a path's extension or begins its name."""
+        lengths = range(len(path.name) if self._changed else 0)
+        by_stem = filter(None, (self._changed_by_stem.get(path.name[:length]) for length in lengths))
+        return self._changed_by_suffix.get(path.suffix) or next(by_stem, None)
+
+    def changes(self, *, is_confirmed: bool) -> withheld.ExcludedFiles:
+        """Returns how the request changes the record.
+
+        A missing or changed file stays on record as it was until the user has confirmed a question, because
+        it may have gone into a collection that this request does not include.
+        """
+        changes = dict.fromkeys(self._excluded, True)
+        for entry, now in self._present.items():
+            if now is None and (is_confirmed or entry not in self.missing):
+                changes[entry] = False
+            elif now and entry in self._changed:
+                changes |= {entry: not is_confirmed, now: is_confirmed}
         return {entry: watched for entry, watched in changes.items() if self._record.get(entry) != watched}
 
 
