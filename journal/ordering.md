@@ -11,7 +11,7 @@ Meanwhile a quarter of the relays' capacity stood idle. [Lanes](lanes.md) then m
 
 Relays are fair to circuits, so a download's share is its number of connections. Each download now sets that number to
 
-    7 × (its rate / 200 chunks a second)^0.75 × (its age / its remaining work, relative to 60 s for 22 MB)^0.55
+    7.5 × (its rate / 200 chunks a second)^0.8 × (its age / its remaining work, relative to 60 s for 22 MB)^0.45
 
 between 1 and 24. The last factor is the priority of "highest response ratio next" scheduling. It needs no message, so
 no relay or seeder learns a download's size or age. Relays' weights also became flatter

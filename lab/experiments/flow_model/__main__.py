@@ -37,6 +37,7 @@ DESIGNS = {
     "lanes": f"{OLD_WEIGHTS} {OLD_CONTROLLER}",
     "flatter-weights": OLD_CONTROLLER,
     "today": "",
+    "steeper": "reference_size=7 rate_exponent=0.75 remaining_exponent=0.55 age_exponent=0.55",
     "no-ageing": "age_exponent=0",
     "little-ageing": "reference_size=9 remaining_exponent=0.65 age_exponent=0.3",
     "coupled": f"{NO_ORDER} coupled=1",

@@ -32,10 +32,10 @@ map<string, double> settings{
     // The controller, as in swarm/download/tuning.py.
     {"max_size", 24},
     {"min_size", 1},  // The code has no such floor.
-    {"reference_size", 7},
-    {"rate_exponent", .75},
-    {"remaining_exponent", .55},
-    {"age_exponent", .55},  // The code has one exponent for both.
+    {"reference_size", 7.5},
+    {"rate_exponent", .8},
+    {"remaining_exponent", .45},
+    {"age_exponent", .45},  // The code has one exponent for both.
     {"min_remaining_chunks", 5000},
     {"min_connection_rate", 4},
     {"max_connection_rate", 160},

@@ -16,9 +16,9 @@ class MultipathParameters:
     initial_size: int = 6
     max_size: int = 24
     # The number of connections for a download with the reference rate, remaining work and age.
-    reference_size: float = 7
-    rate_exponent: float = 0.75
-    priority_exponent: float = 0.55
+    reference_size: float = 7.5
+    rate_exponent: float = 0.8
+    priority_exponent: float = 0.45
     # A download's priority stops rising once fewer than this many chunks remain.
     min_remaining_chunks: int = 5000
     # A download opens no more connections if each would be slower than this, because acknowledgements and
