@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -34,6 +35,7 @@ from lanternfish.store import DownloadDestination, SharedPath
 from tests.attackers.hostile_peer import Stalker
 
 BEST = 3  # the candidates that an attacker names
+LINKS_PER_S = 40  # The rate at which a prober opens links to its candidates.
 
 
 @dataclass(frozen=True)
@@ -255,9 +257,11 @@ class Prober(SimulatedUser):
         )
 
     def dial(self, relays: Sequence[Relay]) -> None:
-        for relay in relays:
-            self.node.links.connect(relay.address, relay.key, self.sim.now)
-        self.sim.run(6)
+        """Opens links to these relays, slowly enough that no HELLO overflows the queue of handshakes."""
+        for number, relay in enumerate(relays):
+            connect = partial(self.node.links.connect, relay.address, relay.key)
+            self.host.timer(connect, self.sim.now + number / LINKS_PER_S)
+        self.sim.run(len(relays) / LINKS_PER_S + 6)
 
 
 class _Nobody:
