@@ -12,7 +12,7 @@ import pytest
 
 from lanternfish.api import Lanternfish, Refused
 from lanternfish.manifest import PIECE_SIZE, ShareUri
-from tests.store.rig import contents, put
+from tests.store.rig import contents, put, rot
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(300)]
 
@@ -125,3 +125,12 @@ def test_getting_again_does_not_end_the_seeding_that_a_program_asked_for(archivi
         node.get(link, reader.folder)
         archivist.close()
         archivist.ask("get", link, "--to", "back")
+
+
+def test_a_program_is_warned_that_a_file_which_it_shares_is_damaged(archivist, network_file):
+    folder = put(archivist.folder / "tapes", {"tape": Random(7).randbytes(1000)})
+    with Lanternfish(archivist.home, network_file) as node:
+        node.share(folder)
+        rot(folder / "tape")
+        with pytest.warns(UserWarning, match="Damaged"):
+            node.share(folder)

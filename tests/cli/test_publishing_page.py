@@ -206,6 +206,29 @@ def test_a_file_that_an_exclusion_may_have_missed_goes_out_only_once_that_is_con
     archivist.transfer(state="seeding", total_bytes=len("public") + len("me"))
 
 
+def test_a_saved_exclusion_outlasts_the_draft_and_can_be_lifted(page, archivist):
+    folder = put(archivist.folder / "letters", {"list.txt": b"public"})
+    visit(page, archivist)
+    archivist.ask("catalogue", "publish", folder, "--title", "Boxes")
+    put(folder, {"names.csv": b"me", "tape": b"new"})
+    click(page, "Publish")
+    click(page, "Files of letters")
+    click(page, "Leave out names.csv")
+    click(page, "Save")
+    expect(page.get_by_role("dialog")).to_have_count(0)
+    click(page, "Discard changes")
+    click(page, "Publish the new edition")
+    archivist.transfer(state="seeding", total_bytes=len("public") + len("new"))
+    page.get_by_text("1 unchanged collection").click()
+    click(page, "Files of letters")
+    page.get_by_label("Files and folders to leave out").fill("")
+    expect(page.locator("[data-part=files] bdi")).to_have_count(3)
+    click(page, "Save")
+    expect(page.locator("#altered li")).to_have_count(1)
+    click(page, "Publish the new edition")
+    archivist.transfer(state="seeding", total_bytes=len("public") + len("new") + len("me"))
+
+
 def test_at_phone_width_a_folder_is_shared(page, reader, archivist):
     folder = put(archivist.folder / ("a_long_name_" * 8), {"x" * 200: os.urandom(100_000)})
     page.set_viewport_size({"width": PHONE_WIDTH, "height": 700})

@@ -5,12 +5,14 @@ import socket
 
 import pytest
 
+from lanternfish.api import Lanternfish
 from lanternfish.cli import main
 from lanternfish.cli.doctor import check_clock_skew, check_folder_is_usable
 from lanternfish.cli.options import TEST_NETWORK_WARNING
 from lanternfish.cli.output import replace_control_characters
 from lanternfish.directory import Network, public_key_text
 from lanternfish.manifest import ShareUri
+from lanternfish.runtime import Refused
 
 LINK = str(ShareUri.for_manifest(b"a manifest"))
 NETWORK = Network.create([f"{public_key_text(bytes(32))}@127.0.0.1:9"], testing=True).to_toml()
@@ -125,3 +127,12 @@ def test_the_doctor_on_clocks_and_folders(tmp_path):
 def test_names_are_read_alike_in_any_locale(newcomer):
     (newcomer.folder / "pièce").write_bytes(b"x")
     assert newcomer.ask("verify", "pièce", LC_ALL="C", PYTHONUTF8="0")["path"].endswith("pièce")
+
+
+def test_a_program_cannot_share_its_working_folder_by_an_empty_path(tmp_path):
+    (tmp_path / "network.toml").write_text(NETWORK)
+    with (
+        Lanternfish(tmp_path / "home", tmp_path / "network.toml") as node,
+        pytest.raises(Refused, match="is empty"),
+    ):
+        node.share("")

@@ -264,3 +264,25 @@ def test_a_link_from_before_an_update_does_not_prevent_a_repair(owner, voices, r
     (folder / "more").unlink()
     reader.stream("inspect", path=str(folder), insist=True)
     assert (folder / "more").exists()
+
+
+def test_a_schedule_is_ended_by_any_name_of_its_folder_and_a_miss_is_refused(world, owner, voices):
+    owner.call("verify", paths=[voices], every=100)
+    with pytest.raises(Refused, match="No check of"):
+        owner.call("verify", paths=[str(Path(voices).parent)], every=0)
+    link(owner.folder / "shortcut", Path(voices))
+    owner.call("verify", paths=[str(owner.folder / "shortcut")], every=0)
+    assert not owner.client.choices.schedules
+
+
+@pytest.mark.parametrize("answer", ["accept", "insist"])
+def test_an_answer_to_a_check_covers_only_the_changes_that_the_check_found(world, owner, voices, answer):
+    owner.do("share", path=voices)
+    put(Path(voices), {"interviews/notes": b"corrected"})
+    checked(owner, voices)
+    Path(voices, "tape").unlink()
+    owner.call("verify", paths=[voices], **{answer: True})
+    world.sim.run(10)
+    fixity = owner.call("summary", id="voices")["fixity"]
+    assert fixity["state"] == "damaged" and "tape changed too" in fixity["message"]
+    assert checked(owner, voices, accept=True)["accepted"] == ["interviews/notes", "tape"]

@@ -95,7 +95,7 @@ def test_an_excluded_file_is_recognised_after_it_has_been_moved(owner, voices, c
         owner.call("publish", paths=[str(path)], title="Harbour")
     assert "names.csv" in owner.call("preview", path=str(path))["question"]["text"]
     request = {"paths": [str(path)], "title": "Harbour", "exclude": ["names.csv"]}
-    confirm(owner, "publish", **request) if path != old else owner.do("publish", **request)
+    confirm(owner, "publish", **request)
     assert served(owner) == PUBLIC
     owner.do("publish", paths=[str(path)], exclude=[""])
     owner.do("publish", paths=[str(path)])
@@ -115,6 +115,7 @@ def test_a_shared_file_identical_to_an_excluded_one_is_not_refused_later(owner, 
         ("share voices/tape --exclude voices/a.csv voices/b.csv", True),
         ("share voices --exclude voices/private maps/private", True),
         ("catalogue publish maps --csv voices/a.csv voices/b.csv", True),
+        ("share --exclude *.tmp voices/private", True),
         ("catalogue publish --csv voices/a.csv maps", False),
         ("share --exclude voices/private voices", False),
         ("share --exclude *.csv voices", False),
@@ -125,7 +126,7 @@ def test_a_wildcard_that_the_shell_has_expanded_is_refused(tmp_path, monkeypatch
     monkeypatch.chdir(put(tmp_path, dict.fromkeys(names, b"x")))
     monkeypatch.setattr("sys.argv", ["lanternfish", *command.split()])
     with pytest.raises(Refused, match="in quotes") if is_refused else contextlib.nullcontext():
-        refuse_expanded_wildcards(command.split()[-1:])
+        refuse_expanded_wildcards(command.split()[-1:], ["voices"])
 
 
 def test_a_subfolders_exclusion_applies_to_its_parent_when_a_name_ends_in_a_dot(owner, voices):
@@ -504,3 +505,57 @@ def test_lifting_several_paths_lists_a_file_that_was_excluded_since_the_last_req
     owner.do("publish", paths=paths, title="Harbour", exclude=["interviews"])
     put(Path(voices), {"interviews/later": b"added since"})
     assert "interviews/later" in question(owner, "publish", paths=paths, exclude=[""])[0]
+
+
+@pytest.mark.parametrize("name", ["donors", "renamed"])
+@pytest.mark.parametrize("was_listed", [False, True])
+def test_a_folder_that_was_left_out_comes_back_only_once_that_is_confirmed(owner, voices, was_listed, name):
+    donors = put(owner.folder / "holdings" / "donors", {"addresses": b"secret"})
+    request = {"subfolders": [str(donors.parent)], "title": "Harbour"}
+    for without in [[]] * was_listed + [[str(donors)]] * 2:
+        owner.do("publish", without=without, **request)
+    donors.rename(donors.with_name(name))
+    assert f"{name}/addresses" in question(owner, "publish", **request)[0]
+    confirm(owner, "publish", **request)
+    owner.do("publish", **request)
+
+
+def test_files_can_be_excluded_without_a_new_edition(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour", exclude=["notes"])
+    owner.call("exclude", path=voices, exclude=["", "*.csv"])
+    assert "names.csv" not in served(owner)
+    owner.start()
+    owner.do("publish", keep=True)
+    assert served(owner) == {"tape"}
+
+
+def test_excluded_files_are_watched_again_when_their_disk_is_back(owner, voices):
+    owner.do("share", path=voices, exclude=["interviews"])
+    away = Path(voices).rename(owner.folder / "unplugged")
+    confirm(owner, "share", path=str(put(owner.folder / "leaflet", {"page": b"page"})))
+    away.rename(voices)
+    put(Path(voices, "interviews").rename(Path(voices, "1974")), {"names.csv": b"edited since"})
+    assert "1974/names.csv" in question(owner, "share", path=voices)[0]
+
+
+def test_an_excluded_backup_does_not_account_for_its_missing_original(owner, voices):
+    put(Path(voices), {"old.bak": b"old"})
+    owner.do("share", path=voices, exclude=["names.csv", "*.bak"])
+    Path(voices, "interviews/names.csv").rename(Path(voices, "interviews/names.csv.bak"))
+    put(Path(voices), {"2026.csv": b"private, with another row"})
+    assert "2026.csv" in question(owner, "share", path=voices)[0]
+
+
+def test_a_copy_of_a_file_that_was_put_into_an_excluded_folder_since_is_asked_about(owner, voices):
+    owner.do("share", path=voices, exclude=["interviews"])
+    put(Path(voices), {"interviews/new/informants": b"added since"})
+    maps = put(owner.folder / "maps", {"sheet": b"sheet", "informants": b"added since"})
+    assert "maps/informants" in question(owner, "share", path=str(maps))[0]
+
+
+def test_a_pattern_of_a_namesake_is_asked_about_when_it_first_matches(owner, voices):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    copy = put(owner.folder / "new disk" / "voices", {"tape": b"another"})
+    owner.do("share", path=str(copy))
+    put(copy, {"later.csv": b"added later"})
+    assert "later.csv" in question(owner, "share", path=str(copy))[0]

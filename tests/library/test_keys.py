@@ -1,9 +1,12 @@
+from pathlib import Path
+
 import pytest
 
 from lanternfish.library.database import Database
 from lanternfish.library.keys import WORKING_KEY_FILE, load_or_create_signer, rotate_working_key
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.runtime import Home, Refused
+from lanternfish.store import LOCAL_DISK
 from tests.library.rig import offer
 from tests.store.rig import put
 
@@ -66,3 +69,28 @@ def test_a_new_computer_keeps_the_key_apart_from_what_it_shares(tmp_path):
     offer(put(tmp_path / "voices", {"harbour.key": key}), home.path)
     with pytest.raises(Refused, match="may be fetched"):
         rekey(home, tmp_path / "voices" / "harbour.key")
+
+
+def test_the_master_key_survives_being_named_by_a_second_path_into_the_home(tmp_path, monkeypatch):
+    home = Home(tmp_path / "home")
+    load_or_create_signer(home)
+    key = (home.path / "catalogue.key").read_text()
+    (tmp_path / "mount").symlink_to(home.path)
+    monkeypatch.setattr(Path, "resolve", lambda path: path)  # as if the symbolic link were a bind mount
+    for is_recognised in True, False:
+        if not is_recognised:  # as if it were a network share
+            monkeypatch.setattr(Path, "samefile", lambda *_: False)
+            monkeypatch.setattr(LOCAL_DISK, "sync", lambda _: None)
+        with pytest.raises(Refused, match="on another disk"):
+            rekey(home, tmp_path / "mount" / "catalogue.key")
+        assert (home.path / "catalogue.key").read_text() == key
+
+
+def test_the_removal_of_the_master_key_from_the_home_is_made_durable(tmp_path, monkeypatch):
+    home, synced = Home(tmp_path / "home"), []
+    load_or_create_signer(home)
+    monkeypatch.setattr(
+        LOCAL_DISK, "sync", lambda path: synced.append((path, (path / "catalogue.key").exists()))
+    )
+    rekey(home, tmp_path / "safe")
+    assert synced[-1] == (home.path, False)

@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import threading
+import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Self
@@ -89,8 +90,11 @@ class Lanternfish:
     def share(self, path: StrPath, *, public: bool = False, confirm: str | None = None) -> str:
         """Seeds a file or folder in place until `close`. Returns its link, once others can find it.
 
-        `confirm` is the code from a refusal that listed files which an exclusion may have missed.
+        `confirm` is the code from a refusal that listed files which an exclusion may have missed. What the
+        command would remark on, such as files that are damaged or left out, is issued as a `UserWarning`.
         """
+        if not os.fspath(path):
+            raise Refused("The path to share is empty. To share the working folder, give '.'.")
         sharing = self._perform(ShareRequest(os.path.abspath(path), bool(public), confirm=confirm), None)
         assert isinstance(sharing, ShareAnnounced)
         return sharing.link
@@ -143,6 +147,8 @@ class Lanternfish:
             # A download that does not seed is removed, so that the same link can be downloaded again to
             # another folder.
             keep = seeds
+            if isinstance(request, ShareRequest) and (notice := self._bridge.run(_notice_of(task))):
+                warnings.warn(notice, stacklevel=3)
             return found
         finally:
             if not keep:
@@ -170,3 +176,7 @@ class Lanternfish:
             if isinstance(event, WaitingEvent)
         )
         raise TimeoutError(next(waits, "nothing has arrived"))
+
+
+async def _notice_of(task: TransferTask) -> str | None:
+    return task.resume_data.notice

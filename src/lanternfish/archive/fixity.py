@@ -7,7 +7,7 @@ blocks.
 import contextlib
 import hashlib
 import json
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -74,6 +74,7 @@ def load_expected_collection(
     shared: Manifest | None = None,
     earlier: Iterable[Manifest] = (),
     rules: FileSelectionRules | None = None,
+    before_accepting: Callable[[list[str]], object] = lambda _: None,
 ) -> LocalCollection:
     """Returns the manifest and files against which a path should be verified.
 
@@ -84,7 +85,8 @@ def load_expected_collection(
     existing file. `earlier` has the manifests of the previous links, most recent first.
 
     With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
-    the `rules` exclude are not added to it.
+    the `rules` exclude are not added to it. `before_accepting` is first given the names of the edited and
+    removed files, and may raise an error to keep the old baseline.
     """
     record, path = _baseline(path, baselines), as_spelled_on_disk(path)
     baseline, notes = LOCAL_DISK.stat(record), _load_notes(record)
@@ -98,8 +100,13 @@ def load_expected_collection(
         new_files, download = saved_files + new_files, None  # The same link was merely downloaded again.
     elif download and notes:  # A newer edition was downloaded. Keep checking the files that the user added.
         new_files = [file for file in _load_baseline(record).files if file.path in notes.added] + new_files
-    if not download:
-        stored = _own_baseline(path, record, cache, accept=accept, shared=shared, rules=rules)
+    if not download and not system.to_long_path_form(path).exists():
+        raise StoreError("this path is not there; check its spelling, and that its disk is connected")
+    if accept:
+        stored, changed = _accepted_baseline(path, record, cache, shared, rules)
+        before_accepting(changed)
+    elif not download:
+        stored = _own_baseline(path, record, cache, shared, rules)
     elif download.manifest.is_folder and {file.path for file in new_files} - {
         file.path for file in saved_files
     }:
@@ -132,22 +139,24 @@ def load_expected_collection(
     return collection
 
 
+def _accepted_baseline(
+    path: Path, record: Path, cache: Path, shared: Manifest | None, rules: FileSelectionRules | None
+) -> tuple[Manifest, list[str]]:
+    """Returns a baseline of a path's present contents, and the names of the files that differ from before."""
+    old = _expected_before_accepting(path, record, cache, rules)
+    manifest = SharedPath.open(path, cache, rules=rules).manifest
+    manifest = _extended(manifest, _left_out_as_they_are(old, rules) if old and rules else ())
+    if old and old.downloaded:
+        before = {old.manifest.files[file] for file in old.files}
+    else:
+        before = {*(old.manifest.files if old else shared.files if shared else ())}
+    return manifest, sorted("/".join(file.path) for file in before.difference(manifest.files))
+
+
 def _own_baseline(
-    path: Path,
-    record: Path,
-    cache: Path,
-    *,
-    accept: bool,
-    shared: Manifest | None,
-    rules: FileSelectionRules | None,
+    path: Path, record: Path, cache: Path, shared: Manifest | None, rules: FileSelectionRules | None
 ) -> Manifest:
     """Returns the reference hashes for a path that was not downloaded, computing them if none are stored."""
-    if not system.to_long_path_form(path).exists():
-        raise StoreError("this path is not there; check its spelling, and that its disk is connected")
-    if accept:
-        old = _expected_before_accepting(path, record, cache, rules)
-        manifest = SharedPath.open(path, cache, rules=rules).manifest
-        return _extended(manifest, _left_out_as_they_are(old, rules) if old and rules else ())
     # Early releases recorded baselines for downloads that they failed to recognise, so a baseline without
     # notes is also checked for being a download.
     if not (

@@ -118,7 +118,6 @@ def publish(
     from lanternfish.library.library import Library
     from lanternfish.library.requests import PublishCatalogueRequest, RequestWithExclusionRules
 
-    refuse_expanded_wildcards(paths)
     if not (paths or subfolders or keep):
         raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
     printer, library = EventPrinter(), Library(common.home)
@@ -154,6 +153,7 @@ def publish(
         csv=csv.read().decode(errors="replace") if csv else None,
     )
     wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
+    refuse_expanded_wildcards(paths, wanted.paths)
     each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
     choices = {path: RequestWithExclusionRules(**asdict(its_rules)) for path, its_rules in each.items()}
     wanted = replace(wanted, choices=choices, exclude_as_is=True)

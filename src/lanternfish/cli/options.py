@@ -217,18 +217,22 @@ def rules(function: CommandFunction) -> CommandFunction:
     return command
 
 
-def refuse_expanded_wildcards(paths: Sequence[str | Path]) -> None:
+def refuse_expanded_wildcards(paths: Sequence[str | Path], others: Sequence[str] = ()) -> None:
     """Refuses a path to share that may have been meant for the option before it.
 
     When a shell expands an unquoted wildcard, only the first match goes to the option. The other matches
-    become paths to share.
+    become paths to share, and so does a second pattern after one option. `others` are shared without being
+    named on the command line.
     """
-    named = {*map(Path, paths)}
+    named, shared = {*map(Path, paths)}, {Path(path).resolve() for path in (*paths, *others)}
     for option, value, following in zip(sys.argv, sys.argv[1:], sys.argv[2:], strict=False):
         if option not in ("--exclude", "--without", "--csv") or not following or Path(following) not in named:
             continue
         is_inside = Path(os.path.abspath(value)).is_relative_to(os.path.abspath(following))
-        if os.path.lexists(value) and not is_inside and (option != "--csv" or os.path.isfile(following)):
+        is_expanded = (
+            os.path.lexists(value) and not is_inside and (option != "--csv" or os.path.isfile(following))
+        )
+        if is_expanded or (option != "--csv" and not shared.isdisjoint(Path(following).resolve().parents)):
             raise Refused(
                 f"{following} would be shared, and may have been meant for {option}. Put a wildcard in"
                 f" quotes, or give each path its own {option}. To share that path, name it first."

@@ -199,7 +199,7 @@ def _lines(entry: dict[str, Any]) -> list[str]:
         lines = [f"{path}: a partial copy ({describe_partial_copy(part)}); that part is {verdict}"]
     else:
         lines = [f"{path}: {verdict} ({describe_size(entry['file_count'], entry['bytes'])})"]
-    lines += _listing({kind: entry[kind] for kind in ("damaged", "missing", "added")})
+    lines += _listing({kind: entry.get(kind, []) for kind in ("damaged", "missing", "added", "accepted")})
     if left_out := entry.get("left_out"):
         lines.append(f"  Not checked, since they are hidden or excluded: {left_out:,} more.")
     if entry["intact"] is None:
@@ -214,9 +214,9 @@ def _lines(entry: dict[str, Any]) -> list[str]:
 def _listing(lists: dict[str, list[str]]) -> list[str]:
     lines = []
     for kind, names in lists.items():
-        lines += [f"  {kind:8}{name}" for name in names[:MAX_NAMES_SHOWN]]
+        lines += [f"  {kind:7} {name}" for name in names[:MAX_NAMES_SHOWN]]
         if len(names) > MAX_NAMES_SHOWN:
-            lines.append(f"  {kind:8}and {len(names) - MAX_NAMES_SHOWN:,} more")
+            lines.append(f"  {kind:7} and {len(names) - MAX_NAMES_SHOWN:,} more")
     return lines
 
 

@@ -225,6 +225,12 @@ class Api:
             ),
             requests.BackUpCatalogueKey,
         )
+        self.register_handler(
+            lambda query: client.run_library_transaction(
+                partial(library.exclude_files, query), f"validating {query.path}"
+            ),
+            requests.ExcludeFiles,
+        )
 
     def register_handler(self, handler: Callable[[Any], Awaitable[Any]], *kinds: type[Request]) -> None:
         """Registers a handler for these types of request."""

@@ -4,6 +4,7 @@ import contextlib
 import heapq
 import logging
 import math
+import os
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from functools import partial
@@ -58,6 +59,8 @@ class FixityScheduler:
         A one-off permission to undo or accept edits is kept only in memory. If it were stored, a check that
         is repeated after a restart would apply it to changes that its owner has never seen.
         """
+        if request.every == 0:
+            request = replace(request, paths=await self._scheduled_names_of(request))
         is_single, paths = request.every is None, {*request.paths}
         stored = replace(request, insist=False, accept=False, repair=request.repair and not request.accept)
         holders = [
@@ -70,8 +73,22 @@ class FixityScheduler:
         for path in request.paths:
             self._permitted.pop(path, None)
             if is_single and (request.insist or request.accept):
-                self._permitted[path] = request.to_fixity_options
+                seen = self._results.get(path, {}).get("unsound") or request.seen
+                self._permitted[path] = replace(request.to_fixity_options, seen=seen)
         self._client.reconcile_tasks(self._host.now)
+
+    async def _scheduled_names_of(self, request: ScheduleFixityChecks) -> list[str]:
+        """Returns the scheduled paths that lead to a request's paths. Refuses a path that has no schedule."""
+        scheduled = [*self._schedules()]
+        roots = await self._host.await_blocking_job(
+            "validating", lambda: {path: os.path.realpath(path) for path in (*scheduled, *request.paths)}
+        )
+        wanted, known = ({roots[path] for path in paths} for paths in (request.paths, scheduled))
+        for path in request.paths if request.id is None else ():
+            if roots[path] not in known:
+                advice = f" These are: {join_truncated(scheduled, 10)}." if scheduled else ""
+                raise Refused(f"No check of {path} is scheduled, so nothing was changed.{advice}")
+        return [path for path in scheduled if roots[path] in wanted] + request.paths
 
     def start_check(self, path: str, options: FixityCheckOptions) -> OneShotTask:
         one_shot = self._client.start_one_shot(partial(inspect, Path(path), options), None)
@@ -95,6 +112,7 @@ class FixityScheduler:
             latest = max(filter(None, known), key=lambda one: one["time"], default=None)
             results.append(dict(latest or _result(path, "unchecked")))
         for result in results:
+            result.pop("unsound", None)
             if (subject := result.pop("download", None)) and download and subject != download:
                 result.update(_result(result["path"], "unchecked"))
         schedules = list(filter(None, map(self._client.choices.schedules.get, paths)))
@@ -207,7 +225,9 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
 def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) -> None:
     """Updates the latest result for a path from one entry of the fixity log."""
     path, state, message = entry["path"], entry["event"], entry.get("message")
+    unsound = results.get(path, {}).get("unsound") if state == "failed" else None
     if state == "checked":
+        unsound = tuple(entry["damaged"] + entry["missing"])
         state = {True: "intact", False: "damaged", None: "recorded"}[entry["intact"]]
         if damaged := entry["damaged"] + entry["missing"]:
             message = f"damaged or missing: {join_truncated(damaged, 3)}"
@@ -223,6 +243,7 @@ def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) 
             "message": message,
             "part": entry.get("part"),
             "download": entry.get("download"),
+            "unsound": unsound,
         }
         # Also store the result under the resolved path, so that it applies to other paths to the same folder.
         results[entry.get("root") or path] = results[path]

@@ -168,6 +168,7 @@ class ExcludedFilesRecord(StoredRecord, frozen=True):
     """Refers to the stored list of files that exclusions have kept private. See `withheld.py`."""
 
     document: str
+    left_out: tuple[str, ...] = ()  # The real paths of the collections that were left out of the catalogue.
 
 
 class SubscriptionRecord(StoredRecord, frozen=True):

@@ -276,7 +276,7 @@ class Database:
                 choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
             # Refer to a document that does not exist, so that the loss of the excluded files' record is
             # reported later.
-            if "withheld" not in whole and choices.exclusion_rules_by_path:
+            if "withheld" not in whole and (choices.exclusion_rules_by_path or choices.published_edition):
                 choices.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord("lost")
             if "paths" not in whole:
                 for key, path in choices.paths.items():

@@ -106,6 +106,7 @@ def expand_publish_request(
         publisher=unsigned.publisher if unsigned and request.publisher is None else request.publisher,
         descriptions=descriptions,
         choices=rules,
+        left_out=[str(_root_of(path)) for path in (*request.left_out, *request.without)],
         keep=False,
         subfolders=[],
         without=[],

@@ -151,7 +151,8 @@ def rotate_working_key(
 
     The first time, the master key is moved from the home to that file. An interrupted call can be repeated.
     """
-    if path.resolve().is_relative_to(home.path.resolve()):
+    # Folders are compared by identity, because a bind mount or a disk that ignores case gives them two paths.
+    if any(folder.exists() and folder.samefile(home.ensure_folder()) for folder in path.resolve().parents):
         raise Refused("The master key must be kept outside the home. Name a file on another disk.")
     for root in (one.root for one in Database(home).read_snapshot().paths.values() if one.links):
         if root and path.resolve().is_relative_to(root):
@@ -184,6 +185,10 @@ def rotate_working_key(
     home.write_file_atomically(WORKING_KEY_FILE, signer.encode().hex() + "\n")
     if leaving:
         at_home.unlink()
+        LOCAL_DISK.sync(home.path.resolve())
+        if not path.exists():  # A network share can hide that two paths lead to the same file.
+            home.write_file_atomically(at_home.name, master_key.hex() + "\n")
+            raise Refused(f"{path} is the home's own key under another name. Name a file on another disk.")
     return signer.uri
 
 

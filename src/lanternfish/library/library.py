@@ -32,6 +32,7 @@ from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.requests import (
     AddFilesToDownload,
     DownloadRequest,
+    ExcludeFiles,
     MirrorCatalogueRequest,
     PauseTransfer,
     PublishCatalogueRequest,
@@ -156,7 +157,20 @@ class Library:
                     validated = review.record_approval(self.database, draft, validated)
                 return [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
 
-    def review_files_to_share(self, *requests: ShareRequest | PublishCatalogueRequest) -> "SharingReview":
+    def exclude_files(self, request: ExcludeFiles) -> None:
+        """Stores more exclusions for a path. It removes none, and gives out nothing."""
+        with errors_as_refusals():
+            share = self._validated(ShareRequest(request.path, exclude=tuple(filter(None, request.exclude))))
+            assert isinstance(share.request, ShareRequest)
+            review = self.review_files_to_share(share.request, only_excluding=True)
+            with self.database.transaction() as draft:
+                review.record_approval(self.database, draft, [])
+                self._propose_all(draft, "", share)
+                draft.drop_pending_rules("")
+
+    def review_files_to_share(
+        self, *requests: ShareRequest | PublishCatalogueRequest, only_excluding: bool = False
+    ) -> "SharingReview":
         """Works out which files these requests would share if committed together, without committing them."""
         # Imported here, so that downloads, which need no review, start faster.
         from lanternfish.library.review import review_files_to_share
@@ -173,7 +187,7 @@ class Library:
             draft.transfers[id] = transfer
             self._propose_all(draft, id, transfer)
             ids |= dict.fromkeys(transfer.roots.values(), id)
-        return review_files_to_share(self, before, draft, ids)
+        return review_files_to_share(self, before, draft, ids, only_excluding=only_excluding)
 
     def snapshot_with_daemon_transfers(self) -> LibrarySnapshot:
         """Returns a database snapshot that includes the daemon's transfers, even if it is not running."""

@@ -57,6 +57,8 @@ class FixityCheckOptions(Request, tag="options", frozen=True, kw_only=True):
     # Whether to repair even files that appear to have been edited or deleted on purpose.
     insist: bool = False
     accept: bool = False
+    # If given, `insist` and `accept` apply only to these files, whose changes the user has been shown.
+    seen: tuple[str, ...] | None = None
     patience: Seconds = 600
     log: str | None = None  # The path of the fixity log, if it is not the default one in the home.
 
@@ -109,11 +111,19 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
     public: bool = False
     exclude_as_is: bool = False
     confirm: str | None = None
+    left_out: list[str] = []  # What `without` has named. Listing one of these later needs a confirmation.
     # The remaining fields are expanded into `paths` and `descriptions` before the request is stored.
     keep: bool = False  # Whether to also list every collection of the last edition.
     subfolders: list[str] = []  # Folders whose subfolders are each listed as a collection.
     without: list[str] = []
     csv: str | None = None  # The text of a CSV file with one row of metadata for each collection.
+
+
+class ExcludeFiles(Request, tag="exclude", frozen=True):
+    """Adds exclusions to a path at once, without sharing it."""
+
+    path: str
+    exclude: tuple[str, ...]
 
 
 class MirrorCatalogueRequest(Request, tag="mirror", frozen=True):

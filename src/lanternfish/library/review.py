@@ -79,8 +79,8 @@ class ConfirmationRequest:
 
     def to_refusal_error(self) -> Refused:
         return Refused(
-            f"{self.text} Nothing was changed. Add an --exclude for any that is private. To give them all"
-            f" out, repeat the command with --confirm {self.code}"
+            f"{self.text} Nothing was changed. Add an --exclude or --without for any that is private. To give"
+            f" them all out, repeat the command with --confirm {self.code}"
         )
 
 
@@ -93,6 +93,7 @@ class SharingReview(NamedTuple):
     changes: withheld.ExcludedFiles | None
     # Exclusions to add to other shared folders that have the same files, by real path.
     exclusions: dict[str, FileSelectionRules]
+    left_out: dict[str, bool]  # Whether each of these folders is from now on left out of the catalogue.
 
     def record_approval(
         self, database: Database, draft: LibrarySnapshot, transfers: Sequence[Transfer]
@@ -101,8 +102,9 @@ class SharingReview(NamedTuple):
 
         Call this inside a transaction.
         """
-        if self.changes is not None:
-            withheld.update_excluded_files(database, draft, self.changes)
+        if self.changes is not None or self.left_out:
+            left_out = dict.fromkeys(withheld.left_out_collections(draft), True) | self.left_out
+            withheld.update_excluded_files(database, draft, self.changes, filter(left_out.get, left_out))
         for root, added in self.exclusions.items():
             if (
                 root not in self.selections
@@ -124,42 +126,74 @@ class SharingReview(NamedTuple):
 
 
 def review_files_to_share(
-    library: Library, before: LibrarySnapshot, draft: LibrarySnapshot, transfers: Mapping[str, str]
+    library: Library,
+    before: LibrarySnapshot,
+    draft: LibrarySnapshot,
+    transfers: Mapping[str, str],
+    *,
+    only_excluding: bool = False,
 ) -> SharingReview:
     """Lists the files that a request would share, and finds those that an exclusion may have missed.
 
     `draft` has the rules that the request proposes. `transfers` maps each shared path to its transfer's id.
+    A request that is `only_excluding` gives out nothing, so it raises no question.
     """
     selections = {root: _select_files(library, draft, id, root) for root, id in transfers.items()}
-    record = withheld.load_excluded_files(library.database, before)
-    is_damaged = record is None and bool(before.exclusion_rules_by_path)
-    auditor = _ExclusionAuditor(before, record or {}, selections, is_damaged=is_damaged)
-    requests = (draft.transfers[id].request for id in {*transfers.values()})
+    requests = [draft.transfers[id].request for id in {*transfers.values()}]
     stated = (
         exclusion_rules_by_path(one)
         for one in requests
         if isinstance(one, ShareRequest | PublishCatalogueRequest)
     )
     lifts = sum(rules.clears_exclusions for by_path in stated for rules in by_path.values())
+    publication = next((one for one in requests if isinstance(one, PublishCatalogueRequest)), None)
+    left_out = withheld.left_out_collections(before) if publication else ()
+    record = withheld.load_excluded_files(library.database, before)
+    auditor = _ExclusionAuditor(before, record or {}, selections, is_damaged=record is None)
     suspects: dict[Path, _SuspectFile] = {}
-    for root, selected in selections.items() if record or before.exclusion_rules_by_path else ():
-        links, selection = before.issued_links_of_path(root), selected.selection
-        lifted = _lifted_files(draft, transfers[root], root, selection) if lifts else set()
-        unlifted = {parts: stat for parts, stat in selection.files.items() if parts not in lifted}
-        suspects |= auditor.suspects(
-            Path(root), unlifted, library.file_hashes_of_link(links[0].document) if links else {}
-        )
+    for root, selected in selections.items():
+        if only_excluding or not (record != {} or left_out or before.exclusion_rules_by_path):
+            break
+        links, files = before.issued_links_of_path(root), selected.selection.files
+        given_out = library.file_hashes_of_link(links[0].document) if links else {}
+        lifted = _lifted_files(draft, transfers[root], root, selected.selection) if lifts else set()
+        unlifted = {parts: stat for parts, stat in files.items() if parts not in lifted}
+        suspects |= auditor.suspects(Path(root), unlifted, given_out)
+        suspects |= _files_left_out(Path(root), files, given_out, left_out)
         # `--exclude ''` applies to all of a command's paths, although its author may have had one in mind.
         for parts in lifted if lifts > 1 else ():
-            suspects[join_manifest_path(Path(root), *parts)] = _SuspectFile(
-                selection.files[parts], _WAS_EXCLUDED
-            )
+            suspects[join_manifest_path(Path(root), *parts)] = _SuspectFile(files[parts], _WAS_EXCLUDED)
     question = _question(auditor.alarm, auditor.missing, suspects) if suspects else None
     changes = auditor.changes(is_confirmed=question is not None)
-    exclusions = _exclusions_for_other_places(library, before, auditor.newly_excluded)
+    # A folder that is left out is watched like an excluded one, so that renaming it is noticed too.
+    newly_left_out = [root for root in publication.left_out if root not in selections] if publication else []
+    changes |= {
+        withheld.ExcludedFile(os.fsencode(root)): True for root in newly_left_out if os.path.isdir(root)
+    }
+    listed_again = (one for one in left_out if any(map(Path(one).is_relative_to, selections)))
     # A damaged record of excluded files is replaced only after the user has been warned about it.
-    is_stored = question if is_damaged else changes
-    return SharingReview(selections, question, changes if is_stored else None, exclusions)
+    is_stored = question if record is None else changes
+    return SharingReview(
+        selections,
+        question,
+        changes if is_stored else None,
+        _exclusions_for_other_places(library, before, auditor.newly_excluded),
+        dict.fromkeys(listed_again, False) | dict.fromkeys(newly_left_out, True),
+    )
+
+
+def _files_left_out(
+    root: Path, files: Mapping[PathComponents, FileStat], given_out: HashesByPath, left_out: Sequence[str]
+) -> dict[Path, "_SuspectFile"]:
+    """Returns the files that would bring back a folder which the user has left out of the catalogue."""
+    folders = [one for one in map(Path, left_out) if one.is_relative_to(root) or root.is_relative_to(one)]
+    suspects = {}
+    for parts, stat in files.items() if folders else ():
+        path = join_manifest_path(root, *parts)
+        folder = next(filter(path.is_relative_to, folders), None)
+        if folder and (folder.is_relative_to(root) or "/".join(parts) not in given_out):
+            suspects[path] = _SuspectFile(stat, f"you had left out {shown(folder.name)}")
+    return suspects
 
 
 def _lifted_files(
@@ -256,16 +290,17 @@ def _related_patterns(
         before.own_exclusion_patterns(root).intersection(one.rules.exclude or ())
         for root, one in selections.items()
     ]
-    new_names = {Path(root).name for root in selections if not before.issued_links_of_path(root)}
+    names = {Path(root).name for root in selections}
+    has_new_path = not all(map(before.issued_links_of_path, selections))
     others = (path.root for path in before.paths.values() if path.root and path.root not in selections)
     patterns += [
         before.own_exclusion_patterns(root)
         for root in others
-        if Path(root).name in new_names or Path(root) in moved
+        if Path(root).name in names or Path(root) in moved
     ]
     # Earlier releases stored exclusion rules without their folder's path, so a newly shared path may be the
     # folder that those rules were meant for.
-    unplaced = (path.rules for path in before.paths.values() if new_names and not path.root)
+    unplaced = (path.rules for path in before.paths.values() if has_new_path and not path.root)
     patterns += [{*filter(None, rules.exclude or ())} for rules in unplaced if rules]
     return tuple(sorted(set().union(*patterns)))
 
@@ -289,14 +324,12 @@ class _ExclusionAuditor:
         is_damaged: bool,
     ) -> None:
         found = {root: withheld.excluded_entries(Path(root), *one[:2]) for root, one in selections.items()}
-        self._record = record
+        self._record, self._returned = record, withheld.watch_again_what_is_back(record)
         self._excluded = [entry for entries in found.values() for entry in entries]
-        self._present = present = withheld.stat_excluded_files(record)
+        self._present = present = withheld.stat_excluded_files(record | self._returned)
         self._watched_paths = {entry.encoded_path for entry in present}
-        # A file that has disappeared needs no question if this request excludes it at its new location.
         self.newly_excluded = [one for one in self._excluded if one.encoded_path not in self._watched_paths]
-        arrived = {one[1:] for one in self.newly_excluded if one.size}
-        self.missing = {entry for entry, now in present.items() if now is None and entry[1:] not in arrived}
+        self.missing = {entry for entry, now in present.items() if now is None}
         self.alarm = _DAMAGED if is_damaged else _describe_missing(self.missing)
         # A log is rotated by renaming it and beginning a new one, which leaves nothing missing.
         self._changed = {entry: now for entry, now in present.items() if now and now != entry}
@@ -307,7 +340,14 @@ class _ExclusionAuditor:
         known_private = (
             entry for root in found if before.own_exclusion_patterns(root) for entry in found[root]
         )
-        self._copies = withheld.ExcludedCopyFinder({*record, *filter(None, present.values()), *known_private})
+        shared = {path.root for path in before.paths.values()}.union(withheld.left_out_collections(before))
+        folders = (
+            now.path for now in present.values() if now and not now.modified and str(now.path) not in shared
+        )
+        added = withheld.files_added_to(folders, self._watched_paths)
+        self._copies = withheld.ExcludedCopyFinder(
+            {*record, *filter(None, present.values()), *added, *known_private}
+        )
         moved = {entry.path for entry in self.missing}
         self._patterns = FileSelectionRules(exclude=_related_patterns(before, selections, moved))
         self._missing_by_name = {entry.path.name: entry.path for entry in sorted(self.missing) if entry.size}
@@ -370,9 +410,9 @@ class _ExclusionAuditor:
         A missing or changed file stays on record as it was until the user has confirmed a question, because
         it may have gone into a collection that this request does not include.
         """
-        changes = dict.fromkeys(self._excluded, True)
+        changes = self._returned | dict.fromkeys(self._excluded, True)
         for entry, now in self._present.items():
-            if now is None and (is_confirmed or entry not in self.missing):
+            if now is None and is_confirmed:
                 changes[entry] = False
             elif now and entry in self._changed:
                 changes |= {entry: not is_confirmed, now: is_confirmed}
@@ -384,8 +424,8 @@ def _describe_missing(missing: Iterable[withheld.ExcludedFile]) -> str:
     if not (outermost := sorted(shown(path) for path in paths if paths.isdisjoint(path.parents))):
         return ""
     return (
-        f"No longer in place: {join_truncated(outermost, MAX_NAMES_IN_ERROR)}. You had excluded that, or"
-        " files inside it, and an exclusion does not follow a move. If you confirm, you will not be"
+        f"No longer in place: {join_truncated(outermost, MAX_NAMES_IN_ERROR)}. You had excluded that or"
+        " files in it, and an exclusion does not follow a move. If you confirm, you will not be"
         " reminded of it. "
     )
 

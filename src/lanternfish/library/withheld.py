@@ -6,7 +6,7 @@ to notice when that may have happened. Every function here blocks.
 
 import contextlib
 import os
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -72,6 +72,32 @@ def stat_excluded_files(record: ExcludedFiles) -> dict[ExcludedFile, ExcludedFil
     return {entry: present(entry) for entry, watched in record.items() if watched}
 
 
+def watch_again_what_is_back(record: ExcludedFiles) -> ExcludedFiles:
+    """Returns the changes for entries that were confirmed as gone and are back, as when a disk returns.
+
+    All that a returned folder held is watched again, so a file that has left it meanwhile is noticed.
+    """
+    watched = {entry.encoded_path for entry, is_watched in record.items() if is_watched}
+    gone = {entry.encoded_path: entry for entry in record if entry.encoded_path not in watched}
+    back = {
+        entry.path for entry, now in stat_excluded_files(dict.fromkeys(gone.values(), True)).items() if now
+    }
+    return {
+        entry: True
+        for entry in gone.values()
+        if back and not back.isdisjoint([entry.path, *entry.path.parents])
+    }
+
+
+def files_added_to(folders: Iterable[Path], known: Collection[bytes]) -> Iterator[ExcludedFile]:
+    """Yields what has been put into excluded folders since they were recorded. `known` has the rest."""
+    for folder in folders:
+        with contextlib.suppress(OSError):
+            for top in (folder / name for name in LOCAL_DISK.list_folder(folder)):
+                found = walk_folder_tree(LOCAL_DISK, top) if bytes(top) not in known else ()
+                yield from filter(None, (_entry_for(top.joinpath(*parts), stat) for parts, stat in found))
+
+
 def _entry_for(path: Path, stat: FileStat) -> ExcludedFile | None:
     if stat.kind is EntryKind.FILE:
         return ExcludedFile(bytes(path), stat.size, stat.modified)
@@ -126,22 +152,35 @@ def load_excluded_files(database: Database, choices: LibrarySnapshot) -> Exclude
     return None
 
 
+def left_out_collections(choices: LibrarySnapshot) -> tuple[str, ...]:
+    return row.left_out if (row := choices.withheld.get(SINGLE_ROW_KEY)) else ()
+
+
 def encode(record: ExcludedFiles) -> bytes:
     forgotten = set([entry for entry, watched in record.items() if not watched][:-MAX_UNWATCHED_ENTRIES])
     return msgspec.msgpack.encode([item for item in record.items() if item[0] not in forgotten])
 
 
-def update_excluded_files(database: Database, draft: LibrarySnapshot, changes: ExcludedFiles) -> None:
+def update_excluded_files(
+    database: Database, draft: LibrarySnapshot, changes: ExcludedFiles | None, left_out: Iterable[str]
+) -> None:
     """Merges a request's changes into the record of excluded files, replacing the record if it is damaged.
 
     Call this inside a transaction.
     """
-    record = (load_excluded_files(database, draft) or {}) | changes
-    draft.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(database.add_document(encode(record)))
+    if changes is None and (row := draft.withheld.get(SINGLE_ROW_KEY)):
+        document = row.document
+    else:
+        document = database.add_document(
+            encode((load_excluded_files(database, draft) or {}) | (changes or {}))
+        )
+    draft.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(document, tuple(left_out))
 
 
 def forget_excluded_files(database: Database, draft: LibrarySnapshot, paths: Collection[Path]) -> None:
     """Forgets the files at some paths, whose exclusions have been lifted. Call this inside a transaction."""
     record = load_excluded_files(database, draft) or {}
     if (kept := {entry: watched for entry, watched in record.items() if entry.path not in paths}) != record:
-        draft.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(database.add_document(encode(kept)))
+        draft.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(
+            database.add_document(encode(kept)), left_out_collections(draft)
+        )

@@ -145,6 +145,7 @@ class FixityCheck:
         self._log = open_fixity_log(library.home, options)
         self._cache = library.home.ensure_folder("hashes")
         self._rules: FileSelectionRules | None = None
+        self._accepted: list[str] = []
         self._left_alone: list[int] = []
         # Damaged files that cannot be downloaded, because the latest link does not include them.
         self._unlinked: list[int] = []
@@ -164,6 +165,7 @@ class FixityCheck:
             shared=shared,
             earlier=earlier_manifests(self._library, as_spelled_on_disk(path)),
             rules=rules,
+            before_accepting=self._before_accepting,
         )
         # Record which download was checked, so that the result is not shown for another edition at the same
         # path.
@@ -193,9 +195,21 @@ class FixityCheck:
             damaged=self._names(findings.damaged + self._superseded),
             missing=self._names(findings.missing),
             added=own,
+            **({"accepted": self._accepted} if options.accept else {}),
             left_out=len(findings.added) - len(own),
             part=self._part(),
         )
+
+    def _before_accepting(self, changed: list[str]) -> None:
+        self._refuse_unseen_changes(changed)
+        self._accepted = changed
+
+    def _refuse_unseen_changes(self, changed: list[str]) -> None:
+        if self.options.seen is not None and (unseen := sorted({*changed}.difference(self.options.seen))):
+            raise StoreError(
+                f"{join_truncated(unseen, 3)} changed too, or went missing, after the last check, so nothing"
+                " was done; check again, and then decide"
+            )
 
     def _plan_repair(
         self, damaged: list[int], shared: Manifest | None, saved: LocalCollection | None
@@ -206,6 +220,7 @@ class FixityCheck:
         self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache)
         # Even when the user insists on a repair, a change that the user has since shared is not undone.
         if self.options.insist:
+            self._refuse_unseen_changes(self._names(self._left_alone))
             changed = [file for file in self._left_alone if shared and files[file] not in latest]
             self._left_alone = [
                 file for file in changed if not (rules and rules.omits_path(files[file].path))

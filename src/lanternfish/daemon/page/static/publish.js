@@ -75,11 +75,16 @@ function useQuestion(asked) {
   return { question, confirm, isUnanswered: Boolean(asked) && !confirm };
 }
 
+// The draft of an edition exists only in this tab, so the browser asks before the tab is closed or reloaded.
+let hasDraft = false;
+addEventListener("beforeunload", (event) => hasDraft && event.preventDefault());
+
 // The editor for the catalogue's next edition. Its draft holds only the user's changes, as parameters for
 // `publish`.
 function Edition({ publication, hasEdition }) {
   const [draft, setDraft] = useRetainedState("draft", null, {});
   const [heading, setHeading] = useRetainedState("heading", null, {});
+  hasDraft = Object.keys(draft).length > 0;
   const [dialog, setDialog] = useState(null);
   const [unchecked, setUnchecked] = useState(0); // The number of changes that the daemon is still validating.
   const { act, busy: isActing, errorMessage } = useAction();
@@ -117,6 +122,11 @@ function Edition({ publication, hasEdition }) {
     const plain = await call("preview_edition", request({ descriptions: {} }));
     setDraft((latest) => ({ ...latest, descriptions: withDifferences(latest.descriptions, plain, imported) }));
   }
+  // New exclusions are stored at once, so that they outlast the draft. Only publishing can lift one.
+  async function saveRules(path, rules) {
+    if (rules.exclude.some(Boolean)) await call("exclude", { path, exclude: rules.exclude });
+    await change(setting("choices", path, rules));
+  }
   async function add(typed) {
     const { path } = await call("preview", { path: typed }); // which refuses what is missing or may not be shared
     await change(restoring(path));
@@ -127,7 +137,7 @@ function Edition({ publication, hasEdition }) {
   async function publish() {
     const { descriptions, choices } = request();
     const naming = { title: terms.title.trim(), publisher: terms.publisher.trim() };
-    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), descriptions, choices, confirm });
+    await call("publish", { ...terms, ...naming, paths: listed.map(({ path }) => path), left_out: draft.without, descriptions, choices, confirm });
     discard();
     scrollTo(0, 0);
   }
@@ -143,7 +153,7 @@ function Edition({ publication, hasEdition }) {
     const describe = () => setDialog(html`
       <${Describe} collection=${one} rules=${draft.choices?.[path]} onSave=${(fields) => change(setting("descriptions", path, fields))} onClose=${close} />`);
     const review = () => setDialog(html`
-      <${ReviewDialog} collection=${one} rules=${draft.choices?.[path]} onSave=${(rules) => change(setting("choices", path, rules))} onClose=${close} />`);
+      <${ReviewDialog} collection=${one} rules=${draft.choices?.[path]} onSave=${(rules) => saveRules(path, rules)} onClose=${close} />`);
     const changes = status === "changed" ? ["added", "edited", "deleted"].map((kind) => one[kind] && t(`publish.${kind}`, { count: one[kind] })) : [];
     return html`
       <li key=${path} class="stack tight">
@@ -252,19 +262,23 @@ function useReview(path, initial) {
   // The text of the exclusions field, or null until the user edits it.
   const [typed, setTyped] = useState(null);
   const { result: preview, error, isStale } = useQuery("preview", { path, ...asked }, { every: null });
+  const stored = useRef(); // The exclusions that the path had when the form was opened.
+  if (preview) stored.current ??= [...(initial?.exclude?.includes("") ? [""] : []), ...preview.rules.exclude];
   if (!preview) return { form: error ? html`<${Notice} bad>${error}<//>` : html`<${Busy}>${t("publish.comparing")}<//>` };
   const rules = { ...preview.rules, ...asked };
   const toggle = (name) => ({ checked: rules[name], onChange: () => setAsked({ ...asked, [name]: !rules[name] }) });
-  const exclusions = typed ?? rules.exclude.join("\n");
+  const exclusions = typed ?? rules.exclude.filter(Boolean).join("\n");
   function exclude(text) {
     setTyped(text);
-    setAsked({ ...asked, exclude: text.split("\n").filter((line) => line.trim()) });
+    const lines = text.split("\n").filter((line) => line.trim());
+    // Patterns only add to the stored ones, unless an empty pattern comes first.
+    setAsked({ ...asked, exclude: stored.current.every((one) => lines.includes(one)) ? lines : ["", ...lines] });
   }
   // The button that excludes one file. The leading // anchors the pattern at the collection's top folder, and
   // wildcard characters in the file's name are escaped.
   const leaveOut = (file) => html`
     <button type="button" class="quiet" aria-label=${t("review.leaveNamed", { name: file })}
-      onClick=${() => exclude([...rules.exclude, `//${file.replace(/[[*?]/g, "[$&]")}`].join("\n"))}>${t("review.leave")}</button>`;
+      onClick=${() => exclude([...rules.exclude.filter(Boolean), `//${file.replace(/[[*?]/g, "[$&]")}`].join("\n"))}>${t("review.leave")}</button>`;
   function list(name, summary) {
     const { count, names } = preview[name];
     return count > 0 && html`
