@@ -41,7 +41,7 @@ def mesh(side: Side = Side.SEED, *, padded: bool = True) -> Iterator[None]:
         review(paths, now)
         if paths.side is side:
             middles = _meshes[paths] = [
-                relay for old in _meshes[paths] if (relay := paths.listed_relay(old.id))
+                relay for old in _meshes[paths] if (relay := paths.reachable_relay_by_id(old.id))
             ]
             while len(middles) < MESH_MIDDLES and (
                 new := paths._draw_guard(paths._weights.others[None], middles)

@@ -101,7 +101,7 @@ def test_a_seeder_does_not_know_an_outbound_relay_as_a_rendezvous_point_and_its_
     [seeder] = world.users
     paths = seeder.node.circuit_manager(Side.SEED).paths
     assert all(outbound_listing(relay, seeder) for relay in hidden)
-    assert not any(paths.listed_relay(relay_id(key_of(relay))) for relay in hidden)
+    assert not any(paths.reachable_relay_by_id(relay_id(key_of(relay))) for relay in hidden)
     anchors = {relay.address for relay in world.relays if relay.node.links.standing}
     assert anchors and anchors.isdisjoint(guard.address for guard in paths.refresh_guards(world.sim.now))
 

@@ -62,14 +62,14 @@ def open_(
     """
     from lanternfish.library.library import Library
     from lanternfish.library.requests import ChangeSettings
-    from lanternfish.library.settings import apply_settings_change, desktop_command_line
+    from lanternfish.library.settings import apply_settings_change, subcommand_argv
     from lanternfish.system import desktop
 
     remote = DaemonClient(common.home)
     network = remote.get_network_file_text()
     if handle_links is not None:
         # A clicked link is untrusted, so it is passed after `--`, where it cannot be parsed as an option.
-        desktop.handle_links([*desktop_command_line("open", common.home), "--"] if handle_links else None)
+        desktop.handle_links([*subcommand_argv("open", common.home), "--"] if handle_links else None)
         print_notice(f"A click on a link {'now opens' if handle_links else 'no longer opens'} Lanternfish.")
     if at_login is not None:
         request = ChangeSettings(at_login=at_login)
@@ -80,7 +80,7 @@ def open_(
     if {handle_links, at_login} - {None} == {False} and not link:
         return  # The user only turned desktop integration off, so do not start the daemon.
     if network is None:
-        _start_daemon(common, remote, desktop_command_line("daemon", common.home))
+        _start_daemon(common, remote, subcommand_argv("daemon", common.home))
     elif common.network_file:
         ensure_daemon_uses_same_network(common, remote, network)
     url = remote.call("page")["url"] + (f"&{link}" if link else "")

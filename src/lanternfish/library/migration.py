@@ -270,7 +270,7 @@ class _LegacyImporter:
     def _with_links(self, old: _OldTransfer, transfer: Transfer) -> Transfer:
         """Connects a migrated share or catalogue to the links that were issued for its paths.
 
-        A transfer whose link is missing is left unanswered, so that its files are hashed again.
+        If a link is missing, the transfer's request stays pending, so its files are hashed to issue one.
         """
         is_share = isinstance(transfer.request, ShareRequest)
         paths = [old.path] if is_share else old.paths

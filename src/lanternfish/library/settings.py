@@ -16,7 +16,7 @@ from lanternfish.runtime.home import Home
 from lanternfish.system import desktop
 
 
-def desktop_command_line(name: str, home: Home) -> list[str]:
+def subcommand_argv(name: str, home: Home) -> list[str]:
     """Returns the command line with which the desktop runs a Lanternfish command.
 
     Python's -P flag prevents it from importing modules from the working directory.
@@ -56,4 +56,4 @@ def _download_folder(home: Home, text: str) -> str:
 
 
 def _register_at_login(home: Home, wanted: bool) -> None:
-    desktop.start_at_login([*desktop_command_line("open", home), "--no-browser"] if wanted else None)
+    desktop.start_at_login([*subcommand_argv("open", home), "--no-browser"] if wanted else None)

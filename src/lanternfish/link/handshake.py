@@ -80,7 +80,7 @@ def split_rekey_message(message: bytes) -> tuple[bytes, bytes]:
     return b"\0" + message[:KEY_SIZE], b"\1" + message[:SESSION_INDEX_SIZE] + message[KEY_SIZE:]
 
 
-class RekeyReader:
+class RekeyMessageReassembler:
     """Reassembles a Noise message from its two REKEY cells.
 
     If the cells arrive out of order, their retransmissions complete the message.

@@ -36,7 +36,7 @@ class IncomingLink(SealedLink):
         self._acceptor = acceptor
         self._challenge: tuple[Address, bytes] | None = None
         self._challenged_at = self._rekeyed_at = -math.inf
-        self._rekey_reader = handshake.RekeyReader()
+        self._rekey_reader = handshake.RekeyMessageReassembler()
         # The keys from a rekey that this node has answered, until the neighbour first uses them.
         self._pending_session: Session | None = None
         self._add_session(opened.session)

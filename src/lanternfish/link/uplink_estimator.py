@@ -62,7 +62,7 @@ RATE_UPDATE_INTERVAL_S = 0.05  # The rate is updated at most once in this many s
 # The fraction of time in which cells wait for the shaper is averaged over about this many seconds.
 BACKLOG_AVERAGING_WINDOW_S = 0.3
 # The initial estimate of the seconds between sending a cell and receiving its delay report.
-INITIAL_REPORT_DELAY_S = 0.25
+INITIAL_FEEDBACK_LAG_S = 0.25
 # During the search for the capacity, the rate takes at least this many seconds to double.
 MIN_RATE_DOUBLING_TIME_S = 0.15
 # Without a ceiling, each cut multiplies the best known rate by this factor, but not below the new capacity
@@ -127,7 +127,7 @@ class UplinkEstimator:
         self._held_back_s = 0.0
         self._pressure = 0.0  # The fraction of recent time in which cells waited for the shaper.
         # The smoothed time from sending a cell to receiving its delay report.
-        self._report_delay = INITIAL_REPORT_DELAY_S
+        self._report_delay = INITIAL_FEEDBACK_LAG_S
         self._capacity: float | None = None  # The estimated capacity, or None during the search for it.
         # The best known rate. The rate may grow back to this value even while the node sends little.
         self._best = ceiling or INITIAL_UPLINK_BYTES_PER_S

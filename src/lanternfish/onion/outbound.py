@@ -12,13 +12,13 @@ CIRCUIT_ID_BITS = 24
 # answer, and so measure the link between a guard and a middle, or a round trip without its secret delay.
 # Guards, and users that add a secret delay, therefore mark their circuits as silent by giving them odd ids.
 # Stray cells for a silent circuit get no answer, so its DESTROY is sent several times in case of loss.
-SILENT_CIRCUIT_ID_FLAG = 1
+NO_DESTROY_REPLY_ID_BIT = 1
 SILENT_CIRCUIT_DESTROY_COPIES = 3
 
 
 def destroy_cell_copy_count(circuit_id: int) -> int:
     """Returns how many copies of DESTROY are sent by the node that created this circuit on a link."""
-    return SILENT_CIRCUIT_DESTROY_COPIES if circuit_id & SILENT_CIRCUIT_ID_FLAG else 1
+    return SILENT_CIRCUIT_DESTROY_COPIES if circuit_id & NO_DESTROY_REPLY_ID_BIT else 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,8 +36,8 @@ class OutboundCircuit:
         circuit_id = 0
         while not circuit_id or circuit_id in link.circuits:
             circuit_id = (
-                random.getrandbits(CIRCUIT_ID_BITS) & ~SILENT_CIRCUIT_ID_FLAG
-                | SILENT_CIRCUIT_ID_FLAG * silent
+                random.getrandbits(CIRCUIT_ID_BITS) & ~NO_DESTROY_REPLY_ID_BIT
+                | NO_DESTROY_REPLY_ID_BIT * silent
             )
         link.circuits[circuit_id] = self
         return circuit_id

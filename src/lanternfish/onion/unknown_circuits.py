@@ -9,7 +9,7 @@ candidate's link had used up its limit.
 """
 
 from lanternfish.link import CellKind, Link, Links
-from lanternfish.onion.outbound import SILENT_CIRCUIT_ID_FLAG
+from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT
 from lanternfish.wire import sizes
 
 # Replies are rate-limited, because a closed circuit may still have hundreds of cells in flight, and an
@@ -34,7 +34,7 @@ class UnknownCircuitResponder:
     def answer_with_destroy(
         self, link: Link, kind: CellKind, circuit_id: int, body: bytes, now: float
     ) -> None:
-        if kind is not CellKind.DESTROY and not circuit_id & SILENT_CIRCUIT_ID_FLAG:
+        if kind is not CellKind.DESTROY and not circuit_id & NO_DESTROY_REPLY_ID_BIT:
             self.answer(link, circuit_id, CellKind.DESTROY, b"", now)
 
     def answer(self, link: Link, circuit_id: int, kind: CellKind, body: bytes, now: float) -> None:

@@ -12,7 +12,7 @@ from lanternfish.host import Host
 from lanternfish.link import CellKind, Link, Links
 from lanternfish.onion import LastHopService
 from lanternfish.onion.handshake import HOPS_AFTER_GUARD, CreatedStatus, HopHandshake, HopVerdict
-from lanternfish.onion.outbound import SILENT_CIRCUIT_ID_FLAG
+from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT
 from lanternfish.onion.unknown_circuits import UnknownCircuitResponder
 from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
 from lanternfish.relay.closed_hops import ClosedHops
@@ -115,7 +115,7 @@ class CircuitTable:
             self.host.drops["no such circuit"] += 1
             if kind is CellKind.DESTROY or not self.answers_unknown_circuits(link):
                 return
-            if circuit_id & SILENT_CIRCUIT_ID_FLAG:
+            if circuit_id & NO_DESTROY_REPLY_ID_BIT:
                 self.closed_hops.repeat_destroy(link, circuit_id, now)
             else:
                 self._unknown_circuits.answer_with_destroy(link, kind, circuit_id, body, now)

@@ -12,7 +12,7 @@ from lanternfish.host import Host
 from lanternfish.link import DATA_CELL_KIND, CellKind, Link, Links
 from lanternfish.onion.handshake import HopHandshake, HopVerdict
 from lanternfish.onion.layers import CIRCUIT_KEEPALIVE_S, onion_layer_size
-from lanternfish.onion.outbound import SILENT_CIRCUIT_DESTROY_COPIES, SILENT_CIRCUIT_ID_FLAG
+from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT, SILENT_CIRCUIT_DESTROY_COPIES
 from lanternfish.relay.closed_hops import ClosedHops
 
 # A relay keeps its CREATED answer for this long, which is longer than any originator retransmits its CREATE.
@@ -121,7 +121,7 @@ class Hop:
         self._proposed = self._answer = self._opener = self._sealer = None
         self._link.circuits.pop(self._circuit_id, None)
         if tell_previous:
-            if self._circuit_id & SILENT_CIRCUIT_ID_FLAG:
+            if self._circuit_id & NO_DESTROY_REPLY_ID_BIT:
                 self._table.closed_hops.add(self._link, self._circuit_id)
             for _ in range(
                 1 if self._table.answers_unknown_circuits(self._link) else SILENT_CIRCUIT_DESTROY_COPIES

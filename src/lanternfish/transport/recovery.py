@@ -55,7 +55,8 @@ class InFlightTracker:
         # For each cell that was recently declared lost, its number and the seconds by which it was overdue.
         self._watched_losses: deque[tuple[int, float]] = deque(maxlen=MAX_LOSSES_WATCHED_FOR_REORDERING)
         self._reordering_s = 0.0  # How far the path has been seen to reorder, as of `_sampled_at`.
-        self._sampled_at = 0.0  # The send time of the latest sample.
+        # The send time of the newest acknowledged cell when `_reordering_s` last decayed.
+        self._sampled_at = 0.0
 
     def add_message(self, body: bytes) -> DownstreamMessage:
         self.unacknowledged += 1

@@ -69,8 +69,8 @@ def half_for_each_link() -> Iterator[None]:
 
     with (
         patch.object(UnknownCircuitResponder, "answer", answer_within_half),
-        patch("lanternfish.onion.unknown_circuits.SILENT_CIRCUIT_ID_FLAG", 0),
-        patch("lanternfish.relay.circuit_table.SILENT_CIRCUIT_ID_FLAG", 0),
+        patch("lanternfish.onion.unknown_circuits.NO_DESTROY_REPLY_ID_BIT", 0),
+        patch("lanternfish.relay.circuit_table.NO_DESTROY_REPLY_ID_BIT", 0),
     ):
         yield
 

@@ -51,9 +51,9 @@ def attack(setting: Setting) -> Result:
     with ExitStack() as stack:
         if not setting.fixed:
             stack.enter_context(mesh())
-            stack.enter_context(patch.object(outbound, "SILENT_CIRCUIT_ID_FLAG", 0))
-            stack.enter_context(patch("lanternfish.onion.unknown_circuits.SILENT_CIRCUIT_ID_FLAG", 0))
-            stack.enter_context(patch("lanternfish.relay.circuit_table.SILENT_CIRCUIT_ID_FLAG", 0))
+            stack.enter_context(patch.object(outbound, "NO_DESTROY_REPLY_ID_BIT", 0))
+            stack.enter_context(patch("lanternfish.onion.unknown_circuits.NO_DESTROY_REPLY_ID_BIT", 0))
+            stack.enter_context(patch("lanternfish.relay.circuit_table.NO_DESTROY_REPLY_ID_BIT", 0))
         net = stack.enter_context(running(setting))
         hunt, times = Hunt(net, Side.SEED), defaultdict(list)
         spy = hunt.spy

@@ -8,7 +8,7 @@ since it was chosen. Replacements are rate-limited.
 import struct
 from collections.abc import Callable
 
-from lanternfish.directory.client.tenure import DrawRateLimiter, RelayTenure
+from lanternfish.directory.client.tenure import DrawRateLimiter, RelayListingHistory
 from lanternfish.directory.periods import DAY, DirectoryTimings
 from lanternfish.directory.relays import RELAY_ID_SIZE, Relay
 from lanternfish.host import Host
@@ -44,7 +44,7 @@ class GuardSample:
         self._budget = DrawRateLimiter(periods.new_guard, burst=2 * GUARD_SAMPLE_SIZE)
         # The Unix time at which each guard's lifetime ends, by relay id.
         self._expiry_times: dict[bytes, int] = {}
-        self._tenures: dict[bytes, RelayTenure] = {}
+        self._tenures: dict[bytes, RelayListingHistory] = {}
         self._restore()
 
     def __contains__(self, relay_id: object) -> bool:
@@ -60,7 +60,7 @@ class GuardSample:
         """
         unix = self._host.unix_time(now)
         self._expiry_times = {id: end for id, end in self._expiry_times.items() if end > unix}
-        self._tenures = {id: self._tenures.get(id) or RelayTenure(pool) for id in self._expiry_times}
+        self._tenures = {id: self._tenures.get(id) or RelayListingHistory(pool) for id in self._expiry_times}
         for id, tenure in self._tenures.items():
             tenure.record_listing(listed(id) is not None, pool, unix)
         present = [relay for id in self._expiry_times if (relay := listed(id))]
@@ -96,7 +96,7 @@ class GuardSample:
         self._expiry_times[relay.id] = int(
             unix + MAX_GUARD_LIFETIME_S * self._host.random.uniform(MIN_GUARD_LIFETIME_FRACTION, 1)
         )
-        self._tenures[relay.id] = RelayTenure(pool)
+        self._tenures[relay.id] = RelayListingHistory(pool)
 
     def _restore(self) -> None:
         reader = Reader(self._host.load_saved_value(self._name) or b"")
@@ -107,9 +107,10 @@ class GuardSample:
                 self._expiry_times[id] = reader.uint(8)
         except Malformed:
             pass  # No guards have been saved yet, so this is a first start.
-        # Tenures are saved under a separate key, so that earlier releases can still read the list of guards.
+        # Each guard's history on the relay list is saved under a separate key, so that earlier releases can
+        # still read the list of guards.
         for id, *figures in _TENURE.iter_unpack(self._host.load_saved_value(f"tenures-{self._name}") or b""):
-            self._tenures[id] = RelayTenure(*figures)
+            self._tenures[id] = RelayListingHistory(*figures)
 
     def _save(self) -> None:
         members = b"".join(id + end.to_bytes(8) for id, end in self._expiry_times.items())

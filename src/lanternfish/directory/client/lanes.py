@@ -13,7 +13,7 @@ from collections.abc import Callable, Container
 from dataclasses import dataclass
 
 from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT
-from lanternfish.directory.client.tenure import DrawRateLimiter, RelayTenure
+from lanternfish.directory.client.tenure import DrawRateLimiter, RelayListingHistory
 from lanternfish.directory.periods import DirectoryTimings
 from lanternfish.directory.relays import RELAY_ID_SIZE, Relay
 from lanternfish.host import Host
@@ -51,7 +51,8 @@ class Lane:
     # The guard's capacity, rounded to a power of two and never updated. A downloader can count the circuits
     # on each lane, and an exact capacity would identify the guard in the consensus.
     guard_capacity: int
-    tenure: RelayTenure  # The middle relay's history in the consensus, which decides when it may be replaced.
+    # The middle relay's history in the consensus, which decides when it may be replaced.
+    tenure: RelayListingHistory
     opened_at: float = -math.inf  # The time at which the latest circuit on this lane opened.
     suspect: bool = False  # Whether a circuit has failed on this lane since the last one opened.
     tested_at: float = -math.inf
@@ -83,7 +84,7 @@ class Lanes:
         saved = host.load_saved_value(name) or b""
         self._budget.paid_until = int.from_bytes(saved[:8])
         for guard_id, middle_id, delay, capacity, *tenure in _ROW.iter_unpack(saved[8:]):
-            self.by_guard[guard_id] = Lane(middle_id, delay, capacity, RelayTenure(*tenure))
+            self.by_guard[guard_id] = Lane(middle_id, delay, capacity, RelayListingHistory(*tenure))
 
     def update_from_consensus(
         self,
@@ -121,7 +122,7 @@ class Lanes:
                 middles[guard.id] = middle
                 delay = self._host.random.uniform(0, MAX_SECRET_DELAY_S)
                 capacity = 2 ** round(math.log2(guard.capacity))
-                self.by_guard[guard.id] = Lane(middle.id, delay, capacity, RelayTenure(pool))
+                self.by_guard[guard.id] = Lane(middle.id, delay, capacity, RelayListingHistory(pool))
         self._save()
         return middles
 

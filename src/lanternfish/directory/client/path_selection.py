@@ -66,7 +66,7 @@ class PathSelector:
         self.on_guards: Callable[[list[Relay], float], None] = no_op_callback
         directory_client.on_answer.append(self._guards.on_any_node_answered)
 
-    def listed_relay(self, relay_id: bytes) -> Relay | None:
+    def reachable_relay_by_id(self, relay_id: bytes) -> Relay | None:
         return (
             self._directory_client.current.get_reachable(relay_id) if self._directory_client.current else None
         )

@@ -29,7 +29,7 @@ MIN_WINDOW_PARTS, MAX_WINDOW_PARTS = MAX_PARTS_PER_REQUEST, 5 * MAX_PARTS_PER_RE
 WINDOW_DECREASE_PER_LOSS = 4
 # The window holds at least two requests, so that the answers to one request reveal the loss of the other
 # without a timeout.
-PARTS_IN_ASK = MIN_WINDOW_PARTS // 2
+CONSENSUS_PARTS_PER_REQUEST = MIN_WINDOW_PARTS // 2
 
 
 class DirectoryRequest:
@@ -124,7 +124,9 @@ class DirectoryRequest:
         """Returns the numbers of the first few parts that are neither received nor in flight."""
         coming = set(self._in_flight)
         missing = (number for number in range(self._count) if number not in self._parts)
-        return list(islice((number for number in missing if number not in coming), PARTS_IN_ASK))
+        return list(
+            islice((number for number in missing if number not in coming), CONSENSUS_PARTS_PER_REQUEST)
+        )
 
     def _note_arrival(self, number: int) -> None:
         """Updates the window when a part arrives.

@@ -13,7 +13,7 @@ REDRAW_AT_POOL_GROWTH_FACTOR = 2
 
 
 @dataclass(slots=True)
-class RelayTenure:
+class RelayListingHistory:
     """What the consensus has said about one guard or lane middle relay since the user chose it."""
 
     # The lowest total capacity of the candidate relays, in any consensus that listed this relay.

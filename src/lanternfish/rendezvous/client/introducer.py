@@ -122,7 +122,7 @@ class Introducer:
 
     def _send_to(self, intro_circuit: IntroCircuitAddress, proof: ProofOfWork, now: float) -> bool:
         self._intro_circuits.remove(intro_circuit)
-        relay = self._circuits.paths.listed_relay(intro_circuit.relay_id)
+        relay = self._circuits.paths.reachable_relay_by_id(intro_circuit.relay_id)
         path = None if relay is None else self._path_to(relay, now)
         if path is None:  # The introduction point is no longer listed, or is our only guard.
             return False

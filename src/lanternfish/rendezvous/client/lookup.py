@@ -34,7 +34,7 @@ SLOW_POLL_INTERVAL_S = 15.0
 # When the network is congested, a lookup that has read all of a relay's descriptors closes its circuit for
 # about this long.
 CONGESTED_LOOKUP_PAUSE_S = 120.0
-MAX_UNANSWERED_POLLS = 4  # After this many unanswered polls in a row, the circuit is assumed to be dead.
+MAX_UNANSWERED_RING_POLLS = 4  # After this many unanswered polls in a row, the circuit is assumed to be dead.
 RING_POLL_TIMEOUT_S = 1.5
 # A ring relay may have just restarted, be dishonest or be flooded, so one of a lookup's circuits keeps moving
 # to other relays. It moves sooner if the current relay has no descriptors.
@@ -304,7 +304,7 @@ class _RingReader:
     def _on_timer(self, now: float) -> None:
         if self._circuit is None:
             self._build(now)
-        elif self._unanswered >= MAX_UNANSWERED_POLLS or self._should_move(now):
+        elif self._unanswered >= MAX_UNANSWERED_RING_POLLS or self._should_move(now):
             self._move(now)
         else:
             self._unanswered += 1
