@@ -1,7 +1,8 @@
 # What broke on many machines
 
 The figures are in [performance-history.md](performance-history.md#on-many-machines), and the commands in
-[docs/lab.md](../docs/lab.md). This is what the runs taught, in order.
+[docs/lab.md](../docs/lab.md). This is what the first runs taught, in order. The later runs, with full relays, are in
+[fifth-of-the-peak.md](fifth-of-the-peak.md).
 
 ## How to put 43,000 nodes on 100 machines
 

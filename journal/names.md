@@ -88,3 +88,22 @@ and at 4f12b3f, after it. For each commit that changed only comments, the syntax
 them, which broke the probing of outbound-only relays before the change was committed. The fingerprints have no such
 relay, so only the tests could have noticed. The script also could not see methods that tests replace by name, or the
 source text that `lab/experiments/switches.py` edits.
+
+## Testing the prose on strangers
+
+Readers who had never seen the project were given 40 comments and 20 names from `src/`, drawn at random, with neither
+their code nor their module. They wrote down what each meant, then read the code, and counted a vague or half-right
+answer as wrong. The aim was 36 comments and 18 names.
+
+| attempt | after | comments | names |
+|---|---|---|---|
+| 1 | rewriting the comments, and about 1,000 names | 36 | 12 |
+| 2 | renaming about 1,400 more of the 3,400 public names | 37 | 10 |
+
+**The comments pass, and the names do not.** The second renaming removed names such as `K` and `write`, which told the
+reader nothing. What remains is names whose topic a reader gets right, and whose detail needs the module: for example,
+who polls whom in `MAX_UNANSWERED_POLLS`. Most of the names that misled either reader have since been changed.
+
+Two other readers had only the README and docs/. Both described correctly what is and is not protected. Each was asked
+where to change three behaviours. The first found two, and the second found one at once and another at the second try.
+Each miss was a missing row in the architecture's table, and those rows have been added.

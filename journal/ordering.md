@@ -17,6 +17,9 @@ between 1 and 24. The last factor is the priority of "highest response ratio nex
 no relay or seeder learns a download's size or age. Relays' weights also became flatter
 ([path-weights](path-weights.md)).
 
+The tables below were made with the first values: a size of 7, and exponents of 0.75 and 0.55. [A rehearsal on real
+machines](fifth-of-the-peak.md#young-downloads-had-too-few-connections) led to the present ones.
+
 ## The search
 
     python -m lab.experiments.flow_model --seeds 32 --workloads peak,duel-busy,steady-arrivals,slow-relays,random,real-85
@@ -152,7 +155,7 @@ raised the chunks delivered by 150 s from 72,000 to 91,000.
   before (`python -m lab.benchmarks.population.recovery`, at 2c8f69c). It used to be 85%, and the target is 90. The
   uplinks are as full as before the outage, but users build nearly twice as many circuits. Among 600 relays,
   `min_chunks_per_connection=800` raised the goodput after a minute from 34 to 40 Mbit/s (four seeds, on a trial build).
-  That is the next thing to try on the other workloads.
+  Three later seeds [did not repeat that gain](fifth-of-the-peak.md#what-did-not-help).
 - **Young downloads may have too few connections.** In `rekeyed`, the p95 depends on whether the first downloads finish
   before the relays die. A priority of 0.5 plus the age over the remaining work, with a few other changes, gave 3.7 and
   4.2 in the simulator, against 5.1 and 4.6. The flow model found it no better overall.

@@ -25,6 +25,7 @@ SLEEP_INTERVAL_S = 0.005
 # The nodes are asked for their pauses this many seconds after the pings start. The judge stops the pings
 # after 280.
 ASK_AFTER_S = 278
+UPLINK_SAMPLE_INTERVAL_S = 2
 SHOWN = 5  # This many of the longest pauses of each kind are shown.
 
 
@@ -55,6 +56,31 @@ def recorded_pauses(run: Path, role: str, began: float) -> list[list]:
     return sorted(pauses, key=lambda pause: -pause[1])[:SHOWN]
 
 
+def watch_uplinks(run: Path, began: float) -> list[list]:
+    """Waits until `ASK_AFTER_S`, and returns [second, relay, Mbit/s] for each sample that follows a cut."""
+    samples, cuts = [], {}
+    while time.time() < began + ASK_AFTER_S - UPLINK_SAMPLE_INTERVAL_S:
+        time.sleep(UPLINK_SAMPLE_INTERVAL_S)
+        for home in run.glob("relay*/home"):
+            for links in (status["links"] for status in running_command_statuses(Home(home))):
+                if links["uplink_cuts"] > cuts.get(home, 0):
+                    second, mbit = round(time.time() - began), round(links["uplink_rate"] * 8e-6, 1)
+                    samples.append([second, home.parent.name, mbit])
+                cuts[home] = links["uplink_cuts"]
+    return samples
+
+
+def slowest_probes(run: Path) -> list[list]:
+    """Returns [pinger, sequence number, milliseconds] for the slowest probes. One is sent each second."""
+    probes = [
+        [events.parent.name, event["seq"], round(event["rtt_ms"])]
+        for events in run.glob("pinger*/events")
+        for event in map(json.loads, events.read_text().splitlines())
+        if event["event"] == "pong"
+    ]
+    return sorted(probes, key=lambda probe: -probe[2])[: 2 * SHOWN]
+
+
 def measure(seed: int, run: Path) -> dict:
     seen_by_idlers = multiprocessing.Queue()
     for core in os.sched_getaffinity(0):
@@ -64,8 +90,7 @@ def measure(seed: int, run: Path) -> dict:
         while judge.poll() is None and not (run / "pinger0" / "events").exists():
             time.sleep(0.05)
         began = time.time()
-        if judge.poll() is None:
-            time.sleep(ASK_AFTER_S)
+        cuts = watch_uplinks(run, began) if judge.poll() is None else []
         # The last seeder is the one that answers the pings.
         roles = {"relay_pauses": "relay", "pinger_pauses": "pinger", "echoer_pauses": "seeder8"}
         pauses = {name: recorded_pauses(run, role, began) for name, role in roles.items()}
@@ -74,6 +99,7 @@ def measure(seed: int, run: Path) -> dict:
     idle = [[round(at - began, 1), round(1000 * late), core] for at, late, core in idle if at > began]
     idle = [pause for pause in idle if pause[0] < ASK_AFTER_S + 2]
     idle.sort(key=lambda pause: -pause[1])
+    figures |= {"uplink_cuts": cuts, "slowest_probes": slowest_probes(run)}
     return figures | pauses | {"idle_pauses": idle[:SHOWN], "idle_pause_count": len(idle)}
 
 
