@@ -99,10 +99,12 @@ answer as wrong. The aim was 36 comments and 18 names.
 |---|---|---|---|
 | 1 | rewriting the comments, and about 1,000 names | 36 | 12 |
 | 2 | renaming about 1,400 more of the 3,400 public names | 37 | 10 |
+| 3 | no further change, but each name was given with its module's path | 35 | 18 |
 
-**The comments pass, and the names do not.** The second renaming removed names such as `K` and `write`, which told the
+**Nine comments in ten are understood. Names pass only with their module.** The second renaming removed names such as `K` and `write`, which told the
 reader nothing. What remains is names whose topic a reader gets right, and whose detail needs the module: for example,
-who polls whom in `MAX_UNANSWERED_POLLS`. Most of the names that misled either reader have since been changed.
+who polls whom in `MAX_UNANSWERED_POLLS`. Most of the names and comments that misled a reader have since
+been changed.
 
 Two other readers had only the README and docs/. Both described correctly what is and is not protected. Each was asked
 where to change three behaviours. The first found two, and the second found one at once and another at the second try.

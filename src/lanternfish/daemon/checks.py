@@ -78,7 +78,10 @@ class FixityScheduler:
         self._client.reconcile_tasks(self._host.now)
 
     async def _scheduled_names_of(self, request: ScheduleFixityChecks) -> list[str]:
-        """Returns the scheduled paths that lead to a request's paths. Refuses a path that has no schedule."""
+        """Returns a request's paths, and every other spelling of them that has a scheduled fixity check.
+
+        Unless the request has an id, a path that has no scheduled check is refused.
+        """
         scheduled = [*self._schedules()]
         roots = await self._host.await_blocking_job(
             "validating", lambda: {path: os.path.realpath(path) for path in (*scheduled, *request.paths)}

@@ -30,13 +30,17 @@ class NextHopHandshake:
     def __init__(self, now: float, rtt: float | None = None) -> None:
         self.began_at = now
         self.expires_at = now + REMEMBERED_HANDSHAKE_LIFETIME_S
-        self.rtt = rtt  # The handshake's round-trip time, or None until the next relay has answered.
+        self.rtt = rtt  # The link handshake's round-trip time, or None until the next relay has answered.
         # The callbacks to run when the next relay answers the handshake.
         self.waiting: tuple[Callable[[float], None], ...] = ()
 
 
 class NextHops:
-    """Remembers which users have recently waited for a link handshake with which next relay."""
+    """Makes each user wait for a link handshake with the next relay, even if that link is already open.
+
+    The time that a circuit takes to build therefore reveals nothing about other users' circuits. A user's
+    recent handshakes are remembered, and are not repeated.
+    """
 
     def __init__(self, links: Links) -> None:
         self._links = links

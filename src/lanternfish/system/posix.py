@@ -95,8 +95,8 @@ def rename_without_replacing(old: Path, new: Path) -> None:
             return
     elif hasattr(_LIBC, "renamex_np") and not _LIBC.renamex_np(bytes(old), bytes(new), _RENAME_EXCL):
         return
-    # The non-replacing rename failed or is unsupported. The ordinary rename below either works or raises the
-    # real error.
+    # The non-replacing rename failed or is unsupported. An ordinary rename would overwrite, so the
+    # destination is checked first.
     if os.path.lexists(new):
         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), str(new))
     os.rename(old, new)

@@ -77,7 +77,7 @@ MAX_HISTORY_SAMPLES = 256
 # Samples that are older than both this many seconds and this many cells are discarded, because no rate is
 # measured over so long an interval. A seeder has hundreds of slow connections, and a full history takes 50
 # KB.
-SAMPLE_HISTORY_S = MAX_RTT_FOR_WINDOW_S
+RATE_SAMPLE_HISTORY_S = MAX_RTT_FOR_WINDOW_S
 SAMPLE_HISTORY_CELLS = 64
 # Samples sent less than this many seconds apart are skipped, so that a full history covers at least a second
 # at any rate.
@@ -162,7 +162,7 @@ class BacklogCongestionController:
 
     def _forget_old_samples(self) -> None:
         history = self._history
-        sent_before = history[-1].sent - SAMPLE_HISTORY_S
+        sent_before = history[-1].sent - RATE_SAMPLE_HISTORY_S
         ordinal_before = history[-1].ordinal - SAMPLE_HISTORY_CELLS
         while len(history) > 1 and history[1].sent < sent_before and history[1].ordinal < ordinal_before:
             history.popleft()

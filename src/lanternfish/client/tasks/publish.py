@@ -230,7 +230,7 @@ class PublishTask(SeedingTask):
 
     @property
     def resume_data(self) -> ResumeData:
-        """Progress figures derived from the current edition, because a publication stores no resume data."""
+        """The catalogue's progress, computed from its current edition because this task saves none."""
         if (edition := self._edition) is None:
             return ResumeData(name=self.request.title)
         intact = edition.size

@@ -15,8 +15,8 @@ MAX_RELAYS_PER_MACHINE = 2
 # One machine may register only this many relays a day, because each new key costs the authorities a
 # measurement and escapes the old key's history.
 MAX_ADMISSIONS_PER_DAY = 8
-# The size limit of the tables of past sides and admissions. When a table is full, its oldest entry is
-# forgotten.
+# The size limit of two tables: each relay's last side (download or seed), and the times at which each
+# machine's relays were admitted. When a table is full, its oldest entry is forgotten.
 MAX_REMEMBERED_ENTRIES = 100_000
 
 

@@ -99,7 +99,7 @@ class DirectoryClient:
         self._relays: dict[bytes, Relay] = {}  # A cache of parsed relays, keyed by their encoded records.
         self._saved_at = -math.inf
         self._ever_answered = False
-        # The time since which the client has been requesting a consensus without any answer.
+        # The time since which the client has been requesting a consensus without hearing from any node.
         self._silent_since = math.inf
         self._silent_for = 0.0
 
