@@ -134,3 +134,14 @@ def test_a_program_is_warned_that_a_file_which_it_shares_is_damaged(archivist, n
         rot(folder / "tape")
         with pytest.warns(UserWarning, match="Damaged"):
             node.share(folder)
+
+
+def test_a_download_that_another_thread_has_asked_to_seed_is_kept(archivist, reader, network_file):
+    link = archivist.offer("tapes", {"tape": Random(8).randbytes(1000)})
+    with Lanternfish(reader.home, network_file) as node:
+
+        def seed_it_meanwhile(_):
+            node.get(link, reader.folder, seed=True)
+
+        node.get(link, reader.folder, progress=seed_it_meanwhile)
+        assert [task.request.seed for task in node._client.transfers.values()] == [True]

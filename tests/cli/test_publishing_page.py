@@ -75,7 +75,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     assert len(archivist.has("stick")) == 1
     link, fingerprint = (page.locator(part).text_content() for part in ("#catalogue-link", "#fingerprint"))
     click(page, "Checks and copies")
-    expect(page.locator("#seeders")).to_have_text("Only 1 copy")
+    expect(page.locator("#seeders")).to_have_text("Only 1 sharer")
     click(page, "Check and repair")
     expect(page.locator("#fixity")).to_contain_text("Intact")
     page.get_by_label("How often to check").select_option("Every 7 days")

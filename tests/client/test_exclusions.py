@@ -1,6 +1,7 @@
 """A file that is excluded from sharing stays excluded until the user explicitly lifts the exclusion."""
 
 import contextlib
+import os
 import re
 import shutil
 import sqlite3
@@ -559,3 +560,38 @@ def test_a_pattern_of_a_namesake_is_asked_about_when_it_first_matches(owner, voi
     owner.do("share", path=str(copy))
     put(copy, {"later.csv": b"added later"})
     assert "later.csv" in question(owner, "share", path=str(copy))[0]
+
+
+def test_the_owners_mirror_of_a_partner_does_not_go_on_seeding_an_excluded_file(
+    world, owner, voices, tmp_path
+):
+    owner.do("share", path=voices)
+    partner = SimulatedDaemon(world, tmp_path / "partner")
+    paths = [
+        str(shutil.copytree(voices, partner.folder / "voices")),
+        str(put(partner.folder / "maps", {"sheet": b"1"})),
+    ]
+    id = owner.do(
+        "mirror", link=partner.do("publish", paths=paths, title="Union")["link"], to=str(owner.folder / "m")
+    )["id"]
+    owner.call("share", path=voices, exclude=["*.csv"])
+    assert "names.csv" not in served(owner)
+    assert settle(owner) == PUBLIC | {"sheet"} and "Not mirrored" in owner.call("summary", id=id)["notice"]
+
+
+def test_a_file_that_is_excluded_inside_a_hidden_folder_is_watched(owner, voices):
+    put(Path(voices), {".new/owners": b"secret"})
+    owner.do("share", path=voices, exclude=[".new/owners"])
+    Path(voices, ".new").rename(Path(voices, "new"))
+    assert "voices/new/owners" in question(owner, "share", path=voices)[0]
+
+
+def test_many_weak_guesses_do_not_hide_a_copy_whose_date_was_rounded(owner, voices):
+    put(Path(voices), {"face.jpg": b"face"})
+    owner.do("share", path=voices, exclude=["face.jpg", "*.csv"])
+    put(
+        Path(voices),
+        {f"a/{n}.jpg": b"photograph" for n in range(1100)} | {"face.jpg": b"retouched", "z": b"private"},
+    )
+    os.utime(Path(voices, "z"), (0, int(Path(voices, "interviews/names.csv").stat().st_mtime)))
+    assert "voices/z (like" in question(owner, "share", path=voices)[0]

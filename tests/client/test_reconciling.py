@@ -30,7 +30,9 @@ def voices(owner):
 
 def served(daemon):
     """The names of all the files that the node is giving out, without its catalogue."""
-    manifests = [seeding.manifest for seeding in daemon.client.user_node._shares if not seeding.closed]
+    manifests = [
+        seeding.manifest for seeding in daemon.client.user_node._seedings.values() if not seeding.closed
+    ]
     return {file.path[-1] for manifest in manifests for file in manifest.files} - {"catalogue.json"}
 
 

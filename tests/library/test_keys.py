@@ -94,3 +94,13 @@ def test_the_removal_of_the_master_key_from_the_home_is_made_durable(tmp_path, m
     )
     rekey(home, tmp_path / "safe")
     assert synced[-1] == (home.path, False)
+
+
+@pytest.mark.parametrize(
+    ("name", "form"), [("notes.txt", "\ufeff{}\r\n"), ("lanternfish-abcd.key", "Our key, keep it safe: {}")]
+)
+def test_a_key_that_has_been_through_an_editor_is_not_shared(tmp_path, name, form):
+    load_or_create_signer(Home(tmp_path / "home"))
+    text = form.format((tmp_path / "home" / "catalogue.key").read_text().strip())
+    with pytest.raises(Refused, match="your secret key"):
+        offer(put(tmp_path / "voices", {name: text.encode()}), tmp_path / "home")

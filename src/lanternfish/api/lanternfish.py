@@ -151,7 +151,8 @@ class Lanternfish:
                 warnings.warn(notice, stacklevel=3)
             return found
         finally:
-            if not keep:
+            # Another thread may have asked meanwhile for the same download to be seeded.
+            if not (keep or (not seeds and seeder_visibility_of(task.transfer.request))):
                 # Another thread may have removed the transfer already, or the node may be closed.
                 with contextlib.suppress(Refused):
                     self._bridge.run(self._client.change_transfer(RemoveTransfer(task.id)))

@@ -416,6 +416,9 @@ class Client:
                 if isinstance(one.transfer.request, requests.PublishCatalogueRequest):
                     # The publication restarts, and no longer serves the edition that names an excluded file.
                     one.stop(now)
+        for one in self.transfers.values() if before.paths != self.choices.paths else ():
+            if one.is_outdated_by_exclusions():
+                one.stop(now)  # It restarts without the collections that may contain excluded files.
         if before.transfers == self.choices.transfers:
             return
         for id in [id for id in self.transfers if id not in self.choices.transfers]:

@@ -226,6 +226,10 @@ class TransferTask(Task):
     def activity_status(self, now: float) -> dict[str, Any]:
         """Returns the running transfer's state, with rate, sent_bytes, waiting and circuits if relevant."""
 
+    def is_outdated_by_exclusions(self) -> bool:
+        """Whether the task must restart, because it chose what to seed under exclusions that have changed."""
+        return False
+
     def may_write_to_collection(self, link: str) -> bool:
         """Returns whether the transfer may write to the files of the collection with this link."""
         return False

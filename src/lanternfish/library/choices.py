@@ -344,6 +344,20 @@ class LibrarySnapshot:
         paths = self.paths.items()
         return frozenset((key, path.rules) for key, path in paths if not path.rules or path.rules.exclude)
 
+    @cached_property
+    def own_links_with_exclusions(self) -> frozenset[str]:
+        """The hashes of all links ever issued for paths from which something is excluded.
+
+        Such a link may contain an excluded file, so the home's mirrors leave it to the path's own share.
+        """
+        links: set[str] = set()
+        for path in self.paths.values() if self.exclusion_rules_by_path else ():
+            if path.root:
+                rules = self.effective_rules(path.root, path.rules or KEEP_STORED_RULES)
+                if any(rules.exclude or ()) or rules.others or rules.barred_by:
+                    links.update(path.past_links)
+        return frozenset(links)
+
     def find_excluded_file_in_download(self, root: str, manifest: Manifest) -> str | None:
         """Returns a file of a download that the user has excluded, or None if there is none.
 

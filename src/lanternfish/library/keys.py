@@ -29,8 +29,8 @@ from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME
 
 CATALOGUE_KEY_NAME = "catalogue"
 WORKING_KEY_FILE = "catalogue-working.key"
-# The possible sizes in bytes of a key file: a hexadecimal key, followed by a line ending of up to two bytes.
-_KEY_FILE_SIZES = {2 * size + ending for size in (SECRET_BYTES, ENCODED_SIGNER_BYTES) for ending in range(3)}
+# The possible sizes in bytes of a key file: a hexadecimal key, and a few more that an editor may have added.
+_KEY_FILE_SIZES = {2 * size + extra for size in (SECRET_BYTES, ENCODED_SIGNER_BYTES) for extra in range(9)}
 
 
 _HOME_FILES = {(name,) for name in ("library.db", "user.db", "relay.key", "directory.key")}
@@ -76,7 +76,8 @@ def refuse_to_share_secrets(home: Home, root: Path, selection: FileSelection) ->
         if entry.size in _KEY_FILE_SIZES
     ]
     # Recognise a key by its file name too, because a new computer has no key yet to compare it with.
-    for path in likely:
+    named = (parts for parts in selection.files if (parts or root.parts)[-1].endswith(".key"))
+    for path in (join_manifest_path(root, *parts) for parts in named):
         if any(map(path.match, ("lanternfish-*.key", f"{CATALOGUE_KEY_NAME}.key", WORKING_KEY_FILE))):
             raise Refused(f"{shown(path)} is your secret key. Move it out of {shown(root)} first.")
     if not (likely and has_catalogue_key(home)):
@@ -199,6 +200,6 @@ def _working(home: Home) -> CatalogueSigner | None:
 
 
 def _read_hex(path: Path) -> bytes:
-    with contextlib.suppress(ValueError), open(path) as file:
+    with contextlib.suppress(ValueError), open(path, encoding="utf-8-sig") as file:
         return bytes.fromhex(file.read(1024))
     return b""

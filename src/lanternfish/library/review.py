@@ -12,7 +12,7 @@ files. The user confirms by repeating the request with the question's code, whic
 import glob
 import hashlib
 import os
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
@@ -433,7 +433,11 @@ def _describe_missing(missing: Iterable[withheld.ExcludedFile]) -> str:
 def _question(
     alarm: str, missing: Iterable[withheld.ExcludedFile], suspects: Mapping[Path, _SuspectFile]
 ) -> ConfirmationRequest:
-    in_order = sorted(suspects.items(), key=lambda item: (not item[1].reason, item[0]))
+    # The rarest reasons come first, so that many files with one weak reason cannot hide a file with another.
+    counts = Counter(suspect.reason for suspect in suspects.values())
+    in_order = sorted(
+        suspects.items(), key=lambda item: (not item[1].reason, counts[item[1].reason], item[0])
+    )
     names = [shown(path) + (f" ({suspect.reason})" if suspect.reason else "") for path, suspect in in_order]
     subject = sorted(missing), [(bytes(path), suspect.stat[1:]) for path, suspect in in_order]
     code = hashlib.sha256(ascii(subject).encode()).hexdigest()[:CONFIRMATION_CODE_CHARACTERS]

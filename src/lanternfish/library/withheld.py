@@ -22,6 +22,7 @@ from lanternfish.store.source import read_or_empty_if_damaged
 
 # The most entries kept for excluded files that are no longer watched. Beyond this, the oldest are forgotten.
 MAX_UNWATCHED_ENTRIES = 20_000
+DATE_RESOLUTION_NS = 2_000_000_000  # Archives and FAT disks round a copy's date by up to this much.
 CONTENT_SAMPLE_BYTES = 4096  # Two files are compared by reading this many bytes from each end.
 
 
@@ -52,6 +53,13 @@ def excluded_entries(root: Path, rules: FileSelectionRules, selection: FileSelec
         with contextlib.suppress(OSError):  # An excluded folder may be unreadable, which is not an error.
             for parts, stat in walk_folder_tree(LOCAL_DISK, top):
                 if entry := _entry_for(top.joinpath(*parts), stat):
+                    entries.append(entry)
+    # A folder that is skipped as hidden, or for its name, may hold excluded files and be renamed later.
+    for top_parts in (*selection.hidden, *selection.unacceptable) if rules.exclude else ():
+        top = join_manifest_path(root, *top_parts)
+        with contextlib.suppress(OSError):
+            for parts, stat in walk_folder_tree(LOCAL_DISK, top):
+                if rules.excludes(top_parts + parts) and (entry := _entry_for(top.joinpath(*parts), stat)):
                     entries.append(entry)
     return entries
 
@@ -109,23 +117,30 @@ class ExcludedCopyFinder:
 
     def __init__(self, entries: Iterable[ExcludedFile]) -> None:
         self._index: dict[tuple[int, str | int], list[ExcludedFile]] = {}
-        self._sample = cache(_sample)
+        self._by_sample = cache(self._group_by_sample)
         for entry in (entry for entry in entries if entry.size):
-            self._index.setdefault((entry.size, entry.path.name), []).append(entry)
-            self._index.setdefault((entry.size, entry.modified), []).append(entry)
+            for key in entry.path.name, entry.modified // DATE_RESOLUTION_NS:
+                self._index.setdefault((entry.size, key), []).append(entry)
 
     def originals_of(self, path: Path, stat: FileStat) -> list[ExcludedFile]:
         """Returns the excluded files of which this file may be a copy.
 
-        A match has the same size, and the same name or modification time. If the excluded file still exists,
-        a sample of its content must match too.
+        A match has the same size, and the same name or nearly the same date. If the excluded file
+        still exists, a sample of its content must match too.
         """
-        alike = (
-            *self._index.get((stat.size, path.name), ()),
-            *self._index.get((stat.size, stat.modified), ()),
-        )
-        sample = self._sample(ExcludedFile(bytes(path), stat.size, stat.modified)) if alike else None
-        return [entry for entry in alike if sample is None or self._sample(entry) in (None, sample)]
+        date = stat.modified // DATE_RESOLUTION_NS
+        names_and_dates: tuple[str | int, ...] = path.name, date - 1, date, date + 1
+        keys = [(stat.size, one) for one in names_and_dates if (stat.size, one) in self._index]
+        sample = _sample(ExcludedFile(bytes(path), stat.size, stat.modified)) if keys else None
+        return [
+            entry for key in keys for one in {sample, None} for entry in self._by_sample(key).get(one, ())
+        ]
+
+    def _group_by_sample(self, key: tuple[int, str | int]) -> dict[int | None, list[ExcludedFile]]:
+        groups: dict[int | None, list[ExcludedFile]] = {}
+        for entry in self._index[key]:
+            groups.setdefault(_sample(entry), []).append(entry)
+        return groups
 
 
 def _sample(entry: ExcludedFile) -> int | None:

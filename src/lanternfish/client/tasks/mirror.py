@@ -31,7 +31,7 @@ from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.client.tasks.subscriber import CatalogueSubscriber
 from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library import requests
-from lanternfish.library.choices import ResumeData, Transfer
+from lanternfish.library.choices import ResumeData, Transfer, hashed_record_key
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri, shown
@@ -66,7 +66,11 @@ class CatalogueMirror:
         disk: Disk,
         public: bool = False,
         limit: int | None = None,
+        is_private: Callable[[str], bool] = lambda link: False,
     ) -> None:
+        """Collections whose links `is_private` accepts are neither downloaded nor seeded."""
+        self.skipped: dict[str, str] = {}  # The names of those collections, by link.
+        self._is_private = is_private
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
         self.title: str | None = None
         self.public = public
@@ -154,15 +158,20 @@ class CatalogueMirror:
         self.title = catalogue.title[:MAX_TITLE_CHARS]
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         self.links = frozenset(map(str, self._items))
+        self.skipped = {
+            str(uri): item.name for uri, item in self._items.items() if self._is_private(str(uri))
+        }
+        self._items = {uri: item for uri, item in self._items.items() if str(uri) not in self.skipped}
         if self._curator:
             self._curator.set_candidate_collections(self._items, reserved=len(catalogue.encode()))
         else:
             self.set_wanted_collections(self._items)
-        message = f"Following {self.title}, which lists {len(self._items)} in all."
+        message = f"Following {self.title}, which lists {len(self.links)} in all."
         self._report(MirrorFollowsNewEdition(self._link, unix_time_of_version(version), message))
         await self._news.wait_until(lambda: is_replaced() or is_complete())
         if not is_replaced():
             what = "All that is chosen for now" if self._curator else "Everything in this edition"
+            what += ", apart from your own collections," if self.skipped else ""
             self._report(
                 MirrorUpToDate(
                     self._link, unix_time_of_version(version), f"{what} is saved, and is being seeded."
@@ -277,6 +286,7 @@ class MirrorTask(TransferTask):
                 disk=MountCheckingDisk(home),
                 public=request.public,
                 limit=request.disk,
+                is_private=self._is_private,
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
@@ -313,11 +323,13 @@ class MirrorTask(TransferTask):
         names = [shown(path.name) for uri, path in mirror.places.items() if uri not in mirror.saved]
         repair_notice = f"Being checked, or in need of repair: {join_truncated(names, 3)}." if names else None
         verified, total = mirror.saved_and_wanted_bytes
+        skipped = join_truncated([*map(shown, mirror.skipped.values())], 3)
+        skipped_notice = skipped and f"Not mirrored, since you have shared it with exclusions: {skipped}."
         self.update_resume_data(
             name=shown(mirror.title)[:MAX_TITLE_CHARS] or None,
             verified_bytes=verified,
             total_bytes=total,
-            notice=" ".join(filter(None, [repair_notice, self._holdings])) or None,
+            notice=" ".join(filter(None, [repair_notice, skipped_notice, self._holdings])) or None,
         )
 
     def latest_events(self) -> list[Event]:
@@ -357,6 +369,13 @@ class MirrorTask(TransferTask):
     @property
     def seeded_links(self) -> Collection[str]:
         return [*map(str, self._places)] if self._outcome else []
+
+    def _is_private(self, link: str) -> bool:
+        return hashed_record_key(link) in self.client.choices.own_links_with_exclusions
+
+    def is_outdated_by_exclusions(self) -> bool:
+        mirror = self._mirror
+        return bool(mirror and {*filter(self._is_private, mirror.links)} != mirror.skipped.keys())
 
     def may_write_to_collection(self, link: str) -> bool:
         return bool(self._mirror and link in self._mirror.links)
