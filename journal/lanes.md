@@ -206,7 +206,7 @@ The delay applies only where relays behind NAT are in use. On `home-relays` its 
 | p95, with the delay | 2.93 | 2.76 | 3.99 | 2.83 | 2.83 | 3.36 | 2.85 | 2.58 | 2.59 | 2.57 | 2.73 |
 | p95, without | 2.67 | 2.54 | 4.60 | 3.05 | 2.79 | 3.19 | 2.97 | 2.60 | 2.41 | 2.55 | 2.62 |
 
-The figures in these three sections were measured on 283a40c with these changes applied.
+The attacks in the last two sections were run at 0dafd19. The model and the cost were measured on 283a40c with the same changes applied.
 
 ## Becoming the guard
 
