@@ -224,7 +224,7 @@ def test_a_saved_exclusion_outlasts_the_draft_and_can_be_lifted(page, archivist)
     page.get_by_label("Files and folders to leave out").fill("")
     expect(page.locator("[data-part=files] bdi")).to_have_count(3)
     click(page, "Save")
-    expect(page.locator("#altered li")).to_have_count(1)
+    page.get_by_label("None of these files is private").check()
     click(page, "Publish the new edition")
     archivist.transfer(state="seeding", total_bytes=len("public") + len("new") + len("me"))
 

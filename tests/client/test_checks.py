@@ -286,3 +286,24 @@ def test_an_answer_to_a_check_covers_only_the_changes_that_the_check_found(world
     fixity = owner.call("summary", id="voices")["fixity"]
     assert fixity["state"] == "damaged" and "tape changed too" in fixity["message"]
     assert checked(owner, voices, accept=True)["accepted"] == ["interviews/notes", "tape"]
+
+
+def test_an_acceptance_after_a_repair_still_covers_only_what_was_seen(world, owner, voices, tmp_path):
+    owner.do("share", path=voices)
+    friend = SimulatedDaemon(world, tmp_path / "friend")
+    friend.do("share", path=str(put(friend.folder / "voices", VOICES)))
+    put(Path(voices), {"interviews/notes": b"corrected"})
+    rot(Path(voices, "interviews/names.csv"))
+    owner.stream("inspect", path=voices)
+    Path(voices, "tape").unlink()
+    owner.call("verify", paths=[voices], accept=True)
+    world.sim.run(10)
+    assert owner.call("summary", id="voices")["fixity"]["state"] == "damaged"
+
+
+def test_an_acceptance_names_a_lost_file_that_was_published_since_the_last_check(owner, voices):
+    checked(owner, voices)
+    put(Path(voices), {"later": b"later"})
+    owner.do("share", path=voices)
+    Path(voices, "later").unlink()
+    assert checked(owner, voices, accept=True)["accepted"] == ["later"]

@@ -98,7 +98,7 @@ def test_an_excluded_file_is_recognised_after_it_has_been_moved(owner, voices, c
     request = {"paths": [str(path)], "title": "Harbour", "exclude": ["names.csv"]}
     confirm(owner, "publish", **request)
     assert served(owner) == PUBLIC
-    owner.do("publish", paths=[str(path)], exclude=[""])
+    confirm(owner, "publish", paths=[str(path)], exclude=[""])
     owner.do("publish", paths=[str(path)])
     assert "names.csv" in served(owner)
 
@@ -258,8 +258,8 @@ def test_an_exclusion_follows_a_folder_behind_a_symbolic_link_until_it_is_lifted
     link(Path(voices), Path(voices).rename(owner.folder / "larger disk"))
     owner.do("publish", keep=True)
     assert served(owner) == PUBLIC
-    for exclude in [""], None:
-        owner.do("publish", keep=True, exclude=exclude)
+    confirm(owner, "publish", keep=True, exclude=[""])
+    owner.do("publish", keep=True)
     assert "names.csv" in served(owner)
 
 
@@ -595,3 +595,36 @@ def test_many_weak_guesses_do_not_hide_a_copy_whose_date_was_rounded(owner, voic
     )
     os.utime(Path(voices, "z"), (0, int(Path(voices, "interviews/names.csv").stat().st_mtime)))
     assert "voices/z (like" in question(owner, "share", path=voices)[0]
+
+
+@pytest.mark.parametrize("event", ["moved", "copied", "damaged"])
+def test_a_withdrawn_collection_does_not_come_back_after_a_move_or_damage(owner, voices, event):
+    holdings = put(owner.folder / "holdings", {"wills/will": b"secret"})
+    for without in [], [str(holdings / "wills")]:
+        owner.do("publish", subfolders=[str(holdings)], without=without, title="Harbour")
+    if event == "moved":
+        link(holdings, holdings.rename(owner.folder / "larger disk"))
+    elif event == "copied":
+        holdings = shutil.copytree(holdings, owner.folder / "larger disk")
+    else:
+        owner.kill()
+        with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
+            database.execute("DELETE FROM withheld")
+        owner.start()
+    assert "wills/will" in question(owner, "publish", subfolders=[str(holdings)])[0]
+
+
+def test_an_edition_that_lifts_exclusions_lists_what_it_would_give_out(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour", exclude=["notes"])
+    owner.call("exclude", path=voices, exclude=["*.csv"])
+    assert "names.csv" in question(owner, "publish", keep=True, choices={voices: {"exclude": [""]}})[0]
+
+
+def test_a_mirror_does_not_betray_its_homes_link_that_has_no_excluded_file(world, owner, voices, tmp_path):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.call("remove", id="voices")
+    partner = SimulatedDaemon(world, tmp_path / "partner")
+    copy = str(shutil.copytree(voices, partner.folder / "voices"))
+    catalogue = partner.do("publish", paths=[copy], title="Union", exclude=["*.csv"])["link"]
+    owner.do("mirror", link=catalogue, to=str(owner.folder / "mirror"))
+    assert served(owner) == PUBLIC

@@ -103,7 +103,7 @@ def load_expected_collection(
     if not download and not system.to_long_path_form(path).exists():
         raise StoreError("this path is not there; check its spelling, and that its disk is connected")
     if accept:
-        stored, changed = _accepted_baseline(path, record, cache, shared, rules)
+        stored, changed = _accepted_baseline(path, record, cache, new_files, rules)
         before_accepting(changed)
     elif not download:
         stored = _own_baseline(path, record, cache, shared, rules)
@@ -140,17 +140,20 @@ def load_expected_collection(
 
 
 def _accepted_baseline(
-    path: Path, record: Path, cache: Path, shared: Manifest | None, rules: FileSelectionRules | None
+    path: Path, record: Path, cache: Path, new_files: Iterable[ManifestFile], rules: FileSelectionRules | None
 ) -> tuple[Manifest, list[str]]:
-    """Returns a baseline of a path's present contents, and the names of the files that differ from before."""
+    """Returns a baseline of a path's present contents, and the names of the files that differ from before.
+
+    `new_files` have been shared since the previous baseline was stored.
+    """
     old = _expected_before_accepting(path, record, cache, rules)
     manifest = SharedPath.open(path, cache, rules=rules).manifest
     manifest = _extended(manifest, _left_out_as_they_are(old, rules) if old and rules else ())
-    if old and old.downloaded:
-        before = {old.manifest.files[file] for file in old.files}
-    else:
-        before = {*(old.manifest.files if old else shared.files if shared else ())}
-    return manifest, sorted("/".join(file.path) for file in before.difference(manifest.files))
+    before = {file.path: file for file in new_files if not (rules and rules.omits_path(file.path))}
+    if old:
+        indices = old.files if old.downloaded else range(len(old.manifest.files))
+        before |= {old.manifest.files[index].path: old.manifest.files[index] for index in indices}
+    return manifest, sorted("/".join(file.path) for file in {*before.values()}.difference(manifest.files))
 
 
 def _own_baseline(

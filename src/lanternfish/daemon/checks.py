@@ -228,7 +228,7 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
 def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) -> None:
     """Updates the latest result for a path from one entry of the fixity log."""
     path, state, message = entry["path"], entry["event"], entry.get("message")
-    unsound = results.get(path, {}).get("unsound") if state == "failed" else None
+    unsound = results.get(path, {}).get("unsound")
     if state == "checked":
         unsound = tuple(entry["damaged"] + entry["missing"])
         state = {True: "intact", False: "damaged", None: "recorded"}[entry["intact"]]

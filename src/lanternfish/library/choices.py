@@ -119,6 +119,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     links: tuple[IssuedLink, ...] = ()  # The links that have been issued for this path, most recent first.
     # The hashes of all links ever issued for this path, including links that are no longer served.
     past_links: tuple[str, ...] = ()
+    withdrawn_links: tuple[str, ...] = ()  # Those of them that contain a file which has been excluded since.
     # Whether the first release left a link for this path in the hash cache. See `links.early_link`.
     has_early_link: bool = False
     # The new target of a redirected symbolic link, once the exclusions have been copied to that target.
@@ -345,18 +346,9 @@ class LibrarySnapshot:
         return frozenset((key, path.rules) for key, path in paths if not path.rules or path.rules.exclude)
 
     @cached_property
-    def own_links_with_exclusions(self) -> frozenset[str]:
-        """The hashes of all links ever issued for paths from which something is excluded.
-
-        Such a link may contain an excluded file, so the home's mirrors leave it to the path's own share.
-        """
-        links: set[str] = set()
-        for path in self.paths.values() if self.exclusion_rules_by_path else ():
-            if path.root:
-                rules = self.effective_rules(path.root, path.rules or KEEP_STORED_RULES)
-                if any(rules.exclude or ()) or rules.others or rules.barred_by:
-                    links.update(path.past_links)
-        return frozenset(links)
+    def withdrawn_links(self) -> frozenset[str]:
+        """The hashes of the user's own links that contain a file which has since been excluded."""
+        return frozenset(link for path in self.paths.values() for link in path.withdrawn_links)
 
     def find_excluded_file_in_download(self, root: str, manifest: Manifest) -> str | None:
         """Returns a file of a download that the user has excluded, or None if there is none.

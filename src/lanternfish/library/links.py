@@ -148,7 +148,10 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         path, links=(replace(new, listed=was_listed or not isinstance(request, ShareRequest)), *kept)
     )
     past = dict.fromkeys([*(hashed_record_key(one.link) for one in (new, *earlier)), *path.past_links])
-    path = replace(path, past_links=tuple(past)[:MAX_PAST_LINKS])
+    withdrawn = tuple(
+        one for one in path.withdrawn_links if one in past and one != hashed_record_key(new.link)
+    )
+    path = replace(path, withdrawn_links=withdrawn, past_links=tuple(past)[:MAX_PAST_LINKS])
     draft.paths[hashed_record_key(reading.root)] = settled = path.with_pending_rules_of(id)
     # If the user shared this path despite a parent folder's exclusion, its files stay in the record of
     # excluded files, because the parent folder still excludes them.

@@ -94,6 +94,7 @@ class SharingReview(NamedTuple):
     # Exclusions to add to other shared folders that have the same files, by real path.
     exclusions: dict[str, FileSelectionRules]
     left_out: dict[str, bool]  # Whether each of these folders is from now on left out of the catalogue.
+    withdrawn: dict[str, list[str]]  # The hashes of the links that have a newly excluded file, by real path.
 
     def record_approval(
         self, database: Database, draft: LibrarySnapshot, transfers: Sequence[Transfer]
@@ -114,6 +115,10 @@ class SharingReview(NamedTuple):
                 draft.paths[hashed_record_key(root)] = replace(
                     path, rules=added.applied_on_top_of(path.rules), proposal=None
                 )
+        for root, links in self.withdrawn.items():
+            if path := draft.paths.get(hashed_record_key(root)):
+                withdrawn = tuple(dict.fromkeys([*path.withdrawn_links, *links]))
+                draft.paths[hashed_record_key(root)] = replace(path, withdrawn_links=withdrawn)
         # If a symbolic link was redirected since the review, its new target was not reviewed, so none of the
         # target's files is approved.
         approvals = defaultdict(
@@ -148,6 +153,8 @@ def review_files_to_share(
     lifts = sum(rules.clears_exclusions for by_path in stated for rules in by_path.values())
     publication = next((one for one in requests if isinstance(one, PublishCatalogueRequest)), None)
     left_out = withheld.left_out_collections(before) if publication else ()
+    edition = before.published_edition if publication else None
+    listed = {LOCAL_DISK.resolve(Path(listing.root)) for listing in edition.listings} if edition else set()
     record = withheld.load_excluded_files(library.database, before)
     auditor = _ExclusionAuditor(before, record or {}, selections, is_damaged=record is None)
     suspects: dict[Path, _SuspectFile] = {}
@@ -155,13 +162,16 @@ def review_files_to_share(
         if only_excluding or not (record != {} or left_out or before.exclusion_rules_by_path):
             break
         links, files = before.issued_links_of_path(root), selected.selection.files
-        given_out = library.file_hashes_of_link(links[0].document) if links else {}
+        # A collection that the last edition did not list is new to the catalogue's readers.
+        is_known = links and (not publication or Path(root) in listed)
+        given_out = library.file_hashes_of_link(links[0].document) if is_known else {}
         lifted = _lifted_files(draft, transfers[root], root, selected.selection) if lifts else set()
         unlifted = {parts: stat for parts, stat in files.items() if parts not in lifted}
         suspects |= auditor.suspects(Path(root), unlifted, given_out)
         suspects |= _files_left_out(Path(root), files, given_out, left_out)
-        # `--exclude ''` applies to all of a command's paths, although its author may have had one in mind.
-        for parts in lifted if lifts > 1 else ():
+        # `--exclude ''` lifts everything, also on other paths or since a draft edition was prepared. Only for
+        # a single share is it certain which exclusions its author meant.
+        for parts in lifted if publication or lifts > 1 else ():
             suspects[join_manifest_path(Path(root), *parts)] = _SuspectFile(files[parts], _WAS_EXCLUDED)
     question = _question(auditor.alarm, auditor.missing, suspects) if suspects else None
     changes = auditor.changes(is_confirmed=question is not None)
@@ -179,6 +189,7 @@ def review_files_to_share(
         changes if is_stored else None,
         _exclusions_for_other_places(library, before, auditor.newly_excluded),
         dict.fromkeys(listed_again, False) | dict.fromkeys(newly_left_out, True),
+        _links_with_files(library, before, auditor.newly_excluded),
     )
 
 
@@ -187,6 +198,8 @@ def _files_left_out(
 ) -> dict[Path, "_SuspectFile"]:
     """Returns the files that would bring back a folder which the user has left out of the catalogue."""
     folders = [one for one in map(Path, left_out) if one.is_relative_to(root) or root.is_relative_to(one)]
+    if not given_out and any(Path(one).name == root.name for one in left_out):
+        folders.append(root)  # It may be that folder, moved or copied to another disk.
     suspects = {}
     for parts, stat in files.items() if folders else ():
         path = join_manifest_path(root, *parts)
@@ -194,6 +207,20 @@ def _files_left_out(
         if folder and (folder.is_relative_to(root) or "/".join(parts) not in given_out):
             suspects[path] = _SuspectFile(stat, f"you had left out {shown(folder.name)}")
     return suspects
+
+
+def _links_with_files(
+    library: Library, choices: LibrarySnapshot, files: Sequence[withheld.ExcludedFile]
+) -> dict[str, list[str]]:
+    """Returns the hashes of the issued links that contain any of these files, by shared path."""
+    paths = {entry.path for entry in files}
+    found = defaultdict(list)
+    for folder in {parent for one in {path.parent for path in paths} for parent in (one, *one.parents)}:
+        for issued in choices.issued_links_of_path(str(folder)):
+            names = library.file_hashes_of_link(issued.document)
+            if any(join_manifest_path(folder, *name.split("/")) in paths for name in names):
+                found[str(folder)].append(hashed_record_key(issued.link))
+    return found
 
 
 def _lifted_files(

@@ -171,7 +171,7 @@ class CatalogueMirror:
         await self._news.wait_until(lambda: is_replaced() or is_complete())
         if not is_replaced():
             what = "All that is chosen for now" if self._curator else "Everything in this edition"
-            what += ", apart from your own collections," if self.skipped else ""
+            what += ", apart from what you excluded," if self.skipped else ""
             self._report(
                 MirrorUpToDate(
                     self._link, unix_time_of_version(version), f"{what} is saved, and is being seeded."
@@ -324,7 +324,7 @@ class MirrorTask(TransferTask):
         repair_notice = f"Being checked, or in need of repair: {join_truncated(names, 3)}." if names else None
         verified, total = mirror.saved_and_wanted_bytes
         skipped = join_truncated([*map(shown, mirror.skipped.values())], 3)
-        skipped_notice = skipped and f"Not mirrored, since you have shared it with exclusions: {skipped}."
+        skipped_notice = skipped and f"Not mirrored, since it has a file that you excluded: {skipped}."
         self.update_resume_data(
             name=shown(mirror.title)[:MAX_TITLE_CHARS] or None,
             verified_bytes=verified,
@@ -371,7 +371,7 @@ class MirrorTask(TransferTask):
         return [*map(str, self._places)] if self._outcome else []
 
     def _is_private(self, link: str) -> bool:
-        return hashed_record_key(link) in self.client.choices.own_links_with_exclusions
+        return hashed_record_key(link) in self.client.choices.withdrawn_links
 
     def is_outdated_by_exclusions(self) -> bool:
         mirror = self._mirror
