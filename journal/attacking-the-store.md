@@ -15,9 +15,11 @@ leaks or misreports data. After the fixes, a new attacker began again. This entr
 | 3, after the fixes | fedc5b2 | 5 | 0 | 3 | 2 | 0 |
 | 4 | 3f85e29 to 596f0c7 | 32 | 0 | 14 | 14 | 4 |
 | 4, during the fixes | 7607311 to 7a3af36 | 18 | 0 | 12 | 6 | 0 |
+| 5 | 6127964 to 6a13b03 | 23 | 1 | 13 | 7 | 2 |
+| 5, during the fixes | e2db2e4 to da4dc8d | 8 | 0 | 6 | 2 | 0 |
 
-**No round has come back clean.** Neither the third nor the fourth found a way to lose a file, but each found as many
-leaks as the second.
+**No round has come back clean.** The later findings need more unusual steps, but they are no fewer, and about a
+third of those in rounds 4 and 5 were gaps in fixes that had just been made.
 
 No finding was a lost or torn write, a request that acted before its commit, or a late callback. Those were the causes
 that the rebuild addressed. What remains is of another kind: a rule that guesses what a person meant, or a fact that was
@@ -114,6 +116,21 @@ A fourth attacker began on the code of round 3, and went on against each fix as 
 Two storms on real processes, with kills and full disks, broke no promise. The second one's first run did fail, because its script counted as lost a file that it
 had overwritten itself. It was replaced by one that excuses only that file.
 
+## Round 5
+
+A fifth attacker used a real browser, the Python interface and power cuts, which the earlier ones had not.
+
+| cause | what happened | the rule now |
+|---|---|---|
+| Leaving a collection out was not a stored choice (4) | The guide's own `--subfolders` command published it again, also after a move, a copy or damage. | The choice is stored. Listing that folder or a namesake raises a question, and a collection that the last edition did not list counts as new. |
+| The page's exclusions were only a draft (4) | A reload forgot a saved exclusion, and the file was served meanwhile. The page could not lift one. The first fix for that also lifted exclusions made elsewhere. | **Save** commits an exclusion at once. An edition that lifts any lists the files first. |
+| The question missed a sign (8) | A disk that came back, an editor's backup, a file in a hidden folder, a rounded date, a file excluded since the last request, a namesake's pattern, and one strong sign among 1,200 weak ones. | Each is asked about, except a copy of a file that a wildcard in another collection has only just begun to match. The guide states that limit. |
+| An answer covered what its owner had not seen (3) | "I made these changes" accepted losses that came after the check, and nothing named them. | Accepting or restoring from the page covers only what the last check found, and `--accept` lists what it accepts. |
+| The master key (3) | `rekey` deleted the only copy when given the home's own key through a bind mount. A power cut brought the key back. A copy with a byte order mark was shared. | Folders are compared by identity, the key is put back if its copy vanishes with it, and the removal is synced. |
+| A mirror served its owner's link (2) | It went on serving an excluded file. The first fix skipped every link with exclusions, which told a hostile publisher who had first shared them. | It skips only links that contain an excluded file. The threat model states what that still reveals. |
+| A request was misread, or not answered (5) | An empty path in Python, two patterns after one flag, and a cancelled schedule that matched nothing. A program was not told of damage, and one thread ended another's seeding. | The first three are refused. A program gets a warning, and the seeding stays. |
+| A word claimed too much (2) | The page called a received file "Downloaded", and a seeder of one file a "copy". | It says "Received" and "sharer". The count itself still includes partial seeders. |
+
 ## What is kept on purpose
 
 - **The last edition goes on naming a file that is excluded later,** until the next one is signed. The file itself is no longer served, and its owner
@@ -130,6 +147,8 @@ had overwritten itself. It was replaced by one that excuses only that file.
 - **Exclusions by path are the lasting weakness.** Most leaks in all three rounds came from a file that reached a
   request under a name which no pattern covered. Recognising files and following moves narrows that, and does not end
   it. Round 4 therefore [asks](asking-first.md) where it used to guess.
+- **Asking did not end the leaks.** It replaced silent guesses by questions, but deciding when to ask is still a list of signs, and each attacker found more.
+  Only asking about every new file would close that list, and [that was judged too costly](asking-first.md#the-options).
 - **A test's idea of rot had shaped the product.** Several tests made rot by writing to a file, which changes its date.
   To pass them, downloads compared only sizes, and so reverted a correction of one digit. Those tests now restore the
   date, as a failing disk would.

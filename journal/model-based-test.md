@@ -62,6 +62,12 @@ an excluded file.
 After the third attack's fixes, 15,037 steps in all five scenes at 03ddc99 (`--steps 15000 --seed 401`) reported
 nothing.
 
+After the fourth attack's fixes, 102,524 steps in all five scenes at b0326aa (`--steps 100000 --seed 501 --processes 3
+--keep-going`) reported nothing. They held 33,533 confirmed and 8,561 refused requests, 16,961 kills, 5,015 full disks and
+1,754 hostile editions. The model's owner now answers [the daemon's questions](asking-first.md), and did so 619 times. In
+`nesting` the owner confirms only a list that names no private file, so a list that omits one shows up as a leak. The
+fifth attacker nevertheless found 23 defects in that code, mostly in steps that the model lacks.
+
 ## Does it find old defects?
 
 `tests/model/bugs.py` puts fourteen defects back as patches. CI replays a short run for each. This table is of a blind

@@ -53,7 +53,9 @@ path is next used.
   to 900. The patches had taken it to 7,314, and the rebuilt layer has about 8,300, counting `library`. Coroutines
   shortened the tasks less than was expected, since most of their length is states and messages. The database with its
   salvage, the migration, and a docstring for each class are new. The answers to [the attacks](attacking-the-store.md),
-  and features such as invitations and descriptions, have since taken it to about 10,800. Count with
+  and features such as invitations and descriptions, have since taken it to about 10,800. Two
+  more attacks, and a rewriting of the comments, took it to about 13,600. In statements, it went from 4,456 at c5145e2 to
+  6,865 and then about 7,300. Count the lines with
   `cat $(find src/lanternfish/{archive,library,client,daemon,api} -name '*.py') | wc -l`.
 - **The first attack on the rebuilt layer published an excluded file in eight ways**, none of them through a lost write.
   Each was a rule that guessed what its owner meant: a second `--exclude` replaced the first, naming a folder lifted its
