@@ -131,6 +131,9 @@ A fifth attacker used a real browser, the Python interface and power cuts, which
 | A request was misread, or not answered (5) | An empty path in Python, two patterns after one flag, and a cancelled schedule that matched nothing. A program was not told of damage, and one thread ended another's seeding. | The first three are refused. A program gets a warning, and the seeding stays. |
 | A word claimed too much (2) | The page called a received file "Downloaded", and a seeder of one file a "copy". | It says "Received" and "sharer". The count itself still includes partial seeders. |
 
+Storms with real power cuts, full disks and lying seeders broke no promise, but none was run after the last fixes (ec0389e). The one with
+lying seeders replaced a first version that had failed because it wrongly expected a repair to fail. Nobody has attacked those last fixes.
+
 ## What is kept on purpose
 
 - **The last edition goes on naming a file that is excluded later,** until the next one is signed. The file itself is no longer served, and its owner

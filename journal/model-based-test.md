@@ -67,6 +67,7 @@ After the fourth attack's fixes, 102,524 steps in all five scenes at b0326aa (`-
 1,754 hostile editions. The model's owner now answers [the daemon's questions](asking-first.md), and did so 619 times. In
 `nesting` the owner confirms only a list that names no private file, so a list that omits one shows up as a leak. The
 fifth attacker nevertheless found 23 defects in that code, mostly in steps that the model lacks.
+After those were fixed, 28,117 steps at 5656115 (`--steps 25000 --seed 701`) reported nothing.
 
 ## Does it find old defects?
 
