@@ -82,6 +82,18 @@ def test_a_quiet_flow_queue_goes_ahead_of_flow_queues_that_never_use_up_their_cr
     assert max(delays(quiet, other)) < 0.095 + 0.02
 
 
+def test_a_quiet_flow_queue_goes_ahead_of_a_crowd_that_is_still_arriving():
+    rig, relay, other = pair()
+    quiet = rig.steady(relay, other, 1.5)
+    rig.run(12)
+    for _ in range(60):
+        for _ in range(3):
+            rig.bulk(relay, other)
+        rig.run(0.1)
+    rig.run(3)
+    assert max(delays(quiet, other, since=12)) < 0.095 + 0.02
+
+
 def test_acknowledgements_with_weight_do_not_wait_for_the_same_users_seeding():
     rig = LinkTestbed()
     user, relays = rig.user(up=2 * MBIT), [rig.relay(100) for _ in range(3)]

@@ -24,6 +24,12 @@ from lanternfish.wire import Address
 # rate. If all had equal credit, bulk flows just below the fair rate would get the same priority as sparse
 # flows, and would delay them.
 MIN_CREDIT_CELLS, MAX_CREDIT_CELLS = 8, 16
+# New flow queues get full credit until that credit adds up to this fraction of the uplink's rate, and the
+# least credit after that. Otherwise thousands of bulk circuits that start together would all rank with the
+# established sparse flows, and delay them by seconds.
+NEW_FLOW_CREDIT_FRACTION = 1 / 8
+# A flow queue gains at most this much credit at each update of the rate statistics.
+CREDIT_GROWTH_CELLS = 1
 # A flow queue that rejoins with more credit than this is served without waiting for the next batch.
 SPARSE_FLOW_CREDIT_CELLS = 10
 # A flow queue's average rate is smoothed over about this many updates of the rate statistics.
@@ -132,7 +138,7 @@ class FlowQueue:
         # A decaying count of the cells sent, which is halved at each update of the rate statistics.
         self._recent = 0.0
         self._average_rate = 0.0  # The smoothed sending rate, in cells per second.
-        self._credit: float = MAX_CREDIT_CELLS
+        self._credit: float = uplink._grant_initial_credit()
 
     def push(self, kind: CellKind, body: bytes, now: float, circuit_id: int = 0) -> None:
         """Sends or queues a cell.
@@ -189,6 +195,7 @@ class Uplink:
         self._free_at = -math.inf  # The earliest time at which the shaper allows the next cell to be sent.
         self._timer = host.timer(self._serve)
         self._active: list[FlowQueue] = []
+        self._new_flow_count = 0  # The number of flow queues created since the last update of the statistics.
         # The recent rates of the active flow queues, in cells per second and in ascending order.
         self._flow_queue_rates: list[float] = []
         # Measured rates near one cell per second are mostly noise. While the uplink stays busy, however,
@@ -251,6 +258,12 @@ class Uplink:
         self._most_queued = MAX_QUEUED_CELLS * self._host.room
         while self.queued > self._most_queued:
             self._shed()
+
+    def _grant_initial_credit(self) -> float:
+        granted = self._new_flow_count * MAX_CREDIT_CELLS
+        self._new_flow_count += 1
+        allowance = NEW_FLOW_CREDIT_FRACTION * FLOW_STATS_INTERVAL_S / self.estimator.spacing
+        return MAX_CREDIT_CELLS if granted < allowance else MIN_CREDIT_CELLS
 
     def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         cells = flow_queue._cells
@@ -355,6 +368,7 @@ class Uplink:
         flow_queue._link.transmit(head, body, now)
 
     def _update_stats(self, now: float) -> None:
+        self._new_flow_count = 0
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
@@ -377,9 +391,9 @@ class Uplink:
             flow_queue._average_rate += (
                 flow_queue._recent / FLOW_STATS_INTERVAL_S - flow_queue._average_rate
             ) / FLOW_RATE_AVERAGING_UPDATES
-            flow_queue._credit = MAX_CREDIT_CELLS - (MAX_CREDIT_CELLS - MIN_CREDIT_CELLS) * min(
-                1, flow_queue._average_rate / fair_rate / flow_queue.weight
-            )
+            used_fraction = min(1, flow_queue._average_rate / fair_rate / flow_queue.weight)
+            deserved = MAX_CREDIT_CELLS - (MAX_CREDIT_CELLS - MIN_CREDIT_CELLS) * used_fraction
+            flow_queue._credit = min(deserved, flow_queue._credit + CREDIT_GROWTH_CELLS)
         if self._active:
             self._stats_timer.set(now + FLOW_STATS_INTERVAL_S)
         self._save_rate()
