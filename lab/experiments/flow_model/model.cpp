@@ -31,6 +31,7 @@ map<string, double> settings{
     {"duty_power", 0},  // 1: a relay's expected duty counts its capacity twice
     // The controller, as in swarm/download/tuning.py.
     {"max_size", 24},
+    {"full_public_preference", 1},  // for a public seeder with a saturated uplink, while relays are congested
     {"min_size", 1},  // The code has no such floor.
     {"reference_size", 7.5},
     {"rate_exponent", .8},
@@ -240,7 +241,8 @@ double useful_circuits(const Peer& peer) {
   return is_full(peer) ? max(8., ceil(peer.rate_sum / SETTING(max_connection_rate))) : NEVER;
 }
 double preference(const User& user, const Peer& peer) {
-  return users[peer.user].is_public && !(user.typical_rate > 50 && is_full(peer)) ? 2.5 : 1;
+  if (!users[peer.user].is_public) return 1;
+  return !is_full(peer) ? 2.5 : user.typical_rate > 50 ? 1 : SETTING(full_public_preference);
 }
 bool has_needed_pieces(const User& user, const Peer& peer) {
   const User& seeder = users[peer.user];

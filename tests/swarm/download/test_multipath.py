@@ -99,10 +99,8 @@ def test_the_slowest_connection_is_replaced_now_and_then(connect):
     assert multipath.connection_to_drop(working, True, 11) is None
 
 
-@pytest.mark.parametrize(("rate", "kept_when_full"), [(20, True), (60, False)])
-def test_a_public_seeder_is_preferred_until_it_is_full_and_relays_have_room(
-    rank, connect, peer, rate, kept_when_full
-):
+@pytest.mark.parametrize("rate", [20, 60])
+def test_a_public_seeder_is_preferred_until_it_is_full(rank, connect, peer, rate):
     public, hidden = peer(public=True), peer()
     working = [connect(rate, public), connect(1.5 * rate, hidden)]
     multipath = steer(working)
@@ -111,7 +109,7 @@ def test_a_public_seeder_is_preferred_until_it_is_full_and_relays_have_room(
     multipath.size = 1
     assert multipath.connection_to_drop(working, True, 10).peer is hidden
     public.full_until = 100
-    assert multipath.connection_to_drop(working, True, 10).peer is (hidden if kept_when_full else public)
+    assert multipath.connection_to_drop(working, True, 10).peer is public
 
 
 def test_a_hidden_seeder_gets_a_trial_now_and_then_whatever_the_public_one_claims(rank, connect, peer):

@@ -147,10 +147,10 @@ class MultipathController:
     def peer_value_factor(self, peer: PeerState, now: float) -> float:
         """Returns the value of a chunk from this peer, relative to a chunk from a hidden seeder.
 
-        Public seeders are preferred because their chunks cross fewer relays. That saving hardly matters while
-        relays have spare capacity, so a public seeder with a saturated uplink is then not preferred.
+        Public seeders are preferred because their chunks cross fewer relays. One with a saturated uplink is
+        not preferred, because further connections to it would only take its chunks from other downloads.
         """
-        cheap = peer.descriptor.public and not (self.relays_have_room and peer.is_uplink_full(now))
+        cheap = peer.descriptor.public and not peer.is_uplink_full(now)
         return self.tuning.public_preference if cheap else 1.0
 
     def max_connections_to_peer(self, peer: PeerState, now: float) -> float:
