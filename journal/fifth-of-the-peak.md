@@ -82,3 +82,69 @@ The p50 of `duel-busy` pays for it. The earlier values are the flow model's desi
 | Undoing a cut of the uplink's rate if the queue had vanished by itself, as TCP's Eifel algorithm does | It undid none of 43 cuts in a rehearsal, and in the simulator it caught only stalls under a quarter of a second. |
 | For recovery after half of 600 relays return: `min_chunks_per_connection=800`, or `min_connection_rate` of 10 or 16 | A minute later, goodput was at 78%, 76% and 63% of its earlier level, against 78% (three seeds). An earlier gain from the first of these was not repeated. |
 
+## The run
+
+There was one attempt, at 6a13b03, on 120 virtual machines of eight cores. We could not afford a second.
+
+    lab population 0.2 > fifth.json
+    lab machine fifth.json --hosts ... --index N --epoch T --warmup 210 --folder ... --homes ...
+    lab report fifth.json *.digest --machines 120 --away 114-119@313.5 --away 108-113@343.5+8 \
+        --away 96-107@403.5+60 --away 47@1331
+
+Six machines were destroyed, six lost their power, and twelve were cut off for a minute. Machine 47 also vanished by
+accident, between 1,331 and 1,570 s, and took its record with it. Its 25 relays and 17 downloads are in no figure. The
+destroyed machines' records end 40 s before they did.
+
+All 1,880 surviving downloads that still had a seeder were saved, and equalled their originals. Seven others had lost
+every complete source. The 96 that lost their power resumed with nothing missing, and no relay used more than 74 MiB.
+**The times missed their targets: 1.91 / 2.70, against 1.9 / 2.5.**
+
+| | relays busy | p50 / p95 | share from public seeders |
+|---|---|---|---|
+| measured | 80% | 1.91 / 2.70 | 28% |
+| the flow model's prediction, without the faults on machines | 82% | 1.70 / 2.36 | 25% |
+
+| downloads | number | p50 / p95 |
+|---|---|---|
+| of collections with public seeders | 923 | 2.21 / 2.94 |
+| of the other collections | 957 | 1.78 / 2.40 |
+| that began in the first 20 s, and so have short ideal times | 291 | 1.50 / 3.85 |
+| on the machines that were cut off | 191 | 1.89 / 2.54 |
+| on the machines that lost their power | 96 | 1.56 / 2.59 |
+
+**The slowest downloads were those with the most sources.** Of the 91 above the p95, 84 had public seeders. A download
+valued a public seeder's chunk at 2.5 times a hidden one's, even when that seeder's uplink was saturated. It therefore
+kept connections of ten chunks a second, and dropped hidden ones of thirty. The busiest public seeders had 250-340
+connections. The rehearsals had only two public seeders, and we had not split their results by collection.
+
+A saturated public seeder is now worth no more than a hidden one (0c98303). The flow model gives 1.64 / 2.33 for that,
+against 1.70 / 2.37 (`full_public_preference=2.5`), and no change on the judge's workloads. In the simulator, over
+fifteen casts of four kinds, the p95 moved by between -9% and +15%, and by less than 1% on average. **The change has not
+been run on real machines**, and the model understated the harm, so we do not know how much of the miss it removes.
+
+**A download can also stay at one connection for a long time.** One that had been cut off kept a single connection for
+800 s, because a low rate asks for few connections, and the hysteresis then holds the number there. A rule that uses
+only the rate of one connection has no such memory. In the flow model it gives 1.90-2.06 / 2.33-2.36 on the rehearsal's
+workload, against 1.69 / 2.39, so much of the ordering comes from that very effect. We kept it.
+
+## The whole peak, in the flow model
+
+    python -m lab.experiments.flow_model steeper --workloads population-0.2,population-1,population-1-10
+
+These figures are from 6342427, before the flatter priority.
+
+| network | relays busy | p50 / p95 | with perfect balance |
+|---|---|---|---|
+| a fifth of the peak (two seeds) | 82% | 1.72 / 2.36 | 1.38 / 1.92 |
+| the whole peak: 10,000 downloads (two seeds) | 91% | 1.49 / 2.04 | 1.38 / 1.90 |
+| ten times the whole network (one seed, `step=2`) | 91% | 1.50 / 2.02 | |
+
+The whole peak should do better than its fifth, because each relay then has five times as many circuits, and chance
+evens out. If the model errs by as much as it did above, the whole peak would give about 1.7 / 2.3. The model has no
+directories, handshakes or processors, so it says nothing about what 30,000 relays would cost those.
+
+## Recovery from a large outage
+
+A minute after half of 3,000 relays return, goodput is at 64%, 78% and 80% of its earlier level, against a target of 90%
+(`python -m lab.benchmarks.population.recovery --seed N` for seeds 1 to 3, at 6a13b03). All downloads have aged during
+the outage, so they open more connections than before, and each needs new links.

@@ -59,3 +59,19 @@ At the peak, the largest client took 200 MiB. Most of a busy seeder's connection
 reference cycle with their unacknowledged chunks. Each live one also kept 256 rate samples, of which a slow one uses a
 dozen. Both are freed now, and the cache of parcels is 12 MB and not 24. Telling the C library to use one arena, or to
 map every parcel separately, changed nothing that we could measure.
+
+## Twenty more runs of the crowd
+
+These ran at 3f85e29 on 32 cores, three or five at a time, with seeds 1 to 20.
+
+| runs | milliseconds added | circumstances |
+|---|---|---|
+| 11 | 23 to 47 | Bystanders kept 1.15-1.21 of their rate. |
+| 5 | 167 to 211 | We had overloaded the machine: its load reached 155. |
+| 3 | 6,958 to 17,165 | The whole machine stalled for 18 s, which the idle processes recorded. |
+| 1 | **3,106** | **Not explained.** No pause over 91 ms was recorded, and two runs beside it met the bound. |
+
+The last happened in the phase in which a quarter of the crowd loses its lines, and may rebuild 500 circuits at once. So
+[the credit of new circuits](queue.md#a-crowd-that-starts-all-at-once) may be the cause, but we have not shown that.
+Sixteen further runs at 6a13b03, on machines of eight cores that were mostly overloaded, added 25-287 ms, and no relay
+cut its uplink's rate in the seven that missed the bound.

@@ -35,3 +35,20 @@ It fails only when two cells fall within one round, which real traffic does all 
 - **Handshakes bypass the flow queues but not the shaper,** so `--upload` holds. Each kind has a fixed part of the
   uplink.
 - **Fairness is by circuit.** Whoever opens more circuits gets more, up to the relay's limits on one address.
+
+## A crowd that starts all at once
+
+A check of the promises found that 2,000 circuits that start together delayed a quiet circuit by 4.2 s, for 21 s. At
+c5145e2 it had been 0.6 s, for 4 s. Our tests had always let the crowd arrive before they measured. Each new flow queue
+had the full credit of 16 cells, so for ten seconds the uplink served nothing but credit, and virtual time stood still.
+A quiet circuit then used up its own credit, and waited in turn with the crowd.
+
+| change, in the simulator | added delay, p99 | why not |
+|---|---|---|
+| refill an old, slow flow queue's credit | 4,216 ms | It still only ties with the new ones. |
+| new flow queues start with 8 cells, and gain one a second | 31-57 ms (four seeds) | A new quiet circuit then waits behind established light ones, by 325 ms in `tests/link/test_uplink.py`. |
+| the same, starting with 10 | 32-81 ms (six seeds) | The same test fails. |
+| **full credit for new flow queues up to an eighth of the uplink's rate, and 8 cells after that** | 32-33 ms (six seeds) | |
+
+An attacker who opens circuits quickly can use up that allowance, and other new circuits then start with half the
+credit. Nobody has yet examined whether the allowance can be used to detect another user's new circuit.

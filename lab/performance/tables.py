@@ -31,6 +31,8 @@ FIELDS = {
     "downloads_judged": ("surviving downloads with a live source", 0),
     "downloads_checked": ("downloads saved and compared with the original", 0),
     "verified_gb": ("GB verified", 0),
+    "machines_busy": ("share of processor time used", 2),
+    "public_share": ("share of content from public seeders", 2),
     "resumed": ("downloads resumed after a crash", 0),
     "resumed_with_less": ("of which lost verified bytes", 0),
     "lateness": ("share of datagrams sent over 20 ms late", 3),
@@ -41,7 +43,8 @@ COSTS = """first_verified_s_p95 longest_stall_s relays_busy relay_bytes_per_veri
 CROWD = "added_p99_ms goodput_mbit fairness bystanders_keep relay_peak_mib"
 MANY_MACHINES = """machines relays users_online most_downloads_at_once downloads_judged downloads_checked
     verified_gb ratio_p50 ratio_p95 seconds_p50 seconds_p95 first_verified_s_p95 resumed resumed_with_less
-    relays_busy relay_bytes_per_verified_byte relay_peak_mib client_peak_mib lateness violation_count"""
+    relays_busy machines_busy relay_bytes_per_verified_byte public_share relay_peak_mib client_peak_mib
+    lateness violation_count"""
 NOT_MEASURED = "This has not been measured on this commit."
 
 # The measured rows of the README: workload, field, and label.
