@@ -25,10 +25,11 @@ from lanternfish.wire import Address, sizes
 
 # Datagrams are released on a grid of this many seconds, because waking a process costs more than a cell.
 TICK = 0.002
-LATE = 0.02  # a machine that often releases datagrams later than this is too busy to be trusted
-# A driver reads at once all that came while it rested, which has in truth been queueing since.
-RESTED = 0.005  # so a wait in the downlink as short as this is not served again
-MAX_ROUTES = 20_000  # forgetting a route is harmless: it is drawn again, the same
+LATE = 0.02  # A machine that often releases datagrams this many seconds late is too busy to be timed.
+# The event loop reads datagrams in batches, so they have already waited in the socket. A wait in the emulated
+# downlink that is shorter than this many seconds is therefore skipped.
+RESTED = 0.005
+MAX_ROUTES = 20_000  # The cache of routes is emptied at this size. The seed recreates the same routes.
 # A stamp is the Unix time at which a datagram should arrive, and a marker. The marker is needed because a
 # node also sends unstamped datagrams, such as its answers to an authority's temporary ports.
 STAMP = struct.Struct("!d4s")
@@ -38,10 +39,12 @@ Datagrams = list[tuple[bytes, Address]]
 
 
 class DelayLine:
+    """Holds datagrams until they are due, and then releases them in batches."""
+
     def __init__(self, host: Host, release: Callable[[Datagrams, float], object]) -> None:
-        self.waiting: dict[float, Datagrams] = {}  # by the tick in which they fall due
+        self.waiting: dict[float, Datagrams] = {}  # Keyed by the tick in which the datagrams are due.
         self.released = self.late = 0
-        self._ticks: list[float] = []  # the same, as a heap
+        self._ticks: list[float] = []  # The keys of `waiting`, as a heap.
         self._release = release
         self._timer = host.timer(lambda now: self.release(now, now))
 
@@ -68,7 +71,7 @@ class DelayLine:
 
 
 class EmulatedUdp(UdpSockets):
-    """Stands in for the driver's sockets. `attach` gives what must stand in for its node."""
+    """Replaces the driver's sockets. The driver must run the wrapper that `attach` returns for its node."""
 
     datagram_bytes = sizes.CELL_SIZE + STAMP.size
 
@@ -131,7 +134,7 @@ class EmulatedUdp(UdpSockets):
 
 
 class _Behind:
-    """A node as seen from the far end of its downlink."""
+    """Wraps a node, and delays its incoming datagrams for their route and for the node's downlink."""
 
     def __init__(self, udp: EmulatedUdp, node: Node, lab_ports: Container[int]) -> None:
         self.host = node.host
@@ -160,7 +163,8 @@ class _Behind:
         if due is None:
             return
         if due < now + RESTED + self.host.lag:
-            if self._incoming.waiting:  # or this one would wait a turn behind them, and the next behind it
+            if self._incoming.waiting:
+                # Earlier datagrams are delivered first, which keeps the order without delaying this one.
                 self._incoming.release(due + TICK, now)
             self._node.receive(datagram, source, now)
         else:

@@ -10,7 +10,7 @@ from lanternfish.directory import Network, format_address, public_key_text
 from lanternfish.wire import Address
 
 FIRST_PORT = 10_000
-PORTS = range(FIRST_PORT, 16_000)  # well below those that the system hands to other programs
+PORTS = range(FIRST_PORT, 16_000)  # These are well below the system's ephemeral ports.
 
 # When each role starts, as shares of the warm-up that comes before the workload's time zero.
 ARRIVALS: dict[Role, tuple[float, float]] = {
@@ -22,13 +22,15 @@ ARRIVALS: dict[Role, tuple[float, float]] = {
 
 
 class Layout:
+    """Assigns the nodes of a workload to machines, and gives each node its start time and its faults."""
+
     def __init__(self, cast: Cast, machines: int, warmup_s: float = 0) -> None:
         self.cast = cast
         self.machines: list[list[Member]] = [[] for _ in range(machines)]
         random = Random(f"{cast.seed} layout")
         seeders = cast.of("seeder")
-        random.shuffle(seeders)  # or one collection's would be on neighbouring machines, and fail together
-        # Dealt in order of speed, so that each machine gets much the same work.
+        random.shuffle(seeders)  # Otherwise a collection's seeders would fail together on adjacent machines.
+        # Relays are dealt out in order of speed, so that every machine gets about the same work.
         dealt = cast.of("directory") + sorted(cast.of("relay"), key=lambda relay: -relay.up_mbit)
         dealt += seeders + cast.of("downloader") + cast.of("idler")
         for machine, member in zip(itertools.cycle(self.machines), dealt):
@@ -51,7 +53,7 @@ class Layout:
         return Network.create(words, testing=True)
 
     def _aim(self, fault: Fault, random: Random) -> None:
-        """No machine knows who is busiest everywhere, so the fastest stand in for them."""
+        """Chooses a fault's victims. No machine knows which nodes are busiest, so the fastest are taken."""
         members = [
             member
             for member in self.cast.of(fault.role)
@@ -69,5 +71,5 @@ def address(host: str, index: int) -> Address:
 
 
 def secret(member: Member, generation: int = 0) -> bytes:
-    """Anyone can work these out, which is why a lab's network is for tests only."""
+    """Returns a node's secret key. Anyone can derive it, so a lab's network is for tests only."""
     return hashlib.sha256(f"lanternfish lab {member.name} {generation}".encode()).digest()

@@ -25,7 +25,7 @@ from lanternfish.store import SharedPath
 from lanternfish.wire import Address
 
 TURN_TIME = 0.1
-NICENESS = 10  # of all but the authorities, which would have machines of their own
+NICENESS = 10  # Every node but the authorities has this niceness, since those would have their own machines.
 
 
 @dataclass(eq=False)
@@ -33,10 +33,12 @@ class _Slot:
     member: Member
     address: Address
     pid: int | None = None
-    due_s: float = -math.inf  # when it next needs attention
+    due_s: float = -math.inf  # The next time at which this node must be started, stopped or paused.
 
 
 class Rack:
+    """Starts, kills and pauses the processes of one machine's nodes, as the workload prescribes."""
+
     def __init__(
         self,
         layout: Layout,
@@ -47,7 +49,7 @@ class Rack:
         epoch: float,
         sample_s: float = SAMPLE_INTERVAL,
     ) -> None:
-        """`folder` takes the originals and the record. `epoch` is the Unix time of the workload's zero."""
+        """The originals and the record go in `folder`. `epoch` is the Unix time at which downloads begin."""
         cast, members = layout.cast, layout.machines[index]
         if any(member.corrupt_pct for member in members):
             raise ValueError("rotten disks are not emulated on real machines: use the simulator or the judge")
@@ -130,12 +132,12 @@ class Rack:
                 self.recorder.write(slot.member.name, event="ended", status=os.waitstatus_to_exitcode(status))
 
     def _fork(self, slot: _Slot) -> int:
-        gc.freeze()  # or the child's collector would touch, and so copy, every page that it shares with us
+        gc.freeze()  # Otherwise the child's garbage collector would copy every page that it shares with us.
         if pid := os.fork():
             return pid
         status = 1
         try:
-            signal.signal(signal.SIGINT, signal.SIG_IGN)  # the rack hears it, and ends us
+            signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles it, and kills this child.
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             if slot.member.role != "directory":
                 os.nice(NICENESS)

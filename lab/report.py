@@ -18,7 +18,7 @@ VIOLATIONS_SHOWN = 20
 
 @dataclass(frozen=True)
 class MachineFault:
-    """Something done to whole machines from outside, which the ideal must be told about."""
+    """An outage of whole machines that was caused from outside. The ideal times must allow for it."""
 
     machines: Sequence[int]
     start_s: float
@@ -35,6 +35,8 @@ class MachineFault:
 
 
 class Report:
+    """The combined result of a run on many machines."""
+
     def __init__(self, layout: Layout, digests: Iterable[Digest], faults: Sequence[MachineFault]) -> None:
         self.cast = cast = layout.cast
         self.faults = faults
@@ -54,7 +56,8 @@ class Report:
         ]
         alive = {name for source in sources if _survives(source) for name in source.collections}
         self.judged = [member for member in self.survivors if member.collections[0] in alive]
-        # The ideal would wait for ever on those who are gone. Leaving them out only makes it faster.
+        # The ideal model would wait for ever for downloads that cannot finish. Leaving those out can only
+        # shorten the ideal times.
         self.ideal = cast.ideal_seconds(self.judged)
         self.took = {member: (self.saved(member) or math.inf) - member.start_s for member in self.judged}
         self.ratios = [self.took[member] / self.ideal[member] for member in self.judged]

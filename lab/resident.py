@@ -26,7 +26,7 @@ from lanternfish.store import DownloadDestination, SharedPath
 from lanternfish.wire import Address
 
 MEMORY_FILE = "memory.sqlite"
-FAREWELL_TIME = 1.0  # a downloader that does not stay lives this long after saving, to close its circuits
+FAREWELL_TIME = 1.0  # A downloader that does not seed has this many seconds to close its circuits.
 
 
 @dataclass(frozen=True)
@@ -44,6 +44,8 @@ class Site:
 
 
 class Resident:
+    """Runs one node in the current process, and records its events and its use of resources."""
+
     def __init__(self, site: Site, member: Member, address: Address) -> None:
         self._site = site
         self._member = member
@@ -85,7 +87,7 @@ class Resident:
         if user.directory_client.current:
             note_first_list(now)
         if member.role == "idler":
-            user.circuit_manager(Side.DOWNLOAD)  # gives it guards, through which it follows the list
+            user.circuit_manager(Side.DOWNLOAD)  # An idle user needs guards to fetch relay lists.
         for name in member.collections:
             if member.role == "seeder":
                 shared_path = SharedPath.open(site.originals / name, site.originals / ".hashes")
