@@ -119,7 +119,7 @@ connections. The rehearsals had only two public seeders, and we had not split th
 
 A saturated public seeder is now worth no more than a hidden one (0c98303). The flow model gives 1.64 / 2.33 for that,
 against 1.70 / 2.37 (`full_public_preference=2.5`), and no change on the judge's workloads. In the simulator, over
-fifteen casts of four kinds, the p95 moved by between -9% and +15%, and by less than 1% on average. **The change has not
+fifteen casts of four kinds (a trial build), the p95 moved by between -10% and +15%, and by less than 1% on average. **The change has not
 been run on real machines**, and the model understated the harm, so we do not know how much of the miss it removes.
 
 **A download can also stay at one connection for a long time.** One that had been cut off kept a single connection for

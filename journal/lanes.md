@@ -72,10 +72,12 @@ These runs are from 82730cb. The switch `seeders-without-lanes` restores eight p
 | simulator: `swarm` at 0.07 | | 1.90, 2.07, 2.51 | 1.96, 2.15, 2.40 (+1%) |
 | simulator: `storm` at 0.15 | | 0.84, 0.86, 0.99 | 0.98, 1.00, 0.96 (+9%) |
 | judge: `storm`, at a load of 13-19 on 8 cores | 0.80, 0.75, 0.86 | 0.86, 0.76, 0.86 (+3%) | |
+| judge: `peak` at 3f85e29, at a load of 46-74 on 32 cores | 2.36, 2.14, 2.62 | 2.34, 2.11, 2.67 (+0%) | |
+| judge: `storm`, beside those runs | 0.86, 0.78, 0.87 | 0.90, 0.77, 0.84 (-1%) | |
 | judge: `single-hidden` | | 1.071, 1.070, 1.069 | |
 
-The machine was overloaded for `storm`, so that row is only a hint. We have no figures from the judge for `peak` or `swarm`, so the target of
-5% is not shown to be met.
+The machines were overloaded for the judge's runs of `peak` and `storm`, so those rows are only hints. We have no figures
+from the judge for `swarm`. The target of 5% is therefore not shown to be met.
 
 We expected lanes to lose by sitting on slow relays, but the flow model shows no cost on `peak` or `swarm`. In the simulator the two fastest
 relays were a quarter idle instead. The weights kept a fifth of all traffic free for lanes' middles, which carried about half of that, because public
