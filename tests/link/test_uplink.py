@@ -83,11 +83,11 @@ def test_a_quiet_flow_queue_goes_ahead_of_flow_queues_that_never_use_up_their_cr
 
 
 def test_a_quiet_flow_queue_goes_ahead_of_a_crowd_that_is_still_arriving():
-    rig, relay, other = pair()
+    rig, relay, other = pair(50)
     quiet = rig.steady(relay, other, 1.5)
     rig.run(12)
     for _ in range(60):
-        for _ in range(3):
+        for _ in range(33):
             rig.bulk(relay, other)
         rig.run(0.1)
     rig.run(3)

@@ -24,11 +24,10 @@ from lanternfish.wire import Address
 # rate. If all had equal credit, bulk flows just below the fair rate would get the same priority as sparse
 # flows, and would delay them.
 MIN_CREDIT_CELLS, MAX_CREDIT_CELLS = 8, 16
-# New flow queues get full credit until that credit adds up to this fraction of the uplink's rate, and the
-# least credit after that. Otherwise thousands of bulk circuits that start together would all rank with the
-# established sparse flows, and delay them by seconds.
-NEW_FLOW_CREDIT_FRACTION = 1 / 8
-# A flow queue gains at most this much credit at each update of the rate statistics.
+# Between two updates of the rate statistics, only this many new flow queues start with full credit. The rest
+# start with the least, and may gain CREDIT_GROWTH_CELLS at each update. Otherwise thousands of bulk circuits
+# that start together would all rank with the established sparse flows, and delay them by seconds.
+NEW_FLOWS_WITH_FULL_CREDIT = 32
 CREDIT_GROWTH_CELLS = 1
 # A flow queue that rejoins with more credit than this is served without waiting for the next batch.
 SPARSE_FLOW_CREDIT_CELLS = 10
@@ -111,6 +110,7 @@ class FlowQueue:
         "_cells",
         "_circuit",
         "_credit",
+        "_credit_limit",
         "_link",
         "_recent",
         "_scheduled",
@@ -138,7 +138,7 @@ class FlowQueue:
         # A decaying count of the cells sent, which is halved at each update of the rate statistics.
         self._recent = 0.0
         self._average_rate = 0.0  # The smoothed sending rate, in cells per second.
-        self._credit: float = uplink._grant_initial_credit()
+        self._credit = self._credit_limit = uplink._grant_initial_credit()
 
     def push(self, kind: CellKind, body: bytes, now: float, circuit_id: int = 0) -> None:
         """Sends or queues a cell.
@@ -260,10 +260,8 @@ class Uplink:
             self._shed()
 
     def _grant_initial_credit(self) -> float:
-        granted = self._new_flow_count * MAX_CREDIT_CELLS
         self._new_flow_count += 1
-        allowance = NEW_FLOW_CREDIT_FRACTION * FLOW_STATS_INTERVAL_S / self.estimator.spacing
-        return MAX_CREDIT_CELLS if granted < allowance else MIN_CREDIT_CELLS
+        return MAX_CREDIT_CELLS if self._new_flow_count <= NEW_FLOWS_WITH_FULL_CREDIT else MIN_CREDIT_CELLS
 
     def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         cells = flow_queue._cells
@@ -393,7 +391,8 @@ class Uplink:
             ) / FLOW_RATE_AVERAGING_UPDATES
             used_fraction = min(1, flow_queue._average_rate / fair_rate / flow_queue.weight)
             deserved = MAX_CREDIT_CELLS - (MAX_CREDIT_CELLS - MIN_CREDIT_CELLS) * used_fraction
-            flow_queue._credit = min(deserved, flow_queue._credit + CREDIT_GROWTH_CELLS)
+            flow_queue._credit_limit = min(MAX_CREDIT_CELLS, flow_queue._credit_limit + CREDIT_GROWTH_CELLS)
+            flow_queue._credit = min(deserved, flow_queue._credit_limit)
         if self._active:
             self._stats_timer.set(now + FLOW_STATS_INTERVAL_S)
         self._save_rate()
