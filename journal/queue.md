@@ -48,7 +48,8 @@ A quiet circuit then used up its own credit, and waited in turn with the crowd.
 | refill an old, slow flow queue's credit | 4,216 ms | It still only ties with the new ones. |
 | new flow queues start with 8 cells, and gain one a second | 31-57 ms (four seeds) | A new quiet circuit then waits behind established light ones, by 325 ms in `tests/link/test_uplink.py`. |
 | the same, starting with 10 | 32-81 ms (six seeds) | The same test fails. |
-| **full credit for new flow queues up to an eighth of the uplink's rate, and 8 cells after that** | 32-33 ms (six seeds) | |
+| full credit for new flow queues up to an eighth of the uplink's rate, and 8 cells after that | 32-33 ms (six seeds) | On slow uplinks even a few circuits exceeded the allowance, and three tests failed. |
+| **full credit for 32 new flow queues a second, and 8 cells after that** | 31-32 ms (six seeds) | |
 
 An attacker who opens circuits quickly can use up that allowance, and other new circuits then start with half the
 credit. Nobody has yet examined whether the allowance can be used to detect another user's new circuit.
