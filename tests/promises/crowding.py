@@ -3,7 +3,7 @@
 There are three relays, so every circuit crosses all of them. It is the judge's crowd test at a fifth of the
 speed, where each cell takes five times as long to send.
 
-    python -m tests.promises.crowding FIRST_SEED LAST_SEED [CIRCUITS]
+    python -m tests.promises.crowding FIRST_SEED LAST_SEED [CIRCUITS [DOWNLOADERS [RELAY_MBIT]]]
 """
 
 import json
@@ -21,11 +21,13 @@ USERS, PINGERS = 12, 4
 PHASE_TIME = 20
 
 
-def measure(seed: int, circuits: int = 96) -> dict[str, float]:
+def measure(
+    seed: int, circuits: int = 96, downloaders: int = USERS, relay_mbit: int = 10
+) -> dict[str, float]:
     world = World(seed, Weather(rtt=0.19, loss=0.03), relays=0)
     sim, bulk, note = world.sim, Original.make("bulk", [20_000_000]), Original.make("note", [1000])
     for _ in range(3):
-        world.relay(up=10 * MBIT)
+        world.relay(up=relay_mbit * MBIT)
     for original in bulk, bulk, note:
         world.seeder(original, public=True, up=100 * MBIT)
     world.settle()
@@ -52,14 +54,17 @@ def measure(seed: int, circuits: int = 96) -> dict[str, float]:
             figures |= {"gap_p99_ms": 1000 * percentile(gaps, 99), "longest_gap_ms": 1000 * max(gaps)}
             figures["gap_p95_ms"] = 1000 * percentile(gaps, 95)
             figures["replaced"] = sum(connection.opened_at > began for connection in connections)
+            figures["connections"] = len(connections)
+            figures["silent"] = sum(not arrivals[connection.receiver] for connection in connections)
             figures["cells_each"] = len(gaps) / len(users)
         return {f"{name}_{key}": round(value) for key, value in figures.items()}
 
     sim.run(5)
     figures = phase("idle", [])
-    crowd = [world.downloader(bulk, circuits=circuits // USERS) for _ in range(USERS)]
-    victims, bystanders = crowd[: USERS // 4], crowd[USERS // 4 :]
-    sim.run(PHASE_TIME)
+    crowd = [world.downloader(bulk, circuits=circuits // downloaders) for _ in range(downloaders)]
+    victims, bystanders = crowd[: downloaders // 4], crowd[downloaders // 4 :]
+    figures |= phase("starting", [])
+    figures["starting_added_p99_ms"] = figures["starting_echo_p99_ms"] - figures["idle_echo_p99_ms"]
     with around(Receiver, "_record", note_arrival):
         figures |= phase("loaded", bystanders)
         for victim in victims:

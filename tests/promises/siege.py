@@ -176,10 +176,10 @@ class Siege:
     def rekey(self) -> Iterator[object]:
         key = self._victim.relay.key
         for links in self._bots.values():
-            if (uri := links.connect(ADDRESS, key, now := time.monotonic())).is_open:
+            if (link := links.connect(ADDRESS, key, now := time.monotonic())).is_open:
                 initiator = hybrid.Initiator(key, handshake.REKEY_PROLOGUE, self._host.random)
                 for body in handshake.split_rekey_message(initiator.message):
-                    yield uri._control.push(CellKind.REKEY, body, now)
+                    yield link._control.push(CellKind.REKEY, body, now)
 
     def ping(self, rounds: int) -> Iterator[object]:
         for circuit in list(self.held.values()) * rounds:
@@ -200,9 +200,9 @@ class Siege:
             0, bytes(32), document_id(self._victim.document), tuple(range(32))
         ).encode()
         for links in list(self._bots.values())[:LINKS]:
-            uri = links.connect(ADDRESS, self._victim.relay.key, time.monotonic())
+            link = links.connect(ADDRESS, self._victim.relay.key, time.monotonic())
             for _ in range(32):
-                yield uri.send_message(MessageType.ASK, question, time.monotonic())
+                yield link.send_message(MessageType.ASK, question, time.monotonic())
 
     def _bot(self, ip: bytes) -> Links:
         if ip not in self._bots:
@@ -216,11 +216,11 @@ class Siege:
 
     def _build(self, links: Links, request: ServiceRequest, body: bytes, *beyond: Relay) -> Circuit:
         now, path = time.monotonic(), [self._victim.relay, *beyond]
-        uri = links.connect(ADDRESS, path[0].key, now)
+        link = links.connect(ADDRESS, path[0].key, now)
         return Circuit(
             links.host,
             NOBODY,
-            uri,
+            link,
             path,
             bytes([request]) + body,
             now,

@@ -15,6 +15,7 @@ pytestmark = pytest.mark.slow
 
 STALL_BOUND_MS = 50
 BULK_GAP_MS = 273  # among 96 circuits at 10 Mbit/s; the least of seeds 1 to 3 at 79e9ced
+SMALL_CROWD_GAP_MS = 250  # the README's bound among 50 circuits
 WIDE = 30  # relays: far more on each side than a user may enter by
 MIN_LOOKS = 100  # that see a file
 
@@ -86,6 +87,17 @@ def test_a_crowd_in_trouble_stalls_nobody_else():
 def test_a_crowd_in_trouble_lengthens_no_bystanders_gaps():
     figures = crowding.measure(1)
     assert figures["impaired_gap_p99_ms"] <= figures["loaded_gap_p99_ms"]
+
+
+def test_a_busy_circuit_among_fifty_keeps_to_the_published_gap():
+    """The relays have a fifth of the speed for which the bound is published, so this case is harder."""
+    figures = crowding.measure(1, circuits=50, downloaders=10)
+    assert max(figures["loaded_gap_p99_ms"], figures["impaired_gap_p99_ms"]) <= SMALL_CROWD_GAP_MS
+
+
+@pytest.mark.xfail(strict=True, reason="new circuits' first cells crowd out a quiet circuit")
+def test_a_crowd_that_starts_all_at_once_stalls_nobody_else():
+    assert crowding.measure(1)["starting_added_p99_ms"] <= STALL_BOUND_MS
 
 
 def test_the_stall_bound_is_broken_by_plain_round_robin():
