@@ -73,6 +73,8 @@ def watch_writes(folder: Path) -> None:
 def emulate_the_line(folder: Path, part: dict):
     member = Member(part["name"], part["role"], part["up_mbit"], part["down_mbit"])
     process.UdpSockets = lambda *_: EmulatedUdp(tuple(part["address"]), member, WEATHER, part["seed"])
+    # The storms' datagrams carry no stamp, and the C module segments only datagrams of this size.
+    EmulatedUdp.datagram_bytes = UdpSockets.datagram_bytes
     parent = os.getppid()
 
     def run(real, driver, node):
