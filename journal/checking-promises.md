@@ -182,7 +182,7 @@ hashes each file first, so a rotten one stays too.
 
 ## A third check, after lanes and the new controller
 
-[The runs](../docs/promises.md) broke none of the five promises. They found these things.
+[The runs](#the-runs-of-the-third-check) broke none of the five promises. They found these things.
 
 | finding | outcome |
 |---|---|
@@ -195,6 +195,81 @@ These trials in the simulator, at a667c33, found nothing. When all three of a hi
 middles, the next megabyte came within 19 s. A seeder whose parity alone was wrong delayed none of 60 small downloads
 beyond 12 s. A download that the controller took for one of 20 GB kept pace with 49 small ones on relays that refused
 circuits and restarted.
+
+### The runs of the third check
+
+The table lists the seeds of each run. None had been used by the code's authors. The first round ran on commit 01938b2,
+unless another is named, and the second on a667c33. "Held" means that every check passed.
+
+| run | first round | second round | result |
+|---|---|---|---|
+| `processes` | 3101 to 3103 | 4101 to 4103 | held, through 174 faults |
+| `simulated` | 31001 to 31030, 31101 to 31130, 31201 to 31230 | 41001 to 41040 | held, through 4,756 faults |
+| `simulated`, on 30 relays | 33001 to 33008, at f3395a8 | 43001 to 43008 | held, through 599 faults |
+| `simulated`, with 8 relays behind NAT | 32001 to 32004, and at f3395a8 to 32016 | 42001 to 42014 | held, through 1,085 faults |
+| `everyday` | 3101 to 3103 | 4101 and 4102 | **failed** in the first round, on all three seeds, in [a step that was itself wrong](#a-third-check-after-lanes-and-the-new-controller). It held in the second |
+| `updating` | 3101 | 4101 and 4102 | held, through 198 faults |
+| `crowding` | 3101 and 3102 | 4101 to 4104 | held. On seed 4103 one of the bystanders' 72 connections was replaced, and we do not know why |
+| `brimming`; `mirroring` | both, at f3395a8 | `brimming` | held |
+| `MAYHEM_SEEDS=FIRST:END pytest tests/swarm/test_mayhem.py` | 31000:31100 | 41000:41100 | held |
+| `siege` | twice at f3395a8 | at 074c823 | The relay stayed under 170 MiB. **One run failed its own condition:** only 1,229 circuits lasted, where a fair trial needs 5,220. The machine was busy, as it was when the same condition failed at 4afbd0d. We have not found why the circuits closed |
+
+After the last changes to relays' admission and links, at 3173f13, these held too, through 2,034 faults:
+`simulated 51001 51040`, `simulated 52001 52012 0 8`, `processes 5101 5102`, `everyday 5101` and `updating 5101`. So did
+`crowding 5101 5103`, `brimming`, `MAYHEM_SEEDS=51000:51060`, and one `siege`, with 171 MiB.
+
+`crowding` also compares the gaps between cells on healthy circuits, before and after a quarter of the crowd turns
+lossy. That comparison was once an expected failure, and now passes: on all six seeds in the table, the gaps (p99) were
+shorter afterwards.
+
+## A fourth check, after the renaming
+
+About 2,000 names had changed, and the documents had been rewritten. [The runs](../docs/promises.md#the-latest-runs)
+broke the third promise in one case, and no other promise.
+
+**The crowding check skipped the hardest 20 seconds.** It let the crowd start before it measured. We noticed because one
+seed of the README's full crowd added 352 ms, where the others added under 30. This is what a quiet circuit gains from
+the start of the crowd until 25 s after its last downloader has started, in the simulator, on seed 6121:
+
+| circuits, and how they start | commit | added delay, p99 | above 50 ms until |
+|---|---|---|---|
+| 2,000 at once, on 50 Mbit/s | 7290eac | 4,254 ms (4,055 on seed 6122) | 22 s |
+| the same | 3f85e29 | 4,237 ms | 21 s |
+| the same | c5145e2 | 611 ms | 4 s |
+| 2,000 over a minute | 7290eac | 15 ms | |
+| 1,000 at once; 500 at once | 7290eac | 44 ms; 14 ms | |
+| 96 at once, on 10 Mbit/s | 7290eac | 161 ms | 2 s |
+
+Each new circuit has 16 cells of credit, and the fair queue's virtual time stood still for 8 to 12 s while that credit
+was served. We guessed that the quiet circuit's own credit then runs out, but a trial that renewed it did not help. We
+have not found which change after c5145e2 made the delay longer. The defect is open.
+
+**The new rules for relays** were pressed by running storms with one limit changed, on six seeds each.
+
+| rule | trial | result |
+|---|---|---|
+| Idle circuits are evicted | Tables of 16 circuits, so that 176 idle circuits were evicted (seeds 64001 to 64006) | Every check held. |
+| The reordering window | A quarter of all datagrams up to 1.2 s late (64101 to 64106) | Every check held. |
+| A resumed download's age | Each stored megabyte counted as 20 GB (64201 to 64206) | Every check held. |
+| Relays' links are protected | Tables of 20 links, among 20 relays (64301 to 64306) | Every download finished, but each storm refused 129 to 1,623 links, against none without the protection. **On seed 64303 `guards_are_kept` failed:** an unharmed user entered through four relays. Open. |
+| The same, at full size | 9,408 idle links to one relay | The table shrinks to its limit under memory pressure, even if every link is a relay's. With 3,000 relays, 69 links were refused needlessly, because the search for an idle link examines only 128. Open. |
+| Two repeated CREATEs are free | Four relays and six users repeat every CREATE (65001 to 65003) | A quiet circuit gained nothing. A download kept 48-65% of its rate, against 52-75% with one free repeat. |
+
+The correction for slow turns of the event loop was only read, and exercised by the storms' paused processes.
+
+**The renaming blunted no check.** Apart from identifiers, the storms' syntax trees are those of 3f85e29, with one added
+test. The model's owner now confirms the daemon's questions where a real owner would. Every planted bug was caught, and
+so were eight destructive calls that we planted for `store/test_removal.py` to find. Sections 1 and 4 to 6 of the
+protocol, and parts of sections 2 and 3, mean what they meant at 3f85e29, apart from the rules that were added.
+
+**The lab's stamped datagrams** (4fe1734) left the storms' delays, losses and queues as they were, because the storms
+still use the old mode. By our reading, the change did stop the C module from segmenting the storms' datagrams, which
+were no longer of the size that it expected. The storms' launcher now restores that size. In the new mode, each datagram
+meets the same uplink queue, loss, route delay and downlink queue as before. Only the delay that a sender's pause used
+to add to datagrams already sent is gone. The new mode relies on the machines' clocks, and does not check them: an error
+of 20 ms shortens one direction of a route by that much, and lengthens the other.
+
+DEFECTS
 
 ## Noticed, and left
 
