@@ -95,7 +95,6 @@ def test_a_busy_circuit_among_fifty_keeps_to_the_published_gap():
     assert max(figures["loaded_gap_p99_ms"], figures["impaired_gap_p99_ms"]) <= SMALL_CROWD_GAP_MS
 
 
-@pytest.mark.xfail(strict=True, reason="new circuits' first cells crowd out a quiet circuit")
 def test_a_crowd_that_starts_all_at_once_stalls_nobody_else():
     assert crowding.measure(1)["starting_added_p99_ms"] <= STALL_BOUND_MS
 
