@@ -242,7 +242,12 @@ the start of the crowd until 25 s after its last downloader has started, in the 
 
 Each new circuit has 16 cells of credit, and the fair queue's virtual time stood still for 8 to 12 s while that credit
 was served. We guessed that the quiet circuit's own credit then runs out, but a trial that renewed it did not help. We
-have not found which change after c5145e2 made the delay longer. The defect is open.
+have not found which change after c5145e2 made the delay longer.
+
+[The fix](queue.md) rations the credit of new circuits. With it, the first case above added 32 ms on seeds 8121 and 8122
+at 8b8895c, and 14 ms on seed 9121 at f72c568. The last case added 48 and 44 ms at 8b8895c, which is close to the bound,
+and `test_simulated.py` now asserts it. These trials gave relays 1 Gbit/s downlinks. With 100 Mbit/s, 2,000 circuits
+still added 140 and 289 ms at 8b8895c.
 
 **The new rules for relays** were pressed by running storms with one limit changed, on six seeds each.
 
@@ -269,7 +274,10 @@ meets the same uplink queue, loss, route delay and downlink queue as before. Onl
 to add to datagrams already sent is gone. The new mode relies on the machines' clocks, and does not check them: an error
 of 20 ms shortens one direction of a route by that much, and lengthens the other.
 
-DEFECTS
+**An outside reviewer's 34 scripts for earlier defects** ran at 7290eac and 5656115, and 32 passed unchanged each time.
+One patches internals that have been renamed, and passes with the new names. The other damages a file in a way that
+changes its date, and expects a plain `verify` to undo that, which `verify` now deliberately refuses. Two variants
+replace it: one keeps the date, and one adds `--repair`. Both pass, and both still show the defect at c5145e2.
 
 ## Noticed, and left
 
