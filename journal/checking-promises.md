@@ -274,10 +274,10 @@ meets the same uplink queue, loss, route delay and downlink queue as before. Onl
 to add to datagrams already sent is gone. The new mode relies on the machines' clocks, and does not check them: an error
 of 20 ms shortens one direction of a route by that much, and lengthens the other.
 
-**An outside reviewer's 34 scripts for earlier defects** ran at 7290eac and 5656115, and 32 passed unchanged each time.
-One patches internals that have been renamed, and passes with the new names. The other damages a file in a way that
-changes its date, and expects a plain `verify` to undo that, which `verify` now deliberately refuses. Two variants
-replace it: one keeps the date, and one adds `--repair`. Both pass, and both still show the defect at c5145e2.
+**An outside reviewer's 34 scripts for earlier defects** ran at 7290eac, 5656115 and 8b8895c, and 32 passed unchanged
+each time. One patches internals that have been renamed, and passes with the new names. The other damages a file in a
+way that changes its date, and expects a plain `verify` to undo that, which `verify` now deliberately refuses. Two
+variants replace it: one keeps the date, and one adds `--repair`. Both pass, and both still show the defect at c5145e2.
 
 ## Noticed, and left
 
