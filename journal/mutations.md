@@ -130,3 +130,10 @@ messages that had just been rewritten, and one checks the index of experiments.
 Only the test process is traced. Many tests of `cli`, `api`, `daemon` and `operator` start real processes, or are
 among the slow tests, so those figures understate them. Much of `system` runs only on Windows. Coverage says less than
 the mutations do: the ten mutated packages took between 88% and 100% of their branches, and still missed 13 bugs of 40.
+
+## What a reviewer found in the reordering window
+
+Any relay on a path can hold the window near its limit, by delaying one cell in 600 for 1.2 s. That connection's round
+trip then rises from 0.62 to about 1.4 s, with the same goodput. Losing all acknowledgements for 3 s at 2,000 cells a
+second also opens the window. Ordinary loss opened it in none of 54 runs. Requiring several late cells would probably
+stop both, but we have not tried that.
