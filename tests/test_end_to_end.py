@@ -121,5 +121,4 @@ def test_two_machines_shares_merge_into_one_report(tmp_path):
     )
     figures = json.loads(output.splitlines()[-1])
     assert (figures["downloads_checked"], figures["relays_listed"], figures["violations"]) == (3, 10, [])
-    assert 0 <= figures["public_share"] <= 1
     assert (tmp_path / "a.png").stat().st_size

@@ -67,6 +67,18 @@ def test_a_download_is_excused_only_if_it_or_its_sources_are_gone_for_good(tmp_p
     assert figures["downloads_judged"] == figures["violation_count"] == judged
 
 
+def test_content_that_a_user_uploads_is_counted_by_the_kind_of_seeder(tmp_path):
+    record = records.Recorder(tmp_path, 0)
+    record.now = lambda: 0
+    counters = dict.fromkeys(records.COUNTERS, 0) | {"drops": {}, "peak_mib": 1}
+    for name, public, totals in ("seeder0", True, (100, 300)), ("seeder1", False, (700,)):
+        record.write(name, event="cast", role="seeder", public=public)
+        for sent in totals:
+            record.write(name, event="sample", status={"shares": [{"sent_bytes": sent}]}, **counters)
+    series = records.digest(tmp_path, tmp_path).series
+    assert (series["public content"], series["hidden content"]) == ({0: 300}, {0: 700})
+
+
 def test_a_digest_from_another_run_is_refused(tmp_path):
     with pytest.raises(ValueError, match="another run"):
         verdict(tmp_path, [STARTED, SAVED], machines=16)
