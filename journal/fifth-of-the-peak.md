@@ -30,7 +30,7 @@ still had a source were saved, at 1.87 / 2.60 times the ideal.
 ### Relays mistook a busy processor for a full modem
 
 The flow model predicted 78-82%, and the first rehearsal reached 70%. Fast relays that had never cut their uplink's rate
-were 89% busy, and those that had were 63% busy. A log of each cut showed delays of 100-300 ms on every link at once,
+were 88% busy, and those that had were 66% busy (30 relays, at 355 s). A log of each cut showed delays of 100-300 ms on every link at once,
 while the emulated modem was empty. There were two causes, and the first was a flaw in the lab.
 
 1. **The lab held datagrams in their sender** for the route's delay. A sender that lost its processor released them all
@@ -41,8 +41,8 @@ while the emulated modem was empty. There were two causes, and the first was a f
    their length is subtracted from the neighbours' reports.
 
 After the second change no fast relay cut its rate. We moved to larger machines at the same time, so we cannot say how
-much each contributed. Four cores for each 160th of the network were not enough: processes waited for a processor more
-than half of the time, and goodput fell as the number of connections grew.
+much each contributed. Four cores for each 160th of the network were not enough: on the one machine that we examined, some
+process was waiting for a processor 55% of the time, and goodput fell as the number of connections grew.
 
 A reviewer found a price. If a relay's ceiling is well above its real uplink and its turns are slow, the modem's queue
 reaches 174-203 ms, against 98-162 ms before. With a correct ceiling it stays within 22 ms.
@@ -50,8 +50,8 @@ reaches 174-203 ms, against 98-162 ms before. With a correct ceiling it stays wi
 ### A restart sent a download to the back of the queue
 
 A download's number of connections [rises with its age](ordering.md), and a restart set the age to zero. Four minutes
-after the power cut, that machine's 17 downloads had 20 connections, where other machines' had 75 to 160. They finished
-last, and 5% of the machines is exactly the p95. A resumed download now gets the age that its stored chunks imply at a
+after the power cut, that machine's 17 downloads had 20 connections, where other machines' had 75 to 160. Twelve were
+among the last 39 to finish, and 5% of the machines is exactly the p95. A resumed download now gets the age that its stored chunks imply at a
 low rate. Storing the real start time would have given a laptop that was closed for a week the highest priority.
 
 ### Young downloads had too few connections
@@ -68,9 +68,13 @@ from 0.75 to 0.8, and the reference size from 7 to 7.5.
 | simulator, `slow-relays`, two seeds | 2.59 / 3.55 | 2.62 / 3.39 |
 | simulator, `random-1` to `random-3` | 1.97 / 3.62 | 1.92 / 3.54 |
 
-The p50 of `duel-busy` pays for it. The earlier values are the flow model's design `steeper`.
+The p50 of `duel-busy` pays for it. The earlier values are the flow model's design `steeper`. All these figures are
+from trial builds, and the model's are with `growth=0.3`.
 
 ## What did not help
+
+The random search and the preference for fast guards were tried in a scratch copy of the flow model, which was not kept.
+The simulator's figures are from trial builds.
 
 | idea | result |
 |---|---|
@@ -102,7 +106,7 @@ every complete source. The 96 that lost their power resumed with nothing missing
 | | relays busy | p50 / p95 | share from public seeders |
 |---|---|---|---|
 | measured | 80% | 1.91 / 2.70 | 28% |
-| the flow model's prediction, without the faults on machines | 82% | 1.70 / 2.36 | 25% |
+| the flow model's prediction, without the faults on machines | 83% | 1.69 / 2.35 | |
 
 | downloads | number | p50 / p95 |
 |---|---|---|
@@ -118,18 +122,20 @@ kept connections of ten chunks a second, and dropped hidden ones of thirty. The 
 connections. The rehearsals had only two public seeders, and we had not split their results by collection.
 
 A saturated public seeder is now worth no more than a hidden one (0c98303). The flow model gives 1.64 / 2.33 for that,
-against 1.70 / 2.37 (`full_public_preference=2.5`), and no change on the judge's workloads. In the simulator, over
+against 1.69 / 2.35 (`today full_public_preference=2.5 --workloads population-0.2 --seeds 2`), and no change on the
+judge's workloads. In the simulator, over
 fifteen casts of four kinds (a trial build), the p95 moved by between -10% and +15%, and by less than 1% on average. **The change has not
 been run on real machines**, and the model understated the harm, so we do not know how much of the miss it removes.
 
 **A download can also stay at one connection for a long time.** One that had been cut off kept a single connection for
 800 s, because a low rate asks for few connections, and the hysteresis then holds the number there. A rule that uses
-only the rate of one connection has no such memory. In the flow model it gives 1.90-2.06 / 2.33-2.36 on the rehearsal's
+only the rate of one connection has no such memory. In a scratch copy of the flow model it gives 1.90-2.06 / 2.33-2.36 on the rehearsal's
 workload, against 1.69 / 2.39, so much of the ordering comes from that very effect. We kept it.
 
 ## The whole peak, in the flow model
 
-    python -m lab.experiments.flow_model steeper --workloads population-0.2,population-1,population-1-10
+    python -m lab.experiments.flow_model today perfect-balance --workloads population-0.2,population-1 --seeds 2
+    python -m lab.experiments.flow_model "today step=2" --workloads population-1-10 --seeds 1
 
 These figures are from 6342427, before the flatter priority.
 

@@ -97,7 +97,7 @@ answer as wrong. The aim was 36 comments and 18 names.
 
 | attempt | after | comments | names |
 |---|---|---|---|
-| 1 | rewriting the comments, and about 1,000 names | 36 | 12 |
+| 1 | rewriting the comments, and a first renaming | 36 | 12 |
 | 2 | renaming about 1,400 more of the 3,400 public names | 37 | 10 |
 | 3 | no further change, but each name was given with its module's path | 35 | 18 |
 
