@@ -106,6 +106,7 @@ reader nothing. What remains is names whose topic a reader gets right, and whose
 who polls whom in `MAX_UNANSWERED_POLLS`. Most of the names and comments that misled a reader have since
 been changed.
 
-Two other readers had only the README and docs/. Both described correctly what is and is not protected. Each was asked
-where to change three behaviours. The first found two, and the second found one at once and another at the second try.
-Each miss was a missing row in the architecture's table, and those rows have been added.
+Three other readers had only the README and docs/. All described correctly what is and is not protected. Each was asked
+where to change three behaviours, and **none found all three**. The first and the third found two. The second found one
+at once, and another at the second try. Each miss was a gap in the architecture's table, which has since been filled,
+but a table of this size cannot list every behaviour.
