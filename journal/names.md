@@ -108,5 +108,5 @@ been changed.
 
 Three other readers had only the README and docs/. All described correctly what is and is not protected. Each was asked
 where to change three behaviours, and **none found all three**. The first and the third found two. The second found one
-at once, and another at the second try. Each miss was a gap in the architecture's table, which has since been filled,
+at once, and another at the second try. Each miss was a missing or misleading row in the architecture's table, now mended,
 but a table of this size cannot list every behaviour.
