@@ -5,6 +5,8 @@ that produced them, and what went wrong. An entry's figures are from the commit 
 entries sometimes replace its design. [docs/performance.md](../docs/performance.md) has the current figures, and [the
 glossary](../docs/architecture.md#words) defines the terms.
 
+[The record of bugs](bugs/README.md) has a short file for each bug: how it showed, its cause, its fix and its test.
+
 If you read only a few entries, read these five:
 
 1. [Loss recovery](loss-recovery.md): why the two ends repair losses, and relays do not.
