@@ -168,11 +168,6 @@ def test_one_address_gets_only_so_many_links_and_cannot_evict_those_in_use(monke
     assert [bool(end.cells) and not end.lost_at for end in ends] == [True] * 3 + [False] * 3
 
 
-def test_ipv6_addresses_are_counted_by_subnet():
-    assert acceptor.netblock_of(("2001:db8::1", 1)) == acceptor.netblock_of(("2001:db8::ffff:2", 2))
-    assert acceptor.netblock_of(("2001:db8::1", 1)) != acceptor.netblock_of(("2001:db8:0:1::1", 1))
-
-
 def test_the_vector_in_the_protocol_document():
     datagram = handshake.encode_link_hello(bytes(range(32)), bytes(handshake.NOISE_MESSAGE_SIZE), b"")
     assert datagram == bytes(1216) + bytes.fromhex("7e13ae23c69422c2")

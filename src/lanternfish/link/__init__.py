@@ -7,6 +7,7 @@ package knows circuits only by their ids.
 from lanternfish.link.cell import CELL_WIRE_BYTES, DATA_CELL_KIND, MAX_MESSAGE_BYTES, CellKind
 from lanternfish.link.link import CircuitEndpoint, Link
 from lanternfish.link.links import Links
+from lanternfish.link.sources import SharedRation, Source
 from lanternfish.link.uplink import FlowQueue, Uplink
 
 __all__ = [
@@ -18,5 +19,7 @@ __all__ = [
     "FlowQueue",
     "Link",
     "Links",
+    "SharedRation",
+    "Source",
     "Uplink",
 ]

@@ -7,7 +7,6 @@ one entry in a small table.
 """
 
 import hmac
-import ipaddress
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -16,6 +15,7 @@ from lanternfish.host import Host, TokenBucket, budget, evict_oldest_entries
 from lanternfish.link import handshake, probe
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE
 from lanternfish.link.session import Session
+from lanternfish.link.sources import netblock_of
 from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, Malformed
 
@@ -44,19 +44,6 @@ RESET_TOKEN_PERIOD_S = 86_400
 # When the table of half-open links or of netblocks is full, its oldest entry is dropped.
 MAX_HALF_OPEN_LINKS = budget.HALF_OPEN_LINKS.max_entries
 MAX_TRACKED_NETBLOCKS = 2 * MAX_HALF_OPEN_LINKS
-
-
-def netblock_of(address: Address, testing: bool = False) -> str:
-    """Returns the block of addresses that one party is assumed to control, for rate limits.
-
-    That is an IPv4 address, an IPv6 /64, or a single port on a testing network.
-    """
-    if testing:
-        return f"{address[0]} {address[1]}"
-    if ":" not in address[0]:
-        return address[0]
-    ip = ipaddress.IPv6Address(address[0])
-    return str(ip.ipv4_mapped or ip.packed[:8].hex())
 
 
 @dataclass(frozen=True, slots=True, repr=False)

@@ -8,7 +8,7 @@ from typing import Any
 from lanternfish.crypto import PrivateKey
 from lanternfish.host import Host, TokenBucket, budget, no_op_callback
 from lanternfish.link import handshake
-from lanternfish.link.acceptor import LinkAcceptor, netblock_of
+from lanternfish.link.acceptor import LinkAcceptor
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE, CellKind
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, LoopbackLink
@@ -16,6 +16,7 @@ from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR
 from lanternfish.link.outgoing import DummyLink, OutgoingLink
 from lanternfish.link.sealed import SealedLink
 from lanternfish.link.session import Session
+from lanternfish.link.sources import Source, netblock_of
 from lanternfish.link.uplink import Uplink
 from lanternfish.link.uplink_estimator import MIN_QUEUE_DELAY_S, UplinkEstimator
 from lanternfish.wire import Address, sizes
@@ -150,6 +151,14 @@ class Links:
             self._close_idle(self._outgoing.values(), self._max_outgoing * self.host.room - 1, now)
             self._outgoing[address, key] = OutgoingLink(self, address, key, now, low_retry=low_retry)
         return self._outgoing[address, key]
+
+    def source_of(self, link: Link) -> Source:
+        """Returns the party that is charged for what a link uses. It is a `str` unless it is a relay."""
+        if self.is_relay(link.address):
+            return link.address
+        if link.neighbour_key and self.is_outbound_relay(link.neighbour_key):
+            return link.neighbour_key
+        return netblock_of(link.address, self.testing)
 
     def accept_reachability_calls(self, admits_call: Callable[[bytes, float], bool]) -> None:
         """Answers the reachability calls that `admits_call` accepts, even beyond the RESET rate limit."""

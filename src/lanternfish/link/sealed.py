@@ -10,7 +10,6 @@ from abc import abstractmethod
 from typing import Protocol
 
 from lanternfish.host import TokenBucket
-from lanternfish.link.acceptor import netblock_of
 from lanternfish.link.cell import (
     CELL_HEADER_STRUCT,
     CELL_KIND_SHIFT,
@@ -25,6 +24,7 @@ from lanternfish.link.cell import (
 from lanternfish.link.link import Link, LinkDispatcher
 from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR, DelayMeter, LossMeter
 from lanternfish.link.session import Session
+from lanternfish.link.sources import netblock_of
 from lanternfish.link.uplink import MAX_CREDIT_CELLS, Uplink
 from lanternfish.link.uplink_estimator import DEEP_QUEUE_DELAY_S, HEAVY_LOSS_DELIVERY_FRACTION, DelaySample
 from lanternfish.wire import Address

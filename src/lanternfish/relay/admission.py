@@ -15,10 +15,8 @@ from dataclasses import dataclass, field
 from enum import Enum
 
 from lanternfish.host import Host, TokenBucket, budget
-from lanternfish.link import CELL_WIRE_BYTES, Link, Links
-from lanternfish.link.acceptor import netblock_of
+from lanternfish.link import CELL_WIRE_BYTES, Link, Links, Source
 from lanternfish.relay.hop import Hop
-from lanternfish.wire import Address
 
 # The most circuits that one relay carries. lab/benchmarks/circuit_flood.py measures the memory that they use.
 MAX_CIRCUITS_PER_RELAY = budget.HOPS.max_entries
@@ -86,6 +84,10 @@ MIN_UPLINK_CELLS_PER_S = 500.0
 # Otherwise a flood would not be limited until the next sweep.
 ACTIVE_SOURCE_THRESHOLD_S = 0.5
 
+# However many sources share the handshake allowance, a handshake is charged at most this many seconds.
+# Otherwise a source that came during a flood would stay in debt for minutes after the flood.
+MAX_HANDSHAKE_CHARGE_S = 5.0
+
 # The rate limit on retransmitted CREATE cells, which all sources share. Answering a retransmission uses as
 # much of the uplink as a handshake.
 CREATE_REPEATS_PER_CELL = 0.12
@@ -124,7 +126,7 @@ class AdmissionControl:
         self.leaving = False
         self._host = host
         self._links = links
-        self._sources: dict[Address | bytes | str, CircuitSource] = {}
+        self._sources: dict[Source, CircuitSource] = {}
         self._repeats_refilled_at = -math.inf
         self._from_relays = TokenBucket(ALL_RELAYS_HANDSHAKE_BURST)
         # The active sources of each kind: those that had made recent handshakes at the last sweep, or have
@@ -171,7 +173,7 @@ class AdmissionControl:
         rate = min(
             limits.handshakes_per_second, limits.handshakes_per_cell * self._uplink_cells_per_s / parts
         )
-        source.refilled_at = max(source.refilled_at, now) + 1 / rate
+        source.refilled_at = max(source.refilled_at, now) + min(1 / rate, MAX_HANDSHAKE_CHARGE_S)
         if source.refilled_at > now + ACTIVE_SOURCE_THRESHOLD_S:
             active.add(source)
         return source
@@ -259,13 +261,8 @@ class AdmissionControl:
         return self._idle
 
     def _source_of(self, link: Link, now: float) -> CircuitSource | None:
-        key: Address | bytes | str
-        if self._links.is_relay(link.address):
-            key, limits = link.address, PER_RELAY_CIRCUIT_LIMITS
-        elif link.neighbour_key and self._links.is_outbound_relay(link.neighbour_key):
-            key, limits = link.neighbour_key, PER_RELAY_CIRCUIT_LIMITS
-        else:
-            key, limits = netblock_of(link.address, self._links.testing), PER_USER_CIRCUIT_LIMITS
+        key = self._links.source_of(link)
+        limits = PER_USER_CIRCUIT_LIMITS if isinstance(key, str) else PER_RELAY_CIRCUIT_LIMITS
         if key not in self._sources and len(self._sources) < MAX_TRACKED_CIRCUIT_SOURCES:
             self._sources[key] = CircuitSource(limits, now)
         return self._sources.get(key)

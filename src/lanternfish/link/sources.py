@@ -1,0 +1,61 @@
+"""Sources: the parties to which a node charges what its neighbours use, and a rate that they share fairly.
+
+A source is a listed relay, an IPv4 address or an IPv6 /48. `Links.source_of` names the source of a link.
+"""
+
+import ipaddress
+import math
+
+from lanternfish.host import TokenBucket, budget, evict_oldest_entries
+from lanternfish.wire import Address
+
+# A listed relay's address, a listed outbound-only relay's key, or the netblock of anybody else.
+Source = Address | bytes | str
+
+IPV6_NETBLOCK_BYTES = 6  # Providers give one subscriber up to a /48.
+
+# A ration remembers this many sources, and forgets the one that it served longest ago.
+MAX_SOURCES_PER_RATION = budget.HALF_OPEN_LINKS.max_entries // 4
+# What a source has taken from a ration counts against it for about this long.
+RATION_MEMORY_S = 2.0
+
+
+def netblock_of(address: Address, testing: bool = False) -> str:
+    """Returns the block of addresses that one party is assumed to control.
+
+    That is an IPv4 address, an IPv6 /48, or a single port on a testing network.
+    """
+    if testing:
+        return f"{address[0]} {address[1]}"
+    if ":" not in address[0]:
+        return address[0]
+    ip = ipaddress.IPv6Address(address[0])
+    return str(ip.ipv4_mapped or ip.packed[:IPV6_NETBLOCK_BYTES].hex())
+
+
+class SharedRation:
+    """One rate limit for all sources, under which those that have lately taken the most are refused first.
+
+    The more a source has taken, the more of the burst it must leave for the others. This is the dynamic
+    threshold of Choudhury and Hahne. One source alone can take the whole rate, and half of the burst or more.
+    """
+
+    __slots__ = ("_bucket", "_taken")
+
+    def __init__(self, burst: float) -> None:
+        self._bucket = TokenBucket(burst)
+        self._taken: dict[Source, tuple[float, float]] = {}  # A decaying count, and the time of that count.
+
+    def try_take(self, source: Source, per_second: float, now: float) -> bool:
+        """Removes one token if `source` may have one, and returns whether it did."""
+        count, then = self._taken.get(source, (0.0, now))
+        count *= math.exp((then - now) / RATION_MEMORY_S)
+        burst = self._bucket.burst
+        must_leave = burst * count / (burst + per_second * RATION_MEMORY_S)
+        if self._bucket.available_tokens(per_second, now) < 1 + must_leave:
+            return False
+        self._bucket.spend()
+        self._taken.pop(source, None)
+        self._taken[source] = count + 1, now
+        evict_oldest_entries(self._taken, MAX_SOURCES_PER_RATION)
+        return True
