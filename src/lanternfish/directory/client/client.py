@@ -16,6 +16,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfish.directory.addresses import is_ipv6
+from lanternfish.directory.client.clock import NetworkClock
 from lanternfish.directory.client.request import DirectoryRequest
 from lanternfish.directory.consensus import Consensus, decode_relay_records
 from lanternfish.directory.messages import ConsensusPart, MessageType, register_message_handler
@@ -90,6 +91,7 @@ class DirectoryClient:
         # Callbacks for any answer from a source, which proves that this node's own connection works.
         self.on_answer: list[Callable[[Address, float], None]] = []
         self.periods = timings_for_network(network)
+        self.clock = NetworkClock(host)
         self._host = host
         self._links = links
         self._caches = caches
@@ -126,7 +128,7 @@ class DirectoryClient:
         self._timer = host.timer(self._advance, now)
         register_message_handler(host, links, MessageType.PART, self._on_part)
         register_message_handler(host, links, MessageType.BUSY, self._on_busy)
-        self._restore()
+        self._restore(now)
 
     @property
     def network(self) -> Network:
@@ -200,6 +202,7 @@ class DirectoryClient:
             return
         self._relays = decode_relay_records(consensus.records, self._relays)
         previous, self.consensus = self.consensus, consensus
+        self.clock.note_consensus(consensus.serial, now)
         if advice_changed := self.upgrade_advice != previous.header.advice:
             self._report_upgrade_advice()
         changed = (consensus.records, consensus.next_signers) != (previous.records, previous.next_signers)
@@ -219,7 +222,7 @@ class DirectoryClient:
         for listener in self.on_consensus:
             listener(consensus, now)
 
-    def _restore(self) -> None:
+    def _restore(self, now: float) -> None:
         try:
             consensus = self.consensus.parse_and_verify_next(
                 self._host.load_saved_value(SAVED_CONSENSUS_KEY) or b""
@@ -230,6 +233,7 @@ class DirectoryClient:
             # network or has an older format.
             return
         self.consensus = consensus
+        self.clock.note_consensus(consensus.serial, now)
         self.current = self._usable_relay_list()
         self._report_upgrade_advice()
 
@@ -429,6 +433,8 @@ class DirectoryClient:
                 request.link.close(now)
         self._requests, self._large_requests, self._sources_to_try, self._at_authorities = [], [], [], []
         self._in_round, self._ended = False, now
+        if self._answers and self.current:
+            self.clock.note_nothing_newer(now)
         self.all_answered = self._answers == self._source_count
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
         self._was_refused_as_busy &= not self._answers

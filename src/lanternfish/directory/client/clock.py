@@ -1,0 +1,62 @@
+"""Tells the time of day on which the network agrees, even if this machine's clock is wrong by hours.
+
+A consensus is dated, but its date alone is only a lower bound: the authorities may have been down for days
+since they signed it. The date is also an upper bound if the node watched the consensus appear, that is, if a
+source had nothing newer shortly before. The local clock is believed unless these bounds contradict it.
+"""
+
+import math
+
+from lanternfish.directory.periods import MINUTE
+from lanternfish.host import Host
+
+# A consensus counts as fresh if a source had nothing newer at most this long before it arrived. That covers
+# the polling interval of a user who is idle.
+FRESH_CONSENSUS_WITHIN_S = 40 * MINUTE
+# The local clock is believed while it is within this much of the time that the consensus shows.
+BELIEVED_CLOCK_ERROR_S = 40 * MINUTE
+# The wall clock has been set, or the machine has slept, if it moves this far against the monotonic clock.
+CLOCK_JUMP_S = MINUTE
+
+
+class NetworkClock:
+    """The local wall clock, corrected by the dates of signed consensuses."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._error_s = 0.0
+        self._serial = 0
+        # The last time at which the node is known to have held the newest consensus.
+        self._current_at = -math.inf
+        self._unix_offset = host.unix_offset
+
+    def unix_time(self, now: float) -> float:
+        """Returns the best estimate of the Unix time. It can move backwards when it is corrected."""
+        return self._host.unix_time(now) - self.error_s(now)
+
+    def error_s(self, now: float) -> float:
+        """Returns how far the local clock is ahead (positive) or behind, or 0 while it is believed."""
+        self._notice_jump()
+        lead = self._host.unix_time(now) - self._error_s - self._serial
+        if lead < -BELIEVED_CLOCK_ERROR_S:
+            self._error_s += lead
+        return self._error_s
+
+    def note_nothing_newer(self, now: float) -> None:
+        """Records that a source has just had no newer consensus than the node's."""
+        self._notice_jump()
+        self._current_at = now
+
+    def note_consensus(self, serial: int, now: float) -> None:
+        """Records the date of the consensus that the node now holds."""
+        self._notice_jump()
+        if serial < self._serial:
+            self._error_s = 0.0  # The authorities' own clocks were wrong, and have been corrected.
+        self._serial = serial
+        if (gap := now - self._current_at) <= FRESH_CONSENSUS_WITHIN_S:
+            error = self._host.unix_time(now) - (serial + gap / 2)
+            self._error_s = error if abs(error) > BELIEVED_CLOCK_ERROR_S else 0.0
+
+    def _notice_jump(self) -> None:
+        if abs(self._host.unix_offset - self._unix_offset) > CLOCK_JUMP_S:
+            self._unix_offset, self._error_s, self._current_at = self._host.unix_offset, 0.0, -math.inf
