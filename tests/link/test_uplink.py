@@ -82,6 +82,19 @@ def test_a_quiet_flow_queue_goes_ahead_of_flow_queues_that_never_use_up_their_cr
     assert max(delays(quiet, other)) < 0.095 + 0.02
 
 
+@pytest.mark.xfail(strict=True, reason="the first 32 new flow queues of each second outrank a quiet one")
+def test_a_quiet_flow_queue_goes_ahead_of_a_crowd_that_is_still_arriving_at_a_slow_relay():
+    rig, relay, other = pair()
+    quiet = rig.steady(relay, other, 1.5)
+    rig.run(12)
+    for _ in range(60):
+        for _ in range(3):
+            rig.bulk(relay, other)
+        rig.run(0.1)
+    rig.run(3)
+    assert max(delays(quiet, other, since=12)) < 0.095 + 0.02
+
+
 def test_a_quiet_flow_queue_goes_ahead_of_a_crowd_that_is_still_arriving():
     rig, relay, other = pair(50)
     quiet = rig.steady(relay, other, 1.5)
