@@ -134,4 +134,5 @@ over twice the median's is left out. Both cases use over 96% of the line
 - A line that falls below a quarter of its ceiling is followed all the way down only while circuits press on it, and
   never below 1/32.
 - A modem with less than 35 ms of buffer never shows a queue. Only the transport's watch on loss protects it.
-- A quarter of the neighbours can hide a queue by lying, and more than three quarters can invent one.
+- A quarter of the neighbours can hide a queue by lying. To invent one at a relay takes
+  [a majority of its active neighbours](bugs/sim_one_liar_throttles_a_relay.md), each with an address of its own.

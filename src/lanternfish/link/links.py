@@ -18,7 +18,7 @@ from lanternfish.link.sealed import SealedLink
 from lanternfish.link.session import Session
 from lanternfish.link.sources import Source, netblock_of
 from lanternfish.link.uplink import Uplink
-from lanternfish.link.uplink_estimator import MIN_QUEUE_DELAY_S, UplinkEstimator
+from lanternfish.link.uplink_estimator import MIN_QUEUE_DELAY_S, NEIGHBOURS_PINGED_FOR_DELAY, UplinkEstimator
 from lanternfish.wire import Address, sizes
 
 # Limits on incoming links. At either limit, an old link without circuits is closed to make room. If there is
@@ -36,7 +36,6 @@ MAX_PROTECTED_LINKS_FRACTION = 0.75
 HELLO_RETRY_UPLINK_FRACTION = 0.05
 HELLO_RETRY_BURST = 48  # Enough for all the HELLO retransmissions to two neighbours that never answer.
 
-NEIGHBOURS_PINGED_FOR_DELAY = 3
 DELAY_SAMPLE_LIFETIME_S = 0.5
 CROSS_CHECK_PING_INTERVAL_S = 0.4
 CROSS_CHECK_LIFETIME_S = 1.5  # A cross-check stays valid until the next ping can have been answered.
@@ -62,8 +61,9 @@ class Links:
         """Beyond `max_outgoing` outgoing links, the oldest link that carries no circuits is closed."""
         self.host = host
         self.testing = testing  # On a testing network many nodes share one address, so limits apply per port.
+        at_relay = identity is not None
         self.uplink = Uplink(
-            host, UplinkEstimator(ceiling, self._ping_other_neighbours), at_relay=identity is not None
+            host, UplinkEstimator(ceiling, self._ping_other_neighbours, at_relay=at_relay), at_relay=at_relay
         )
         self.on_unknown_circuit: Callable[[Link, CellKind, int, bytes, float], None] = (
             self._drop_unknown_circuit
@@ -321,10 +321,14 @@ class Links:
 
     def _ping_other_neighbours(self, neighbours: Container[str], now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))
-        others = (link for link in links if link.is_open and link.netblock not in neighbours)
-        asked = list(itertools.islice(others, NEIGHBOURS_PINGED_FOR_DELAY))
-        for link in asked:
-            link.ping(now)
+        # Each netblock has one vote, so one with many links must not be the only one that is asked.
+        asked: set[str] = set()
+        for link in links:
+            if link.is_open and link.netblock not in neighbours and link.netblock not in asked:
+                link.ping(now)
+                asked.add(link.netblock)
+                if len(asked) == NEIGHBOURS_PINGED_FOR_DELAY:
+                    break
         return bool(asked)
 
     def _drop_unknown_circuit(

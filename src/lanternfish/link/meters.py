@@ -21,6 +21,7 @@ TICKS_PER_TIMESTAMP_TAG = (
     16  # A timestamp is identified by a tag, which is the timestamp divided by this number.
 )
 TIMESTAMP_ECHO_BITS = 20
+CLOCK_ROUNDING_S = 2 / TIMESTAMP_TICKS_PER_S  # The error in a delay that two clocks' whole ticks can cause.
 
 # At most this many timestamps await an echo. Beyond that, the oldest is discarded.
 MAX_UNECHOED_TIMESTAMPS = 48
@@ -131,7 +132,7 @@ class DelayMeter:
 
         If the report echoes a timestamp for the first time, returns when the timestamped cell was sent, the
         uplink's total of cells sent at that time, and that cell's queueing delay in seconds. Otherwise
-        returns None.
+        returns None, as it does for an impossible report.
         """
         stamp, echo = divmod(report, 1 << TIMESTAMP_ECHO_BITS)
         if stamped:
@@ -146,8 +147,13 @@ class DelayMeter:
         if (at := self._tags.find(tag)) < 0:
             return None
         sent_at, sent_cells = _MARK.unpack_from(self._marks, at * _MARK.size)
+        queued_s = self._outward.queue_delay_s(delay, now)
+        if queued_s and queued_s > now - sent_at + CLOCK_ROUNDING_S:
+            # No cell can have queued for longer than it has existed. Either the neighbour lies, or it echoes
+            # an older timestamp that had the same tag before the clock wrapped.
+            return None
         self._tags, self._marks = self._tags[at + 1 :], self._marks[(at + 1) * _MARK.size :]
-        return sent_at, sent_cells, self._outward.queue_delay_s(delay, now)
+        return sent_at, sent_cells, queued_s
 
     def _clock(self, now: float) -> int:
         return (int(now * TIMESTAMP_TICKS_PER_S) + self._zero) % TIMESTAMP_MODULUS

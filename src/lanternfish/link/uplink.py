@@ -366,6 +366,7 @@ class Uplink:
         flow_queue._link.transmit(head, body, now)
 
     def _update_stats(self, now: float) -> None:
+        self.estimator.on_tick(now)
         self._new_flow_count = 0
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0

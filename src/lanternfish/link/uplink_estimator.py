@@ -7,6 +7,9 @@ the reports reveal that capacity. The estimator then drains the queue, sets the 
 and raises the rate ever faster until a queue forms again. The modem is thus nearly always busy, but its queue
 is often empty, which keeps the delay meters' base delays accurate.
 
+Anybody can become a relay's neighbour, and the nearest neighbours report first. A relay therefore never acts
+on one neighbour's word, and acts on a minority's only after the others have had time to disagree.
+
 Rates are in bytes per second, and durations in seconds. journal/uplink-estimator.md has the measurements
 behind the constants.
 """
@@ -17,7 +20,7 @@ from collections.abc import Callable, Container
 from statistics import median, median_high
 from typing import NamedTuple
 
-from lanternfish.host import TokenBucket
+from lanternfish.host import TokenBucket, evict_oldest_entries
 from lanternfish.link.cell import CELL_WIRE_BYTES
 
 USABLE_FRACTION_OF_RATE_LIMIT = (
@@ -49,12 +52,22 @@ HEAVY_LOSS_DELIVERY_FRACTION = 0.5  # Loss counts as heavy if at most this fract
 CONFIRM_QUEUE_AFTER_S = 0.1
 # If no more than this many neighbours report a queue, the queue may be on their own access links.
 MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE = 2
+# One neighbour that sees no queue outvotes this many that report one.
+REPORTS_OUTVOTED_BY_A_DENIAL = 3
+NEIGHBOURS_PINGED_FOR_DELAY = 3  # Weak evidence is put to this many other neighbours at a time.
+# A relay does not choose its neighbours, so its evidence is weak for as long as those that it asks could
+# outvote it.
+MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE_AT_RELAY = REPORTS_OUTVOTED_BY_A_DENIAL * NEIGHBOURS_PINGED_FOR_DELAY
+# A neighbour is expected to report again if it has reported within this many seconds.
+REPORTER_LIFETIME_S = 2.0
+MAX_REPORTERS = 512  # Beyond this many, the neighbour that has been silent for longest is forgotten.
 # When only a few neighbours report a queue, the other neighbours get this many seconds to contradict them.
 CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S = 1.0
 # Only delay samples from the last this many seconds of sending count as evidence of a queue.
 DELAY_SAMPLE_WINDOW_S = 0.8
 
-# The node requests at most this many delay samples per second, and accepts twice as many.
+# The node requests at most this many delay samples per second. It accepts twice as many, of which no
+# neighbour may supply more than an equal share, however many links it has.
 DELAY_SAMPLES_PER_S = 200
 DELAY_SAMPLE_BURST = 32
 MAX_STORED_DELAY_SAMPLES = 512  # When more delay samples than this are stored, the oldest is discarded.
@@ -105,7 +118,13 @@ class DelaySample(NamedTuple):
 class UplinkEstimator:
     """Chooses the uplink's sending rate from the queueing delay and loss that neighbours report."""
 
-    def __init__(self, ceiling: float | None, ask_others: Callable[[Container[str], float], bool]) -> None:
+    def __init__(
+        self,
+        ceiling: float | None,
+        ask_others: Callable[[Container[str], float], bool],
+        *,
+        at_relay: bool = False,
+    ) -> None:
         """Creates an estimator whose rate stays below `ceiling`, if a ceiling is given.
 
         The `ask_others` callback pings neighbours other than those named, and returns whether there were any.
@@ -113,6 +132,9 @@ class UplinkEstimator:
         self.ceiling = ceiling
         self.cuts = 0
         self._ask_others = ask_others
+        self._at_relay = at_relay
+        # When each neighbour's latest sample was accepted, oldest first.
+        self._reporters: dict[str, float] = {}
         # Samples for cells that were sent after the last drain ended.
         self._samples: deque[DelaySample] = deque(maxlen=MAX_STORED_DELAY_SAMPLES)
         # Samples for cells that were sent during the last drain.
@@ -120,8 +142,9 @@ class UplinkEstimator:
         self._intake = TokenBucket(DELAY_SAMPLE_BURST)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
-        # The time at which other neighbours were first asked to confirm a queue.
-        self._asking_since = -math.inf
+        # While other neighbours are given time to deny a queue: when that time began, and when the queue was
+        # first said to have begun.
+        self._doubt: tuple[float, float] | None = None
         self._queued_s = 0.0  # The queueing delay in the latest report.
         # The seconds for which cells have waited for the shaper since the last update of the rate.
         self._held_back_s = 0.0
@@ -168,8 +191,13 @@ class UplinkEstimator:
         self._held_back_s += seconds
         self._step(now)
 
+    def on_tick(self, now: float) -> None:
+        """Ends a drain that is over, even if no cell waits and no report arrives."""
+        if self._capacity and not self._growth_s and now >= self._drained_at:
+            self._set(self._capacity * RATE_FRACTION_AFTER_CUT)
+
     def on_delay_sample(self, sample: DelaySample, now: float) -> None:
-        if not self._intake.try_take(2 * DELAY_SAMPLES_PER_S, now):
+        if not self._accepts_report(sample.neighbour, now):
             return
         self._reported_at, self._queued_s = now, sample.queued_s
         self._report_delay += (min(now - sample.sent_at, 1.0) - self._report_delay) / 16
@@ -180,6 +208,18 @@ class UplinkEstimator:
         elif sample.sent_at >= self._cut_at:
             self._drain_samples.append(sample)
         self._step(now)
+
+    def _accepts_report(self, neighbour: str, now: float) -> bool:
+        reporters, per_second = self._reporters, 2 * DELAY_SAMPLES_PER_S
+        while reporters and reporters[oldest := next(iter(reporters))] < now - REPORTER_LIFETIME_S:
+            del reporters[oldest]
+        too_soon = now - reporters.get(neighbour, -math.inf) < (len(reporters) + 1) / per_second
+        if too_soon or not self._intake.try_take(per_second, now):
+            return False
+        reporters.pop(neighbour, None)
+        reporters[neighbour] = now
+        evict_oldest_entries(reporters, MAX_REPORTERS)
+        return True
 
     def _set(self, rate: float) -> None:
         self.rate = min(
@@ -192,7 +232,7 @@ class UplinkEstimator:
         elapsed = now - self._step_at
         if elapsed < RATE_UPDATE_INTERVAL_S or now < self._drained_at:
             return
-        suspect = self._queue_seen_at > self._step_at
+        suspect = self._queue_seen_at > self._step_at or self._doubt is not None
         self._step_at = now
         needed_s, self._held_back_s = self._held_back_s, 0.0
         self._pressure += (min(1, needed_s / elapsed) - self._pressure) * min(
@@ -240,18 +280,12 @@ class UplinkEstimator:
             elif arriving > HEAVY_LOSS_DELIVERY_FRACTION:
                 onsets.pop(neighbour, None)
                 calm[neighbour] = sent_at
-        asking_since, self._asking_since = self._asking_since, -math.inf
         if not onsets:
+            self._doubt = None
             return []
         onset = median(onsets.values())
-        if len(onsets) <= 3 * sum(at >= onset for at in calm.values()):
+        if not self._is_agreed(onsets, calm, onset, now):
             return []
-        if len(onsets) <= MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE and self._ask_others(onsets, now):
-            self._asking_since = (
-                asking_since if now - asking_since < 2 * CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S else now
-            )
-            if now - self._asking_since < CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S:
-                return []
         # The rate is cut only for a queue that persists, unless loss is heavy. An overflowing modem drops so
         # many timestamped cells that the reports could not show persistence.
         if (
@@ -262,6 +296,28 @@ class UplinkEstimator:
         return _credible(
             [each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE_DELAY_S / 2]
         )
+
+    def _is_agreed(self, onsets: dict[str, float], calm: dict[str, float], onset: float, now: float) -> bool:
+        """Whether the neighbours agree on a queue that began at `onset`, or have had time to deny it."""
+        doubt, self._doubt = self._doubt, None
+        if doubt is None or now - doubt[0] > 2 * CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S:
+            doubt = now, onset
+        # Denials count from the onset that was first claimed. Otherwise a near neighbour could keep claiming
+        # a queue that is too new for anybody else to have seen.
+        doubted_at, first_onset = doubt
+        denials = sum(at >= min(onset, first_onset) for at in calm.values())
+        if len(onsets) <= REPORTS_OUTVOTED_BY_A_DENIAL * denials:
+            return False
+        few = (
+            MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE_AT_RELAY if self._at_relay else MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE
+        )
+        is_weak = len(onsets) <= few and self._ask_others(onsets, now)
+        is_minority = 2 * len(onsets) <= len(self._reporters)
+        if is_weak or is_minority:
+            self._doubt = doubt
+            if now - doubted_at < CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S:
+                return False
+        return len(onsets) > 1 or not self._at_relay
 
     def _cut(self, evidence: list[DelaySample], now: float) -> None:
         # A modem with a full buffer drops the excess, so its delay stops rising and it appears to carry
@@ -298,6 +354,7 @@ class UplinkEstimator:
         self._capacity = capacity
         self._best = self.ceiling or max(BEST_RATE_DECAY * self._best, capacity)
         self._growth_s = 0.0
+        self._doubt = None
         self._samples.clear()
         self._drain_samples.clear()
         self.cuts += 1

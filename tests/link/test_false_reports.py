@@ -1,0 +1,104 @@
+"""A relay cuts its rate only on evidence that cannot be one party's."""
+
+from random import Random
+
+import pytest
+
+from lab import MBIT, Weather
+from lab.rigs.link import LinkTestbed, neighbours
+from lanternfish.link import CellKind
+from lanternfish.link.cell import CELL_KIND_SHIFT, LOSS_MASK, LOSS_SHIFT, TIMESTAMP_FLAG
+from lanternfish.link.meters import DelayMeter
+from lanternfish.link.uplink_estimator import DelaySample, UplinkEstimator
+
+LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
+LIARS_RTT_S = 0.01
+
+
+def add_liar(rig, relay, report_times, period):
+    """Adds a near neighbour that reports 45 ms of queue and heavy loss, at these times in each period."""
+    liar = rig.user()
+    rig.connect(liar, relay, Weather(rtt=LIARS_RTT_S))
+    link = liar.node.links.connect(relay.address, relay.key.public, rig.now)
+
+    def send(head):
+        liar.host.outbox.append((link._seal(head, b""), relay.address))
+
+    def report(flags):
+        """A ping draws a timestamp. Its echo leaves late enough for the queue to be possible."""
+        send(CellKind.PING << CELL_KIND_SHIFT)
+        rig.after(0.05, lambda: send(CellKind.PONG << CELL_KIND_SHIFT | flags))
+
+    def lie():
+        for delay in report_times:
+            rig.after(delay, lambda: report(TIMESTAMP_FLAG | LOSS_MASK << LOSS_SHIFT))
+        rig.after(period, lie)
+
+    def begin():
+        link.meter._zero += 45
+        lie()
+
+    for tenths in range(5, 20, 2):
+        rig.after(tenths / 10, lambda: report(0))
+    rig.after(3, begin)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("liars", "report_times", "period"),
+    [(1, [0, 1.1, 1.202], 2.3), (3, [0, 0.11], 1.3), (12, [0, 0.11], 1.3)],
+)
+def test_near_liars_cannot_cut_before_the_others_have_disagreed(liars, report_times, period, seed):
+    rig = LinkTestbed(seed, **LOSSY | {"rtt": 0.3})
+    relay = rig.relay(10, up=10 * MBIT)
+    for other in neighbours(rig, relay, 20):
+        rig.bulk(relay, other)
+    for _ in range(liars):
+        add_liar(rig, relay, report_times, period)
+    rig.run(20)
+    assert relay.node.links.uplink.estimator.cuts == 0
+
+
+@pytest.mark.parametrize(("liars", "idle_neighbours"), [(1, 0), (3, 3), (6, 5)])
+def test_liars_cannot_slow_an_idle_relay(liars, idle_neighbours):
+    rig = LinkTestbed()
+    relay = rig.relay(10, up=10 * MBIT)
+    neighbours(rig, relay, idle_neighbours)
+    for _ in range(liars):
+        add_liar(rig, relay, [0], 0.11)
+    rig.run(10)
+    assert relay.node.links.uplink.estimator.cuts == 0
+
+
+def test_an_echo_from_before_the_clock_wrapped_does_not_pass_for_news():
+    ours, theirs = DelayMeter(Random(1)), DelayMeter(Random(2))
+    for now in 0, 0.3, 0.6:
+        ours.write_timestamp(0, now)
+        theirs.read(ours.report, True, now + 0.05)
+        assert ours.read(theirs.report, False, now + 0.1)
+    ours.write_timestamp(1, 1)
+    theirs.read(ours.report, True, 3.05)
+    ours.write_timestamp(2, 5.096)  # This has the same tag.
+    assert ours.read(theirs.report, False, 5.1) is None
+
+
+def test_one_address_with_many_links_cannot_crowd_out_the_reports_of_a_real_queue():
+    estimator = UplinkEstimator(10 * MBIT, lambda *_: False)
+    for tick in range(4000):
+        now = tick / 2000
+        estimator.on_delay_sample(DelaySample(now - 0.01, tick // 2, 0, "flooder"), now)
+        if tick % 100 == 50:
+            estimator.on_delay_sample(DelaySample(now - 0.3, tick // 2, 0.1, f"honest {tick % 500}"), now)
+    assert estimator.cuts
+
+
+def test_a_relay_that_falls_idle_during_a_drain_does_not_stay_at_half_its_rate():
+    rig = LinkTestbed()
+    relay = rig.relay(8, up=7 * MBIT)
+    ends = [rig.bulk(relay, other) for other in neighbours(rig, relay, 4)]
+    uplink = relay.node.links.uplink
+    rig.run_until(lambda: uplink.estimator.cuts)
+    for end in ends:
+        end.link.close(rig.now)
+    rig.run(5)
+    assert uplink.rate > 6 * MBIT
