@@ -1,11 +1,16 @@
 import calendar
 import contextlib
+import socket
+import sqlite3
+from collections import Counter
 
 import pytest
 
+from lanternfish import system
 from lanternfish.runtime import EventLoopDriver, Home, UdpSockets
-from lanternfish.runtime.traffic_meter import DATAGRAM_BYTES, TrafficMeter
+from lanternfish.runtime.traffic_meter import TrafficMeter
 
+DATAGRAM_BYTES = 1280
 LAST_MINUTE_OF_A_YEAR = calendar.timegm((2030, 12, 31, 23, 59, 0))
 
 
@@ -37,10 +42,10 @@ def metered(tmp_path):
 
 def test_both_directions_count_and_the_new_month_starts_afresh(metered):
     meter, udp, turn, changes = metered(100)
-    udp.sent, udp.received = 50, 49
+    udp.sent_bytes, udp.received_bytes = 50 * DATAGRAM_BYTES, 49 * DATAGRAM_BYTES
     turn(15)
     assert not meter.spent
-    udp.received += 1
+    udp.received_bytes += DATAGRAM_BYTES
     turn(16)
     assert meter.spent
     assert meter.quota_renews_in_s(changes[0]) == pytest.approx(44)
@@ -51,13 +56,38 @@ def test_both_directions_count_and_the_new_month_starts_afresh(metered):
 def test_the_count_outlasts_a_restart_and_is_shared_between_processes(metered):
     first, first_udp, first_turn, _ = metered(100)
     second, second_udp, second_turn, _ = metered(100)
-    first_udp.sent = second_udp.sent = 60
+    first_udp.sent_bytes = second_udp.sent_bytes = 60 * DATAGRAM_BYTES
     first_turn(15)
     second_turn(15)
     second_turn(16)
     assert second.spent
-    first_udp.sent += 5
+    first_udp.sent_bytes += 5 * DATAGRAM_BYTES
     first.close()
     restarted, *_ = metered(100)
     assert restarted.spent
     assert restarted.bytes_used_this_month == 125 * DATAGRAM_BYTES
+
+
+def test_a_datagram_counts_as_its_real_size_in_both_directions(metered):
+    meter, udp, *_ = metered(100)
+    descriptor, ours = next(each for each in udp.sockets.items() if each[1].family == socket.AF_INET)
+    address = "127.0.0.1", ours.getsockname()[1]
+    udp.send([(bytes(size), address) for size in (0, 0, 100, 1232)], Counter())
+    while udp.received < 4:
+        udp.receive(descriptor)
+    assert meter.bytes_sent == meter.bytes_received == 48 + 48 + 148 + 1280
+
+
+def test_a_count_that_can_be_read_but_not_written_still_holds(metered, monkeypatch):
+    first, udp, *_ = metered(100)
+    udp.sent_bytes = 100 * DATAGRAM_BYTES
+    first.close()
+    monkeypatch.setattr(
+        system, "open_sqlite_database", lambda path: sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)
+    )
+    restarted, udp, turn, changes = metered(100)
+    assert restarted.spent
+    udp.received_bytes = 7
+    turn(15)
+    turn(30)
+    assert restarted.bytes_used_this_month == 100 * DATAGRAM_BYTES + 7 and not changes

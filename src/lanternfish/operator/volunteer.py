@@ -15,8 +15,7 @@ from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
 
-# This fraction of the monthly quota is reserved, because a hibernating relay still fetches the consensus, and
-# cannot stop others from sending to it.
+# This fraction of the monthly quota is reserved, as a resting relay cannot stop others sending to it.
 HIBERNATION_QUOTA_FRACTION = 0.02
 MAX_QUOTA_RESERVE_FRACTION = 0.5
 
@@ -34,6 +33,8 @@ class ManagedRelay:
         self._node = node
         self._quota = quota
         self._stopping = False
+        self._udp = driver.udp
+        self._mute_timer = self.host.timer(self._mute_once_drained)
         self._meter = TrafficMeter(driver, home, "relay", _threshold(quota, node.upload), self._follow_quota)
         if self._meter.spent:
             self._follow_quota(driver.now())
@@ -80,12 +81,23 @@ class ManagedRelay:
     def _follow_quota(self, now: float) -> None:
         if self._meter.spent:
             self._node.begin_graceful_shutdown(now)
+            self._mute_timer.set(now + LEAVING_CHECK_INTERVAL_S)
             wait = self._meter.quota_renews_in_s(now)
             message = f"This month's quota is used up. The relay rests for {format_duration(wait)}."
             self.host.report("resting", resumes_in_s=round(wait), message=message)
         elif not self._stopping:
+            self._mute_timer.cancel()
+            self._udp.is_muted = False
             self._node.cancel_shutdown(now)
+            self._node.directory_client.refresh_soon(now)
             self.host.report("resuming", message="A new month has begun. The relay is back at work.")
+
+    def _mute_once_drained(self, now: float) -> None:
+        """Takes a resting relay off the network, so that no kind of request can make it send anything."""
+        if self._node.circuit_table.circuit_count and self._meter.bytes_used_this_month < (self._quota or 0):
+            self._mute_timer.set(now + LEAVING_CHECK_INTERVAL_S)
+        else:
+            self._udp.is_muted = True
 
 
 def _threshold(quota: int | None, upload: float) -> int | None:

@@ -8,7 +8,6 @@ import contextlib
 import logging
 import time
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,12 +16,9 @@ from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, 
 from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.home import Home
 from lanternfish.runtime.units import format_size
-from lanternfish.wire import sizes
 
 log = logging.getLogger(__name__)
 
-# The size of a cell with IPv6 and UDP headers, so that the count is never lower than the internet provider's.
-DATAGRAM_BYTES = sizes.CELL_SIZE + 48
 QUOTA_CHECK_INTERVAL_S = 0.5
 # The traffic count is saved this often, so a crash loses at most this many seconds of it.
 TRAFFIC_COUNT_SAVE_INTERVAL_S = 10
@@ -46,9 +42,10 @@ class TrafficMeter:
         self._path = home.ensure_folder() / f"{role}-usage.db"
         now = driver.now()
         self._month = self._month_at(now)
+        _add(self._path, self._month, 0)  # This reports a damaged or unwritable file at once.
         # This month's bytes in the database, which is the total of all processes that use this home folder.
-        self._recorded = _add(self._path, self._month, 0) or 0
-        self._counted = 0  # The number of this process's datagrams that are already included in `_recorded`.
+        self._recorded = _read(self._path, self._month) or 0
+        self._counted = 0  # The bytes of this process that are already included in `_recorded`.
         self._saving = False
         self._save_at = now + TRAFFIC_COUNT_SAVE_INTERVAL_S
         self.spent = limit is not None and self.bytes_used_this_month >= limit
@@ -56,16 +53,16 @@ class TrafficMeter:
 
     @property
     def bytes_used_this_month(self) -> int:
-        return self._recorded + self._uncounted() * DATAGRAM_BYTES
+        return self._recorded + self._uncounted()
 
     @property
     def bytes_sent(self) -> int:
         """The bytes sent by this process alone, since it started."""
-        return self._driver.udp.sent * DATAGRAM_BYTES
+        return self._driver.udp.sent_bytes
 
     @property
     def bytes_received(self) -> int:
-        return self._driver.udp.received * DATAGRAM_BYTES
+        return self._driver.udp.received_bytes
 
     def quota_renews_in_s(self, now: float) -> float:
         year, month = divmod(self._month + 1, 12)
@@ -80,10 +77,10 @@ class TrafficMeter:
 
     def close(self) -> None:
         """Saves the traffic count. Call this after the event loop has ended."""
-        _add(self._path, self._month, self._uncounted() * DATAGRAM_BYTES)
+        _add(self._path, self._month, self._uncounted())
 
     def _uncounted(self) -> int:
-        return self._driver.udp.sent + self._driver.udp.received - self._counted
+        return self.bytes_sent + self.bytes_received - self._counted
 
     def _month_at(self, now: float) -> int:
         date = time.gmtime(self._driver.host.unix_time(now))
@@ -102,36 +99,52 @@ class TrafficMeter:
             self._on_change(now)
 
     def _save(self, now: float) -> None:
-        def saved(total: int | None, now: float) -> None:
+        def add_and_read() -> tuple[bool, int | None]:
+            return _add(self._path, month, size), _read(self._path, month)
+
+        def saved(outcome: tuple[bool, int | None], now: float) -> None:
+            added, total = outcome
             self._saving = False
-            if total is None:
-                self._counted -= datagrams
-                self._recorded -= datagrams * DATAGRAM_BYTES
-            else:
-                self._recorded = total
+            if not added:
+                self._counted -= size
+                self._recorded -= size
+            # A total never falls within a month, unless a damaged file was set aside.
+            self._recorded = max(self._recorded, total or 0)
 
-        datagrams = self._uncounted()
-        self._counted += datagrams
-        self._recorded += datagrams * DATAGRAM_BYTES
+        month, size = self._month, self._uncounted()
+        self._counted += size
+        self._recorded += size
         self._saving, self._save_at = True, now + TRAFFIC_COUNT_SAVE_INTERVAL_S
-        self._driver.host.run(
-            "memory", partial(_add, self._path, self._month, datagrams * DATAGRAM_BYTES), saved
-        )
+        self._driver.host.run("memory", add_and_read, saved)
 
 
-def _add(path: Path, month: int, size: int) -> int | None:
-    """Adds `size` bytes to a month's saved total. Returns the new total, or None if the disk failed."""
+def _read(path: Path, month: int) -> int | None:
+    """Returns a month's saved total, if there is one. This works even if the file cannot be written."""
+    # Errors are left to `_add`, which meets them too, and reports them.
+    with contextlib.suppress(*DATABASE_ERRORS, OSError, TypeError, ValueError):
+        if path.exists():
+            with contextlib.closing(system.open_sqlite_database(path)) as database:
+                return int(
+                    database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0]
+                )
+    return None
+
+
+def _add(path: Path, month: int, size: int) -> bool:
+    """Adds `size` bytes to a month's saved total. Returns False if the disk failed."""
     try:
         system.ensure_owner_only_file(path)
         with contextlib.closing(system.open_sqlite_database(path)) as database, database:
             database.execute("CREATE TABLE IF NOT EXISTS usage (month INTEGER PRIMARY KEY, bytes INTEGER)")
             database.execute("INSERT OR IGNORE INTO usage VALUES (?, 0)", (month,))
             database.execute("UPDATE usage SET bytes = bytes + ? WHERE month = ?", (size, month))
-            return int(database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0])
-    except (*DATABASE_ERRORS, OSError, TypeError) as error:
+            # A damaged row raises an error here.
+            int(database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0])
+    except (*DATABASE_ERRORS, OSError, TypeError, ValueError) as error:
         if not is_database_corruption(error):
             log.warning("Cannot record this month's traffic in %s: %s.", path, error)
         else:
             with contextlib.suppress(OSError):
                 quarantine_damaged_file(path, "This month's traffic is counted from now.")
-        return None
+        return False
+    return True

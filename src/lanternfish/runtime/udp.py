@@ -32,6 +32,9 @@ SOCKET_BUFFER_BYTES = budget.SOCKET_BUFFER_MEMORY_SHARE.max_entries
 # At most this many datagrams, a few milliseconds of work, are read from a socket before timers run.
 MAX_RECEIVE_BATCH = 192
 
+# The size of IPv6 and UDP headers. IPv4's are smaller, so a count of bytes is not lower than the provider's.
+HEADER_BYTES = 48
+
 # The socket option for UDP segmentation offload, with which Linux splits a buffer of up to 64 KB into equal
 # datagrams. Python has no name for UDP_SEGMENT, which is 103.
 _SEGMENTING = (
@@ -67,6 +70,10 @@ class UdpSockets:
             )
         self.sent = 0  # The numbers of datagrams sent and received.
         self.received = 0
+        self.sent_bytes = 0  # The sizes of those datagrams, with their headers.
+        self.received_bytes = 0
+        # While this is set, nothing is sent, and whatever arrives is counted and discarded.
+        self.is_muted = False
         self._v4 = _open(socket.AF_INET, listen)
         self._v6 = _open(socket.AF_INET6, listen6 or listen)
         # Whether UDP segmentation offload is allowed. Linux silently gives segmented datagrams wrong
@@ -84,12 +91,15 @@ class UdpSockets:
 
     def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
         """Returns up to `MAX_RECEIVE_BATCH` datagrams that are waiting on one socket."""
-        sock = self.sockets[descriptor]
+        batch = self._read(self.sockets[descriptor])
+        self.received += len(batch)
+        self.received_bytes += _wire_bytes(batch)
+        return [] if self.is_muted else batch
+
+    def _read(self, sock: socket.socket) -> list[tuple[bytes, Address]]:
         read_bytes = self.datagram_bytes + 1  # The extra byte shows that a datagram is longer than a cell.
         if _batches and sock is self._v4:
-            batch = _batches.receive(descriptor, MAX_RECEIVE_BATCH, read_bytes)
-            self.received += len(batch)
-            return batch
+            return _batches.receive(sock.fileno(), MAX_RECEIVE_BATCH, read_bytes)
         read = sock.recvfrom
         batch = []
         for _ in range(MAX_RECEIVE_BATCH):
@@ -100,7 +110,6 @@ class UdpSockets:
             except OSError:
                 # Skip a datagram that was too long, or an ICMP error caused by an earlier datagram.
                 continue
-        self.received += len(batch)
         if sock.family == socket.AF_INET6:
             return [(datagram, source[:2]) for datagram, source in batch]
         return batch
@@ -111,6 +120,9 @@ class UdpSockets:
         A datagram that the operating system rejects is counted as dropped instead of raising an error,
         because network outages are often temporary.
         """
+        if self.is_muted:
+            return
+        self.sent_bytes += _wire_bytes(outbox)
         if _batches and self._v4:
             self.sent += len(outbox)
             outbox = _batches.send(self._v4.fileno(), outbox, self.datagram_bytes if self.may_segment else 0)
@@ -126,6 +138,7 @@ class UdpSockets:
             sock = self._v6 if ":" in address[0] else self._v4
             if sock is None:
                 drops["send: no such address family"] += len(datagrams)
+                self.sent_bytes -= sum(len(datagram) + HEADER_BYTES for datagram in datagrams)
                 continue
             done = self._send_segmented(sock, datagrams, address) if len(datagrams) > 1 else 0
             for datagram in datagrams[done:]:
@@ -134,6 +147,7 @@ class UdpSockets:
                     self.sent += 1
                 except OSError as error:
                     drops[f"send: {error.strerror}"] += 1
+                    self.sent_bytes -= len(datagram) + HEADER_BYTES
                     refused |= sock is self._v4 and error.errno in _NO_ROUTE
         if refused and self.rebinds_on_address_loss:
             self._replace_lost_address()
@@ -161,6 +175,7 @@ class UdpSockets:
             try:
                 by_ipv6[":" in address[0]].sendto(datagram, address)
                 self.sent += 1
+                self.sent_bytes += len(datagram) + HEADER_BYTES
             except (KeyError, OSError):
                 drops["send: no fresh port"] += 1
 
@@ -209,6 +224,10 @@ def has_route(address: Address) -> bool:
     except OSError:
         return False
     return True
+
+
+def _wire_bytes(datagrams: list[tuple[bytes, Address]]) -> int:
+    return sum([len(datagram) for datagram, _ in datagrams]) + HEADER_BYTES * len(datagrams)
 
 
 def _open(family: socket.AddressFamily, listen: Address | None) -> socket.socket | None:
