@@ -63,3 +63,8 @@ def test_the_indexes_are_whole():
 def test_the_changelog_and_the_readme_name_this_version():
     assert re.search(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[1] == __version__
     assert f"version {__version__}" in (ROOT / "README.md").read_text()
+
+
+def test_a_guide_that_starts_a_user_service_keeps_it_running_after_logout():
+    for path, _ in cited(r"systemctl --user enable", DOCUMENTS):
+        assert "loginctl enable-linger" in path.read_text(), path

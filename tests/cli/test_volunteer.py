@@ -1,6 +1,7 @@
 """What docs/guides/volunteer.md promises, with real processes."""
 
 import io
+import os
 import socket
 import subprocess
 import sys
@@ -71,9 +72,25 @@ def test_a_relay_that_listens_on_every_address_learns_its_own(reader):
     assert not relay.said("reach") and relay.terminate() == 0
 
 
+@pytest.mark.parametrize("form", [[], ["--json"]])
+def test_a_relay_whose_log_is_on_a_full_disk_goes_on(reader, form):
+    options = "--listen", *free_addresses(1), "--upload", "20Mbit", "--monthly-quota", "10kB", *form
+    command = [sys.executable, "-m", "lanternfish", "relay", *options]
+    with (
+        open("/dev/full", "wb") as log,
+        subprocess.Popen(command, env=reader.environment, stdout=log, stderr=log) as relay,
+    ):
+        try:
+            reader.wait_for(lambda: relay.poll() is not None or reader.ask("status").get("draining"))
+            assert relay.poll() is None and reader.ask("status")["draining"]
+        finally:
+            relay.kill()
+
+
 def test_bad_settings_are_refused(reader):
     relay = "relay", "--upload", "20Mbit", "--listen"
     assert "Leave out" in reader.refusal(*relay, "0.0.0.0:7400", "--upnp", "--announce", "192.0.2.1:7400")
+    assert "not UTF-8" in reader.refusal(*relay, "0.0.0.0:7400", "--family", os.fsdecode(b"caf\xe9"))
     assert "No relay is running" in reader.refusal("monitor")
     with socket.create_server(("127.0.0.1", 0)) as taken:
         port = taken.getsockname()[1]

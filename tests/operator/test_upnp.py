@@ -74,3 +74,14 @@ def test_a_refusal_says_what_to_do_instead(router):
     router.taken = True
     with pytest.raises(Refused, match=r"will not forward UDP port 7400.*--announce"):
         PortMapping(("0.0.0.0", 7400), allow_private=True, router=router.url)
+
+
+@pytest.mark.parametrize("answer", ["", "0.0.0.0", "unknown", "192.168.1.1", "2600::1"])
+def test_a_renewal_never_returns_an_address_that_is_not_public(router, answer):
+    router.outside = "30.0.0.9"
+    mapping = PortMapping(("0.0.0.0", 7400), allow_private=False, router=router.url)
+    router.outside = answer
+    with pytest.raises(Refused, match="public"):
+        mapping.renew()
+    router.outside = "30.0.0.10"
+    assert mapping.renew() == ("30.0.0.10", 7400)

@@ -1,5 +1,6 @@
 """Prints events as JSON for scripts, or as sentences. Results go to stdout, and other messages to stderr."""
 
+import contextlib
 import json
 import sys
 import unicodedata
@@ -20,7 +21,9 @@ def print_result(text: str) -> None:
 
 
 def print_notice(text: str) -> None:
-    print(replace_control_characters(text), file=sys.stderr, flush=True)
+    """Prints to stderr. A notice that cannot be written, as on a full disk, does not end the command."""
+    with contextlib.suppress(OSError):
+        print(replace_control_characters(text), file=sys.stderr, flush=True)
 
 
 def replace_control_characters(text: str) -> str:

@@ -54,7 +54,8 @@ class NodeProcess(contextlib.ExitStack):
         self.host = self.driver.host
         self.host.has_ipv4 = network is None or reaches_by_ipv4(network)
         self.show: Callable[[Event, float], object] = print_event_json if common.json else EventPrinter()
-        self.driver.listeners.append(lambda event, now: self.show(event, now))
+        self._serves_others = role != "user"
+        self.driver.listeners.append(self._show_event)
         self.signalled = False
         self._started = self.driver.now()
 
@@ -108,6 +109,15 @@ class NodeProcess(contextlib.ExitStack):
             lambda error, _: log.warning("Cannot remember the network file: %s", error),
         )
         self.driver.run(node)
+
+    def _show_event(self, event: Event, now: float) -> None:
+        try:
+            self.show(event, now)
+        except OSError:
+            # A user's output is the command's result, whereas a relay's or a directory's is only a log.
+            if not self._serves_others:
+                raise
+            self.host.drops["event not logged"] += 1
 
     def schedule_shutdown(self, now: float) -> None:
         self.driver.stop(now + SHUTDOWN_DELAY_S)

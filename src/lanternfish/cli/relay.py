@@ -9,16 +9,25 @@ from lanternfish.cli.options import (
     RATE_PARAM_TYPE,
     SIZE_PARAM_TYPE,
     CommonOptions,
+    ParsedParamType,
     common,
     configurable_option,
 )
 from lanternfish.cli.output import print_notice
 from lanternfish.cli.process import NodeProcess
-from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Side
 from lanternfish.directory.addresses import is_public_address
 from lanternfish.runtime import Refused
 from lanternfish.wire import Address
+
+
+def _parse_family_phrase(text: str) -> str:
+    try:
+        text.encode()
+    except UnicodeEncodeError:
+        # The bytes are not accepted as they are, since the same phrase in UTF-8 would be another family.
+        raise ValueError("The phrase is not UTF-8 text. Use plain letters, or a UTF-8 terminal.") from None
+    return text
 
 
 @click.command()
@@ -41,7 +50,7 @@ from lanternfish.wire import Address
 )
 @configurable_option(
     "--family",
-    metavar="PHRASE",
+    type=ParsedParamType("phrase", _parse_family_phrase),
     help="A secret shared by all your relays, so that no path has two. Best kept in settings.toml.",
 )
 @configurable_option(
@@ -71,6 +80,7 @@ def relay(
 ) -> None:
     """Carry other people's encrypted cells. A relay never contacts the open internet for anyone."""
     from lanternfish.node.relay import RelayNode
+    from lanternfish.operator.identity import load_relay_identity
     from lanternfish.operator.memory_usage import monitor_memory
     from lanternfish.operator.upnp import PortMapping
     from lanternfish.operator.volunteer import ManagedRelay
@@ -95,7 +105,7 @@ def relay(
         if mapping:
             process.callback(mapping.close)
         address, now = mapping.address if mapping else announce or listen, driver.now()
-        identity = PrivateKey(common.home.load_or_create_secret("relay"))
+        identity = load_relay_identity(common.home)
         node = RelayNode(
             host,
             process.require_network,

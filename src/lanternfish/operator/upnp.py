@@ -16,6 +16,7 @@ LEASE_RENEWAL_INTERVAL_S = 600
 _MANUAL_FORWARDING_ADVICE = (
     "Forward the UDP port in the router's settings, and give its public address with --announce."
 )
+_NO_ADDRESS_MESSAGE = f"No router here answers UPnP with a public address. {_MANUAL_FORWARDING_ADVICE}"
 
 
 class PortMapping:
@@ -28,6 +29,7 @@ class PortMapping:
         except ImportError:
             raise Refused("--upnp needs one more package. Run: pip install miniupnpc") from None
         self._port = listen[1]
+        self._allow_private = allow_private
         self._inside = None if ipaddress.ip_address(listen[0]).is_unspecified else listen[0]
         self._upnp: Any = miniupnpc.UPnP()
         self._upnp.discoverdelay = UPNP_DISCOVERY_TIMEOUT_MS
@@ -37,32 +39,40 @@ class PortMapping:
             else:
                 self._upnp.discover()
                 self._upnp.selectigd()
-            outside = ipaddress.ip_address(self._upnp.externalipaddress())
         except Exception:  # The miniupnpc library raises only the generic Exception.
-            raise Refused(
-                f"No router here answers UPnP with a public address. {_MANUAL_FORWARDING_ADVICE}"
-            ) from None
-        if not (outside.is_global or allow_private):
-            raise Refused(
-                f"The router's own address, {outside}, is not public: another router or the provider's NAT "
-                "is in the way. A relay needs a public address, which the provider may be able to give."
-            )
+            raise Refused(_NO_ADDRESS_MESSAGE) from None
         self.address = self.renew()
 
     def renew(self) -> Address:
-        """Renews the port mapping, and returns the relay's public address."""
-        inside = self._inside or self._upnp.lanaddr
+        """Renews the port mapping, and returns the relay's public address. Raises only Refused."""
+        outside = self._ask_for_public_address()
         try:
+            inside = self._inside or self._upnp.lanaddr
             self._upnp.addportmapping(
                 self._port, "UDP", inside, self._port, "Lanternfish relay", "", PORT_MAPPING_LEASE_S
             )
-            return self._upnp.externalipaddress(), self._port
         except Exception as error:
             raise Refused(
                 f"The router will not forward UDP port {self._port} ({error}). {_MANUAL_FORWARDING_ADVICE}"
             ) from None
+        return outside, self._port
 
     def close(self) -> None:
         # A failure to delete the mapping is ignored, because its lease expires anyway.
         with contextlib.suppress(Exception):
             self._upnp.deleteportmapping(self._port, "UDP")
+
+    def _ask_for_public_address(self) -> str:
+        """A router whose line is down may answer with nothing, with zeros, or with a private address."""
+        try:
+            outside = ipaddress.IPv4Address(self._upnp.externalipaddress())
+        except Exception:
+            raise Refused(_NO_ADDRESS_MESSAGE) from None
+        if outside.is_unspecified:
+            raise Refused(_NO_ADDRESS_MESSAGE)
+        if not (outside.is_global or self._allow_private):
+            raise Refused(
+                f"The router's own address, {outside}, is not public: another router or the provider's NAT "
+                "is in the way. A relay needs a public address, which the provider may be able to give."
+            )
+        return str(outside)

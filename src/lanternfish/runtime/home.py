@@ -2,6 +2,7 @@
 
 format                      the version of everything below
 directory.key, relay.key    secrets, in hexadecimal
+relay.key.sum               a checksum of relay.key
 settings.toml               optional; written by hand
 network.toml                a copy of the network file that was named last, or that an invitation held
 ROLE.db                     what a directory, relay or user remembers: lists, guards
