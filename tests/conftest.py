@@ -1,0 +1,10 @@
+"""Makes every Hypothesis test repeatable, so that neither chance nor a busy machine decides its result.
+
+To look for new failures with other examples, run `pytest --hypothesis-profile=explore`.
+"""
+
+from hypothesis import HealthCheck, settings
+
+settings.register_profile("explore", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.register_profile("repeatable", settings.get_profile("explore"), derandomize=True, database=None)
+settings.load_profile("repeatable")
