@@ -13,12 +13,11 @@ import pytest
 from playwright.sync_api import Error, expect
 
 from tests.cli.browser import click, open_link, page, pdf, picture, visit, wait_until_played  # noqa: F401
+from tests.cli.conftest import wait_for
 
 # ruff: noqa: F811
 
 pytestmark = pytest.mark.slow
-
-SETTLE_MS = 1000  # How long to wait for a successful attack to show its effects.
 
 
 class Spy(ThreadingHTTPServer):
@@ -48,12 +47,18 @@ class Handler(BaseHTTPRequestHandler):
         pass
 
 
-@pytest.fixture
-def spy():
+@contextlib.contextmanager
+def serving():
     with Spy() as spy:
-        threading.Thread(target=spy.serve_forever, daemon=True).start()
+        threading.Thread(target=spy.serve_forever, args=[0.05], daemon=True).start()
         yield spy
         spy.shutdown()
+
+
+@pytest.fixture
+def spy():
+    with serving() as spy:
+        yield spy
 
 
 def hostile_files(spy):
@@ -91,18 +96,31 @@ def show(page, name):
     expect(page.locator("#stage").locator("pre, small, .notice, p:not(.busy)").first).to_be_visible()
 
 
+def settle(tab):
+    """Returns once an attack would have shown its effects, however busy the machine is.
+
+    The slowest attack is the delayed refresh. This starts the same attack later, in an unprotected tab, and
+    waits until that one has worked.
+    """
+    with serving() as witness, contextlib.closing(tab.context.new_page()) as other:
+        witness.files["page.html"] = b"<meta http-equiv=refresh content='1;url=/refresh'>"
+        other.goto(f"{witness.url}/page.html")
+        other.wait_for_url(f"{witness.url}/refresh")
+
+
 def test_hostile_files_do_nothing_in_the_page_or_in_a_tab_of_their_own(page, reader, archivist, spy):
     files = hostile_files(spy)
     visit(page, reader)
     open_link(page, archivist.offer("trap", files))
     addresses = set()
-    page.on("request", lambda request: "/content/" in request.url and addresses.add(request.url))
+    # Only files that arrived count, since a refused request would attack nothing.
+    page.on("response", lambda answer: "/content/" in answer.url and answer.ok and addresses.add(answer.url))
     for name in files:
         show(page, name)
         if name == "document.pdf":
             expect(page.frame_locator("#stage iframe").get_by_text("<img src=x")).to_be_visible()
         page.locator("#stage").click()
-        page.wait_for_timeout(SETTLE_MS)
+        settle(page)
     show(page, "page.html")
     expect(page.locator("#stage pre")).to_have_text(files["page.html"].decode())
     assert len(page.context.pages) == 1
@@ -113,9 +131,11 @@ def test_hostile_files_do_nothing_in_the_page_or_in_a_tab_of_their_own(page, rea
     for index in range(len(files)):
         # The browser downloads an attachment instead of navigating to it, which Playwright reports as an
         # error.
-        with contextlib.suppress(Error):
-            tab.goto(f"{min(addresses).rpartition('/')[0]}/{index}")
-        tab.wait_for_timeout(SETTLE_MS)
+        address = f"{min(addresses).rpartition('/')[0]}/{index}"
+        with tab.expect_response(address) as answer, contextlib.suppress(Error):
+            tab.goto(address)
+        assert answer.value.ok
+        settle(tab)
     assert spy.connections == 0
     page.surprises[:] = [one for one in page.surprises if "Content Security" not in str(one)]
 
@@ -139,10 +159,11 @@ def test_code_that_took_over_the_pdf_frame_would_reach_nothing(page, reader, arc
         f"top.location = '{spy.url}'",
     ]
     for attempt in attempts:
+        assert frame.evaluate("1 + 1") == 2  # A frame that had gone would fail every attempt.
         with pytest.raises(Error):
             frame.evaluate(attempt)
     frame.evaluate(f"navigator.sendBeacon('{spy.url}'), location = '{spy.url}'")
-    page.wait_for_timeout(SETTLE_MS)
+    settle(page)
     assert (spy.paths, page.url) == ([], home)
     page.surprises[:] = [one for one in page.surprises if "Content Security" not in str(one)]
 
@@ -152,9 +173,10 @@ def test_without_protection_the_same_files_do_harm(page, spy):
     for name, word in ("page.html", "script"), ("drawing.svg", "svg"), ("document.pdf", "pdf"):
         with page.expect_event("dialog", lambda dialog, word=word: dialog.message == word):
             page.goto(f"{spy.url}/{name}", wait_until="commit")
+        if name == "page.html":  # Leaving the page would cancel the requests that it has not yet made.
+            page.wait_for_url(f"{spy.url}/refresh")
+            wait_for(lambda: {"/image", "/frame", "/script?undefined"} <= set(spy.paths))
     page.goto(f"{spy.url}/player.html")
-    page.wait_for_timeout(3 * SETTLE_MS)
-    assert {"/image", "/frame", "/script?undefined"} <= set(spy.paths)
     if page.evaluate("document.querySelector('video').canPlayType('application/vnd.apple.mpegurl')"):
-        assert "/a.ts" in spy.paths  # Older browsers cannot play playlists.
+        wait_for(lambda: "/a.ts" in spy.paths)  # Older browsers cannot play playlists.
     page.surprises.clear()
