@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from lab import originals
+from lab import originals, records
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(400)]
 
@@ -102,11 +102,18 @@ def test_two_machines_shares_merge_into_one_report(tmp_path):
     workload = tmp_path / "workload.json"
     workload.write_text(json.dumps(small))
     subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
-    shared = workload, f"--hosts={subnet}.1,{subnet}.2", f"--epoch={time.time() + 25}", "--warmup=20"
+    # Everybody starts at once and waits for the others, so it does not matter how late the machines come up.
+    shared = workload, f"--hosts={subnet}.1,{subnet}.2", f"--epoch={time.time()}", "--warmup=0"
     places = [[f"--folder={tmp_path / str(n)}", f"--homes={tmp_path / str(n) / 'homes'}"] for n in range(2)]
     machines = [subprocess.Popen(lab("machine", *shared, f"--index={n}", *places[n])) for n in range(2)]
+
+    def who_said(event, role):
+        lines = [line for path in tmp_path.glob("*/record.jsonl") for line in records.read(path.parent)]
+        cast = {line["who"] for line in lines if line["event"] == "cast" and line["role"] == role}
+        return cast & {line["who"] for line in lines if line["event"] == event}
+
     try:
-        while sum(path.read_text().count('"event": "saved"') for path in tmp_path.glob("*/record.jsonl")) < 3:
+        while len(who_said("saved", "downloader")) < 3 or len(who_said("ready", "relay")) < 10:
             assert [machine.poll() for machine in machines] == [None, None]
             time.sleep(0.5)
     finally:
