@@ -1,5 +1,7 @@
 """Each attack in `side_channels/` works without its fix, and not with it. Its command runs it at length."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from lanternfish.directory import Side
@@ -66,9 +68,19 @@ def test_an_adapted_attack_finds_a_guard_only_without_its_fix(attack, seconds):
 
     # The weakest of these attacks wins one run in four without its fix, so the fix is tried where it won.
     first = next(seed for seed in range(1, 13) if hits(seed, fixed=False))
-    # Chance alone sometimes names a guard, as it does for `loss_rates` on the first seed.
-    seeds = range(first, first + 5) if attack is loss_rates else [first]
-    assert sum(hits(seed, fixed=True) for seed in seeds) <= len(seeds) // 5
+    assert hits(first, fixed=True) == 0
+    if attack is loss_rates:  # Chance alone makes it name a guard in about one run of twenty.
+        assert sum(hits(seed, fixed=True) for seed in range(first + 1, first + 5)) <= 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("attack", "seconds"), [(rations, 240), (slow_handshakes, 600)], ids=["rations", "slow_handshakes"]
+)
+def test_an_attack_on_a_mesh_finds_no_guard_of_a_seeder_with_lanes(attack, seconds, monkeypatch):
+    """The test above gives these attacks a mesh of middles. This one gives them the real seeder."""
+    monkeypatch.setattr(attack, "mesh", nullcontext)
+    assert attack.attack(Setting(1, 3000, seconds)).hits == 0
 
 
 @pytest.mark.parametrize("seeding", [True, False], ids=["seeder", "reader"])

@@ -50,8 +50,9 @@ def test_while_relays_refuse_surplus_invitations_are_withdrawn_and_the_seeder_is
     world.sim.run_until(lambda: len(pool._invited) > 2)
     (seeder,) = set(pool._invited.values())
     strain(monkeypatch)
-    world.sim.run(1)
-    assert (len(pool._invited), seeder.invitations, seeder.failures) == (1, 1, 0)
+    for _ in range(9):  # The last invitation then times out, which does count as a failure.
+        world.sim.run(1)
+        assert (len(pool._invited), seeder.invitations, seeder.failures) == (1, 1, 0)
     monkeypatch.setattr(pool._finder, "forget_signer", forget := Mock())
     world.sim.run(150)
     forget.assert_not_called()

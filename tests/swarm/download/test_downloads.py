@@ -83,10 +83,10 @@ def test_pieces_damaged_on_disk_are_fetched_again(restart):
     assert reader.machine.reported("repairing")[0]["pieces"] == 1
 
 
-def test_rot_during_a_long_wait_for_the_last_pieces_is_found(monkeypatch):
-    monkeypatch.setattr(
-        piece_writer, "SLOW_DISK_PIECES_PER_S", 1
-    )  # so that reading back begins well before the end
+@pytest.mark.parametrize("pieces_per_s", [4, 1])
+def test_rot_during_a_long_wait_for_the_last_pieces_is_found(pieces_per_s, monkeypatch):
+    # With a slow disk, reading back begins before the end.
+    monkeypatch.setattr(piece_writer, "SLOW_DISK_PIECES_PER_S", pieces_per_s)
     world, _, reader = halfway(2)
     world.sim.run_until(lambda: not reader.download.store.pieces_awaiting_audit(), step=0.01)
     piece = min(reader.download.held)
