@@ -3,15 +3,18 @@
 import contextlib
 import math
 import os
+import threading
 from collections.abc import Callable
 from typing import Any
 from unittest.mock import patch
 
+from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.directory import Side
 from lanternfish.directory.authority.voting import Voting
 from lanternfish.directory.client import PathSelector, guard_sample
 from lanternfish.directory.client.guards import Guards
 from lanternfish.directory.consensus import SignatureSubject
+from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.link import uplink
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime.udp import UdpSockets
@@ -39,6 +42,11 @@ def lies() -> Patch:
     return around(
         SharedPath, "read_piece", lambda read, shared_path, piece: flipped(read(shared_path, piece))
     )
+
+
+def withholds() -> Patch:
+    """Not a bug to catch either: this seeder offers every piece, and never sends one."""
+    return patch.object(SharedPath, "read_piece", lambda shared_path, piece: threading.Event().wait())
 
 
 def stores_wrong_bytes() -> Patch:
@@ -142,3 +150,13 @@ def signs_twice() -> Patch:
             real(voting, voting_round, subject, flipped(digest), body, now)
 
     return around(Voting, "_sign_and_broadcast", testify)
+
+
+def believes_any_edition() -> Patch:
+    def store(real, table, draft, pointer, catalogue):
+        link = str(CatalogueUri(pointer.key))
+        if (followed := draft.catalogues.get(link)) and (followed.version or 0) > pointer.version:
+            del draft.catalogues[link]
+        real(table, draft, pointer, catalogue)
+
+    return around(SubscriptionTable, "store_if_newer_in_transaction", store)

@@ -1,5 +1,6 @@
 """Scenes of an archivist's work: catalogues, mirrors, `verify` and bags."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -181,3 +182,33 @@ def mirror_follows_a_catalogue(rig: Rig, home: str, random: Random) -> None:
         mirror.kill()
     behind.expect("mirrored")
     follow("update", "--patience=20s", older_on_offer=True)
+
+
+def reader_meets_only_a_stale_mirror(rig: Rig, relays: list[Command], random: Random) -> None:
+    """It needs a network of its own, because it restarts every relay."""
+
+    def publish(name: str) -> tuple[Command, dict]:
+        make(folder := rig.root / "holdings" / name, SCANS, random)
+        publisher = Command(rig, "publisher", "catalogue", "publish", folder, "--title=Harbour", "--public")
+        return publisher, publisher.expect("published")
+
+    def edition_after(home: str, *argv: str) -> int:
+        rig.run(home, "catalogue", *argv)
+        return json.loads(rig.run(home, "catalogue", "browse", "--json").stdout.splitlines()[0])["edition"]
+
+    publisher, first = publish("maps")
+    stale = Command(rig, "stale", "catalogue", "mirror", first["link"], "--to", rig.root / "stale" / "mirror")
+    stale.expect("mirrored")
+    with contextlib.ExitStack() as away:
+        away.enter_context(stale.killed())
+        publisher.kill()
+        publisher, second = publish("songs")
+        edition = edition_after("reader", "subscribe", first["link"])
+        assert edition == second["edition"]
+        rig.record.add("reader", "edition", edition=edition, older_on_offer=False)
+        publisher.kill()
+        for relay in relays:
+            away.enter_context(relay.killed())
+    stale.expect("mirrored")
+    assert edition_after("newcomer", "subscribe", first["link"]) == first["edition"]
+    rig.record.add("reader", "edition", edition=edition_after("reader", "update"), older_on_offer=True)
