@@ -1,8 +1,10 @@
 """Serves the consensus to other nodes: as a diff if the requester's version is known, otherwise in full.
 
-Requesters keep track of the parts that they lack, so a cache keeps only recent documents, and no state per
-requester.
+Requesters keep track of the parts that they lack, so a cache keeps only recent documents. It builds each
+document at most once for each consensus, so the work does not grow with the number of requests.
 """
+
+from collections.abc import Iterable
 
 from lanternfish.directory.client.client import MAX_BUSY_BACKOFF_S, DirectoryClient
 from lanternfish.directory.consensus import Consensus
@@ -20,7 +22,8 @@ from lanternfish.directory.messages import (
     split_into_parts,
 )
 from lanternfish.directory.records import EncodedRelayRecords
-from lanternfish.host import Host, budget, evict_oldest_entries
+from lanternfish.directory.relay.part_queue import PartQueue
+from lanternfish.host import Host, TokenBucket, budget, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.wire import Reader
 
@@ -29,8 +32,12 @@ from lanternfish.wire import Reader
 MAX_CACHED_CONSENSUSES = 48
 # More encoded documents than requesters can make the cache build for any one consensus.
 MAX_CACHED_DOCUMENTS = MAX_CACHED_CONSENSUSES + 16
-# The limit on the parts of all cached documents together. The largest possible document fits within it.
+# The limit on the parts of all cached documents together. Beyond it, the documents of earlier
+# consensuses are dropped, and then the oldest consensuses are forgotten, whose holders get the full document.
 MAX_CACHED_DOCUMENT_PARTS = budget.LIST_BYTES.max_entries // CONSENSUS_PART_SIZE
+# A document takes about 2 ms to build, during which no cell is forwarded. A request that needs a new document
+# beyond this rate is dropped, and its repetition is answered.
+DOCUMENT_BUILDS_PER_S, DOCUMENT_BUILD_BURST = 50, 8
 
 # Limits on the queueing delay in an authority's uplink. Above the first, the authority refuses new links, and
 # above the second it answers BUSY. The first limit is lower because refusing a link costs one cell, whereas
@@ -51,13 +58,15 @@ class DirectoryCache:
         self._links = links
         self._directory_client = directory_client
         self._sheds_load = sheds_load
-        self._history: dict[
-            bytes, EncodedRelayRecords
-        ] = {}  # The relay records of recent consensuses, by header digest.
+        # The serial and the relay records of recent consensuses, by header digest, oldest first.
+        self._history: dict[bytes, tuple[int, EncodedRelayRecords]] = {}
         # The serial and the parts of each encoded document, by document id.
         self._documents: dict[bytes, tuple[int, list[bytes]]] = {}
-        # The ids of the documents built for the newest consensus, by the version that the requester holds.
-        self._names: dict[tuple[bytes | None, int], bytes] = {}
+        # The ids of the documents built for the newest consensus: the diffs by the digest of their base, and
+        # the full document under None.
+        self._names: dict[bytes | None, bytes] = {}
+        self._builds = TokenBucket(DOCUMENT_BUILD_BURST)
+        self._part_queue = PartQueue(host, links)
         self._queue_ends_at = self._began_at = 0.0
         self._keep(directory_client.consensus, 0)
         directory_client.on_consensus.append(self._keep)
@@ -69,11 +78,11 @@ class DirectoryCache:
 
     def _keep(self, consensus: Consensus, now: float) -> None:
         self._names.clear()
-        self._history[consensus.header.digest] = consensus.records
+        self._history[consensus.header.digest] = consensus.serial, consensus.records
         evict_oldest_entries(self._history, MAX_CACHED_CONSENSUSES)
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:
-        if self._sheds_load and self._links.queued_message_count(link.address) >= MAX_PARTS_PER_REQUEST:
+        if self._sheds_load and self._links.queued_message_count(link) >= MAX_PARTS_PER_REQUEST:
             # A requester that already has many parts queued is ignored. Otherwise one client could keep the
             # queue so long that all new clients were refused.
             self._host.drops["asked again before being served"] += 1
@@ -81,10 +90,14 @@ class DirectoryCache:
         ask, consensus = ConsensusRequest.read(reader), self._directory_client.consensus
         echo = ask.digest[:DOCUMENT_ID_SIZE]
         if (ask.serial, ask.digest) >= consensus.recency_key or not consensus.serial:
-            link.send_message(MessageType.PART, ConsensusPart(echo, consensus.serial).encode(), now)
+            self._send(link, [ConsensusPart(echo, consensus.serial)], now)
             return
         if not self._directory_client.caught_up:
             return  # The consensus that was loaded from disk may be outdated, so it is not served yet.
+        is_built = ask.name in self._documents or self._base_of(ask) in self._names
+        if not is_built and not self._builds.try_take(DOCUMENT_BUILDS_PER_S, now):
+            self._host.drops["too many lists to build"] += 1
+            return
         # A transfer in progress continues with the same document. Otherwise a slow transfer would restart at
         # every new consensus.
         name = ask.name if ask.name in self._documents else self._prepare(consensus, ask)
@@ -103,10 +116,18 @@ class DirectoryCache:
             # A single part is enough to show what this cache offers. The requester then picks one cache for
             # the remaining parts.
             numbers = numbers[-1:]
-        for number in numbers:
-            if number < len(parts):
-                part = ConsensusPart(echo, serial, name, len(parts), number, parts[number])
-                link.send_message(MessageType.PART, part.encode(), now)
+        count = len(parts)
+        self._send(
+            link, (ConsensusPart(echo, serial, name, count, n, parts[n]) for n in numbers if n < count), now
+        )
+
+    def _send(self, link: Link, parts: Iterable[ConsensusPart], now: float) -> None:
+        if not self._sheds_load:
+            self._part_queue.push(link, parts, now)
+            return
+        # An authority has no circuits to protect, so it gives its whole uplink to the consensus.
+        for part in parts:
+            link.send_message(MessageType.PART, part.encode(), now)
 
     def _too_busy_for(self, asker: Link) -> bool:
         is_authority = any(
@@ -120,16 +141,33 @@ class DirectoryCache:
         self._queue_ends_at = min(max(self._queue_ends_at, now) + gap, now + MAX_BUSY_BACKOFF_S)
         return round(self._queue_ends_at - now)
 
+    def _base_of(self, ask: ConsensusRequest) -> bytes | None:
+        """Returns the digest of the consensus to send a diff from, or None for the full document."""
+        return ask.digest if ask.digest in self._history else None
+
     def _prepare(self, consensus: Consensus, ask: ConsensusRequest) -> bytes:
-        base = self._history.get(ask.digest)
-        handovers_known = sum(signed.header.serial <= ask.serial for signed in consensus.handovers)
-        audience = None if base is None else ask.digest, handovers_known
-        name = self._names.get(audience)
-        if name is None or name not in self._documents:
-            document = consensus.encode_document(ask.serial, base)
-            name = self._names[audience] = document_id(document)
+        """Returns the id of the document for a request. The serial that the asker claims plays no part."""
+        base = self._base_of(ask)
+        if base not in self._names:
+            document = (
+                consensus.encode_document(*self._history[base]) if base else consensus.encode_document()
+            )
+            name = self._names[base] = document_id(document)
             self._documents[name] = consensus.serial, split_into_parts(document, CONSENSUS_PART_SIZE)
-            evict_oldest_entries(self._documents, MAX_CACHED_DOCUMENTS)
-            while sum(len(parts) for _, parts in self._documents.values()) > MAX_CACHED_DOCUMENT_PARTS:
-                del self._documents[next(iter(self._documents))]
-        return name
+            self._trim()
+        return self._names.get(base) or self._prepare(consensus, ask)
+
+    def _trim(self) -> None:
+        """Drops documents until the rest fit, in such a way that none will have to be built again."""
+        while (
+            len(self._documents) > MAX_CACHED_DOCUMENTS
+            or sum(len(parts) for _, parts in self._documents.values()) > MAX_CACHED_DOCUMENT_PARTS
+        ):
+            current = set(self._names.values())
+            if outdated := next((name for name in self._documents if name not in current), None):
+                del self._documents[outdated]
+            elif self._names.keys() - {None}:
+                del self._history[oldest := next(iter(self._history))]
+                self._names.pop(oldest, None)
+            else:
+                return  # The full document is kept, however large it is.

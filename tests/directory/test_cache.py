@@ -1,0 +1,127 @@
+"""What requests for the relay list can cost a cache: in work, and in its uplink."""
+
+from random import Random
+from unittest.mock import patch
+
+import pytest
+
+from lab import MBIT
+from lab.rigs.directory import (
+    NETWORK,
+    UNIX_TIME_AT_START,
+    OfflineDirectoryClient,
+    consensus_of,
+    fake_relay,
+    network_of,
+)
+from lanternfish.directory.consensus import Consensus
+from lanternfish.directory.messages import (
+    NO_DOCUMENT_ID,
+    ConsensusPart,
+    ConsensusRequest,
+    MessageType,
+    document_id,
+)
+from lanternfish.directory.relay import DirectoryCache, cache
+from lanternfish.link import CELL_WIRE_BYTES, Links
+from lanternfish.wire import Reader
+
+CELLS_PER_S = 10 * MBIT / CELL_WIRE_BYTES
+
+
+class Asker:
+    """Stands for an open link, and keeps the parts that are sent on it."""
+
+    is_open, neighbour_key, queued_message_count = True, b"", 0
+
+    def __init__(self, ip):
+        self.address, self.parts = (ip, 7000), []
+
+    def send_message(self, message_type, body, now):
+        self.parts.append(ConsensusPart.read(Reader(body)))
+
+
+class Mirror:
+    """A cache with 10 Mbit/s, which has followed 48 lists of 600 relays since a directory was replaced."""
+
+    def __init__(self, sheds_load=False):
+        node, relays = OfflineDirectoryClient([]), [fake_relay(number) for number in range(840)]
+        self.host, self.now, self.lists = node.host, 0.0, []
+        self.links, client = Links(node.host, ceiling=10 * MBIT), node.directory_client
+        client._timer.cancel()
+        client.caught_up = True
+        DirectoryCache(node.host, self.links, client, sheds_load=sheds_load)
+        network = network_of("abd")
+        last = consensus_of([], UNIX_TIME_AT_START - 600, by="ab", successor=network)
+        for period in range(48):
+            serial = UNIX_TIME_AT_START + 600 * period
+            last = consensus_of(relays[5 * period :][:600], serial, by="ab", network=network, after=last)
+            client.adopt_consensus(last, 0)
+            self.lists.append(last)
+        self.whole = document_id(last.encode_document())
+
+    def ask(self, asker, serial=0, digest=bytes(32), name=NO_DOCUMENT_ID, parts=()):
+        request = ConsensusRequest(serial, digest, name, tuple(parts)).encode()
+        self.links.message_handlers[MessageType.ASK](asker, request, self.now)
+
+    def run(self, seconds):
+        end = self.now + seconds
+        while (due := self.host.timers.next_deadline()) <= end:
+            self.host.timers.fire_due_timers(due)
+        self.now = end
+
+    def fetch(self, held):
+        """Returns the consensus that a node which holds `held` gets, and the number of parts that it took."""
+        asker, request = Asker("30.9.9.9"), (held.serial, held.header.digest)
+        self.ask(asker, *request, parts=[0])
+        self.run(1)
+        first = asker.parts[0]
+        self.ask(asker, *request, first.name, range(1, first.count))
+        self.run(1)
+        return held.parse_and_verify_next(b"".join(part.data for part in asker.parts)), first.count
+
+
+@pytest.mark.parametrize("sheds_load", [False, True], ids=["relay", "authority"])
+def test_each_document_is_built_once_whichever_old_lists_and_serials_are_named(monkeypatch, sheds_load):
+    monkeypatch.setattr(cache, "MAX_CACHED_DOCUMENT_PARTS", 120)  # About half of the differences fit.
+    mirror, stranger = Mirror(sheds_load), Asker("30.0.0.1")
+    with patch.object(
+        Consensus, "encode_document", autospec=True, side_effect=Consensus.encode_document
+    ) as built:
+        for old in mirror.lists[:-1] * 10:
+            for serial in 0, UNIX_TIME_AT_START:
+                mirror.ask(stranger, serial, old.header.digest)
+                mirror.run(0.02)
+    assert built.call_count <= len(mirror.lists)
+    for held, most_parts in (mirror.lists[-20], 6), (mirror.lists[0], 32), (Consensus.empty(NETWORK), 32):
+        got, parts = mirror.fetch(held)
+        assert got.header == mirror.lists[-1].header and parts <= most_parts
+
+
+def test_a_burst_of_requests_builds_only_a_few_documents_at_once():
+    mirror, stranger = Mirror(), Asker("30.0.0.1")
+    with patch.object(
+        Consensus, "encode_document", autospec=True, side_effect=Consensus.encode_document
+    ) as built:
+        for old in mirror.lists[:-1]:
+            mirror.ask(stranger, old.serial, old.header.digest)
+    assert built.call_count <= 8
+
+
+@pytest.mark.parametrize("addresses", [1, 16])
+def test_lists_take_a_tenth_of_a_relays_uplink_which_the_sources_share_equally(addresses):
+    mirror, random = Mirror(), Random(1)
+    flood, reader = [Asker(f"30.0.0.{number % addresses}") for number in range(128)], Asker("30.1.0.1")
+    mirror.ask(reader)
+    for step in range(2000):
+        mirror.ask(random.choice(flood), name=mirror.whole, parts=range(32))
+        if step == 1000:
+            mirror.ask(reader, name=mirror.whole, parts=range(16))
+        if step == 1000 + 20 * (addresses + 1):
+            assert len(reader.parts) == 16
+        mirror.run(0.01)
+    assert 0.09 < sum(len(asker.parts) for asker in flood) / 20 / CELLS_PER_S < 0.105
+
+    mirror.run(6)
+    mirror.ask(late := Asker("30.0.0.0"), name=mirror.whole, parts=range(16))
+    assert len(late.parts) == 16, "the flood's address is still behind its own backlog"
