@@ -1,7 +1,15 @@
+import copy
+import itertools
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
+from lab import MBIT
+from lab.rigs.link import LinkCircuitEnd, LinkTestbed
+from lanternfish.crypto import hybrid
+from lanternfish.link import CellKind, Links, handshake, links
+from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.sources import SharedRation, netblock_of
 
 
@@ -23,3 +31,100 @@ def test_a_ration_serves_a_modest_source_during_a_flood_and_everybody_after_it(f
     assert served["modest"] == 19
     assert 1900 < served.total() <= 2064
     assert all(ration.try_take("flooder 0", 100, 25) for _ in range(32))
+
+
+class Stranger:
+    """Opens many links to a relay from addresses of its choice, all of which it can receive at."""
+
+    def __init__(self, rig, relay):
+        self.rig, self.relay, self.tables = rig, relay, {}
+        self.machine = rig.user()
+        rig.taps.append(self._carry)
+
+    def open(self, address):
+        host = copy.copy(self.machine.host)
+        host.outbox = SimpleNamespace(append=lambda sent: self.rig.inject(sent[0], address, self.relay))
+        if address not in self.tables:
+            self.tables[address] = Links(host, ceiling=100 * MBIT)
+            self.tables[address].remove = lambda link: None
+        end = LinkCircuitEnd(
+            OutgoingLink(self.tables[address], self.relay.address, self.relay.key.public, self.rig.now)
+        )
+        end.flow_queue.push(CellKind.CREATE, b"", self.rig.now)
+        return end
+
+    def _carry(self, sender, to, datagram, now):
+        if to in self.tables:
+            self.rig.after(0.05, lambda: self.tables[to].receive(datagram, self.relay.address, self.rig.now))
+
+
+def newcomer(rig, relay):
+    end = rig.circuit(rig.user(), relay)
+    end.flow_queue.push(CellKind.CREATE, b"", rig.now)
+    return end
+
+
+LISTED = "30.0.0.1", 7400
+HOARDERS = {
+    "a listed relay": lambda number: LISTED,
+    "one IPv6 subscriber": lambda number: (f"2600:1:2:{number:x}::1", 7000),
+    "four IPv4 addresses": lambda number: (f"30.0.1.{number % 4}", 7000 + number),
+}
+
+
+@pytest.mark.parametrize("hoarder", HOARDERS)
+def test_in_a_full_link_table_the_largest_holder_gives_way_and_cannot_grow_back(monkeypatch, hoarder):
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 40)
+    rig = LinkTestbed()
+    relay = rig.relay(100)
+    relay.node.links.is_relay, relay.node.links.protects_relay_links = LISTED.__eq__, True
+    stranger, numbers = Stranger(rig, relay), itertools.count()
+
+    def hoard(count):
+        for _ in range(count):
+            stranger.open(HOARDERS[hoarder](next(numbers)))
+            rig.run(0.3)
+
+    honest = [newcomer(rig, relay)]
+    hoard(50)
+    assert len(relay.node.links._incoming) == 40
+    without_circuit = rig.user().node.links.connect(relay.address, relay.key.public, rig.now)
+    for _ in range(10):
+        honest.append(newcomer(rig, relay))
+        hoard(2)
+    assert all(end.cells and not end.lost_at for end in honest) and without_circuit.is_open
+
+
+def test_a_listed_relay_gets_no_more_links_than_anybody_else(monkeypatch):
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
+    rig = LinkTestbed()
+    relay = rig.relay(100)
+    relay.node.links.is_relay = LISTED.__eq__
+    stranger = Stranger(rig, relay)
+    for _ in range(6):
+        stranger.open(LISTED)
+        rig.run(1)
+    assert len(relay.node.links._incoming) == 3
+
+
+@pytest.mark.parametrize("returns_cookie", [True, False])
+def test_one_source_cannot_use_up_the_answers_to_handshakes(returns_cookie):
+    rig = LinkTestbed()
+    relay = rig.relay(5)
+    relay.node.links.is_relay, relay.host.load = LISTED.__eq__, 1  # Under load, everybody needs a cookie.
+    message = hybrid.Initiator(relay.key.public, handshake.LINK_NOISE_PROLOGUE, rig.random).message
+    cookie = relay.node.links._acceptor._cookie(LISTED, 0) if returns_cookie else b""
+    hello = handshake.pad_to_cell_size(
+        handshake.encode_link_hello(relay.key.public, message, cookie), rig.random
+    )
+
+    def flood():
+        rig.inject(hello, LISTED, relay)
+        rig.after(0.0003, flood)
+
+    flood()
+    rig.run(2)
+    for _ in range(5):
+        end = newcomer(rig, relay)
+        rig.run(0.7)
+        assert end.cells

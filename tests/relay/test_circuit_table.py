@@ -358,3 +358,20 @@ def test_relays_together_get_a_bounded_number_of_handshakes(flooders, room_left)
         all(isinstance(table.admit_or_refuse(honest, 60), admission.CircuitSource) for _ in range(10))
         is room_left
     )
+
+
+@pytest.mark.parametrize("pattern", ["2600:1:2:{:x}::1", "2600:1:{:x}::1"])
+def test_a_user_who_came_during_a_flood_from_many_addresses_is_served_soon_after_it(pattern):
+    table, _ = neighbours(0)
+    table._links.is_relay = lambda address: False
+    reader = SimpleNamespace(address=("10.8.0.1", 7000), neighbour_key=b"")
+    for number in range(8000):
+        flooder = SimpleNamespace(address=(pattern.format(number), 7000), neighbour_key=b"")
+        table.admit_or_refuse(reader if number % 80 == 79 else flooder, number / 80)
+        if number % 240 == 0:
+            table.forget_idle_sources(number / 80)
+    answers = []
+    for now in range(100, 140):
+        table.forget_idle_sources(now)
+        answers.append(table.admit_or_refuse(reader, now))
+    assert all(isinstance(answer, admission.CircuitSource) for answer in answers[15:])

@@ -15,7 +15,7 @@ from lanternfish.host import Host, TokenBucket, budget, evict_oldest_entries
 from lanternfish.link import handshake, probe
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE
 from lanternfish.link.session import Session
-from lanternfish.link.sources import netblock_of
+from lanternfish.link.sources import SharedRation, Source, netblock_of
 from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, Malformed
 
@@ -91,11 +91,12 @@ class LinkAcceptor:
         self._cookie_key = host.random.randbytes(32)
         self._netblocks: dict[str, TokenBucket] = {}
         self._unproven = TokenBucket(HANDSHAKE_BURST)
-        self._proven = TokenBucket(HANDSHAKE_BURST)
+        self._proven = SharedRation(HANDSHAKE_BURST)
         # The token buckets for each kind of answer. Their burst sizes are in cells.
         self._unproven_replies = TokenBucket(128)
-        self._proven_replies = TokenBucket(64)
-        self._cookies = TokenBucket(32)
+        self._proven_replies = SharedRation(64)
+        self._cookies = TokenBucket(16)
+        self._cookies_by_source = SharedRation(16)
         self._resets = TokenBucket(32)
         self._idle_pongs = TokenBucket(128)
 
@@ -117,7 +118,7 @@ class LinkAcceptor:
                 return
         elif not self._admits_unproven(known is not None, now):
             self._host.drops["handshake without cookie"] += 1
-            if self._within_rate_limit(self._cookies, COOKIE_UPLINK_FRACTION, now):
+            if self._may_send_cookie(source, now):
                 self._answer(
                     handshake.encode_cookie_reply(hello.message, self._cookie(source, period)), source, now
                 )
@@ -128,6 +129,10 @@ class LinkAcceptor:
             self._host.drops["bad handshake"] += 1
             return
         self._answer(index + known.reply, source, now)
+
+    def source_at(self, address: Address) -> Source:
+        """Returns the source of a neighbour that is known only by its address."""
+        return address if self._is_relay(address) else netblock_of(address, self._testing)
 
     def answer_probe(self, datagram: bytes, source: Address, now: float) -> bool:
         """Answers a datagram if it is a path-MTU PROBE. Returns whether it was one."""
@@ -145,9 +150,9 @@ class LinkAcceptor:
         )
         return Session(keys, index, message[:SESSION_INDEX_SIZE]), reply
 
-    def send_path_challenge(self, cell: bytes, address: Address, now: float) -> None:
-        """Sends a path challenge to an address that a link's neighbour may have moved to."""
-        if self._within_rate_limit(self._proven_replies, REPLY_UPLINK_FRACTION, now):
+    def send_path_challenge(self, cell: bytes, old: Address, address: Address, now: float) -> None:
+        """Sends a path challenge to an address that a link's neighbour may have moved to from `old`."""
+        if self._proven_replies.try_take(self.source_at(old), self._cells_per_s(REPLY_UPLINK_FRACTION), now):
             self._uplink.send_handshake(cell, address, now)
 
     def may_answer_idle_ping(self, address: Address, now: float) -> bool:
@@ -185,12 +190,26 @@ class LinkAcceptor:
                 evict_oldest_entries(self._netblocks, MAX_TRACKED_NETBLOCKS)
             if self._is_busy() or not self._netblocks[netblock].try_take(HANDSHAKES_PER_NETBLOCK_PER_S, now):
                 return False
-        return self._proven.try_take(PROVEN_HANDSHAKES_PER_S, now) and self._within_rate_limit(
-            self._proven_replies, REPLY_UPLINK_FRACTION, now
+        charged = self.source_at(source)
+        return self._proven.try_take(charged, PROVEN_HANDSHAKES_PER_S, now) and self._proven_replies.try_take(
+            charged, self._cells_per_s(REPLY_UPLINK_FRACTION), now
+        )
+
+    def _may_send_cookie(self, address: Address, now: float) -> bool:
+        """Half of the cookies are shared fairly among sources, and the other half go to whoever asks first.
+
+        The address is not yet proven. With fair shares alone, a forger could use up a victim's share.
+        """
+        per_second = self._cells_per_s(COOKIE_UPLINK_FRACTION / 2)
+        return self._cookies.try_take(per_second, now) or self._cookies_by_source.try_take(
+            self.source_at(address), per_second, now
         )
 
     def _within_rate_limit(self, bucket: TokenBucket, fraction: float, now: float) -> bool:
-        return bucket.try_take(fraction * self._uplink.rate / CELL_WIRE_BYTES, now)
+        return bucket.try_take(self._cells_per_s(fraction), now)
+
+    def _cells_per_s(self, uplink_fraction: float) -> float:
+        return uplink_fraction * self._uplink.rate / CELL_WIRE_BYTES
 
     def _answer(self, start: bytes, address: Address, now: float) -> None:
         self._uplink.send_handshake(handshake.pad_to_cell_size(start, self._host.random), address, now)

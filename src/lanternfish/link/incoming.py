@@ -57,7 +57,10 @@ class IncomingLink(SealedLink):
                 self._challenge = source, self._host.random.randbytes(handshake.RESET_TOKEN_SIZE)
             self._challenged_at = now
             self._acceptor.send_path_challenge(
-                self._seal(CellKind.CHALLENGE << CELL_KIND_SHIFT, self._challenge[1]), source, now
+                self._seal(CellKind.CHALLENGE << CELL_KIND_SHIFT, self._challenge[1]),
+                self.address,
+                source,
+                now,
             )
 
     def _answer_ping(self, now: float) -> None:

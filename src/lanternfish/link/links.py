@@ -21,12 +21,14 @@ from lanternfish.link.uplink import Uplink
 from lanternfish.link.uplink_estimator import MIN_QUEUE_DELAY_S, NEIGHBOURS_PINGED_FOR_DELAY, UplinkEstimator
 from lanternfish.wire import Address, sizes
 
-# Limits on incoming links. At either limit, an old link without circuits is closed to make room. If there is
-# no such link, the new link is refused.
+# The limit on incoming links. In a full table, `_loser_in_full_table` chooses which link gives way.
 MAX_INCOMING_LINKS = budget.INCOMING_LINKS.max_entries
-# The limit is generous because many users may share one address behind NAT.
+# The limit for each source, listed relays included. It is generous because many users may share one address
+# behind NAT. At the limit, the source's own oldest idle link is closed, or else the new link is refused.
 MAX_INCOMING_LINKS_PER_NETBLOCK = 128
 MAX_EVICTION_CANDIDATES = 128
+# An idle link that was heard this recently may be a newcomer's, which is about to carry its first circuit.
+RECENTLY_HEARD_S = 10.0
 # The links of listed relays are protected from eviction, up to this fraction of the link table. The rest of
 # the table stays available to other nodes, such as users and authorities.
 MAX_PROTECTED_LINKS_FRACTION = 0.75
@@ -89,9 +91,9 @@ class Links:
         self.by_token: dict[bytes, OutgoingLink] = {}
         self.held = 0  # The number of cells that are waiting for their links to open.
         self._outgoing: dict[tuple[Address, bytes] | DummyLink, OutgoingLink] = {}
-        # The incoming links, oldest first, each with the address from which it was opened.
-        self._incoming: dict[SealedLink, Address] = {}
-        self._by_netblock: dict[str, dict[SealedLink, Address]] = {}
+        # The incoming links, oldest first, each with the address and the source that opened it.
+        self._incoming: dict[SealedLink, tuple[Address, Source]] = {}
+        self._by_source: dict[Source, dict[SealedLink, None]] = {}
         self._newest_by_address: dict[Address, SealedLink] = {}
         # The relays' links that are protected from eviction when the link table is full.
         self._protected: set[SealedLink] = set()
@@ -213,12 +215,11 @@ class Links:
         """Whether any open outgoing link has received a cell since the given time."""
         return any(link.is_open and link.heard_at > then for link in self._outgoing.values())
 
-    def queued_message_count(self, address: Address) -> int:
-        """Counts the messages queued in the uplink for all incoming links from an address's netblock."""
-        return sum(
-            link.queued_message_count
-            for link in self._by_netblock.get(netblock_of(address, self.testing), ())
-        )
+    def queued_message_count(self, link: Link) -> int:
+        """Counts the messages queued in the uplink for all the links of the source that opened `link`."""
+        if isinstance(link, SealedLink) and link in self._incoming:
+            return sum(each.queued_message_count for each in self._by_source[self._incoming[link][1]])
+        return link.queued_message_count
 
     def status(self, now: float) -> dict[str, Any]:
         uplink = self.uplink
@@ -258,12 +259,12 @@ class Links:
         if self.standing.get(link.neighbour_key) is link:
             del self.standing[link.neighbour_key]
         self._protected.discard(link)
-        opened_from = self._incoming.pop(link)
+        opened_from, source = self._incoming.pop(link)
         if self._newest_by_address.get(opened_from) is link:
             del self._newest_by_address[opened_from]
-        del self._by_netblock[link.netblock][link]
-        if not self._by_netblock[link.netblock]:
-            del self._by_netblock[link.netblock]
+        del self._by_source[source][link]
+        if not self._by_source[source]:
+            del self._by_source[source]
 
     def _admit(self, acceptor: LinkAcceptor, datagram: bytes, source: Address, now: float) -> None:
         opened = acceptor.half_open[datagram[:SESSION_INDEX_SIZE]]
@@ -272,15 +273,13 @@ class Links:
             self.host.drops["forged or repeated cell"] += 1
             return
         acceptor.forget_half_open_link(opened.session.index)
-        siblings = self._by_netblock.get(netblock_of(opened.address, self.testing), {})
-        fits = self.is_relay(opened.address) or self._make_room(
-            siblings, MAX_INCOMING_LINKS_PER_NETBLOCK, now
-        )
-        if not fits or not self._make_room(self._incoming, int(MAX_INCOMING_LINKS * self.host.room), now):
+        holder = acceptor.source_at(opened.address)
+        if not self._make_room(holder, now):
             self.host.drops["too many links"] += 1
             return
         link = IncomingLink(self, acceptor, opened, now)
-        self._incoming[link] = self._by_netblock.setdefault(link.netblock, {})[link] = opened.address
+        self._incoming[link] = opened.address, holder
+        self._by_source.setdefault(holder, {})[link] = None
         self._newest_by_address[opened.address] = link
         link.receive(opened.session, cell, source, now)
 
@@ -308,16 +307,37 @@ class Links:
         for link in list(itertools.islice(idle, math.ceil(max(0, len(links) - limit)))):
             link.close(now)
 
-    def _make_room(self, links: dict[SealedLink, Address], limit: int, now: float) -> bool:
-        if len(links) < limit:
+    def _make_room(self, source: Source, now: float) -> bool:
+        """Closes a link if that is needed for `source` to have one more. Returns whether there is room."""
+        own = self._by_source.get(source, {})
+        if len(own) >= MAX_INCOMING_LINKS_PER_NETBLOCK:
+            loser = next(filter(self._is_idle, own), None)
+        elif len(self._incoming) >= int(MAX_INCOMING_LINKS * self.host.room):
+            loser = self._loser_in_full_table(len(own), now)
+        else:
             return True
-        for link in list(itertools.islice(links, MAX_EVICTION_CANDIDATES)):
+        if loser:
+            loser.close(now)
+        return loser is not None
+
+    def _loser_in_full_table(self, held: int, now: float) -> SealedLink | None:
+        """Chooses the link that gives way to a source that holds `held` links, if any does.
+
+        The first choice is an idle link that has been silent for some time. The second is the least used link
+        of the source that holds the most. The last is any idle link of a source that holds more than `held`.
+        """
+        just_used = None
+        for link in list(itertools.islice(self._incoming, MAX_EVICTION_CANDIDATES)):
             if self._is_idle(link):
-                link.close(now)
-                return True
-            # A link that is in use moves to the back, so that the next eviction search examines other links.
-            links[link] = links.pop(link)
-        return False
+                if now - link.heard_at >= RECENTLY_HEARD_S:
+                    return link
+                if not just_used and len(self._by_source[self._incoming[link][1]]) > held:
+                    just_used = link
+            # The link moves to the back, so that the next eviction search examines other links.
+            self._incoming[link] = self._incoming.pop(link)
+        most = max(self._by_source.values(), key=len, default={})
+        exposed = (link for link in most if len(most) > held + 1 and not self._protect_from_eviction(link))
+        return min(exposed, key=lambda link: (bool(link.circuits), link.heard_at), default=just_used)
 
     def _ping_other_neighbours(self, neighbours: Container[str], now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))
