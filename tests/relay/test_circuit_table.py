@@ -1,6 +1,7 @@
 import gc
 from collections import Counter
 from functools import partial
+from random import Random
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -8,7 +9,7 @@ import pytest
 
 from lab import MBIT
 from lab.rigs.onion import MEET, SAY, CircuitTestbed
-from lanternfish.host import no_op_callback
+from lanternfish.host import Host, no_op_callback
 from lanternfish.link import CellKind
 from lanternfish.onion import CloseReason
 from lanternfish.onion.layers import encode_cell_plaintext
@@ -231,6 +232,48 @@ def test_a_replayed_create_is_not_acted_on_again():
     bed.sim.run(1)
     assert bed.held == [0, 0, 0]
     assert bed.machines[0].node.circuit_table.status()["circuits_admitted"] == 1
+
+
+@pytest.mark.parametrize(
+    ("age_s", "stops_gently"),
+    [
+        (1, True),
+        (6, False),
+        pytest.param(
+            1,
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the last seconds are not yet saved"
+            ),
+        ),
+    ],
+)
+def test_a_replayed_create_is_not_acted_on_after_a_restart(age_s, stops_gently):
+    bed = CircuitTestbed(relays=1)
+    relay, create = bed.machines[0], bed.begin(path=(0,)).circuit._handshake.create
+    bed.sim.run(age_s)
+    assert relay.node.circuit_table.status()["circuits_admitted"] == 1
+    if stops_gently:
+        relay.node.circuit_table.drain(bed.sim.now)
+        bed.sim.run(0.2)
+    relay.restart()
+    link = bed.add_user("replayer").links.connect(relay.address, bed.relays[0].key, bed.sim.now)
+    link.create_flow_queue(77).push(CellKind.CREATE, create, bed.sim.now)
+    bed.sim.run(2)
+    assert link.is_open and relay.node.circuit_table.status()["circuits_admitted"] == 0
+
+
+def test_the_saved_memory_of_creates_is_bounded_and_keeps_the_newest():
+    memory, creates = {}, [b"\0" + number.to_bytes(8) for number in range(100_000)]
+    for start in range(0, len(creates), 20_000):
+        seen = replays.SavedReplayCache(Host(Random(1), 0, memory))
+        for create in creates[start : start + 20_000]:
+            seen.add(create, 0)
+        seen.save(0)
+        memory = seen._host._memory
+    seen = replays.SavedReplayCache(Host(Random(1), 0, memory))
+    assert all(create in seen for create in creates[-replays.REPLAY_CACHE_ENTRIES_PER_GENERATION :])
+    assert creates[0] not in seen and sum(map(len, memory.values())) < 600_000
 
 
 def test_the_memory_of_creates_is_bounded(monkeypatch):

@@ -4,13 +4,20 @@ The first message of a handshake can be replayed. Without this check, the previo
 repeat the same extension or request many times, in a pattern that an accomplice could recognise.
 """
 
-from lanternfish.host import budget
+from lanternfish.host import Host, budget
 
 # The replay cache keeps two generations of this many entries. When the newer is full, the older is discarded.
 REPLAY_CACHE_ENTRIES_PER_GENERATION = budget.REPLAY_MARKS.max_entries // 2
 # A CREATE is remembered by this many bytes of its ephemeral key. An attacker cannot aim for a collision with
 # a key that it has not seen.
 _FINGERPRINT_BYTES = 8
+
+# The fingerprints are saved in a ring of pages, so that each save writes little.
+SAVED_REPLAY_PAGE_KEY = "replays-{}"
+FINGERPRINTS_PER_PAGE = 256
+SAVED_PAGES = 2 * REPLAY_CACHE_ENTRIES_PER_GENERATION // FINGERPRINTS_PER_PAGE
+REPLAY_SAVE_DELAY_S = 5.0  # A crash forgets the CREATE cells of at most this many seconds.
+_PAGE_NUMBER_BYTES = 8
 
 
 class ReplayCache:
@@ -25,9 +32,46 @@ class ReplayCache:
         return fingerprint in self._newer or fingerprint in self._older
 
     def add(self, create: bytes) -> None:
+        self._remember(_fingerprint(create))
+
+    def _remember(self, fingerprint: int) -> None:
         if len(self._newer) >= REPLAY_CACHE_ENTRIES_PER_GENERATION:
             self._older, self._newer = self._newer, set()
-        self._newer.add(_fingerprint(create))
+        self._newer.add(fingerprint)
+
+
+class SavedReplayCache:
+    """A replay cache that outlasts a restart, as the onion keys that open the CREATE cells do."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._cache = ReplayCache()
+        self._timer = host.timer(self.save)
+        saved = (host.load_saved_value(SAVED_REPLAY_PAGE_KEY.format(slot)) for slot in range(SAVED_PAGES))
+        pages = sorted(filter(None, saved))
+        for page in pages:
+            for start in range(_PAGE_NUMBER_BYTES, len(page), _FINGERPRINT_BYTES):
+                self._cache._remember(int.from_bytes(page[start : start + _FINGERPRINT_BYTES]))
+        # The newest page: its serial number, and then its fingerprints.
+        self._page = pages[-1] if pages else bytes(_PAGE_NUMBER_BYTES)
+
+    def __contains__(self, create: bytes) -> bool:
+        return create in self._cache
+
+    def add(self, create: bytes, now: float) -> None:
+        self._cache.add(create)
+        if len(self._page) >= _PAGE_NUMBER_BYTES + FINGERPRINTS_PER_PAGE * _FINGERPRINT_BYTES:
+            self.save(now)
+            self._page = (self._page_number + 1).to_bytes(_PAGE_NUMBER_BYTES)
+        self._page += _fingerprint(create).to_bytes(_FINGERPRINT_BYTES)
+        self._timer.set_no_later_than(now + REPLAY_SAVE_DELAY_S)
+
+    def save(self, now: float) -> None:
+        self._host.save_value(SAVED_REPLAY_PAGE_KEY.format(self._page_number % SAVED_PAGES), self._page)
+
+    @property
+    def _page_number(self) -> int:
+        return int.from_bytes(self._page[:_PAGE_NUMBER_BYTES])
 
 
 def _fingerprint(create: bytes) -> int:

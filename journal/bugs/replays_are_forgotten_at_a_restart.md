@@ -1,0 +1,19 @@
+# A relay forgot at each restart which CREATE cells it had seen
+
+**How it showed.** Found by reading. After a restart, the previous hop could replay any CREATE of the last week once
+more, and make the relay repeat its extension or request.
+
+**Cause.** The onion keys were saved across restarts, but the replay cache was not.
+
+**Fix.** The cache's fingerprints are saved, within five seconds and at the start of a shutdown. One part is still open:
+a crash forgets the last five seconds, and each of those cells can be replayed once.
+
+**Test.** `test_a_replayed_create_is_not_acted_on_after_a_restart` in `tests/relay/test_circuit_table.py`. Its case of a
+crash after one second is a strict expected failure.
+
+**Cost.** Up to 0.5 MB in `relay.db`, under new keys that earlier releases ignore, and one small write every five
+seconds while circuits arrive.
+
+**Failed attempts.** Two ways to close the last seconds were rejected without a trial. Syncing before each CREATE is
+acted on would make every circuit wait for three volunteers' disks, and a full disk would shut the relay. Erasing the
+onion key after a crash would make the relay useless until every user had the next list.
