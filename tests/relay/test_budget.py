@@ -171,6 +171,25 @@ def test_a_small_relay_collects_its_young_objects_before_they_are_many(threshold
     assert generations == [1] * 4
 
 
+def test_limits_return_to_normal_although_the_process_stays_large(thresholds, monkeypatch):
+    monkeypatch.setattr(gc, "collect", lambda *_: 0)
+    world, size = World(1, relays=1), [budget.MAX_RESIDENT_BYTES - 6 * MIB]
+    host = world.relays[0].host
+    memory_usage.monitor_memory(world.relays[0].node, world.sim.now, lambda: size[0])
+
+    def room_after(seconds, growth=0):
+        size[0] += growth
+        world.sim.run(seconds)
+        return host.room
+
+    assert room_after(50) < 1 == room_after(15) == room_after(1, MIB // 2)
+    assert room_after(0.5, 2 * MIB) == room_after(110) < 1 == room_after(15)
+    assert room_after(0.5, 4 * MIB) == room_after(600) < 1, (
+        "beyond its largest size, a relay must not grow again"
+    )
+    assert room_after(0.5, -2 * MIB) == 1
+
+
 def test_only_a_large_relay_stops_for_full_collections(thresholds):
     world, size = World(1, relays=1), [100 * MIB]
     memory_usage.monitor_memory(world.relays[0].node, world.sim.now, lambda: size[0])

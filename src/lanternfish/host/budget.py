@@ -71,7 +71,7 @@ def allowed_table_fraction(resident: int) -> float:
 
     The fraction depends only on the current size. The allocator seldom returns memory to the operating
     system, so a relay that shed load until its size fell would never stop shedding. Instead, the freed memory
-    is reused and the process stops growing.
+    is reused and the process stops growing. operator/memory_usage.py later restores the limits.
     """
     steps = (
         TABLE_SHRINK_STEPS

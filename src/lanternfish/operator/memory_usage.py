@@ -2,6 +2,7 @@
 
 import gc
 import logging
+import math
 from collections.abc import Callable
 
 from lanternfish.host import budget
@@ -20,14 +21,39 @@ MEMORY_CHECK_INTERVAL_S = 0.25
 FULL_GC_ABOVE_BYTES = 128 * budget.MIB
 UNREACHABLE_GC_THRESHOLD = 2**31 - 1  # A garbage collector threshold so high that it is never reached.
 
+# The allocator seldom returns freed memory, so a process stays large after the load that made it grow. This
+# long after it last shed load, a relay therefore restores its limits, and reuses that memory. It sheds load
+# again if it grows by more than the margin. The wait then doubles, so that repeated floods gain very little.
+RESTORE_LIMITS_AFTER_S = 60.0
+REGROWTH_MARGIN_BYTES = budget.MIB
+
+
+class _Restoration:
+    """Decides when the memory that a relay has grown to no longer counts against its limits."""
+
+    def __init__(self) -> None:
+        self._accepted = 0
+        self._wait_s = RESTORE_LIMITS_AFTER_S
+        self._due = math.inf
+
+    def on_load_shed(self, now: float) -> None:
+        self._due = now + self._wait_s
+
+    def size_that_counts(self, resident: int, now: float) -> int:
+        if now >= self._due and resident <= budget.MAX_RESIDENT_BYTES:
+            self._accepted = min(resident + REGROWTH_MARGIN_BYTES, budget.MAX_RESIDENT_BYTES)
+            self._due, self._wait_s = math.inf, 2 * self._wait_s
+        return resident if resident > self._accepted else min(resident, budget.MEMORY_WITH_FULL_TABLES_BYTES)
+
 
 def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resident_memory_bytes) -> None:
     def look(now: float) -> None:
         timer.set(now + MEMORY_CHECK_INTERVAL_S)
         before, resident = node.host.room, weigh()
-        node.on_memory_measured(resident, now)
+        node.on_memory_measured(restoration.size_that_counts(resident, now), now)
         _keep_collections_short(resident)
         if node.host.room < before:
+            restoration.on_load_shed(now)
             log.warning(
                 "This relay has grown to %d MiB, so it is shedding load to stay within %d MiB.",
                 resident // budget.MIB,
@@ -36,6 +62,7 @@ def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resid
             # A full collection is scheduled, because uncollected garbage may be what made the relay grow.
             node.host.timer(lambda now: gc.collect(), now)
 
+    restoration = _Restoration()
     timer = node.host.timer(look, now)
 
 
