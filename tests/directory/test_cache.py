@@ -50,7 +50,7 @@ class Mirror:
         self.links, client = Links(node.host, ceiling=10 * MBIT), node.directory_client
         client._timer.cancel()
         client.caught_up = True
-        DirectoryCache(node.host, self.links, client, sheds_load=sheds_load)
+        self.cache = DirectoryCache(node.host, self.links, client, sheds_load=sheds_load)
         network = network_of("abd")
         last = consensus_of([], UNIX_TIME_AT_START - 600, by="ab", successor=network)
         for period in range(48):
@@ -125,3 +125,8 @@ def test_lists_take_a_tenth_of_a_relays_uplink_which_the_sources_share_equally(a
     mirror.run(6)
     mirror.ask(late := Asker("30.0.0.0"), name=mirror.whole, parts=range(16))
     assert len(late.parts) == 16, "the flood's address is still behind its own backlog"
+
+
+def test_old_lists_share_their_unchanged_records_even_if_each_arrived_in_full():
+    kept = [record for _, records in Mirror().cache._history.values() for record in records]
+    assert len(set(map(id, kept))) == len(set(kept))

@@ -78,7 +78,11 @@ class DirectoryCache:
 
     def _keep(self, consensus: Consensus, now: float) -> None:
         self._names.clear()
-        self._history[consensus.header.digest] = consensus.serial, consensus.records
+        # A consensus that arrived in full has its own copy of each record, so the earlier copies are reused.
+        _, previous = next(reversed(self._history.values()), (0, ()))
+        known = dict(zip(previous, previous, strict=True))
+        records = tuple(map(known.get, consensus.records, consensus.records))
+        self._history[consensus.header.digest] = consensus.serial, records
         evict_oldest_entries(self._history, MAX_CACHED_CONSENSUSES)
 
     def _on_ask(self, link: Link, reader: Reader, now: float) -> None:

@@ -1,0 +1,16 @@
+# Old relay lists that arrived in full each kept their own records
+
+**How it showed.** When the siege was given 48 old lists, the relay weighed 72 MiB before any attack, where the budget
+allows 42.
+
+**Cause.** The budget assumes that lists share their unchanged records, which was true only of lists that arrived as
+differences.
+
+**Fix.** The cache reuses the previous list's copy of each record.
+
+**Test.** `test_old_lists_share_their_unchanged_records_even_if_each_arrived_in_full` in
+`tests/directory/test_cache.py`.
+
+**Cost.** Less than a millisecond for each new list.
+
+**Failed attempts.** None.
