@@ -132,7 +132,7 @@ def _unpublished(host, links, directory_client, identity, *_) -> SimpleNamespace
 def running(setting: Setting) -> Iterator[Net]:
     net = Net(setting)
     with (
-        patch.object(DirectoryClient, "_restore", lambda client: setattr(client, "current", net.listed)),
+        patch.object(DirectoryClient, "_restore", lambda client, now: setattr(client, "current", net.listed)),
         patch.object(DirectoryClient, "_advance", no_op_callback),
         patch("lanternfish.node.relay.RelayPublisher", _unpublished),
     ):
