@@ -145,6 +145,16 @@ class Federation:
         self.sim.run(count * directory_client(self.a if self.a.running else self.b).periods.consensus)
 
 
+def production_federation(relays: int, seed: int = 1) -> Federation:
+    """Returns a settled federation with the production periods, because the testing ones hide some faults."""
+    return Federation(seed, Weather(rtt=0.1), relays=relays, testing=False).settled(3600)
+
+
+def run_to_second(sim: Simulator, second: float) -> None:
+    """Runs to the given second of the next ten-minute period."""
+    sim.run(600 - sim.now % 600 + second)
+
+
 class ConsensusServer:
     """An authority that only serves its consensus, and does not probe the fake relays listed in it."""
 

@@ -21,7 +21,7 @@ def blocked_waits(machine):
 class DualStack(Federation):
     """Every machine has an IPv6 address too. `blocked` says in which family users' UDP is dropped."""
 
-    def __init__(self):
+    def __init__(self, relays_have_ipv6=True):
         super().__init__(relays=0)
         self.blocked = "IPv4"
         self.sim.taps.append(self._route)
@@ -31,6 +31,11 @@ class DualStack(Federation):
         for name in "abc":
             self.machines[name].wipe()
             self.start(name, self.network)
+        if not relays_have_ipv6:
+            for _ in range(4):
+                self.relay()
+            self.settled()
+            return
         relays = [self.relay(address6=(f"2600:{number + 5}::1", 7000)) for number in range(4)]
         self.settled().sim.run_until(lambda: all(listing(relay, self.a).address6 for relay in relays))
 
@@ -75,6 +80,17 @@ def test_a_reader_turns_to_ipv6_when_ipv4_stays_silent_and_back_to_its_old_guard
     network.blocked = "IPv6"
     sim.run(40)
     assert network.builds_a_circuit(user) and user.memory["entries-download"] == ipv4_guards
+
+
+@pytest.mark.parametrize("relays_have_ipv6", [False, True])
+def test_a_reader_who_turned_to_ipv6_goes_on_trying_ipv4(relays_have_ipv6):
+    network = DualStack(relays_have_ipv6)
+    user, sim = network.user(), network.sim
+    sim.run(60)
+    assert not user.host.has_ipv4
+    network.blocked = None
+    sim.run(20)
+    assert user.host.has_ipv4 and network.builds_a_circuit(user)
 
 
 def test_a_reader_whose_ipv4_works_never_uses_ipv6():

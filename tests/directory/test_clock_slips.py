@@ -2,9 +2,11 @@
 
 import pytest
 
-from lab.rigs.directory import Federation, listing
+from lab.rigs.directory import Federation, directory_client, listing, production_federation, run_to_second
 from lanternfish.directory.authority.gossip import Gossip
 from lanternfish.directory.consensus import SignatureSubject
+from lanternfish.directory.periods import DAY, HOUR, MINUTE
+from lanternfish.directory.shared_random import MIN_SHARED_RANDOM_LEAD_TIME_S
 
 YEAR = 365 * 86400
 
@@ -48,3 +50,69 @@ def test_an_authority_whose_clock_goes_back_does_not_vote_twice_in_a_period(rest
         slipping.restart()
     federation.sim.run(120)
     assert 0 < before <= len(serials) == len(set(serials))
+
+
+def set_clocks(machines, error):
+    for machine in machines:
+        machine.host.unix_offset += error - machine.clock_error
+        machine.clock_error = error
+
+
+@pytest.mark.parametrize("error", [YEAR, HOUR, -YEAR])
+def test_correcting_two_wrong_clocks_is_enough_and_costs_no_later_period(error):
+    federation = production_federation(relays=4)
+    sim, wrong, relay = federation.sim, (federation.a, federation.b), federation.relays[0]
+    set_clocks(wrong, error)
+    sim.run(2 * HOUR)
+    assert abs(directory_client(relay).status(sim.now)["age_s"] + error) < 20 * MINUTE
+    set_clocks(wrong, 0)
+    newcomer = federation.relay()
+    run_to_second(sim, 200)
+    federation.periods(1)
+    for _ in range(12):
+        federation.periods(1)
+        assert 0 < directory_client(relay).status(sim.now)["age_s"] < 10 * MINUTE
+    assert listing(newcomer, relay)
+    assert not any(machine.reported("equivocation") for machine in sim.machines.values())
+    if error == HOUR:
+        assert directory_client(relay).consensus.serial % 600 == 0  # Earlier releases can vote again.
+
+
+def test_a_brief_jump_of_two_clocks_dates_no_list():
+    federation = production_federation(relays=4)
+    ages = []
+    client = directory_client(federation.c)
+    client.on_consensus.append(lambda consensus, now: ages.append(client.status(now)["age_s"]))
+    run_to_second(federation.sim, 590)
+    set_clocks((federation.a, federation.b), YEAR)
+    federation.periods(1)
+    set_clocks((federation.a, federation.b), 0)
+    federation.periods(3)
+    assert ages and min(ages) > 0
+
+
+def test_a_hostile_authority_gains_nothing_by_following_a_wrong_clock():
+    federation = production_federation(relays=4)
+    sim, cheat, relay = federation.sim, federation.a, federation.relays[0]
+    cheat.node.authority.gossip.is_clock_outvoted = lambda now: False
+    set_clocks((cheat, federation.b), YEAR)
+    sim.run_until(lambda: directory_client(relay).status(sim.now)["age_s"] < -DAY, HOUR, 1)
+    set_clocks([federation.b], 0)
+    newcomer = federation.relay()
+    sim.run_until(lambda: listing(newcomer, relay), 40 * MINUTE, 1)
+
+
+def test_shared_random_values_and_onion_keys_are_renewed_after_a_list_from_the_future():
+    federation = Federation().settled()
+    authorities, relay = (federation.a, federation.b, federation.c), federation.relays[0]
+    set_clocks(authorities, YEAR)
+    federation.periods(12)
+    set_clocks(authorities, 0)
+    federation.periods(8)
+    onion_key = listing(relay, federation.a).onion_key
+    set_clocks(authorities, 10 * DAY)
+    federation.periods(12)
+    consensus = directory_client(relay).consensus
+    due = (consensus.serial + MIN_SHARED_RANDOM_LEAD_TIME_S) // DAY + 2
+    assert due in dict(consensus.header.shared_random.values)
+    assert listing(relay, federation.a).onion_key != onion_key

@@ -87,13 +87,16 @@ def test_a_relay_can_withdraw_and_return():
     federation.sim.run_until(lambda: len(relay.reported("ready")) == 2)
 
 
-def test_a_relay_behind_a_firewall_is_told_so():
-    federation = Federation(relays=0)
+@pytest.mark.parametrize("seed", range(5))
+def test_a_relay_behind_a_firewall_is_told_so(seed):
+    federation = Federation(seed, relays=0)
     relay = federation.relay()
     relay.node.links._acceptor = None  # it accepts no links, but its own work
     federation.sim.run(40)
     assert not listing(relay, federation.a)
-    assert "cannot reach" in relay.reported("waiting")[-1]["cause"]
+    # It is told while it waits only if it has not been listed as outbound-only by then.
+    assert all("cannot reach" in wait["cause"] for wait in relay.reported("waiting")[-1:])
+    assert "cannot be reached" in relay.reported("reach")[-1]["message"]
 
 
 def test_a_user_follows_the_list_through_its_own_guards_alone():
@@ -205,13 +208,15 @@ def test_an_authority_with_an_old_disk_does_not_hand_its_list_to_a_new_client():
 def test_two_wiped_authorities_wait_for_the_third_instead_of_founding_anew():
     federation = Federation().settled()
     everyone = directory_client(federation.c).current.relays
-    federation.c.cut()
+    for holder in federation.c, *federation.relays:  # Any of them could supply the list.
+        holder.cut()
     for authority in federation.a, federation.b:
         authority.wipe()
         authority.restart()
     federation.periods(8)
     assert SAVED_CONSENSUS_KEY not in federation.a.memory
-    federation.c.heal()
+    for holder in federation.c, *federation.relays:
+        holder.heal()
     federation.periods(8)
     assert directory_client(federation.a).current.relays == everyone
 

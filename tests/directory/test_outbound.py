@@ -347,6 +347,17 @@ def test_with_real_periods_a_relay_that_loses_its_open_port_soon_says_so_and_ser
     assert outbound_listing(relay, federation.a) and relay.reported("reach")
 
 
+def test_a_relay_that_has_lost_its_open_port_cannot_win_back_a_vote_by_knocking():
+    federation = Federation(7, testing=False).settled(30 * MINUTE)
+    sim, relay = federation.sim, federation.relays[0]
+    known = federation.a.node.authority.reachability._known_relays.relays
+    relay.hide("firewall")
+    sim.run_until(lambda: key_of(relay) not in known, 10 * MINUTE, 1)
+    for _ in range(60):
+        sim.run(10)
+        assert key_of(relay) not in known or known[key_of(relay)].outbound_only
+
+
 def test_a_relay_that_was_moved_behind_a_strangers_forwarder_tells_its_owner_and_moves_back():
     federation = Federation().settled()
     sim, relay = federation.sim, federation.relays[0]

@@ -93,9 +93,7 @@ def _record(data: bytes) -> None:
 
 def _document(data: bytes) -> None:
     consensus = CONSENSUS.parse_and_verify_next(data)
-    assert consensus.recency_key in (CONSENSUS.recency_key, HANDOVER.recency_key, LATER.recency_key), (
-        "a forged list was believed"
-    )
+    assert consensus.header in (CONSENSUS.header, HANDOVER.header, LATER.header), "a forged list was believed"
     decode_relay_records(consensus.records, {})
 
 

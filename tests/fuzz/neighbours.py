@@ -144,7 +144,7 @@ class Siege:
             link._end(self.loop.now)
 
     def ask(self) -> None:
-        held = self.script.pick((CONSENSUS.recency_key, (0, bytes(32))))
+        held = self.script.pick(((CONSENSUS.serial, CONSENSUS.header.digest), (0, bytes(32))))
         self.say(MessageType.ASK, ConsensusRequest(*held, NO_DOCUMENT_ID, (0, 1, 4)).encode())
 
     def answer_ask(self) -> None:
@@ -278,13 +278,13 @@ def authority(script: Script) -> None:
         serial = (START + int(siege.loop.now)) // 3 * 3 + script.pick((0, 0, 3, -3))
         subject = script.pick(list(SignatureSubject))
         body, digest = b"", script.take(1) * 32
-        voting_round = siege.victim.authority.voting._voting_rounds.get(serial)
+        voting_round = siege.victim.authority.voting._round
         if subject is SignatureSubject.VOTE:
             successor: Network | None = script.pick((None, None, network_of("abd", True), network_of("d")))
             vote = Vote(records_of(RELAYS[: script.byte() % 4]), bytes(16), bytes(16), successor)
             body = script.spoil(vote.encode(directory_client.consensus), 1000)
             digest = hashlib.sha256(body).digest()
-        elif voting_round and voting_round.outcome and not script.flag():
+        elif voting_round.serial == serial and voting_round.outcome and not script.flag():
             digest = voting_round.outcome[0].digest
         label = bytes([subject, seat, 1]) + serial.to_bytes(8) + digest
         label += signer.sign(statement_to_sign(subject, network, serial, digest))

@@ -3,9 +3,13 @@
 A node trusts the authorities in its network file until a majority of them sign a consensus that names their
 successors. The header of such a consensus is called a handover. Handovers are sent with later consensuses, so
 old network files keep working.
+
+Consensuses are ordered by their handovers first, and then by a counter. Their serials are only dates, so a
+consensus that was signed under a wrong clock is superseded like any other.
 """
 
 import hashlib
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
@@ -31,6 +35,10 @@ MAX_HEADER_EXTENSIONS_SIZE = 1024
 # A consensus carries at most this many past changes of the authorities. Network files older than the oldest
 # retained change stop working.
 MAX_AUTHORITY_HANDOVERS = 64
+
+# The header's extensions: its counter, the digest of the handovers before it, and the highest serial of any
+# earlier consensus, which is present only while that serial lies in the future.
+COUNTER_EXTENSION_TYPE, HANDOVERS_EXTENSION_TYPE, FURTHEST_SERIAL_EXTENSION_TYPE = 1, 2, 3
 
 
 class SignatureSubject(IntEnum):
@@ -60,7 +68,7 @@ def read_successor_network(reader: Reader) -> Network | None:
 class ConsensusHeader:
     """The part of a consensus that the authorities sign. It includes a hash of the relay records."""
 
-    serial: int  # The Unix time at which this consensus's period began.
+    serial: int  # The Unix time at which this consensus's period began, by its signers' clocks.
     network: Network  # The authorities that sign this consensus.
     # The authorities that will sign from the next consensus onwards, or None if they do not change.
     successor: Network | None
@@ -101,6 +109,23 @@ class ConsensusHeader:
     def digest(self) -> bytes:
         return hashlib.sha256(self.encode()).digest()
 
+    @cached_property
+    def counter(self) -> int:
+        """A number that is one higher than the previous consensus's.
+
+        Earlier releases sign no counter. The serial then stands in for it, and the count goes on from there.
+        """
+        counter = self.extensions.get(COUNTER_EXTENSION_TYPE)
+        return self.serial if counter is None else int.from_bytes(counter[:8])
+
+    @property
+    def recency_key(self) -> tuple[int, int, bytes]:
+        """The key that orders the consensuses of one set of authorities.
+
+        The digest breaks the tie if a dishonest authority gets two consensuses signed in one period.
+        """
+        return self.counter, self.serial, self.digest
+
     @property
     def bytes_to_sign(self) -> bytes:
         return statement_to_sign(SignatureSubject.LIST, self.network, self.serial, self.digest)
@@ -132,7 +157,23 @@ class SignedHeader:
                 raise Malformed("consensus has an invalid authority signature")
 
 
-@dataclass(frozen=True, slots=True)
+def read_signed_headers(reader: Reader) -> list[SignedHeader]:
+    """Reads the unverified headers at the start of a document: its handovers, and last its own."""
+    return [SignedHeader.read(reader) for _ in range(reader.uint(1) + 1)]
+
+
+def digest_handovers(handovers: Sequence[SignedHeader]) -> bytes:
+    return hashlib.sha256(b"".join(signed.header.digest for signed in handovers)).digest()
+
+
+def _find_history(header: ConsensusHeader, handovers: Sequence[SignedHeader]) -> Sequence[SignedHeader]:
+    """Returns the consecutive handovers whose digest the header contains, or none if there are no such."""
+    wanted = header.extensions.get(HANDOVERS_EXTENSION_TYPE)
+    runs = (handovers[start:end] for end in range(len(handovers), 0, -1) for start in range(end))
+    return next((run for run in runs if digest_handovers(run) == wanted), ()) if wanted else ()
+
+
+@dataclass(frozen=True)
 class Consensus:
     """The list of all relays for one period, signed by a majority of the authorities."""
 
@@ -157,13 +198,21 @@ class Consensus:
     def serial(self) -> int:
         return self.header.serial
 
-    @property
-    def recency_key(self) -> tuple[int, bytes]:
-        """The key that orders consensuses by age.
+    @cached_property
+    def lacks_handovers(self) -> bool:
+        """Whether the header names earlier handovers that this node has not received."""
+        return HANDOVERS_EXTENSION_TYPE in self.header.extensions and not _find_history(
+            self.header, self.handovers
+        )
 
-        The digest breaks the tie if a dishonest authority gets two consensuses signed in one period.
+    def supersedes(self, held: "Consensus") -> bool:
+        """Whether a node that holds the other consensus must replace it with this one.
+
+        A handover supersedes all else that its signers sign, before or after it, so it is never undone.
         """
-        return self.header.serial, self.header.digest
+        if self.next_signers != held.next_signers:
+            return any(signed.header.network == held.next_signers for signed in self.handovers)
+        return self.header.recency_key > held.header.recency_key
 
     @property
     def next_signers(self) -> Network:
@@ -178,7 +227,9 @@ class Consensus:
 
     def encode_document(self, since: int = 0, base: EncodedRelayRecords | None = None) -> bytes:
         """Encodes this consensus for a node that holds the serial `since`, as a diff from `base` if given."""
-        handovers = [signed for signed in self.handovers if since < signed.header.serial < self.serial]
+        handovers = [signed for signed in self.handovers if since < signed.header.serial]
+        if self.signed in handovers:
+            handovers.remove(self.signed)
         headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
         return headers + bytes([base is not None]) + encode_records_diff(base or (), self.records)
 
@@ -188,22 +239,39 @@ class Consensus:
         The result may be older than this consensus.
         """
         reader = Reader(document)
-        trusted, serial, handovers = self.next_signers, self.serial, []
-        for _ in range(reader.uint(1)):
-            signed = SignedHeader.read(reader)
-            # Changes of authorities that predate this node's network file are skipped.
-            if signed.header.successor and signed.header.network == trusted and signed.header.serial > serial:
-                signed.verify_signatures(trusted)
-                trusted, serial = signed.header.successor, signed.header.serial
-                handovers.append(signed)
-        signed = SignedHeader.read(reader)
+        *offered, signed = read_signed_headers(reader)
+        trusted, handovers = self.next_signers, list[SignedHeader]()
+        followed = {handover.header.digest for handover in self.handovers}
+        for handover in offered:
+            header = handover.header
+            if header.successor and header.network == trusted and header.digest not in followed:
+                handover.verify_signatures(trusted)
+                trusted = header.successor
+                followed.add(header.digest)
+                handovers.append(handover)
         signed.verify_signatures(trusted)
-        if handovers and signed.header.serial <= serial:
+        if handovers and signed.header.recency_key[:2] <= handovers[-1].header.recency_key[:2]:
             raise Malformed("consensus is older than the handover to the authorities that signed it")
+        if signed.header.digest in followed:
+            raise Malformed("consensus is a handover that has already been followed")
         records = apply_records_diff(self.records if reader.uint(1) else (), reader)
         if digest_records(records) != signed.header.records_digest:
             raise Malformed("relay records do not match the digest in the signed header")
-        return self.build_successor(signed, records, tuple(handovers))
+        return self.build_successor(signed, records, tuple(handovers))._with_history(offered)
+
+    def _with_history(self, offered: list[SignedHeader]) -> "Consensus":
+        """Adds the handovers that predate this node's network file, if the header vouches for them.
+
+        The node has no use for them itself, but passes them on to nodes with older network files.
+        """
+        if not self.lacks_handovers or len(offered) > MAX_AUTHORITY_HANDOVERS:
+            return self
+        history = _find_history(self.header, offered)
+        for signed in history:
+            signed.verify_signatures(signed.header.network)
+        known = {signed.header.digest for signed in history}
+        later = [signed for signed in self.handovers if signed.header.digest not in known]
+        return Consensus(self.signed, self.records, (*history, *later)[-MAX_AUTHORITY_HANDOVERS:])
 
 
 def decode_relay_records(records: EncodedRelayRecords, known: dict[bytes, Relay]) -> dict[bytes, Relay]:

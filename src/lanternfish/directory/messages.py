@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
 
+from lanternfish.directory.consensus import Consensus
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Malformed, Reader
@@ -18,6 +19,7 @@ MAX_PARTS_PER_REQUEST = 32
 INITIAL_REQUEST_PARTS = 4
 DOCUMENT_ID_SIZE = 8
 NO_DOCUMENT_ID = bytes(DOCUMENT_ID_SIZE)
+NETWORK_ID_SIZE = 8
 
 
 class MessageType(IntEnum):
@@ -69,10 +71,42 @@ class ConsensusRequest:
     digest: bytes
     name: bytes  # The id of the document being downloaded, or NO_DOCUMENT_ID in a first request.
     parts: tuple[int, ...]
+    # The start of the digest of the authorities that the requester trusts. Earlier releases send neither this
+    # field nor the following ones.
+    signers: bytes = b""
+    counter: int = 0
+    lacks_handovers: bool = False
+
+    @classmethod
+    def from_holder(cls, held: Consensus, name: bytes, parts: tuple[int, ...]) -> "ConsensusRequest":
+        signers, header = held.next_signers.digest[:NETWORK_ID_SIZE], held.header
+        return cls(held.serial, header.digest, name, parts, signers, header.counter, held.lacks_handovers)
+
+    def wants(self, consensus: Consensus) -> bool:
+        """Whether the consensus supersedes the requester's, or brings the handovers that it lacks."""
+        header = consensus.header
+        if not consensus.serial or not self.serial:
+            return bool(consensus.serial)
+        if not self.signers:
+            return (header.serial, header.digest) > (self.serial, self.digest)
+        if not consensus.next_signers.digest.startswith(self.signers):
+            return any(
+                signed.header.network.digest.startswith(self.signers) for signed in consensus.handovers
+            )
+        if self.digest == header.digest:
+            return self.needs_all_handovers(consensus)
+        return header.recency_key > (self.counter, self.serial, self.digest)
+
+    def needs_all_handovers(self, consensus: Consensus) -> bool:
+        """Whether the requester must be sent the full document, which carries every handover."""
+        is_behind = not consensus.next_signers.digest.startswith(self.signers)
+        return is_behind or (self.lacks_handovers and not consensus.lacks_handovers)
 
     def encode(self) -> bytes:
         parts = b"".join(number.to_bytes(2) for number in self.parts)
-        return self.serial.to_bytes(8) + self.digest + self.name + bytes([len(self.parts)]) + parts
+        start = self.serial.to_bytes(8) + self.digest + self.name + bytes([len(self.parts)]) + parts
+        end = self.signers + self.counter.to_bytes(8) + bytes([self.lacks_handovers])
+        return start + end if self.signers else start
 
     @classmethod
     def read(cls, reader: Reader) -> "ConsensusRequest":
@@ -82,7 +116,12 @@ class ConsensusRequest:
         count = reader.uint(1)
         if count > MAX_PARTS_PER_REQUEST:
             raise Malformed("ASK message requests too many parts")
-        return cls(serial, digest, name, tuple(reader.uint(2) for _ in range(count)))
+        parts = tuple(reader.uint(2) for _ in range(count))
+        if reader.remaining < NETWORK_ID_SIZE + 9:
+            return cls(serial, digest, name, parts)
+        return cls(
+            serial, digest, name, parts, reader.take(NETWORK_ID_SIZE), reader.uint(8), reader.uint(1) > 0
+        )
 
 
 @dataclass(frozen=True, slots=True)

@@ -40,15 +40,19 @@ class SharedRandom:
         return next((value for first_day, value in reversed(self.values) if first_day <= day), b"")
 
     def with_next_value(self, value: bytes, unix_time: int) -> "SharedRandom":
-        """Returns these values with `value` appended, if a new day's value is due.
+        """Returns these values with `value` added, if a new day's value is due.
 
         The value is dated two days ahead, because a collection's day starts up to a day before the calendar
         day.
         """
         day = (unix_time + MIN_SHARED_RANDOM_LEAD_TIME_S) // DAY + 2
-        if self.values and self.values[-1][0] >= day:
+        if any(day == known for known, _ in self.values):
             return self
-        return SharedRandom((*self.values, (day, value))[-MAX_SHARED_RANDOMS_IN_HEADER:])
+        values = sorted((*self.values, (day, value)))
+        if len(values) > MAX_SHARED_RANDOMS_IN_HEADER:
+            # A value for a later day than this was made under wrong clocks, and is the first to go.
+            del values[-1 if values[-1][0] > day else 0]
+        return SharedRandom(tuple(values))
 
 
 NO_SHARED_RANDOM = SharedRandom()

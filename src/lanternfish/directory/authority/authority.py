@@ -7,10 +7,11 @@ for the new file until a majority has done so.
 
 from typing import Any
 
+from lanternfish.directory.authority.catching_up import CatchUp
 from lanternfish.directory.authority.gossip import Gossip
 from lanternfish.directory.authority.reachability import ReachabilityTester
 from lanternfish.directory.authority.voting import Voting
-from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
+from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY, AddressAndKey, DirectoryClient
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.directory.relay.cache import DirectoryCache
@@ -35,7 +36,9 @@ class Authority:
         now: float,
         advice: UpgradeAdvice,
     ) -> None:
+        self._host = host
         self._configured_network = network
+        self._reported_refusal: str | None = None
         self._key = secret.public
         self.directory_client = DirectoryClient(
             host, links, self._load_first_network(host), now, caches=None, authorities=self._other_authorities
@@ -43,17 +46,28 @@ class Authority:
         self.cache = DirectoryCache(host, links, self.directory_client, sheds_load=True)
         self.reachability = ReachabilityTester(host, links, self.directory_client, secret, bandwidth, now)
         self.gossip = Gossip(host, links, self.directory_client, secret, self._locate)
+        catch_up = CatchUp(
+            host,
+            links,
+            self.directory_client,
+            now,
+            colleagues=self._other_authorities,
+            relays=self.reachability.reachable_relays,
+        )
         self.voting = Voting(
             host,
             self.gossip,
             self.directory_client,
             secret,
             now,
+            catch_up=catch_up,
             opinion=self.reachability.proposed_relay_records,
             successor=self._successor,
             advice=advice,
         )
         self.gossip.on_heard = self.reachability.note_inbound_traffic
+        self.directory_client.on_consensus.append(lambda consensus, now: self._report_refusal())
+        self._report_refusal()
 
     def status(self, now: float) -> dict[str, Any]:
         return self.directory_client.status(now) | self.reachability.status(now) | self.voting.status(now)
@@ -61,26 +75,46 @@ class Authority:
     def _load_first_network(self, host: Host) -> Network:
         reader = Reader(host.load_saved_value(SAVED_NETWORKS_KEY) or b"")
         try:
-            first, latest = Network.read(reader), Network.read(reader)
+            first = Network.read(reader)
         except Malformed:
-            first = latest = self._configured_network
-        if not _can_succeed(self._configured_network, latest):
-            # The configured network file describes an unrelated network, not a successor.
             first = self._configured_network
+        # An authority that holds a list never leaves that network, unless it was only a rehearsal.
+        if (
+            not host.load_saved_value(SAVED_CONSENSUS_KEY)
+            or first.testing != self._configured_network.testing
+        ):
+            first = self._configured_network
+        # Earlier releases expect the latest network file to follow.
         host.save_value(SAVED_NETWORKS_KEY, first.encode() + self._configured_network.encode())
         return first
 
     def _successor(self) -> Network | None:
+        is_current = self._configured_network == self.directory_client.network
+        return None if is_current or self._refusal() else self._configured_network
+
+    def _refusal(self) -> str | None:
+        """Returns why the authority cannot vote for the set in its network file, or None if it can."""
         consensus = self.directory_client.consensus
-        # An out-of-date network file must not make this authority vote for the previous set of authorities.
-        past = [signed.header.network for signed in consensus.handovers]
-        if self._configured_network == consensus.next_signers or self._configured_network in past:
+        if self._configured_network == consensus.next_signers:
             return None
-        return (
-            self._configured_network
-            if _can_succeed(self._configured_network, consensus.next_signers)
-            else None
-        )
+        if any(signed.header.network == self._configured_network for signed in consensus.handovers):
+            return (
+                "This directory's network file names an earlier set of directories. A replacement is never"
+                " undone, so the directory goes on with the current set. To bring a directory back, give it a"
+                " new key or port, and make a new file."
+            )
+        if not _can_succeed(self._configured_network, consensus.next_signers):
+            return (
+                "This directory's network file changes too many directories at once, so the directory goes on"
+                " with the current set. Change one at a time. To found another network, use a new home and a"
+                " new key."
+            )
+        return None
+
+    def _report_refusal(self) -> None:
+        if (refusal := self._refusal()) and refusal != self._reported_refusal:
+            self._host.report("warning", message=refusal)
+        self._reported_refusal = refusal
 
     def _other_authorities(self) -> list[AddressAndKey]:
         members = self.directory_client.network.authorities

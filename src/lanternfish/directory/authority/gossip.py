@@ -32,6 +32,8 @@ MAX_FRAGMENTS_PER_MESSAGE = 97  # Enough fragments for a vote that contains the 
 # When one authority has more partly received messages than this, the oldest is discarded.
 MAX_PARTIAL_MESSAGES_PER_SENDER = 32
 CLOCK_WARNING_INTERVAL_S = 600.0
+# Two clocks disagree if they differ by a voting step plus this much, which allows for rounding and transit.
+CLOCK_SLACK_S = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,6 +66,10 @@ class Gossip:
         locate: Callable[[AuthorityInfo], Address],
     ) -> None:
         self.on_signed_message: Callable[[SignedMessage, int, float], None] = no_op_callback
+        # Says whether messages with a serial are of any use now. Others are not remembered as received, so a
+        # copy that arrives at the right time still counts.
+        self.is_timely: Callable[[int, float], bool] = lambda serial, now: True
+        # Called while all the other authorities are being heard.
         self.on_heard: Callable[[float], None] = no_op_callback
         self._host = host
         self._links = links
@@ -76,6 +82,7 @@ class Gossip:
         # For each other authority: how many seconds our clock is ahead of its clock, and when that was
         # measured.
         self._clock_offsets: dict[int, tuple[float, float]] = {}
+        self._unix_offset = host.unix_offset  # The setting of our clock that those figures refer to.
         self._clock_reported_at = -CLOCK_WARNING_INTERVAL_S
         register_message_handler(host, links, MessageType.GOSSIP, self._on_message)
 
@@ -115,12 +122,30 @@ class Gossip:
                 / (GOSSIP_COPIES_PER_MESSAGE - 1),
             )
 
+    def is_clock_outvoted(self, now: float) -> bool:
+        """Whether so many authorities' clocks disagree with ours that no majority can share our period."""
+        network, limit = self._directory_client.network, self._directory_client.periods.step + CLOCK_SLACK_S
+        disagreeing = sum(abs(lead) >= limit for lead in self._recent_leads(now))
+        return len(network.authorities) - disagreeing < network.majority_size
+
+    def _recent_leads(self, now: float) -> list[float]:
+        self._follow_own_clock()
+        lifetime = 2 * self._directory_client.periods.consensus
+        return [lead for lead, then in self._clock_offsets.values() if now - then < lifetime]
+
+    def _follow_own_clock(self) -> None:
+        jump, self._unix_offset = self._host.unix_offset - self._unix_offset, self._host.unix_offset
+        self._clock_offsets = {seat: (lead + jump, at) for seat, (lead, at) in self._clock_offsets.items()}
+
     def clock_skew_warning(self, now: float) -> str | None:
         """Returns a rate-limited warning if most other authorities' clocks disagree with ours."""
         periods = self._directory_client.periods
-        leads = [lead for lead, then in self._clock_offsets.values() if now - then < 2 * periods.consensus]
+        leads = self._recent_leads(now)
         lead = median([0, *leads]) if len(leads) >= self._directory_client.network.majority_size else 0
-        if abs(lead) < periods.step + 2 or now < self._clock_reported_at + CLOCK_WARNING_INTERVAL_S:
+        if (
+            abs(lead) < periods.step + CLOCK_SLACK_S
+            or now < self._clock_reported_at + CLOCK_WARNING_INTERVAL_S
+        ):
             return None
         self._clock_reported_at = now
         how = "ahead of" if lead > 0 else "behind"
@@ -143,6 +168,8 @@ class Gossip:
             or not number < count <= MAX_FRAGMENTS_PER_MESSAGE
         ):
             raise Malformed("gossip message has an invalid authority number, subject or fragment number")
+        if len(fragment) > GOSSIP_FRAGMENT_SIZE:
+            raise Malformed("gossip message is part of a vote that could be too large to forward")
         unfinished = self._fragments.setdefault(sender, {})
         if our_seat is None or number in unfinished.get(label, ()):
             return  # The fragment is a duplicate, or this node is no longer an authority.
@@ -150,8 +177,13 @@ class Gossip:
         addressed = _bytes_to_sign(network.authorities[our_seat], content)
         if not self._verifier.is_genuine(key, addressed, signature, link.address, now):
             raise Malformed("gossip message is not signed by the authority that it names as sender")
+        self._follow_own_clock()
         self._clock_offsets[sender] = self._host.unix_time(now) - clock, now
-        self.on_heard(now)
+        step = self._directory_client.periods.step
+        if sum(now - then < step for _, then in self._clock_offsets.values()) >= seats - 1:
+            self.on_heard(now)
+        if not self.is_timely(int.from_bytes(label[3:11]), now):
+            return
         fragments = unfinished.setdefault(label, {})
         fragments[number] = fragment
         evict_oldest_entries(unfinished, MAX_PARTIAL_MESSAGES_PER_SENDER)

@@ -10,7 +10,8 @@ opened to the authority, on which it has proved its key. Its answer repeats a no
 shows that the relay still receives packets at the address that it is counted against.
 
 A relay's silence is counted in unanswered calls and probes, not in seconds, and only while the authority
-hears from some other node. An authority that was paused or disconnected therefore does not blame the relays.
+hears from some relay, or from all the other authorities. An authority that was paused or disconnected, alone
+or together with another, therefore does not blame the relays.
 """
 
 import math
@@ -25,7 +26,7 @@ from lanternfish.directory.authority.bandwidth import BandwidthRating, Bandwidth
 from lanternfish.directory.authority.history import RelayHistory
 from lanternfish.directory.authority.known_relays import KnownRelays
 from lanternfish.directory.calls import ReachabilityCalls, reachability_call_secret
-from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
 from lanternfish.directory.enrolment import (
     LISTING_RULINGS_BY_CODE,
     NONCE_SIZE,
@@ -65,6 +66,8 @@ MAX_IPV6_MISSED_PROBES = 5
 # After this many misses, an IPv6 address is tried only once in this many probes, because the address may
 # belong to an uninvolved third party.
 IPV6_BACKOFF_PROBES = 16
+# The authority votes to add a relay only if the relay has answered within this many probe intervals.
+NEWCOMER_ANSWER_LIFETIME_PROBES = 3
 
 
 class ProbeTarget:
@@ -83,6 +86,7 @@ class ProbeTarget:
         # The IPv6 address that the relay claims, which may not be verified yet.
         self.address6: Address | None = None
         self.misses = 0
+        self.answered_at = -math.inf
         # The number of answered probes left before the authority must call the relay from a fresh port again.
         self.probes_before_call = 0
         self.misses6 = MAX_IPV6_MISSED_PROBES
@@ -145,6 +149,8 @@ class ReachabilityTester:
             target, listed = self._targets[key, relay.address], self._listed(key)
             rating, uptime = target.rating, now - target.since
             assert rating
+            if not listed and now - target.answered_at > NEWCOMER_ANSWER_LIFETIME_PROBES * self._interval():
+                continue
             history_entry = rating.history_entry
             awaited = not history_entry.burst and not self._scanner.is_backlogged
             wait = self._periods.measure_wait if awaited else self._periods.probation
@@ -176,6 +182,10 @@ class ReachabilityTester:
         """Records that a packet reached the authority, which shows that its own connection works."""
         self._heard_at = now
 
+    def reachable_relays(self) -> list[AddressAndKey]:
+        """Returns the admitted relays to which the authority can open a link."""
+        return [(r.address, r.key) for r in self._known_relays.relays.values() if not r.outbound_only]
+
     def status(self, now: float) -> dict[str, Any]:
         return {"vouched_for": len(self._known_relays.relays), "candidates": self._candidates.total()}
 
@@ -189,8 +199,15 @@ class ReachabilityTester:
     def _probe_listed_relays(self, now: float) -> None:
         """Starts probing the relays in the consensus that the authority does not know, as after a restart.
 
-        Those relays count as reachable until their probes fail.
+        Those relays count as reachable until their probes fail. Until one has answered, the authority knows
+        only what the consensus says, so a newer consensus overrides what an older one said.
         """
+        for key, known in list(self._known_relays.relays.items()):
+            target, record = self._targets[key, known.address], self._listed(key)
+            if target.answered_at == -math.inf and known != (record and self_declared_fields(record)):
+                self._stop_vouching(target, ListingRuling.CHECKING)
+                target.timer.cancel()
+                self._targets.pop((key, known.address), None)
         listed = self._directory_client.current
         for relay in listed.relays + listed.outbound if listed else ():
             if (relay.key, relay.address) not in self._targets and relay.key not in self._known_relays.relays:
@@ -255,6 +272,8 @@ class ReachabilityTester:
     def _probe(self, target: ProbeTarget, now: float) -> None:
         dead = target.misses >= (MAX_CANDIDATE_MISSED_PROBES if target.candidate else self._periods.misses)
         if dead:
+            # A firewall may have appeared, and the relay's own KNOCK would let a mere probe through it.
+            target.probes_before_call = 0
             self._known_relays.allow_free_readmission(target.key, target.address)
             self._stop_vouching(target, ListingRuling.UNREACHABLE)
             if (target.key, target.address) not in self._targets:
@@ -266,7 +285,7 @@ class ReachabilityTester:
             else:
                 self._send_probe(target, seat, now)
             self._note_outcome(target, answered=False)
-            target.misses += bool(target.candidate) or now - self._heard_at < self._periods.consensus
+            target.misses += bool(target.candidate) or now - self._heard_at < self._periods.probe
         target.timer.set(now + (self._interval() if dead or self._is_overloaded() else self._periods.retry))
 
     def _call(self, target: ProbeTarget) -> None:
@@ -355,7 +374,7 @@ class ReachabilityTester:
                 return
             target.nonce = b""
         self._note_outcome(target, answered=True)
-        target.misses = 0
+        target.misses, target.answered_at = 0, now
         # A due call is not rescheduled, or a relay could postpone it for ever by sending unsolicited
         # descriptions.
         if not target.call_is_due:

@@ -72,7 +72,7 @@ class Vote:
     @classmethod
     def decode(cls, encoded: bytes, base: Consensus) -> "Vote":
         reader = Reader(encoded)
-        if (reader.uint(8), reader.take(DIGEST_SIZE)) != base.recency_key:
+        if (reader.uint(8), reader.take(DIGEST_SIZE)) != (base.serial, base.header.digest):
             raise Malformed("vote is based on a different consensus from ours")
         reveal = reader.take(RANDOM_COMMITMENT_SIZE)
         commitment = reader.take(RANDOM_COMMITMENT_SIZE)
@@ -166,7 +166,7 @@ def merge_votes(
         network,
         MAX_HEADER_EXTENSIONS_SIZE,
     )
-    founded = base.header.founded or (serial if records else 0)
+    founded = min(base.header.founded, serial) or (serial if records else 0)
     shared_random = _next_shared_random(base, votes, serial)
     header = ConsensusHeader(
         serial,

@@ -16,7 +16,9 @@ import hashlib
 from collections.abc import Callable
 from typing import Any
 
+from lanternfish.directory.authority.catching_up import CatchUp
 from lanternfish.directory.authority.gossip import Gossip, SignedMessage
+from lanternfish.directory.authority.succession import next_serial, succession_extensions
 from lanternfish.directory.authority.votes import Vote, hash_commitment, limit_vote_changes, merge_votes
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.consensus import (
@@ -33,20 +35,18 @@ from lanternfish.directory.network import Network
 from lanternfish.directory.records import EncodedRelayRecords, records_by_relay_key
 from lanternfish.directory.versions import UpgradeAdvice
 from lanternfish.host import Host
-from lanternfish.wire import Malformed, Reader
+from lanternfish.wire import Extensions, Malformed, Reader
 
 SAVED_SERIALS_KEY = "voted-serials"
 # The saved-state key under which earlier releases stored the serial of their last vote.
 LEGACY_SAVED_SERIAL_KEY = "last-vote"
-# The authority remembers the serials of its votes since the latest consensus, up to this many. Beyond that,
-# the oldest is forgotten.
+# The authority remembers the serials of its latest votes, up to this many. Beyond that, the oldest is
+# forgotten.
 MAX_REMEMBERED_VOTES = 1024
 FAILED_PERIODS_BEFORE_WARNING = 3
 # The authority waits this fraction of a voting step for the others' signatures, and then fetches the
 # consensus instead.
 SIGNATURE_WAIT_STEP_FRACTION = 0.5
-# A new network waits this many periods for all its authorities, and then starts without the missing ones.
-FOUNDING_TIMEOUT_PERIODS = 12
 # If this fraction of the relays has joined or left, the next consensus is made ahead of schedule.
 EARLY_CONSENSUS_CHURN_FRACTION = 0.01
 
@@ -60,8 +60,10 @@ def _needs_early_consensus(listed: EncodedRelayRecords, opinion: EncodedRelayRec
 class VotingRound:
     """The votes and signatures that one authority has received in one period, and its merged result."""
 
-    def __init__(self, serial: int) -> None:
+    def __init__(self, began: int, serial: int, network: Network) -> None:
+        self.began = began  # The Unix time at which the period began.
         self.serial = serial
+        self.network = network
         self.step = 0
         self.base: Consensus | None = None
         # Signed messages by subject and author. Two different messages under one key prove that the author
@@ -86,6 +88,7 @@ class Voting:
         secret: AuthoritySecret,
         now: float,
         *,
+        catch_up: CatchUp,
         opinion: Callable[[float], EncodedRelayRecords],
         successor: Callable[[], Network | None],
         advice: UpgradeAdvice,
@@ -94,6 +97,7 @@ class Voting:
         self._gossip = gossip
         self._directory_client = directory_client
         self._secret = secret
+        self._catch_up = catch_up
         self._opinion = opinion
         self._successor = successor
         self._advice = advice
@@ -107,41 +111,52 @@ class Voting:
         self._voted = [int.from_bytes(stored[at : at + 8]) for at in range(0, len(stored), 8)]
         # The current period is skipped, because the authority may have voted in it before a crash that
         # destroyed its disk.
-        self._voted.append(self._serial(now))
-        # The voting rounds by serial: the current period's, and the next period's, which authorities with
-        # fast clocks may already have begun.
-        self._voting_rounds: dict[int, VotingRound] = {}
-        self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
+        self._started_in = self._period_start(now)
+        self._round = self._new_round(self._started_in)
+        # Messages for the next period, which authorities with fast clocks may already have begun, by sender,
+        # subject and author. They are counted and forwarded only when it begins, so that others can use them.
+        self._early: dict[tuple[int, SignatureSubject, int], list[tuple[Network, SignedMessage]]] = {}
         self._failed_periods = 0
         self._equivocators: list[str] = []
         self._timer = host.timer(self._on_time, now)
         gossip.on_signed_message = self._on_signed_message
+        gossip.is_timely = self._is_timely
 
     def status(self, now: float) -> dict[str, Any]:
-        return {"periods_without_list": self._failed_periods, "caught_cheating": self._equivocators}
+        return {
+            "periods_without_list": self._failed_periods,
+            "caught_cheating": self._equivocators,
+            "up_to_date": self._catch_up.may_vote(now),
+        }
 
-    def _serial(self, now: float) -> int:
+    def _period_start(self, now: float) -> int:
         return int(self._host.unix_time(now) // self._periods.consensus * self._periods.consensus)
 
+    def _new_round(self, began: int) -> VotingRound:
+        base = self._directory_client.consensus
+        return VotingRound(began, next_serial(base, began, self._periods.consensus), base.next_signers)
+
     def _on_time(self, now: float) -> None:
-        serial, step = self._serial(now), self._periods.step
-        for old in [
-            voting_round for voting_round in self._voting_rounds.values() if voting_round.serial < serial
-        ]:
-            self._end_round(old, now)
-        voting_round = self._voting_rounds.setdefault(serial, VotingRound(serial))
-        elapsed = self._host.unix_time(now) - serial
+        began, step = self._period_start(now), self._periods.step
+        if began != self._round.began:
+            self._end_round(self._round, now)
+            self._round = self._new_round(began)
+        voting_round, elapsed = self._round, self._host.unix_time(now) - began
         if voting_round.step == 0:
             voting_round.step = 1
             if elapsed < step / 2:
                 self._vote(voting_round, now)
+            early, self._early = self._early, {}
+            for network, signed_message in (entry for entries in early.values() for entry in entries):
+                if (network, signed_message.serial) == (voting_round.network, voting_round.serial):
+                    self._record(voting_round, signed_message, now)
         if voting_round.step == 1 and elapsed >= step:
             voting_round.step = 2
         if voting_round.step == 2 and elapsed >= 2 * step:
             voting_round.step = 3
             self._sign(voting_round, now)
             self._host.timer(
-                lambda now: self._fetch_missed_consensus(serial, now),
+                lambda now: self._fetch_missed_consensus(voting_round.serial, now),
                 now + step * SIGNATURE_WAIT_STEP_FRACTION,
             )
         until = self._periods.consensus if voting_round.step == 3 else voting_round.step * step
@@ -151,46 +166,42 @@ class Voting:
 
     def _vote(self, voting_round: VotingRound, now: float) -> None:
         base = self._directory_client.consensus
-        if not self._directory_client.caught_up:
+        if voting_round.began == self._started_in or voting_round.serial in (base.serial, *self._voted):
             return
-        if voting_round.serial <= base.serial or voting_round.serial in self._voted:
-            return
-        # An authority without a consensus is either founding the network or has lost its disk. It waits for
-        # the other authorities' answers to find out which.
-        if not base.serial and not self._directory_client.all_answered and now < self._found_without_all_at:
+        # A vote under a clock that is known to be wrong would be useless, and would use up a future serial.
+        if not self._catch_up.may_vote(now) or self._gossip.is_clock_outvoted(now):
             return
         opinion = self._opinion(now)
-        if voting_round.serial < self._next_due() and not _needs_early_consensus(base.records, opinion):
+        if not self._is_due(voting_round.serial) and not _needs_early_consensus(base.records, opinion):
             return
         voting_round.base = base
-        voted = [serial for serial in self._voted if serial > base.serial] + [voting_round.serial]
-        self._voted = voted[-MAX_REMEMBERED_VOTES:]
+        self._voted = [*self._voted, voting_round.serial][-MAX_REMEMBERED_VOTES:]
         self._host.save_value(SAVED_SERIALS_KEY, b"".join(serial.to_bytes(8) for serial in self._voted))
         reveal = self._randomness(base.serial)
         commitment = hash_commitment(self._randomness(voting_round.serial))
         records = limit_vote_changes(base.records, opinion, voting_round.serial)
-        body = Vote(records, reveal, commitment, self._successor(), self._advice).encode(base)
+        extensions = Extensions(succession_extensions(base, voting_round.serial))
+        body = Vote(records, reveal, commitment, self._successor(), self._advice, extensions).encode(base)
         self._sign_and_broadcast(
             voting_round, SignatureSubject.VOTE, hashlib.sha256(body).digest(), body, now
         )
 
-    def _next_due(self) -> int:
-        """Returns the serial at which the next consensus is due.
+    def _is_due(self, serial: int) -> bool:
+        """Whether the next consensus is due in the period with the given serial.
 
         A large network makes consensuses less often, because a cache can serve diffs only from the
         consensuses that it has seen.
         """
         consensus = self._directory_client.consensus
-        return consensus.serial + self._periods.consensus * int(
-            self._periods.slowdown_factor(len(consensus.records))
-        )
+        periods_since = serial // self._periods.consensus - consensus.serial // self._periods.consensus
+        return not 0 <= periods_since < int(self._periods.slowdown_factor(len(consensus.records)))
 
     def _randomness(self, serial: int) -> bytes:
         return self._secret.derive(b"draw" + serial.to_bytes(8))[:RANDOM_COMMITMENT_SIZE]
 
     def _sign(self, voting_round: VotingRound, now: float) -> None:
         base = voting_round.base
-        if base is None or base is not self._directory_client.consensus:
+        if base is None or base.header != self._directory_client.consensus.header:
             return
         votes = {}
         for seat, signed_message in voting_round.unequivocal_messages(SignatureSubject.VOTE).items():
@@ -209,7 +220,7 @@ class Voting:
 
         Its next vote would otherwise be based on an outdated consensus.
         """
-        if self._directory_client.consensus.serial < serial:
+        if self._directory_client.consensus.serial != serial:
             self._directory_client.refresh_soon(now)
 
     def _sign_and_broadcast(
@@ -223,20 +234,26 @@ class Voting:
                 voting_round, SignedMessage(subject, voting_round.serial, seat, digest, signature, body), now
             )
 
+    def _is_timely(self, serial: int, now: float) -> bool:
+        # The wall clock is not consulted, because a round goes on until its timer notices any jump.
+        return 0 <= serial - self._round.began < 2 * self._periods.consensus
+
     def _on_signed_message(self, signed_message: SignedMessage, sender: int, now: float) -> None:
-        serial = self._serial(now)
-        if signed_message.serial not in (serial, serial + self._periods.consensus):
-            return
-        voting_round = self._voting_rounds.setdefault(
-            signed_message.serial, VotingRound(signed_message.serial)
-        )
-        if signed_message.subject is SignatureSubject.VOTE:
-            reader = Reader(signed_message.body)
-            if (reader.uint(8), reader.take(DIGEST_SIZE)) > self._directory_client.consensus.recency_key:
+        voting_round, network = self._round, self._directory_client.network
+        is_vote = signed_message.subject is SignatureSubject.VOTE
+        if is_vote:
+            reader, held = Reader(signed_message.body), self._directory_client.consensus
+            serial, digest = reader.uint(8), reader.take(DIGEST_SIZE)
+            if serial >= held.serial and digest != held.header.digest:
                 self._directory_client.refresh_soon(now)
-            if voting_round.step > (1 if sender == signed_message.author else 2):
-                return
-        self._record(voting_round, signed_message, now)
+        if signed_message.serial >= voting_round.began + self._periods.consensus:
+            early = self._early.setdefault((sender, signed_message.subject, signed_message.author), [])
+            if len(early) < 2:
+                early.append((network, signed_message))
+            return
+        is_late = is_vote and voting_round.step > (1 if sender == signed_message.author else 2)
+        if (network, signed_message.serial) == (voting_round.network, voting_round.serial) and not is_late:
+            self._record(voting_round, signed_message, now)
 
     def _record(self, voting_round: VotingRound, signed_message: SignedMessage, now: float) -> None:
         heard = voting_round.heard.setdefault((signed_message.subject, signed_message.author), [])
@@ -259,9 +276,10 @@ class Voting:
             for signed_message in heard
             if signed_message.subject is SignatureSubject.LIST and signed_message.digest == header.digest
         }
-        if len(signatures) >= header.network.majority_size:
+        held = self._directory_client.consensus
+        if len(signatures) >= header.network.majority_size and held.header == voting_round.base.header:
             self._directory_client.adopt_consensus(
-                voting_round.base.build_successor(SignedHeader(header, signatures), records), now
+                held.build_successor(SignedHeader(header, signatures), records), now
             )
 
     def _report_equivocation(self, both: list[SignedMessage]) -> None:
@@ -281,11 +299,10 @@ class Voting:
         )
 
     def _end_round(self, voting_round: VotingRound, now: float) -> None:
-        del self._voting_rounds[voting_round.serial]
-        self._failed_periods = 0 if voting_round.serial < self._next_due() else self._failed_periods + 1
+        self._failed_periods = self._failed_periods + 1 if self._is_due(voting_round.serial) else 0
         trouble = self._gossip.clock_skew_warning(now)
         if self._failed_periods == FAILED_PERIODS_BEFORE_WARNING and not trouble:
-            trouble = (
+            trouble = self._catch_up.wait_reason(now) or (
                 "too few directories are answering to sign a new list; everybody keeps using the last one"
             )
         if trouble:

@@ -6,7 +6,7 @@ the first is slow.
 
 A user's sources are its own guards. A user asks the authorities only if it has no consensus, has a very old
 one, or gets no answer from any relay. After a round without answers, the user also tries the authorities'
-IPv6 addresses, and keeps using the IP version that answers.
+IPv6 addresses. It uses IPv6 for as long as only that answers, and goes on trying IPv4 in every round.
 
 The local clock may be wrong by hours without affecting any of this.
 """
@@ -44,9 +44,12 @@ RELAY_POLL_SLOWDOWN_FACTOR = 3
 IDLE_POLL_SLOWDOWN_FACTOR = 2
 MIN_BUSY_BACKOFF_S, MAX_BUSY_BACKOFF_S = 4.0, 2 * MINUTE
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
+# A user who is on IPv6, where it has no guards, tries IPv4 again this often.
+RETRY_IPV4_WITHOUT_GUARDS_S = MINUTE
 # When an authority is too busy to serve the consensus, a relay asks this many other relays instead.
 FALLBACK_RELAYS_ASKED = 3
-# A first consensus older than this is not used until the other authorities have been asked for a newer one.
+# A first consensus whose date is further than this from the local clock is not used until a majority of the
+# authorities have answered with nothing newer.
 STALE_CONSENSUS_AGE_S = 3 * HOUR
 # A user whose consensus is older than this asks the authorities as well as its guards.
 ASK_AUTHORITIES_ABOVE_AGE_S = DAY
@@ -87,19 +90,23 @@ class DirectoryClient:
         # Callbacks for every new consensus, even if no relay changed.
         self.on_consensus: list[Callable[[Consensus, float], None]] = []
         self.caught_up = False  # Whether the sources have answered or timed out at least once since startup.
-        self.all_answered = False  # Whether every source answered in the last round of requests.
         # Callbacks for any answer from a source, which proves that this node's own connection works.
         self.on_answer: list[Callable[[Address, float], None]] = []
+        # Callbacks for each PART that refers to the current consensus, whoever asked for it.
+        self.on_part: list[Callable[[Link, ConsensusPart, float], None]] = []
+        # Callbacks for each document that cannot be verified. They may raise `Malformed`.
+        self.on_unusable_document: list[Callable[[bytes], None]] = []
         self.periods = timings_for_network(network)
         self.clock = NetworkClock(host)
         self._host = host
         self._links = links
         self._caches = caches
         self._authorities = authorities or self.listed_authorities
-        # Users and relays back off when an authority is busy. Authorities do not.
-        self._backs_off_when_busy = authorities is None
         self._relays: dict[bytes, Relay] = {}  # A cache of parsed relays, keyed by their encoded records.
-        self._saved_at = -math.inf
+        self._is_authority = authorities is not None
+        # The link keys of the sources that have shown, before any consensus was in use, that they have none
+        # newer than ours.
+        self._confirmed_by: set[bytes] = set()
         self._ever_answered = False
         # The time since which the client has been requesting a consensus without hearing from any node.
         self._silent_since = math.inf
@@ -160,6 +167,11 @@ class DirectoryClient:
             return f"no directory has answered: {UDP_BLOCKED_ADVICE}"
         if self._busy_rounds:
             return "the network is busy: its directories are serving other newcomers first"
+        if self.consensus.serial:
+            return (
+                "the only list on offer is hours or more from this machine's clock, and too few directories"
+                " have answered to confirm that it is the newest"
+            )
         return "the directories have not signed a list yet: a majority of them must be running"
 
     def lists_address(self, address: Address) -> bool:
@@ -181,6 +193,7 @@ class DirectoryClient:
             "relays": len(self.current.relays),
             "outbound_relays": len(self.current.outbound),
             "serial": self.current.serial,
+            "counter": self.consensus.header.counter,
             "age_s": round(self._age(now)),
             "upgrade": self.upgrade_advice.warning,
         }
@@ -191,6 +204,17 @@ class DirectoryClient:
             self._preferred = source
             self._timer.set_no_later_than(max(now, self._ended + MIN_FETCH_ROUND_INTERVAL_S))
 
+    def fetch_from(self, source: AddressAndKey, now: float) -> None:
+        """Asks one more source at once, because that source claims to have a newer consensus."""
+        if not self._in_round:
+            self._begin_round(now)
+        self._asks_all_sources = True
+        if source not in self._sources_to_try and not any(
+            source == (r.address, r.key) for r in self._requests
+        ):
+            self._sources_to_try.append(source)
+        self._timer.set(now)
+
     def note_path_selection(self, now: float) -> None:
         """Records that the user is choosing a path, which restores the full rate of consensus polling."""
         if not self._in_round:
@@ -198,26 +222,25 @@ class DirectoryClient:
 
     def adopt_consensus(self, consensus: Consensus, now: float) -> None:
         """Adopts a consensus whose signatures have been verified, if it is newer than the current one."""
-        if consensus.recency_key <= self.consensus.recency_key:
+        adds_history = consensus.header == self.consensus.header and (
+            self.consensus.lacks_handovers and not consensus.lacks_handovers
+        )
+        if not adds_history and not consensus.supersedes(self.consensus):
             return
         self._relays = decode_relay_records(consensus.records, self._relays)
         previous, self.consensus = self.consensus, consensus
         self.clock.note_consensus(consensus.serial, now)
-        if advice_changed := self.upgrade_advice != previous.header.advice:
+        if self.upgrade_advice != previous.header.advice:
             self._report_upgrade_advice()
-        changed = (consensus.records, consensus.next_signers) != (previous.records, previous.next_signers)
-        if changed or advice_changed or now > self._saved_at + MINUTE:
-            self._host.save_value(SAVED_CONSENSUS_KEY, consensus.encode_document())
-            self._saved_at = now
         for request in list(self._requests):
             if self._asks_all_sources and (
-                not request.has_received_parts or request.serial > consensus.serial
+                not request.has_received_parts or request.serial != consensus.serial
             ):
                 request.restart(consensus)
             else:
                 self._finish(request, answered=request.has_received_parts)
         self._large_requests.clear()
-        if self.current or self.caught_up or self._age(now) < STALE_CONSENSUS_AGE_S:
+        if self.current or self._is_authority or abs(self._age(now)) < STALE_CONSENSUS_AGE_S:
             self._publish(now)
         for listener in self.on_consensus:
             listener(consensus, now)
@@ -260,6 +283,7 @@ class DirectoryClient:
         return RelayList(self.consensus.serial, relays, self.consensus.header.shared_random)
 
     def _publish(self, now: float) -> None:
+        self._host.save_value(SAVED_CONSENSUS_KEY, self.consensus.encode_document())
         old, new = self.current, self._usable_relay_list()
         self.current = new
         if old is None or _contents(old) != _contents(new):
@@ -287,7 +311,7 @@ class DirectoryClient:
             self._asks_all_sources or not self._requests or now >= self._next_source_at
         ):
             address, key = self._sources_to_try.pop()
-            low_retry = self._backs_off_when_busy and any(
+            low_retry = not self._is_authority and any(
                 key == member.key.link for member in self.network.authorities
             )
             self._requests.append(DirectoryRequest(self._links, address, key, self.consensus, low_retry))
@@ -316,7 +340,7 @@ class DirectoryClient:
 
     def _begin_round(self, now: float) -> None:
         self._answered_by, self._tries_both_families = [], False
-        self._sources_to_try = self._sources(now)
+        self._sources_to_try = self._with_ipv4_addresses(self._sources(now))
         self._host.random.shuffle(self._sources_to_try)
         self._sources_to_try.sort(key=lambda source: source[0] == self._preferred)
         if self._was_refused_as_busy and not self.current:
@@ -351,15 +375,33 @@ class DirectoryClient:
         self._tries_both_families = bool(others)
         return usual + others
 
+    def _with_ipv4_addresses(self, sources: list[AddressAndKey]) -> list[AddressAndKey]:
+        """Adds the same sources' IPv4 addresses for a user who is on IPv6, to notice when IPv4 is back."""
+        if self._caches is None or self._host.has_ipv4 or self._was_refused_as_busy:
+            return sources
+        members = {member.key.link: member.address for member in self.network.authorities}
+        others = []
+        for _, key in sources:
+            relay = self.current.get_reachable(relay_id(key)) if self.current else None
+            address = relay.address if relay else members.get(key)
+            if address and not is_ipv6(address):
+                others.append((address, key))
+        self._tries_both_families |= bool(others)
+        return list(dict.fromkeys(sources + others))
+
     def listed_authorities(self) -> list[AddressAndKey]:
         members, choice = self.network.authorities, 0 if self._host.has_ipv4 else -1
         return [(member.addresses[choice], member.key.link) for member in members]
 
     def _on_part(self, link: Link, reader: Reader, now: float) -> None:
         part = ConsensusPart.read(reader)
-        request = next((request for request in self._requests if request.link is link), None)
-        if request is None or not self.consensus.header.digest.startswith(part.echo):
+        if not self.consensus.header.digest.startswith(part.echo):
             return  # The part answers a request that has already ended.
+        for observer in self.on_part:
+            observer(link, part, now)
+        request = next((request for request in self._requests if request.link is link), None)
+        if request is None:
+            return
         self._ever_answered = True
         if request.address not in self._answered_by:
             self._answered_by.append(request.address)
@@ -367,6 +409,8 @@ class DirectoryClient:
             listener(request.address, now)
         self._timer.set(now)
         if not part.count:
+            if part.serial and part.serial == self.consensus.serial:
+                self._note_confirmation(request, now)
             self._finish(request, answered=True)
         elif (document := request.receive(part, now)) is not None:
             self._on_document(request, document, now)
@@ -376,11 +420,11 @@ class DirectoryClient:
             self._sources_to_try.clear()
             self._requests = [request for request in self._requests if request.has_received_parts]
         if 2 * self._answers > self._source_count:
-            self._catch_up(now)
+            self.caught_up = True
 
     def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
         request = next((request for request in self._requests if request.link is link), None)
-        if request and self._backs_off_when_busy:
+        if request and not self._is_authority:
             self._queue_length = reader.uint(1)
             self._ever_answered = self._was_refused_as_busy = True
             self._finish(request, answered=False)
@@ -400,24 +444,34 @@ class DirectoryClient:
 
     def _on_document(self, request: DirectoryRequest, document: bytes, now: float) -> None:
         self._finish(request, answered=False)
-        consensus = self.consensus.parse_and_verify_next(document)
-        if consensus.serial == self.consensus.serial and consensus.recency_key != self.consensus.recency_key:
+        try:
+            consensus = self.consensus.parse_and_verify_next(document)
+        except Malformed:
+            for listener in self.on_unusable_document:
+                listener(document)
+            raise
+        ours, theirs = self.consensus.header, consensus.header
+        if (ours.serial, ours.network) == (theirs.serial, theirs.network) and ours != theirs:
             message = "two different relay lists were signed for one period: a directory is cheating"
             proof = [signed.encode().hex() for signed in (self.consensus.signed, consensus.signed)]
             self._host.report("equivocation", message=message, serial=consensus.serial, proof=proof)
         self.adopt_consensus(consensus, now)
+        self._note_confirmation(request, now)
         self._answers += 1
+
+    def _note_confirmation(self, request: DirectoryRequest, now: float) -> None:
+        """Starts using a stale first consensus once a majority of the authorities have nothing newer."""
+        if self.current is None:
+            self._confirmed_by.add(request.key)
+            members = self.network.authorities
+            if sum(member.key.link in self._confirmed_by for member in members) >= self.network.majority_size:
+                self._publish(now)
 
     def _finish(self, request: DirectoryRequest, answered: bool) -> None:
         self._requests.remove(request)
         if request in self._large_requests:
             self._large_requests.remove(request)
         self._answers += answered
-
-    def _catch_up(self, now: float) -> None:
-        self.caught_up = True
-        if self.consensus.serial and not self.current:
-            self._publish(now)
 
     def _end_round(self, now: float) -> None:
         if self._answered_by or self._was_refused_as_busy:
@@ -435,7 +489,6 @@ class DirectoryClient:
         self._in_round, self._ended = False, now
         if self._answers and self.current:
             self.clock.note_nothing_newer(now)
-        self.all_answered = self._answers == self._source_count
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
         self._was_refused_as_busy &= not self._answers
         self._busy_rounds = self._busy_rounds + 1 if self._was_refused_as_busy else 0
@@ -443,7 +496,7 @@ class DirectoryClient:
         may_rest = self._caches is not None and self.current is not None and self._answers > 0
         self._due_if_used = now + pause
         self._timer.set(now + pause * (IDLE_POLL_SLOWDOWN_FACTOR if may_rest else 1))
-        self._catch_up(now)
+        self.caught_up = True
 
     def _pause(self) -> float:
         # The backoff is randomised, so that clients that were refused together do not all retry together.
@@ -452,11 +505,13 @@ class DirectoryClient:
             longest = min(longest, max(2 * self._queue_length, MIN_BUSY_BACKOFF_S))
             return longest * self._host.random.uniform(0.25, 1)
         retry = 2.0 ** min(self._silent_rounds - 1, 16)
-        if not self.consensus.serial:
+        if self.current is None:
             return min(retry, MAX_BUSY_BACKOFF_S) if self._silent_rounds else self.periods.step
         usual = self.periods.follow * self.periods.slowdown_factor(len(self._relays))
         if self._caches is None:
             usual *= RELAY_POLL_SLOWDOWN_FACTOR
+        elif self._tries_both_families and not self._host.has_ipv4 and not self._caches(self._ended):
+            usual = min(usual, RETRY_IPV4_WITHOUT_GUARDS_S)
         return min(retry, usual) if self._silent_rounds else usual
 
 

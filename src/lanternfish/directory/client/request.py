@@ -41,7 +41,7 @@ class DirectoryRequest:
     def __init__(self, links: Links, address: Address, key: bytes, held: Consensus, low_retry: bool) -> None:
         self._links = links
         self.address = address
-        self._key = key
+        self.key = key
         self._low_retry = low_retry
         self.link: Link | None = None
         self.restart(held)
@@ -87,11 +87,9 @@ class DirectoryRequest:
             # The request for the last missing parts is sent twice, because only a timeout could reveal its
             # loss.
             copies = 2
-        ask = ConsensusRequest(
-            self._held.serial, self._held.header.digest, self._name, tuple(missing)
-        ).encode()
+        ask = ConsensusRequest.from_holder(self._held, self._name, tuple(missing)).encode()
         previous = self.link
-        self.link = self._links.connect(self.address, self._key, now, low_retry=self._low_retry)
+        self.link = self._links.connect(self.address, self.key, now, low_retry=self._low_retry)
         # While the same link is still opening, the previous request is still queued on it, so no new request
         # is sent.
         if self.link.is_open or self.link is not previous:

@@ -93,7 +93,7 @@ class DirectoryCache:
             return
         ask, consensus = ConsensusRequest.read(reader), self._directory_client.consensus
         echo = ask.digest[:DOCUMENT_ID_SIZE]
-        if (ask.serial, ask.digest) >= consensus.recency_key or not consensus.serial:
+        if not ask.wants(consensus):
             self._send(link, [ConsensusPart(echo, consensus.serial)], now)
             return
         if not self._directory_client.caught_up:
@@ -147,7 +147,8 @@ class DirectoryCache:
 
     def _base_of(self, ask: ConsensusRequest) -> bytes | None:
         """Returns the digest of the consensus to send a diff from, or None for the full document."""
-        return ask.digest if ask.digest in self._history else None
+        needs_all = ask.needs_all_handovers(self._directory_client.consensus)
+        return ask.digest if ask.digest in self._history and not needs_all else None
 
     def _prepare(self, consensus: Consensus, ask: ConsensusRequest) -> bytes:
         """Returns the id of the document for a request. The serial that the asker claims plays no part."""

@@ -67,7 +67,8 @@ class OnionKeys:
         if self._listed_key() != self.newest:
             return
         serial = self._directory_client.consensus.serial
-        if not self._listed_at:
+        # The key's term starts again if it was dated by authorities whose clocks were ahead.
+        if not self._listed_at or serial < self._listed_at:
             self._listed_at = serial
             self._expires_at = serial + self._host.random.randint(*ONION_KEY_LIFETIME_RANGE_S)
             self._save()

@@ -447,10 +447,10 @@ class RelayPublisher:
                 contact.ruling = ListingRuling.CHECKING
             # The side is saved, because the authority will not let the relay change sides from now on.
             self._remember_side(SAVED_SIDE_KEY)
-            # A probe that announces a newer consensus triggers a fetch. This is rate-limited, so that one
+            # A probe that announces another consensus triggers a fetch. This is rate-limited, so that one
             # authority cannot make the relay fetch only from itself.
             if (
-                serial > self._directory_client.consensus.serial
+                serial not in (0, self._directory_client.consensus.serial)
                 and now > contact.hinted_at + self._periods.probe / 2
             ):
                 contact.hinted_at = now

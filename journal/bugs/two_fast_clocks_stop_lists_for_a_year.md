@@ -1,0 +1,24 @@
+# A list with a wrong date stopped all later lists
+
+Scenes: `two_fast_clocks_stop_lists_for_a_year`, `sim_hostile_directory_joins_a_clock_slip`.
+
+**How it showed.** Two authorities' clocks were a year ahead for seconds, or one was and a hostile authority signed
+along. Every node that fetched their list refused all later ones, whatever was restarted.
+
+**Cause.** Lists were ordered by their serial, which is the signers' wall clock. The shared random values, the network's
+founding date and the terms of onion keys also assumed that serials only grow.
+
+**Fix.** Lists are ordered by a counter in the header, and the serial is only a date. Whatever is dated by serials now
+recovers when they go back. An authority never signs twice under one serial, so periods that were used under a wrong
+clock are repeated one second later. An authority also abstains while the others' clocks contradict its own, so a jump
+of less than a period dates no list at all.
+
+**Test.** `tests/directory/test_clock_slips.py`.
+
+**Cost.** The header gains an extension of 10 bytes, and ASK gains 17 bytes, both of which earlier releases ignore. Nodes
+of an earlier release still order lists by serial, so if they fetch a list from the future, they keep it until they are
+upgraded or the date passes. When a majority of the clocks really jump together, two periods pass without a list.
+
+**Failed attempts.** None was built. Keeping the serial as the order, and adding one to it while clocks are behind it,
+would have spared earlier releases. But a hostile authority could then withhold a list from the future, and later use it
+to freeze chosen users for a year.

@@ -1,0 +1,164 @@
+"""Decides whether an authority knows enough to vote, by asking others whether they hold a newer consensus.
+
+An authority cannot tell from its own disk that the disk is old or was wiped, and silence tells it nothing. So
+it keeps asking the other authorities and a few relays, and fetches whatever they have that is newer. After a
+start, or after a time without any answer, it votes only once enough of them have said that they have nothing
+newer. Relays are asked too, because a majority of the authorities may have been restored together.
+"""
+
+import math
+from collections.abc import Callable
+
+from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
+from lanternfish.directory.consensus import SignedHeader, read_signed_headers
+from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusPart, ConsensusRequest, MessageType
+from lanternfish.host import Host, evict_oldest_entries
+from lanternfish.link import Link, Links
+from lanternfish.wire import Reader
+
+# The number of relays that one poll asks while the authority is catching up, and afterwards.
+RELAYS_ASKED_TO_CATCH_UP, RELAYS_ASKED_ROUTINELY = 8, 2
+# An answer counts for this many probe intervals. An authority that gets none for so long was cut off.
+ANSWER_LIFETIME_PROBES = 3
+# The relays are given this many retry intervals to answer, so that the fastest of them does not decide alone.
+RELAY_ANSWER_WAIT_RETRIES = 2
+MAX_UNANSWERED_POLLS = 64  # When more sources than this have not answered, the oldest is forgotten.
+# A new network waits this many periods for all its authorities, and then starts with a majority of them.
+FOUNDING_TIMEOUT_PERIODS = 12
+
+
+class CatchUp:
+    """Polls other nodes for a newer consensus, and says whether their answers allow the authority to vote."""
+
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        directory_client: DirectoryClient,
+        now: float,
+        *,
+        colleagues: Callable[[], list[AddressAndKey]],
+        relays: Callable[[], list[AddressAndKey]],
+    ) -> None:
+        self._host = host
+        self._links = links
+        self._directory_client = directory_client
+        self._colleagues = colleagues
+        self._relays = relays
+        self._periods = directory_client.periods
+        self._lifetime = ANSWER_LIFETIME_PROBES * self._periods.probe
+        self._unanswered: dict[Link, AddressAndKey] = {}
+        self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
+        # Whether one of this network's authorities has signed a list as a member of another set.
+        self._has_predecessor = False
+        self._start_again(now)
+        self._timer = host.timer(self._poll, now)
+        directory_client.on_part.append(self._on_part)
+        directory_client.on_unusable_document.append(self._on_unusable_document)
+
+    def _start_again(self, now: float) -> None:
+        self._is_up_to_date = False
+        self._answered_at = now
+        # When each other authority, by link key, and any relay last said that it has nothing newer.
+        self._confirmed_at: dict[bytes, float] = {}
+        self._relay_confirmed_at = -math.inf
+        self._relays_asked_since = math.inf
+        # The digest of our consensus when a source last claimed to have a newer one, and the time of the
+        # first such claim. A claim that is never made good delays voting only once, and only for a while.
+        self._doubted_digest = b""
+        self._doubted_since = math.inf
+
+    def may_vote(self, now: float) -> bool:
+        if now - self._answered_at > self._lifetime:
+            self._start_again(now)
+        if not self._directory_client.consensus.serial:
+            return self._may_found(now)
+        self._is_up_to_date = self._is_up_to_date or self._is_confirmed(now)
+        return self._is_up_to_date
+
+    def wait_reason(self, now: float) -> str | None:
+        """Returns a message for the operator that says why the authority does not vote, or None."""
+        if self.may_vote(now):
+            return None
+        if self._has_predecessor and not self._directory_client.consensus.serial:
+            return (
+                "this network already has a list, signed by an earlier set of directories, which must hand"
+                " over to this set. If this directory is in that set too and has lost its saved state, start"
+                " it with the earlier network file until `status` shows relays, and then with this one"
+            )
+        return (
+            "too few directories and relays are answering to show that this directory is up to date;"
+            " everybody keeps using the last list"
+        )
+
+    def _may_found(self, now: float) -> bool:
+        if self._has_predecessor or not self._is_confirmed(now):
+            return False
+        return (
+            self._confirming_colleagues(now) == len(self._colleagues()) or now >= self._found_without_all_at
+        )
+
+    def _is_confirmed(self, now: float) -> bool:
+        client, colleagues = self._directory_client, self._confirming_colleagues(now)
+        if colleagues + 1 < client.network.majority_size:
+            return False
+        if (
+            self._doubted_digest == client.consensus.header.digest
+            and now < self._doubted_since + self._lifetime
+        ):
+            return False
+        if not self._relays():
+            return True
+        if now < self._relays_asked_since + RELAY_ANSWER_WAIT_RETRIES * self._periods.retry:
+            return False
+        # If every listed relay has gone, only the word of all the authorities can replace theirs.
+        return now - self._relay_confirmed_at <= self._lifetime or colleagues == len(self._colleagues())
+
+    def _confirming_colleagues(self, now: float) -> int:
+        return sum(
+            now - self._confirmed_at.get(key, -math.inf) <= self._lifetime for _, key in self._colleagues()
+        )
+
+    def _poll(self, now: float) -> None:
+        held, relays = self._directory_client.consensus, self._relays()
+        is_routine = self.may_vote(now) and bool(held.serial)
+        count = RELAYS_ASKED_ROUTINELY if is_routine else RELAYS_ASKED_TO_CATCH_UP
+        if relays:
+            self._relays_asked_since = min(self._relays_asked_since, now)
+        ask = ConsensusRequest.from_holder(held, NO_DOCUMENT_ID, (0,)).encode()
+        for address, key in self._colleagues() + self._host.random.sample(relays, min(count, len(relays))):
+            link = self._links.connect(address, key, now)
+            self._unanswered[link] = address, key
+            link.send_message(MessageType.ASK, ask, now)
+        evict_oldest_entries(self._unanswered, MAX_UNANSWERED_POLLS)
+        is_answered = now - self._answered_at <= self._periods.probe
+        self._timer.set(now + (self._periods.probe if is_routine and is_answered else self._periods.retry))
+
+    def _on_part(self, link: Link, part: ConsensusPart, now: float) -> None:
+        if (source := self._unanswered.pop(link, None)) is None:
+            return
+        if now - self._answered_at > self._lifetime:
+            self._start_again(now)
+        self._answered_at = now
+        if part.count:
+            self._doubted_digest = self._directory_client.consensus.header.digest
+            self._doubted_since = min(self._doubted_since, now)
+            self._directory_client.fetch_from(source, now)
+        elif source in self._colleagues():
+            self._confirmed_at[source[1]] = now
+        else:
+            self._relay_confirmed_at = now
+
+    def _on_unusable_document(self, document: bytes) -> None:
+        if not self._directory_client.consensus.serial and not self._has_predecessor:
+            self._has_predecessor = any(map(self._shows_predecessor, read_signed_headers(Reader(document))))
+
+    def _shows_predecessor(self, signed: SignedHeader) -> bool:
+        """Whether one of our authorities signed this header in another set, which no stranger can forge."""
+        ours, theirs = self._directory_client.network, signed.header.network
+        return theirs.testing == ours.testing and any(
+            ours.authority_index(member.key) is not None
+            and seat in signed.signatures
+            and member.key.verify_signature(signed.header.bytes_to_sign, signed.signatures[seat])
+            for seat, member in enumerate(theirs.authorities)
+        )

@@ -1,0 +1,119 @@
+"""An authority that is old, empty or was cut off acts on positive answers, and so does a newcomer."""
+
+import pytest
+
+from lab.rigs.directory import (
+    Federation,
+    advance_wall_clocks,
+    directory_client,
+    listing,
+    production_federation,
+    run_to_second,
+)
+from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
+from lanternfish.directory.messages import ConsensusPart, document_id
+from lanternfish.directory.periods import DAY, HOUR, MINUTE
+from tests.directory.test_attackers import serve
+
+
+def sizes_of_next_lists(machine):
+    sizes = []
+    directory_client(machine).on_consensus.append(lambda consensus, now: sizes.append(len(consensus.records)))
+    return sizes
+
+
+def test_two_authorities_that_were_offline_for_five_minutes_drop_no_relay():
+    federation = production_federation(relays=12)
+    sizes = sizes_of_next_lists(federation.c)
+    run_to_second(federation.sim, 295)
+    federation.a.cut()
+    federation.b.cut()
+    federation.sim.run(5 * MINUTE)
+    federation.a.heal()
+    federation.b.heal()
+    federation.sim.run(30 * MINUTE)
+    assert set(sizes) == {12}
+
+
+def test_two_authorities_that_hear_only_each_other_drop_no_relay():
+    federation = production_federation(relays=6)
+    island, is_split = {federation.a.address[0], federation.b.address[0]}, True
+    federation.sim.taps.append(
+        lambda sender, to, *_: not is_split or (sender.address[0] in island) == (to[0] in island)
+    )
+    sizes = sizes_of_next_lists(federation.a)
+    federation.sim.run(3 * HOUR)
+    is_split = False
+    federation.sim.run(30 * MINUTE)
+    assert set(sizes) == {6}
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_two_restored_authorities_catch_up_from_the_relays(disk):
+    federation = production_federation(relays=6)
+    sim, restored, dead = federation.sim, (federation.a, federation.b), federation.relays[:3]
+    backups = [dict(authority.memory) if disk == "old" else {} for authority in restored]
+    for relay in dead:
+        relay.kill()
+    live = federation.relays[3:] + [federation.relay() for _ in range(6)]
+    federation.settled(HOUR).sim.run(HOUR)
+    run_to_second(sim, 540)
+    federation.c.cut()
+    for authority, backup in zip(restored, backups, strict=True):
+        authority.kill()
+        authority.memory = backup
+        authority.restart()
+    sizes = sizes_of_next_lists(live[0])
+    sim.run(40 * MINUTE)
+    assert len(sizes) >= 3 and set(sizes) == {9}
+    assert all(listing(relay, live[0]) for relay in live)
+
+
+def test_a_liar_who_always_claims_a_newer_list_delays_a_restarted_authority_only_briefly():
+    federation = production_federation(relays=4)
+    for liar in federation.c, *federation.relays[:3]:
+        serve(liar, lambda ask: [ConsensusPart(b"", 2**40, federation.sim.random.randbytes(8), 900, 0, b"x")])
+    federation.c.node.authority.voting._vote = lambda *_: None
+    run_to_second(federation.sim, 300)
+    federation.a.restart()
+    sizes = sizes_of_next_lists(federation.b)
+    federation.periods(4)
+    assert sizes == [4] * 4
+
+
+@pytest.mark.parametrize("clock_error", [30 * DAY, -365 * DAY])
+def test_one_authority_cannot_give_a_newcomer_an_ancient_list(clock_error):
+    federation = production_federation(relays=4)
+    sim, old = federation.sim, directory_client(federation.c).consensus
+    document = old.encode_document()
+    advance_wall_clocks(sim, 30 * DAY)
+    for _ in range(6):
+        federation.relay()
+    federation.settled(HOUR)
+    name = document_id(document)
+    for liar in federation.c, *federation.relays[:4]:
+        serve(liar, lambda ask: [ConsensusPart(b"", old.serial, name, ask.serial < old.serial, 0, document)])
+    free_at = sim.now + MINUTE
+    for honest in federation.a, federation.b:
+        honest.node.links.is_busy = lambda: sim.now < free_at
+    newcomer = federation.user(clock_error=clock_error)
+    sim.run(30)
+    assert SAVED_CONSENSUS_KEY not in newcomer.memory
+    sim.run_until(lambda: directory_client(newcomer).current, 5 * MINUTE)
+    assert len(directory_client(newcomer).current.relays) == 10
+
+
+def test_a_newcomer_uses_an_old_list_that_a_majority_confirm():
+    federation = production_federation(relays=4)
+    federation.c.kill()
+    newcomer = federation.user(clock_error=30 * DAY)
+    assert federation.sim.run_until(lambda: directory_client(newcomer).current) < 2
+
+
+def test_a_restarted_node_holds_the_very_list_that_it_last_used():
+    federation = Federation().settled()
+    relay = federation.relays[0]
+    federation.periods(10)
+    held = directory_client(relay).consensus
+    relay.restart()
+    assert directory_client(relay).consensus == held

@@ -1,0 +1,151 @@
+"""A change of authorities is never forgotten or undone, and never founds a second network."""
+
+import pytest
+
+from lab.rigs.directory import (
+    NETWORK,
+    consensus_of,
+    directory_client,
+    fake_relay,
+    network_of,
+    production_federation,
+)
+from lanternfish.directory.consensus import Consensus
+from lanternfish.directory.messages import ConsensusPart
+from lanternfish.directory.periods import HOUR, MINUTE
+from lanternfish.wire import Malformed
+from tests.directory.test_attackers import serve
+
+RELAYS = [fake_relay(number) for number in range(3)]
+
+
+def replace_c(federation):
+    successors = federation.network_of("abd", testing=False)
+    federation.c.kill()
+    for name in "abd":
+        federation.start(name, successors)
+    return successors
+
+
+def is_fresh(federation, machine):
+    return directory_client(machine).status(federation.sim.now).get("age_s", HOUR) < 700
+
+
+def test_a_replacement_never_founds_a_network_and_says_what_it_needs():
+    federation = production_federation(relays=4)
+    sim, a, first = federation.sim, federation.a, federation.network
+    a.wipe()
+    successors = replace_c(federation)
+    federation.b.cut()  # so that only the relays can show that a network exists
+    sim.run(3 * HOUR)
+    assert not directory_client(a).consensus.serial and not directory_client(federation.d).consensus.serial
+    assert "earlier network file" in a.reported("waiting")[-1]["cause"]
+
+    federation.b.heal()
+    federation.start("a", first)
+    sim.run_until(lambda: directory_client(a).current, 5 * MINUTE, 1)
+    federation.start("a", successors)
+    sim.run(30 * MINUTE)
+    assert is_fresh(federation, federation.d) and len(directory_client(federation.d).current.relays) == 4
+
+
+def test_a_new_network_is_founded_without_an_authority_that_never_starts():
+    federation = production_federation(relays=0)
+    federation.c.kill()
+    federation.relay()
+    federation.settled(3 * HOUR)
+
+
+@pytest.mark.parametrize("relays_answer", [True, False])
+def test_an_old_disk_and_the_replaced_authority_cannot_undo_a_handover(relays_answer):
+    federation = production_federation(relays=4)
+    sim, a = federation.sim, federation.a
+    backup, successors = dict(a.memory), replace_c(federation)
+    sim.run(HOUR)
+    federation.b.cut()
+    if not relays_answer:
+        # The old set is then told that it is up to date, and signs more lists than the new one.
+        federation.d.cut()
+        for relay in federation.relays:
+            serve(relay, lambda ask: [ConsensusPart(b"", ask.serial)])
+        federation.start("c", federation.network)
+    a.kill()
+    a.memory = backup
+    federation.start("a", successors if relays_answer else federation.network)
+    federation.c.restart()
+    sim.run(20 * MINUTE if relays_answer else 2 * HOUR)
+    if not relays_answer:
+        assert is_fresh(federation, a) and directory_client(a).network != successors
+    federation.b.heal()
+    federation.d.heal()
+    sim.run(30 * MINUTE)
+    for authority in a, federation.b, federation.c, federation.d:
+        assert directory_client(authority).network == successors and is_fresh(federation, authority)
+
+
+def test_a_handover_supersedes_the_later_lists_of_its_signers_and_is_followed_only_once():
+    successors = network_of("abd")
+    handover = consensus_of(RELAYS, 10, successor=successors)
+    fork = consensus_of(RELAYS, 99)
+    for genuine in handover, consensus_of(RELAYS, 20, by="ad", network=successors, after=handover):
+        assert fork.parse_and_verify_next(genuine.encode_document()).supersedes(fork)
+        assert not fork.supersedes(genuine)
+    back = consensus_of(RELAYS, 30, by="ad", network=successors, successor=NETWORK, after=handover)
+    held = Consensus.empty(NETWORK).parse_and_verify_next(back.encode_document())
+    with pytest.raises(Malformed):
+        held.parse_and_verify_next(handover.encode_document())
+
+
+@pytest.mark.parametrize("d_hides_it", [False, True])
+def test_authorities_that_lost_their_disks_learn_the_handover_again(d_hides_it):
+    federation = production_federation(relays=4)
+    sim, d = federation.sim, federation.d
+    replace_c(federation)
+    sim.run(HOUR)
+    for authority in federation.a, federation.b:
+        authority.wipe()
+        authority.restart()
+        if d_hides_it:
+            client, held = directory_client(authority), directory_client(d).consensus
+            stripped = Consensus(held.signed, held.records).encode_document()
+            client.adopt_consensus(client.consensus.parse_and_verify_next(stripped), sim.now)
+        sim.run(30 * MINUTE)
+    federation.a.restart()
+    federation.b.kill()
+    newcomer = federation.user()  # with the first network file
+    sim.run_until(lambda: directory_client(newcomer).current, MINUTE)
+
+
+def test_a_forged_history_is_not_kept():
+    federation = production_federation(relays=2)
+    successors = replace_c(federation)
+    federation.sim.run(HOUR)
+    held = directory_client(federation.d).consensus
+    forged = consensus_of([], 10, by="axy", network=network_of("axy"), successor=successors)
+    document = Consensus(held.signed, held.records, forged.handovers).encode_document()
+    assert held.handovers and not Consensus.empty(successors).parse_and_verify_next(document).handovers
+
+
+def test_changing_two_authorities_at_once_is_refused_and_founds_nothing():
+    federation = production_federation(relays=4)
+    sim, a = federation.sim, federation.a
+    federation.machines["e"] = sim.machine("e")
+    unrelated = federation.network_of("ade", testing=False)
+    for name in "ade":
+        federation.start(name, unrelated)
+    sim.run(3 * HOUR)
+    assert "too many directories at once" in a.reported("warning")[0]["message"]
+    assert directory_client(a).network == federation.network and is_fresh(federation, a)
+    assert not directory_client(federation.d).consensus.serial
+
+
+def test_returning_to_an_earlier_network_file_is_refused_aloud():
+    federation = production_federation(relays=4)
+    successors = replace_c(federation)
+    federation.sim.run(HOUR)
+    for name in "abc":
+        federation.start(name, federation.network)
+    federation.sim.run(30 * MINUTE)
+    for authority in federation.a, federation.b, federation.c:
+        [warning] = authority.reported("warning")
+        assert "an earlier set" in warning["message"] and directory_client(authority).network == successors
