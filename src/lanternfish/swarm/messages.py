@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.manifest.manifest import MAX_PIECES_PER_COLLECTION
+from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES
 from lanternfish.swarm import bits
 from lanternfish.wire import Malformed, Reader
 from lanternfish.wire.parity import PARITY_CHUNKS_PER_PARCEL
@@ -20,6 +22,8 @@ PARITY_PARCEL_OFFSET = 1 << 23
 # The bitset of all of a parcel's parity chunks. In a downloader's bitsets, the parity chunks follow the data
 # chunks.
 PARITY_CHUNKS_BITSET = bits.lowest_n_bits(PARITY_CHUNKS_PER_PARCEL) << CHUNKS_IN_PARCEL
+# A bitset that names a parcel beyond those of the largest possible collection is malformed.
+MAX_PARCELS = MAX_PIECES_PER_COLLECTION + -(-MAX_MANIFEST_BYTES // MAX_PARCEL_BYTES)
 MAX_CHUNK_RANGES_PER_MESSAGE = 150
 MAX_BITSET_WORDS_PER_MESSAGE = 110
 MAX_BITSET_WORDS_IN_GREETING = 50
@@ -116,11 +120,10 @@ def encode_bitset(numbers: int, most_words: int) -> tuple[bytes, int]:
 
 
 def read_bitset(reader: Reader) -> int:
-    """Decodes a bitset.
-
-    A word's index has two bytes, so a peer cannot make this allocate more than 512 KiB.
-    """
+    """Decodes a bitset, after checking how much memory it would take."""
     words = [(reader.uint(2), reader.take(8)) for _ in range(reader.uint(1))]
+    if any(64 * index >= MAX_PARCELS for index, _ in words):
+        raise Malformed("a set names a parcel beyond the largest possible collection")
     packed = bytearray(8 * max((index + 1 for index, _ in words), default=0))
     for index, word in words:
         packed[8 * index : 8 * index + 8] = word[::-1]

@@ -24,7 +24,8 @@ def peer():
 @pytest.fixture
 def connect(monkeypatch, peer):
     """Makes a connection with a round trip of a second that was opened at time 0, and is never silent."""
-    monkeypatch.setattr(module, "Receiver", lambda *_, **__: Mock(rtt=1.0, loss=0.0, heard_at=1e9))
+    receiver = {"rtt": 1.0, "loss": 0.0, "heard_at": 1e9, "unconfirmed_upstream_bytes": 0}
+    monkeypatch.setattr(module, "Receiver", lambda *_, **__: Mock(**receiver))
     monkeypatch.setattr(module.parity, "AVAILABLE", True)  # nothing is encoded, so any Python will do
 
     def make(rate: float, to: PeerState | None = None, *, new: bool = False) -> DownloadConnection:

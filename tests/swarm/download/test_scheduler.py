@@ -258,7 +258,7 @@ def test_slow_peers_get_ever_longer_turns_with_a_parcel_that_failed_its_check(co
     assert 2 <= sum(before != after for before, after in pairwise(holders)) <= 5
 
 
-def test_a_peer_that_finished_a_parcel_keeps_it_when_another_peers_chunks_fail_the_check_again(connect):
+def test_a_peer_is_not_made_to_share_a_failed_parcel_with_chunks_that_another_sent_in_its_turn(connect):
     table, scheduler = wanting(1, chunks=30)
     scheduler.endgame_disabled = True
     table.start(0).failed_verification = True
@@ -268,9 +268,35 @@ def test_a_peer_that_finished_a_parcel_keeps_it_when_another_peers_chunks_fail_t
     table.receive(liar, 0, 0, b"wrong")
     for second in 6, 8:
         scheduler.assign(connections, NOW + second)
-    for index in range(1, 30):
-        piece = table.receive(honest, 0, index, b"")
-    assert not piece.discard_corrupt_ranges([range(30 * CHUNK_SIZE)])
-    table.reopen(piece)
-    scheduler.assign(connections, NOW + 8.1)
     assert (liar.outstanding, honest.outstanding) == (0, 30)
+    for index in range(30):
+        table.receive(liar, 0, index, b"wrong")
+        piece = table.receive(honest, 0, index, b"right")
+    assert piece.chunks == [b"right"] * 30
+
+
+def test_a_peer_that_abandons_its_turns_with_a_failed_parcel_does_not_keep_the_others_turns_short(connect):
+    table, scheduler = wanting(1, chunks=30)
+    scheduler.endgame_disabled = True
+    table.start(0).failed_verification = True
+    connections = flapper, slow = [connect(500), connect(1)]
+    slow.receiver.rtt, held, longest = 60, 0, 0
+    for second in range(200):
+        flapper.peer.has = int(not flapper.outstanding)
+        table.cancel_parcel_requests(flapper)
+        scheduler.assign(connections, NOW + second)
+        held = held + 1 if slow.outstanding else 0
+        longest = max(longest, held)
+    assert longest > 40
+
+
+def test_an_idle_connection_takes_over_an_overdue_parcel_whatever_its_holder_claims(connect):
+    _, scheduler = wanting(1)
+    scheduler.endgame_disabled = True
+    withholder, honest = connect(500), connect(100)
+    withholder.receiver.rtt = 60
+    for second in 0, 5:
+        scheduler.assign([withholder, honest], NOW + second)
+    assert not honest.outstanding
+    scheduler.assign([withholder, honest], NOW + 10)
+    assert honest.outstanding == 200

@@ -61,13 +61,17 @@ def test_the_search_starts_slowly_with_complete_peers_and_then_speeds_up(monkeyp
     assert all(peer.descriptor.complete for peer in tried[:3])
 
 
-def test_earlier_peers_are_asked_again_but_seldom_while_a_connection_that_seems_sound_withholds(monkeypatch):
-    monkeypatch.setattr(stall_recovery, "RendezvousCircuit", MagicMock())
-    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": False})
-    recovery = StallRecovery(Mock(), circuits, 0, invite=Mock(), on_unanswered=None)
-    earlier = [PeerState(Mock(complete=True), last_rate=50) for _ in range(20)]
-    withholder = Idle(peer=PeerState(Mock()), opened_at=0, delivered=1000, state=ConnectionState.ACTIVE)
-    withholder.peer.connections.append(withholder)
-    for second in range(60):
-        recovery.check_for_stall([withholder.peer, *earlier], [withholder], second)
-    assert 3 <= sum(peer.tried_at > 0 for peer in earlier) <= 5
+def test_chunks_that_are_never_verified_do_not_keep_the_alarm_from_ringing():
+    alarm, peers = Alarm(), [PeerState(SimpleNamespace(complete=True)) for _ in range(2)]
+    connection = Idle(peer=peers[0], opened_at=0, delivered=0, state=ConnectionState.ACTIVE)
+
+    def rings_during(seconds: range) -> bool:
+        for second in seconds:
+            connection.delivered += MIN_PROGRESS_CHUNKS
+            alarm.rings(peers, [connection], second)
+        return alarm.alarmed
+
+    assert not rings_during(range(50))
+    assert rings_during(range(50, 100))
+    alarm.on_verified()
+    assert not rings_during(range(100, 150))

@@ -136,18 +136,19 @@ class RendezvousCircuit:
         *,
         via: Callable[[bytes, float], object] | None = None,
         introducers: IntroductionBatcher | None = None,
+        clock_error_s: float = 0,
         on_open: Callable[[Connection, float], object],
     ) -> None:
         """Invites a seeder through its introduction points, or over an existing connection with `via`.
 
         This may be called before `on_ready`. Invitations that pass the same `introducers` may be bundled
-        together.
+        together. `clock_error_s` is how far the local clock is known to be ahead.
         """
         assert self._invited is None and len(hello) <= MAX_HELLO_BYTES
         self.circuit.spare = False
         if descriptor.public and not self._only_own_guards_available:
             self._circuits.seed_guards.close_if_last_hop_becomes_guard(self.circuit)
-        day = topic_day_number(uri, self._host.unix_time(now))
+        day = topic_day_number(uri, self._host.unix_time(now) - clock_error_s)
         invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
         try:
             initiator = initiate_handshake(

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from lanternfish.host import Host
+from lanternfish.host import Host, TokenBucket
 from lanternfish.rendezvous import Connection, SeederDescriptor
 from lanternfish.swarm import messages
 from lanternfish.swarm.download.connection_state import (
@@ -93,6 +93,13 @@ IDLE_PEER_BACKOFF_S = 15.0
 # A peer's uplink is assumed to be full for this long after the peer last said so.
 PEER_UPLINK_FULL_TIMEOUT_S = 10.0
 
+# A peer may send this many messages about its holdings, each of which costs work on large bitsets. A peer
+# that sends more is disconnected.
+MAX_HOLDINGS_MESSAGES_PER_S, HOLDINGS_MESSAGE_BURST = 30.0, 512
+# A connection is closed once the seeder leaves this much of our requests unconfirmed. Honest seeders have
+# left up to 69 kB.
+MAX_UNCONFIRMED_UPSTREAM_BYTES = 256 * 1024
+
 
 @dataclass(eq=False, slots=True)
 class PeerState:
@@ -107,6 +114,7 @@ class PeerState:
     connections: list["DownloadConnection"] = field(default_factory=list)
     invitations: int = 0
     invited_at: float = -math.inf
+    waiting_since: float = 0  # When the peer was found or last invited: its place in line for a turn.
     # The number of pending invitations to this peer that are too overdue to be relied on.
     late_invitations: int = 0
     failures: int = 0  # The number of failed invitations since the peer last answered.
@@ -121,6 +129,7 @@ class PeerState:
     irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
     # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
     full_until: float = 0
+    holdings_messages: TokenBucket = field(default_factory=lambda: TokenBucket(HOLDINGS_MESSAGE_BURST))
 
     @property
     def connections_counted_on(self) -> int:
@@ -157,9 +166,12 @@ class PeerState:
         """Records that a stalled download is trying this peer."""
         self.tried_at = now
 
+    def on_turn(self, now: float) -> None:
+        self.waiting_since = now
+
     def on_invited(self, now: float) -> None:
         self.invitations += 1
-        self.invited_at = now
+        self.invited_at = self.waiting_since = now
 
     def set_overdue_invitations(self, invitations: int) -> None:
         """Records how many invitations are overdue.
@@ -200,6 +212,13 @@ class PeerState:
             self.has = self.taken = 0
         elif connection.watching:
             self.connections[0].subscribe_to_holdings(now)
+
+    def admit_holdings_message(self, now: float) -> bool:
+        """Returns whether the peer is within its limit on such messages, and starts a backoff if not."""
+        if self.holdings_messages.try_take(MAX_HOLDINGS_MESSAGES_PER_S, now):
+            return True
+        self.backoff_until = now + IDLE_PEER_BACKOFF_S
+        return False
 
     def on_holdings_message(self, kind: int, parcels: int, now: float) -> None:
         if kind == SeederMessage.HAVE:
@@ -250,6 +269,7 @@ class DownloadConnection:
         self.peer = peer
         self.circuit = established.circuit
         self.opened_at = now
+        self.probation_until = now  # Until this time, the connection is not compared with the others.
         hello = messages.DownloaderHello.decode(established.hello)
         self.watching = hello.watch
         self.share = hello.share
@@ -336,13 +356,14 @@ class DownloadConnection:
         A connection with outstanding requests is degraded if it is slower than `min_rate`.
         """
         silence = self.silence_ratio(now)
-        if silence > DEAD_SILENCE_RATIO or now > self._drain_deadline:
+        is_deaf = self.receiver.unconfirmed_upstream_bytes > MAX_UNCONFIRMED_UPSTREAM_BYTES
+        if silence > DEAD_SILENCE_RATIO or now > self._drain_deadline or is_deaf:
             return ConnectionSignal.DEAD
         choked = (
             self.receiver.loss > DEGRADED_LOSS_FRACTION
             and self.rate < DEGRADED_USUAL_RATE_FRACTION * self.usual_rate
         )
-        crawling = self.has_measured_rate and self.rate < min_rate
+        crawling = self.has_measured_rate and self.rate < min_rate and now >= self.probation_until
         if self.outstanding and (silence > SUSPECT_SILENCE_RATIO or choked or crawling):
             return ConnectionSignal.DEGRADED
         drained = not self.takes_requests and not self.outstanding
@@ -359,6 +380,14 @@ class DownloadConnection:
             self._drain_deadline = now + (2 * self.request_pipeline_s if self.delivered else 0)
         self.state = state or self.state
         return state is not None
+
+    def keep_for_turn(self, now: float) -> None:
+        """Keeps the connection open for a moment, because its peer has a turn at a parcel or is next.
+
+        The other peers' rates are then no reason to drop it, since what they send may never be verified.
+        """
+        self.had_work_at = now
+        self.probation_until = max(self.probation_until, now + CONNECTION_IDLE_AFTER_S)
 
     def halve_rate_estimate(self) -> None:
         self.rate = max(MIN_CHUNKS_PER_S, self.rate / 2)

@@ -26,6 +26,7 @@ from lanternfish.swarm.download.connection_state import ConnectionSignal, Connec
 from lanternfish.swarm.download.multipath import MultipathController
 from lanternfish.swarm.download.peer_list import PeerList
 from lanternfish.swarm.download.peer_ranking import rank_peers
+from lanternfish.swarm.download.peer_turns import MIN_TURN_FAIR_RATE, PROBATION_S, PeerTurns
 from lanternfish.swarm.download.stall_recovery import PEER_TRIAL_TIMEOUT_S, StallRecovery
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
@@ -110,6 +111,7 @@ class ConnectionPool:
         self._owner = owner
         self._secret = host.random.randbytes(32)
         self._invited: dict[RendezvousCircuit, PeerState] = {}
+        self._invited_for_turn: set[RendezvousCircuit] = set()  # These are in `_invited` too.
         self._refresh_holdings_at = now
         self._invite_soon = host.timer(self._invite)
         self._circuit_pool = CircuitPool(host, circuits) if circuit_pool is None else circuit_pool
@@ -117,6 +119,9 @@ class ConnectionPool:
         self._circuit_pool.on_failed = self._on_unanswered
         self._stall_recovery = StallRecovery(
             host, circuits, now, invite=self._send_invitation, on_unanswered=self._on_unanswered
+        )
+        self._turns = PeerTurns(
+            host, circuits, now, invite=self._invite_for_turn, on_unanswered=self._on_unanswered
         )
         self._finder = SeederLookup(host, circuits, directory_client, uri, now, self._on_descriptor)
         # Only the first introductions reuse the lookup circuits. Later ones use new middle relays, so that
@@ -159,9 +164,7 @@ class ConnectionPool:
     def adjust_connections(self, chunks_left: int, now: float) -> None:
         self._observe(now)
         backing_off = self._circuits.budget.is_backing_off(now)
-        self.multipath.update_connection_target(
-            self._in_state(ConnectionState.ACTIVE), chunks_left, backing_off, now
-        )
+        self.multipath.update_connection_target(self._established(now), chunks_left, backing_off, now)
         self._trace.log_controller_state(self.multipath, self.connections, chunks_left, backing_off, now)
         for connection in self._surplus(now):
             self._signal(connection, ConnectionSignal.SURPLUS, now)
@@ -174,6 +177,12 @@ class ConnectionPool:
         self._stall_recovery.check_for_stall(self._peer_list.peers.values(), self.connections, now)
         self._finder.flood_alarm_raised = self._stall_recovery.alarmed
         self._invite(now)
+        if chunks_left:
+            self._turns.give_turn_if_due(self._peer_list.peers.values(), now)
+
+    def on_verified(self) -> None:
+        """Records that the chunks received lately were real progress."""
+        self._stall_recovery.on_verified()
 
     def maintain_while_idle(self, now: float) -> None:
         """Replaces `adjust_connections` while no pieces are wanted, and only closes dead connections."""
@@ -204,6 +213,7 @@ class ConnectionPool:
         self._finder.close(now)
         self._circuit_pool.close(now)
         self._stall_recovery.close(now)
+        self._turns.close(now)
         for rendezvous in self._invited:
             rendezvous.close(now)
         for connection in self.connections:
@@ -217,12 +227,17 @@ class ConnectionPool:
         """
         if not self.connections:
             self._invite_soon.set(now)
-        peer = self._peer_list.add_from_descriptor(descriptor)
+        peer = self._peer_list.add_from_descriptor(descriptor, now)
         for rendezvous in [rendezvous for rendezvous, invited in self._invited.items() if invited is peer]:
             rendezvous.update_descriptor(descriptor, now)
 
     def _in_state(self, state: ConnectionState) -> list[DownloadConnection]:
         return [connection for connection in self.connections if connection.state is state]
+
+    def _established(self, now: float) -> list[DownloadConnection]:
+        """Returns the connections that count towards the pool's size."""
+        active = self._in_state(ConnectionState.ACTIVE)
+        return [each for each in active if now >= each.probation_until]
 
     def _observe(self, now: float) -> None:
         """Measures every connection, and updates each connection's state according to its health."""
@@ -237,7 +252,7 @@ class ConnectionPool:
 
     def _surplus(self, now: float) -> list[DownloadConnection]:
         """Returns the connections that the download should close or drain."""
-        active, idle = self._in_state(ConnectionState.ACTIVE), self._in_state(ConnectionState.IDLE)
+        active, idle = self._established(now), self._in_state(ConnectionState.IDLE)
         surplus = []
         if len(active) >= max(1, self.multipath.size - 1):
             # Suspect connections are closed once enough active connections have replaced them.
@@ -287,7 +302,8 @@ class ConnectionPool:
         While relays are refusing circuits, surplus invitations would compete with the necessary ones.
         """
         for rendezvous, peer in reversed(list(self._invited.items())):
-            if self._vacancies(now) < 0 and not rendezvous.is_invitation_delivered:
+            is_needed = rendezvous.is_invitation_delivered or rendezvous in self._invited_for_turn
+            if self._vacancies(now) < 0 and not is_needed:
                 rendezvous.close(now)
                 del self._invited[rendezvous]
                 peer.on_invitation_withdrawn()
@@ -295,7 +311,11 @@ class ConnectionPool:
     def _late_invitations(self, now: float) -> list[PeerState]:
         """Returns the peer of each overdue invitation. Such an invitation may still succeed."""
         sent_before = now - self._tuning.invitation_late_after_s
-        return [peer for rendezvous, peer in self._invited.items() if rendezvous.invited_at < sent_before]
+        return [
+            peer
+            for rendezvous, peer in self._invited.items()
+            if rendezvous.invited_at < sent_before and rendezvous not in self._invited_for_turn
+        ]
 
     def _penalise_path(self, bad: DownloadConnection, now: float) -> None:
         """Lowers the weights of a degraded connection's relays, unless a healthy connection uses them."""
@@ -336,7 +356,8 @@ class ConnectionPool:
         Only active connections and invitations that are not overdue count towards the pool's size.
         """
         size = self.multipath.size
-        vacancies = size - len(self.connections) - len(self._invited)
+        extra = sum(now < each.probation_until for each in self._in_state(ConnectionState.ACTIVE))
+        vacancies = size + extra + len(self._invited_for_turn) - len(self.connections) - len(self._invited)
         if self.multipath.fixed or self._circuits.budget.is_backing_off(now):
             return vacancies
         states = Counter(connection.state for connection in self.connections)
@@ -383,10 +404,15 @@ class ConnectionPool:
         self._finder.wants_more_seeders = self._all_idle()
         self._finder.congested = self.multipath.is_congested
 
+    def _invite_for_turn(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
+        self._invited_for_turn.add(rendezvous)
+        self._send_invitation(rendezvous, peer, now)
+
     def _send_invitation(self, rendezvous: RendezvousCircuit, peer: PeerState, now: float) -> None:
+        least_rate = MIN_TURN_FAIR_RATE * (rendezvous in self._invited_for_turn)
         hello = DownloaderHello(
             token=derive_key(self._secret, peer.descriptor.key, messages.DOWNLOAD_TOKEN_SIZE),
-            fair_rate=messages.round_up_rate(2 * self.multipath.typical_rate),
+            fair_rate=messages.round_up_rate(max(least_rate, 2 * self.multipath.typical_rate)),
             rtt=rendezvous.circuit.rtt,
             watch=not peer.connections and not peer.invitations,
             wants_manifest=self._owner.wants_manifest() and not self._is_enclosed(peer),
@@ -411,6 +437,7 @@ class ConnectionPool:
             now,
             via=via,
             introducers=self._introducers,
+            clock_error_s=self._directory_client.clock.error_s(now),
             on_open=on_open,
         )
         if via and any(connection.state is ConnectionState.SUSPECT for connection in peer.connections):
@@ -425,6 +452,7 @@ class ConnectionPool:
             connection.send_message(DownloaderMessage.INTRODUCE, now, introduction, urgent=True)
 
     def _on_unanswered(self, rendezvous: RendezvousCircuit, now: float) -> None:
+        self._invited_for_turn.discard(rendezvous)
         if peer := self._invited.pop(rendezvous, None):
             peer.on_invitation_timeout(now)
             # The descriptor is kept if busy relays refused the introduction, because waiting will help and
@@ -435,6 +463,8 @@ class ConnectionPool:
 
     def _on_open(self, rendezvous: RendezvousCircuit, established: Connection, now: float) -> None:
         peer = self._invited.pop(rendezvous)
+        is_turn = rendezvous in self._invited_for_turn
+        self._invited_for_turn.discard(rendezvous)
         peer.on_invitation_answered(now)
         try:
             has = messages.read_seeder_greeting(established.greeting)
@@ -453,6 +483,7 @@ class ConnectionPool:
             downlink=self._downlink,
             slow_start=not self.multipath.has_measured,
         )
+        connection.probation_until += PROBATION_S * is_turn
         peer.on_connected(connection, has, now)
         self.connections.append(connection)
         self._trace.log_connection_opened(connection, now)
@@ -463,6 +494,10 @@ class ConnectionPool:
         if message[0] == _CHUNK:
             number = message[1] << 16 | message[2] << 8 | message[3]
             self._owner.on_chunk(connection, number, message[4], message[5:], now)
+            return
+        if not connection.peer.admit_holdings_message(now):
+            self._host.drops["too much news"] += 1
+            self.drop_connection(connection, now)
             return
         try:
             parcels = messages.read_bitset(Reader(message[1:]))

@@ -125,13 +125,15 @@ def _steal_work(
     """Moves the slowest connection's last requests to `connection`, as far as they would arrive sooner."""
     for number, chunks in reversed(list(slowest.asked.items())):
         partial_piece = table.open[number]
-        if not connection.peer.has >> number & 1 or partial_piece.is_turn_over(connection.peer, slowest.peer):
+        if not connection.peer.has >> number & 1:
             continue
         lead = slowest.time_to_finish_s() - connection.time_to_finish_s(1) - connection.receiver.rtt / 2
         count = lead / (1 / connection.rate + 1 / slowest.rate)
-        # A parcel that failed verification must come from one connection, so it moves either entirely or not
-        # at all.
+        # A parcel that failed verification must come from one peer, so it moves either entirely or not at
+        # all. It moves only before that peer has sent any of it, and only to a peer that has had no turn.
         if partial_piece.failed_verification:
+            if partial_piece.missing != partial_piece.refetched or connection.peer in partial_piece.turns:
+                continue
             count = chunks.bit_count() * (count > PARCEL_MAJORITY_FRACTION * chunks.bit_count())
         count = int(min(count, connection.max_outstanding_chunks - connection.outstanding))
         if count < 1:

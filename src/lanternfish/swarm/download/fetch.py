@@ -14,7 +14,7 @@ from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
 from lanternfish.swarm.download.first_piece import FirstPiecePrefetch
-from lanternfish.swarm.download.manifest_turns import ManifestDeadline, ManifestSourceRotation
+from lanternfish.swarm.download.manifest_turns import ManifestSourceRotation
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
 from lanternfish.swarm.download.request_table import RequestTable
@@ -63,8 +63,7 @@ class PieceFetcher:
         self._manifest_parts: dict[int, PartialPiece] | None = None
         # For each parcel of which only the hashes are wanted, the callback that will receive those hashes.
         self._heads: dict[int, Callable[[int, bytes, float], None]] = {}
-        self._deadline = ManifestDeadline(chunk_count(uri.manifest_size))
-        # Chooses a single peer to send the manifest. It exists only after a manifest was wrong or overdue.
+        # Chooses a single peer to send the manifest. It exists only after a manifest was wrong.
         self._turns: ManifestSourceRotation | None = None
         self._closed = False
         self._review_at = now
@@ -149,7 +148,7 @@ class PieceFetcher:
         if connection.share:
             self._first_piece.waiting[connection] = []
         if self._manifest_parts is not None and hashlib.sha256(enclosure).digest() == self._uri.info_hash:
-            self._manifest_parts = self.table.only = None
+            self._manifest_parts = self.table.only = self._turns = None
             self.table.start_over(0)
             self._on_manifest(enclosure, now)
 
@@ -175,7 +174,7 @@ class PieceFetcher:
 
     def on_lost(self, connection: DownloadConnection, now: float) -> None:
         self._first_piece.waiting.pop(connection, None)
-        self.table.cancel_parcel_requests(connection)
+        self.table.forget_connection(connection)
 
     def _size_of(self, number: int) -> int:
         if self._manifest is None:
@@ -199,8 +198,7 @@ class PieceFetcher:
                 self.pool.maintain_while_idle(now)
             else:
                 self.pool.adjust_connections(self.table.parcels_left * MAX_PARCEL_BYTES // CHUNK_SIZE, now)
-        if self._manifest_parts is not None:
-            self._give_turns(now)
+        self._give_turns(now)
         self._scheduler.relays_have_room = self.pool.allows_redundant_requests(now)
         self._scheduler.assign(self.pool.connections, now)
 
@@ -231,11 +229,16 @@ class PieceFetcher:
             self.table.reopen(partial_piece)
         else:
             liars = partial_piece.peers_with_corrupt_chunks()
+            self._on_verified(now)
             if on_head := self._heads.pop(partial_piece.number, None):
                 self.table.free_completed_parcels()
             (on_head or self._on_piece)(partial_piece.number - self._parts, parcel, now)
         for liar in liars:
             self.pool.ban(liar, now)
+
+    def _on_verified(self, now: float) -> None:
+        self._scheduler.verified_at = now
+        self.pool.on_verified()
 
     def _join(self, parts: list[PartialPiece]) -> bytes | None:
         encoded = b"".join(part.assemble_parcel() for part in parts)
@@ -246,6 +249,8 @@ class PieceFetcher:
             return
         self.table.only = None
         if encoded is not None:
+            self._turns = None
+            self._on_verified(now)
             self._on_manifest(encoded, now)
             return
         # The manifest has only one hash, so a wrong manifest identifies a malicious peer only if that peer
@@ -254,20 +259,21 @@ class PieceFetcher:
         senders = list(dict.fromkeys(sender for part in parts for sender in part.senders if sender))
         if len(senders) == 1:
             self.pool.ban(senders[0], now)
-        self._turns = self._turns or ManifestSourceRotation()
+        self._turns = self._turns or ManifestSourceRotation(chunk_count(self._uri.manifest_size))
         self.want_manifest()
         self._give_turns(now)
 
     def _give_turns(self, now: float) -> None:
-        peers, received = self.pool.peers, self.table.received_chunks
-        if self._turns is None:
-            if not (self._deadline.is_overdue(received, now) and len(peers) > 1):
-                return
-            self._turns = ManifestSourceRotation()
-        holder = self._turns.choose_current_peer(peers, received, now)
-        if holder and holder is not self.table.only:
-            self.table.only = holder
-            self.want_manifest()
-        if next_up := self._turns.next_peer(peers):
-            # The next peer's connection is marked as busy, so that it is not closed as idle before its turn.
-            next_up.connections[0].had_work_at = now
+        if self._turns is None or self._manifest_parts is None:
+            return
+        table, peers = self.table, self.pool.peers
+        holder = self._turns.choose_current_peer(peers, table.received_chunks, now)
+        if holder and holder is not table.only:
+            if table.only:
+                self._turns.set_aside(table.only, [*self._manifest_parts.values(), *table.open.values()])
+            parts = self._turns.resume(holder)
+            table.only = holder
+            table.start_over(bits.lowest_n_bits(self._parts), parts)
+            self._manifest_parts = {part.number: part for part in parts if not part.lacking}
+        for peer in self._turns.peers_to_keep(peers):
+            peer.connections[0].keep_for_turn(now)

@@ -1,64 +1,49 @@
-"""Chooses a single peer to send the manifest, after fetching it from several peers at once has failed.
+"""Lets peers take turns at sending the manifest, after a manifest from several peers at once was wrong.
 
-A manifest has only one hash, so a malicious peer can be identified only if it sent the whole manifest. If a
-manifest is wrong, or its last chunks are being withheld, peers therefore take turns, starting with the one
-that has waited longest. A hostile peer can waste its own turn, but cannot lengthen another peer's turn or
-jump the queue. A peer that sends nothing loses its turn within seconds.
+A manifest has only one hash, so a malicious peer can be identified only if it sent the whole manifest. Each
+peer therefore fills a copy of its own, and continues that copy in its next turn. No turn needs to be long
+enough for a whole manifest, so every turn is bounded, and the peer that has waited longest goes next.
 """
 
 import math
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 
-from lanternfish.host import evict_oldest_entries
+from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES
 from lanternfish.swarm.download.connection import PeerState
+from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.peer_list import MAX_KNOWN_PEERS
+from lanternfish.wire.sizes import CHUNK_SIZE
 
-# The second half of a manifest is overdue once it has taken this many times as long as the first half, plus
-# this many seconds. Starting again with one peer then costs less than the time already wasted.
-MANIFEST_OVERDUE_FACTOR = 2.0
-MANIFEST_OVERDUE_SLACK_S = 10.0
-
-# A peer's turn to send the manifest ends after the first timeout, or after the second timeout without a
-# chunk. Both timeouts double with each turn in which that peer failed, so that a slow but honest peer
-# eventually gets enough time.
-INITIAL_TURN_TIMEOUT_S = 8.0
-INITIAL_SILENCE_TIMEOUT_S = 3.0
-MAX_SILENCE_TIMEOUT_S = 24.0
-# After this many doublings a turn lasts over two hours, which is enough for the largest manifest on a slow
-# path.
-MAX_TIMEOUT_DOUBLINGS = 10
+MANIFEST_TURN_S = 8.0
+# The peer that is on course to finish first keeps its turn for this long, so that a long manifest is not
+# fetched from every peer at the same pace.
+LEADERS_TURN_S = 40.0
+# A peer's first turn ends after this long without a chunk. Later turns allow for a longer round trip.
+FIRST_TURN_SILENCE_S = 3.0
+# The unfinished copies hold at most this many chunks together. At the limit, the copy of the peer that was
+# slowest in its last turn is discarded.
+MAX_CHUNKS_IN_COPIES = 9 * MAX_MANIFEST_BYTES // CHUNK_SIZE
 
 
-class ManifestDeadline:
-    """Detects that a manifest being fetched from several peers has stalled before its end."""
+@dataclass(slots=True)
+class _Copy:
+    """What one peer has sent of the manifest."""
 
-    def __init__(self, chunks: int) -> None:
-        self._half = chunks / 2
-        self._began_at = math.inf
-        self._due_at = math.inf
-
-    def is_overdue(self, received: int, now: float) -> bool:
-        if received:
-            self._began_at = min(self._began_at, now)
-        if received >= self._half:
-            self._due_at = min(
-                self._due_at,
-                now + MANIFEST_OVERDUE_FACTOR * (now - self._began_at) + MANIFEST_OVERDUE_SLACK_S,
-            )
-        return now > self._due_at
+    parts: list[PartialPiece] = field(default_factory=list)
+    chunks: int = 0
+    rate: float | None = None  # The chunks per second in the peer's last turn, if it has had one.
 
 
 class ManifestSourceRotation:
-    """Gives peers turns at sending the whole manifest, and ends a turn that takes too long."""
+    """Chooses the peer that sends the manifest, and keeps the other peers' unfinished copies."""
 
-    def __init__(self) -> None:
-        # The number of turns in which each peer failed to deliver the manifest. The dictionary's order is the
-        # queue for turns.
-        self._failures: dict[PeerState, int] = {}
+    def __init__(self, manifest_chunks: int) -> None:
+        self._manifest_chunks = manifest_chunks
+        self._copies: dict[PeerState, _Copy] = {}  # The dictionary's order is the queue for turns.
         self._holder: PeerState | None = None
-        self._began_at = 0.0
-        self._heard_at = 0.0
-        self._received = 0
+        self._began_at = self._heard_at = 0.0
+        self._received = self._received_in_turn = 0
 
     def choose_current_peer(
         self, connected: Sequence[PeerState], received: int, now: float
@@ -68,27 +53,64 @@ class ManifestSourceRotation:
         `received` counts the chunks accepted so far.
         """
         for peer in connected:
-            self._failures.setdefault(peer, 0)
-        if received != self._received:
-            self._received = received
-            self._heard_at = now
+            self._copies.setdefault(peer, _Copy())
         holder = self._holder
-        # The only connected peer keeps its turn indefinitely, so that the chunks it has sent are not
-        # discarded.
-        if holder and holder in connected and (len(connected) == 1 or not self._is_over(holder, now)):
-            return holder
-        if holder in self._failures:
-            self._failures[holder] = min(self._failures.pop(holder) + 1, MAX_TIMEOUT_DOUBLINGS)
-        self._holder = next((peer for peer in self._failures if peer in connected), None)
+        if holder and received != self._received:
+            self._received_in_turn += received - self._received
+            self._copies[holder].chunks += received - self._received
+            self._heard_at = now
+        self._received = received
+        if holder:
+            if holder in connected and not self._is_over(holder, connected, now):
+                return holder
+            self._copies[holder] = self._copies.pop(holder)
+            self._copies[holder].rate = self._rate_in_turn(now)
+        self._trim(connected)
+        self._holder = next((peer for peer in self._copies if peer in connected), None)
         self._began_at = self._heard_at = now
-        evict_oldest_entries(self._failures, MAX_KNOWN_PEERS)
+        self._received_in_turn = 0
         return self._holder
 
-    def next_peer(self, connected: Sequence[PeerState]) -> PeerState | None:
-        """Returns the peer that will get the next turn at sending the manifest."""
-        return next((peer for peer in self._failures if peer in connected and peer is not self._holder), None)
+    def peers_to_keep(self, connected: Sequence[PeerState]) -> list[PeerState]:
+        """Returns the holder, the next peer in the queue and the leader, whose connections must stay open."""
+        waiting = [peer for peer in self._copies if peer in connected and peer is not self._holder]
+        next_up = [waiting[0], min(waiting, key=self._seconds_left)] if waiting else []
+        return [self._holder, *next_up] if self._holder else []
 
-    def _is_over(self, holder: PeerState, now: float) -> bool:
-        scale = 1 << self._failures.get(holder, 0)
-        is_silent = now > self._heard_at + min(INITIAL_SILENCE_TIMEOUT_S * scale, MAX_SILENCE_TIMEOUT_S)
-        return is_silent or now > self._began_at + INITIAL_TURN_TIMEOUT_S * scale
+    def set_aside(self, peer: PeerState, parts: list[PartialPiece]) -> None:
+        """Keeps a peer's parts of the manifest until its next turn."""
+        if (copy := self._copies.get(peer)) and copy.chunks:
+            copy.parts = parts
+
+    def resume(self, peer: PeerState) -> list[PartialPiece]:
+        parts, self._copies[peer].parts = self._copies[peer].parts, []
+        return parts
+
+    def _is_over(self, holder: PeerState, connected: Sequence[PeerState], now: float) -> bool:
+        copy, elapsed = self._copies[holder], now - self._began_at
+        if now > self._heard_at + (FIRST_TURN_SILENCE_S if copy.rate is None else MANIFEST_TURN_S):
+            return True
+        if elapsed <= MANIFEST_TURN_S:
+            return False
+        best = min((self._seconds_left(peer) for peer in connected if peer is not holder), default=math.inf)
+        is_leading = self._manifest_chunks - copy.chunks < best * self._rate_in_turn(now)
+        return not is_leading or elapsed > LEADERS_TURN_S
+
+    def _rate_in_turn(self, now: float) -> float:
+        return self._received_in_turn / max(now - self._began_at, FIRST_TURN_SILENCE_S)
+
+    def _seconds_left(self, peer: PeerState) -> float:
+        """Estimates how long a peer needs to finish. A peer that has had no turn might need no time."""
+        copy = self._copies[peer]
+        if copy.rate is None:
+            return 0
+        return (self._manifest_chunks - copy.chunks) / copy.rate if copy.rate else math.inf
+
+    def _trim(self, connected: Sequence[PeerState]) -> None:
+        self._copies = {peer: copy for peer, copy in self._copies.items() if not peer.banned}
+        while sum(copy.chunks for copy in self._copies.values()) > MAX_CHUNKS_IN_COPIES:
+            slowest = min((copy for copy in self._copies.values() if copy.chunks), key=lambda c: c.rate or 0)
+            slowest.parts, slowest.chunks = [], 0
+        absent = [peer for peer in self._copies if peer not in connected]
+        for peer in sorted(absent, key=lambda peer: -self._copies[peer].chunks)[MAX_KNOWN_PEERS:]:
+            del self._copies[peer]

@@ -58,7 +58,7 @@ def target_connection_count(tuning: MultipathParameters, rate: float, chunks_lef
 class MultipathController:
     """Decides how many connections one download keeps, and which connection it should replace next.
 
-    With a `fixed_size`, the number never changes, and only broken connections are replaced.
+    With a `fixed_size`, the number never changes, and connections are not resampled.
     """
 
     def __init__(self, tuning: MultipathParameters, now: float, fixed_size: int | None = None) -> None:
@@ -128,10 +128,10 @@ class MultipathController:
 
         `has_candidates` says whether there is a peer to which a replacement connection could be opened.
         """
-        if self.fixed:
-            return None
-        resample = has_candidates and not self._nearly_done and now >= self._resample_due()
+        resample = has_candidates and not (self.fixed or self._nearly_done) and now >= self._resample_due()
         if len(active) + resample <= self.size:
+            if self.fixed:
+                return None
             # The total is within its target, but a saturated peer may have too many connections.
             counts = Counter(connection.peer for connection in active)
             limit = self.max_connections_to_peer if has_candidates else self._useful_connections

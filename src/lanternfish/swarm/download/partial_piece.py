@@ -1,9 +1,11 @@
 """Reassembles one parcel from its chunks, and records which peer sent each chunk."""
 
-from collections import defaultdict
+import math
 
+from lanternfish.host import evict_oldest_entries
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
+from lanternfish.swarm.download.peer_list import MAX_KNOWN_PEERS
 from lanternfish.swarm.messages import CHUNKS_IN_PARCEL, PARITY_CHUNKS_BITSET, chunk_count
 from lanternfish.wire import parity
 from lanternfish.wire.sizes import CHUNK_SIZE
@@ -14,6 +16,8 @@ MAX_SUSPECT_CHUNKS = 512
 
 # A peer gets this long to resend a parcel that failed verification, before another peer is asked.
 INITIAL_REFETCH_TIMEOUT_S = 5.0
+REFETCH_TIMEOUT_GROWTH = 3
+MAX_REFETCH_ROUNDS = 6  # Turns stop growing after this many rounds, when they last an hour.
 
 
 class PartialPiece:
@@ -24,14 +28,18 @@ class PartialPiece:
         "connections",
         "failed_verification",
         "free",
-        "held_for",
+        "holder",
         "lacking",
         "missing",
         "number",
         "parity",
+        "refetched",
+        "requested_at",
         "senders",
         "size",
         "suspects",
+        "turn_s",
+        "turns",
         "unasked_parity",
     )
 
@@ -53,9 +61,13 @@ class PartialPiece:
         # The connections on which any chunk of this parcel has been requested.
         self.connections: list[DownloadConnection] = []
         self.failed_verification = False  # Whether an earlier copy of this parcel failed its hash check.
-        # The seconds for which each peer has held the request for this parcel since the parcel failed
-        # verification.
-        self.held_for: dict[PeerState, float] = defaultdict(float)
+        self.requested_at = math.inf  # When a chunk of this parcel was first requested.
+        # After a failed verification, the chunks to fetch again, and the one peer that may send them. A
+        # second failure therefore identifies a malicious peer.
+        self.refetched = self.missing
+        self.holder: PeerState | None = None
+        self.turn_s = 0.0  # How long the holder's turn has lasted.
+        self.turns: dict[PeerState, int] = {}  # How many turns each peer has had as the holder.
         self.suspects: list[tuple[int, PeerState, bytes]] = []
 
     @property
@@ -67,11 +79,22 @@ class PartialPiece:
         )
 
     def is_turn_over(self, holder: PeerState, successor: PeerState) -> bool:
-        """Whether the peer `holder` has had long enough to deliver this parcel.
+        """Whether the holder has had long enough to deliver this parcel.
 
-        Turns get longer each time, so that slow peers can still finish.
+        Turns grow, so that slow peers can still finish. But no turn is longer than the successor's will be,
+        so a peer cannot earn a long turn by wasting short ones.
         """
-        return self.held_for.get(holder, 0) > 2 * self.held_for.get(successor, 0) + INITIAL_REFETCH_TIMEOUT_S
+        rounds = min(self.turns.get(holder, 1) - 1, self.turns.get(successor, 0), MAX_REFETCH_ROUNDS)
+        return bool(self.turn_s > INITIAL_REFETCH_TIMEOUT_S * REFETCH_TIMEOUT_GROWTH**rounds)
+
+    def start_turn(self, peer: PeerState) -> None:
+        """Makes `peer` the holder, and discards what any other holder sent."""
+        self.turns[peer], self.turn_s = self.turns.get(peer, 0) + 1, 0
+        evict_oldest_entries(self.turns, MAX_KNOWN_PEERS)
+        if self.holder is not peer:
+            self.holder = peer
+            self.free = self.missing = self.refetched
+            self.lacking = self.missing.bit_count()
 
     def assemble_parcel(self) -> bytes:
         """Returns the parcel's unverified bytes.
@@ -103,7 +126,7 @@ class PartialPiece:
             else:
                 self.suspects = (self.suspects + sent)[-MAX_SUSPECT_CHUNKS:]
             self.missing |= bits.lowest_n_bits(len(indexes)) << indexes.start
-        self.free = self.missing
+        self.free = self.refetched = self.missing
         self.lacking = self.missing.bit_count()
         return guilty
 

@@ -4,7 +4,7 @@ This module only keeps records, and the scheduler makes the decisions. Every out
 connection belongs to a parcel that is open in this table.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.partial_piece import PartialPiece
@@ -51,8 +51,10 @@ class RequestTable:
     def request_chunks(
         self, connection: DownloadConnection, partial_piece: PartialPiece, chunks: int, now: float
     ) -> None:
+        if partial_piece.failed_verification:
+            self.hand_over(partial_piece, connection.peer)
         connection.request_chunks(partial_piece.number, chunks, now)
-        self.throttle.spend(chunks.bit_count() * CHUNK_SIZE)
+        partial_piece.requested_at = min(partial_piece.requested_at, now)
         if connection not in partial_piece.connections:
             partial_piece.connections.append(connection)
         partial_piece.free &= ~chunks
@@ -79,6 +81,7 @@ class RequestTable:
         # trying to identify a peer that sent bad data.
         if not asked and (partial_piece.failed_verification or self.only):
             return None
+        self.throttle.spend(CHUNK_SIZE)
         connection.delivered += 1
         self.received_chunks += 1
         if index < CHUNKS_IN_PARCEL:
@@ -98,9 +101,6 @@ class RequestTable:
         del self.open[number]
         self.with_unrequested_chunks.pop(number, None)
         partial_piece.connections = []
-        # The timer of the peer that completed the parcel is reset. If verification fails again, this peer
-        # continues, instead of a peer that sent bad chunks and then stalled.
-        partial_piece.held_for.pop(connection.peer, None)
         return partial_piece
 
     def free_completed_parcels(self, count: int = 1) -> None:
@@ -109,6 +109,21 @@ class RequestTable:
 
     def reopen(self, partial_piece: PartialPiece) -> None:
         self.open[partial_piece.number] = self.with_unrequested_chunks[partial_piece.number] = partial_piece
+
+    def hand_over(self, partial_piece: PartialPiece, peer: PeerState) -> None:
+        """Makes one peer the only source of a parcel that failed verification."""
+        if partial_piece.holder is not peer:
+            for connection in partial_piece.connections:
+                connection.cancel(partial_piece.number, FULL_BITSET)
+            partial_piece.start_turn(peer)
+            self.reopen(partial_piece)
+
+    def forget_connection(self, connection: DownloadConnection) -> None:
+        """Cancels a closed connection's requests, and drops every reference to it."""
+        self.cancel_parcel_requests(connection)
+        for partial_piece in self.open.values():
+            if connection in partial_piece.connections:
+                partial_piece.connections.remove(connection)
 
     def release_for_duplication(self, connection: DownloadConnection) -> None:
         """Lets other connections request a silent connection's chunks, without cancelling them."""
@@ -132,13 +147,22 @@ class RequestTable:
             if parcels >> number & 1:
                 self.cancel_chunk_requests(connection, number, chunks)
 
-    def start_over(self, parcels: int) -> None:
-        """Cancels all outstanding requests, discards all incomplete parcels, and wants `parcels` instead."""
+    def start_over(self, parcels: int, begun: Iterable[PartialPiece] = ()) -> None:
+        """Cancels all outstanding requests, discards all incomplete parcels, and wants `parcels` instead.
+
+        Those of them that are `begun` are continued.
+        """
         for partial_piece in self.open.values():
             for connection in partial_piece.connections:
                 connection.cancel(partial_piece.number, FULL_BITSET)
+            partial_piece.connections, partial_piece.free = [], partial_piece.missing
         self.open, self.with_unrequested_chunks, self._in_memory = {}, {}, 0
         self.picker.unstarted = parcels
+        for partial_piece in begun:
+            self.picker.unstarted ^= 1 << partial_piece.number
+            if partial_piece.lacking:
+                self._in_memory += 1
+                self.reopen(partial_piece)
 
     def _set_free(self, partial_piece: PartialPiece, chunks: int, by: DownloadConnection) -> None:
         # Cancelled parity chunks are redundant, so they need not be requested from another peer.

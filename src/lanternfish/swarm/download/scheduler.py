@@ -12,6 +12,7 @@ from lanternfish.swarm.download import endgame
 from lanternfish.swarm.download.connection import CHUNKS_PER_ACK, DownloadConnection
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.request_table import RequestTable
+from lanternfish.wire.sizes import CHUNK_SIZE
 
 # A connection that can fetch a whole parcel in this time requests the whole parcel. Slower connections share
 # parcels, so that pieces are still completed, verified and seeded promptly.
@@ -41,9 +42,9 @@ REQUEST_TIMEOUT_PIPELINES = 3.0
 # that long to be retransmitted.
 EARLY_ACK_MISSING_CHUNKS = 24
 
-# A download normally has fewer connections than this. A parcel that has been requested on more connections is
-# being held up by fake seeders.
-MAX_HONEST_CONNECTIONS_PER_PARCEL = 32
+# A parcel is overdue this long after its first request, and all parcels are overdue once none has been
+# verified for this long. A connection with nothing else to do then requests it too.
+PARCEL_OVERDUE_S = 8.0
 
 
 class RequestScheduler:
@@ -53,11 +54,14 @@ class RequestScheduler:
         self.relays_have_room = True  # Whether relays have enough spare capacity for many redundant requests.
         self.endgame_disabled = False  # If set, no redundant requests are made for the last parcels.
         self.awaited: list[int] = []  # The parcels that a media player is waiting for, in order.
+        self.verified_at = math.inf  # When a parcel was last verified, or work was last resumed.
         self._table = table
         self._assigned_at = math.inf
 
     def assign(self, connections: list[DownloadConnection], now: float) -> None:
         """Adds or cancels requests, so that every connection has its target number outstanding."""
+        if not self._table.parcels_left or now < self.verified_at:
+            self.verified_at = now
         healthy = []
         for connection in connections:
             if connection.outstanding and connection.silence_ratio(now) > 1:
@@ -84,36 +88,45 @@ class RequestScheduler:
             self._reclaim_excess_requests(
                 connection, REQUEST_TIMEOUT_PIPELINES * min(connection.request_pipeline_s, 2 * usual), now
             )
-        endgame.prioritise_playback(table, connections, self.awaited, now)
-        for connection in connections:
-            self._top_up(connection, now)
-            self._probe_new_connection(connection, now)
-            self._bypass_silent_seeders(connection, now)
-            self._report_losses_early(connection, now)
-        if table.open and not table.picker.unstarted and not self.endgame_disabled:
-            endgame.rebalance_endgame_requests(table, connections, self.relays_have_room, now)
         for partial_piece in table.open.values():
             if partial_piece.failed_verification:
                 self._rotate_failed_parcel(partial_piece, connections, now)
+        endgame.prioritise_playback(table, connections, self.awaited, now)
+        allowance = table.throttle.available_bytes(now) / CHUNK_SIZE
+        total_rate = sum(connection.rate for connection in connections)
+        for connection in connections:
+            # Half of the user's allowance is shared equally, so that no connection can be left without any.
+            share = allowance * (1 / len(connections) + connection.rate / total_rate) / 2
+            window = max(share, MIN_REQUEST_CHUNKS) if allowance > 0 else 0
+            most = min(window, connection.max_outstanding_chunks)
+            self._top_up(connection, most, now)
+            self._probe_new_connection(connection, now)
+            self._request_overdue_parcels(connection, most, now)
+            self._report_losses_early(connection, now)
+        if table.open and not table.picker.unstarted and not self.endgame_disabled:
+            endgame.rebalance_endgame_requests(table, connections, self.relays_have_room, now)
 
     def _rotate_failed_parcel(
         self, piece: PartialPiece, connections: list[DownloadConnection], now: float
     ) -> None:
-        """Moves a parcel that failed verification to another peer when the current peer takes too long.
+        """Gives a parcel that failed verification to the peer that has had fewest turns, when a turn is over.
 
         Such a parcel gets no redundant requests, and the other timeouts depend on a round-trip time that the
         seeder can influence. Without this timeout, a malicious peer could hold the parcel for minutes.
         """
-        number = piece.number
-        able = [each for each in connections if each.peer.has >> number & 1 and each.takes_requests]
-        holders = [each for each in piece.connections if number in each.asked]
-        for peer in {holder.peer for holder in holders if holder.asked_at[number] < now}:
-            piece.held_for[peer] += max(0, now - self._assigned_at)
-        for holder in holders:
-            successor = min(able, key=lambda each: piece.held_for.get(each.peer, 0), default=holder)
-            if piece.is_turn_over(holder.peer, successor.peer):
-                self._table.request_chunks(successor, piece, holder.asked[number], now)
-                holder.cancel(number, holder.asked[number])
+        able = [each for each in connections if each.peer.has >> piece.number & 1]
+        piece.turn_s += max(0, now - self._assigned_at)
+        holding = next((each for each in able if each.peer is piece.holder), None)
+        others = [each for each in able if each.peer is not piece.holder and each.takes_requests]
+        successor = min(others, key=lambda each: piece.turns.get(each.peer, 0), default=None)
+        for connection in filter(None, (holding, successor)):
+            connection.keep_for_turn(now)
+        if successor is None or (holding and not piece.is_turn_over(holding.peer, successor.peer)):
+            return
+        if holding and piece.turns.get(holding.peer, 0) < piece.turns.get(successor.peer, 0):
+            piece.start_turn(holding.peer)
+        else:
+            self._table.hand_over(piece, successor.peer)
 
     def _reclaim_excess_requests(self, connection: DownloadConnection, timeout: float, now: float) -> None:
         for number, due_at in list(connection.due_at.items()):
@@ -133,26 +146,23 @@ class RequestScheduler:
                         connection, number, bits.keep_highest_bits(chunks, excess)
                     )
 
-    def _top_up(self, connection: DownloadConnection, now: float) -> None:
-        table, depth = self._table, min(_pipeline_depth(connection, now), connection.max_outstanding_chunks)
+    def _top_up(self, connection: DownloadConnection, most: float, now: float) -> None:
+        """Fills a connection's pipeline. `most` is the limit that slow start and the user's rate impose."""
+        table, depth = self._table, min(_pipeline_depth(connection, now), most)
         while (
-            connection.outstanding < depth
+            connection.outstanding <= most - 1
+            and connection.outstanding < depth
             and connection.takes_requests
-            and table.throttle.available_bytes(now) > 0
         ):
             if (partial_piece := self._work_for(connection)) is None:
                 if table.has_room and (table.picker.unstarted or table.with_unrequested_chunks):
                     return  # The connection's peer has no piece that the download needs.
                 break
             chunks = partial_piece.free & ~connection.asked.get(partial_piece.number, 0)
-            # A parcel that failed verification is requested whole from one connection, so that a second
-            # failure identifies the malicious peer.
-            if not partial_piece.failed_verification:
-                batch = max(
-                    MIN_REQUEST_CHUNKS, depth - connection.outstanding, connection.rate * REQUEST_BATCH_TIME_S
-                )
-                batch = min(batch, connection.max_outstanding_chunks - connection.outstanding)
-                chunks = bits.keep_lowest_bits(chunks, int(batch))
+            batch = max(
+                MIN_REQUEST_CHUNKS, depth - connection.outstanding, connection.rate * REQUEST_BATCH_TIME_S
+            )
+            chunks = bits.keep_lowest_bits(chunks, int(min(batch, most - connection.outstanding)))
             table.request_chunks(connection, partial_piece, chunks, now)
         connection.had_work_at = now
 
@@ -165,7 +175,9 @@ class RequestScheduler:
         begun = [
             partial_piece
             for number, partial_piece in table.with_unrequested_chunks.items()
-            if has >> number & 1 and partial_piece.free & ~connection.asked.get(number, 0)
+            if has >> number & 1
+            and partial_piece.free & ~connection.asked.get(number, 0)
+            and partial_piece.holder in (None, connection.peer)
         ]
         if preferred := picker.preferred & has:
             if urgent := [partial_piece for partial_piece in begun if preferred >> partial_piece.number & 1]:
@@ -193,23 +205,24 @@ class RequestScheduler:
                 )
                 return
 
-    def _bypass_silent_seeders(self, connection: DownloadConnection, now: float) -> None:
-        """Requests a parcel from a peer that has delivered before, if silent seeders are holding it up."""
-        if not (connection.delivered or connection.peer.has_served) or not connection.takes_requests:
+    def _request_overdue_parcels(self, connection: DownloadConnection, most: float, now: float) -> None:
+        """Lets a connection with nothing else to do request what other peers are holding up.
+
+        The timing uses only our own clock, so no rate or round trip that those peers claim can postpone it.
+        """
+        if connection.outstanding or not connection.takes_requests:
             return
-        for number, partial_piece in self._table.open.items():
-            is_held_up = (
-                len(partial_piece.connections) > MAX_HONEST_CONNECTIONS_PER_PARCEL
-                and not partial_piece.failed_verification
-            )
-            if is_held_up and connection.peer.has >> number & 1:
-                room = (
-                    min(_pipeline_depth(connection, now), connection.max_outstanding_chunks)
-                    - connection.outstanding
+        depth = min(_pipeline_depth(connection, now), most)
+        for number, piece in self._table.open.items():
+            if (room := int(depth - connection.outstanding)) <= 0:
+                return
+            is_overdue = now > min(piece.requested_at, self.verified_at) + PARCEL_OVERDUE_S
+            if is_overdue and connection.peer.has >> number & 1 and not piece.failed_verification:
+                # The other peers send the lowest chunks first, so few chunks arrive twice.
+                self._table.request_chunks(
+                    connection, piece, bits.keep_highest_bits(piece.missing, room), now
                 )
-                unasked = partial_piece.missing & ~connection.asked.get(number, 0)
-                if chunks := bits.keep_lowest_bits(unasked, max(0, int(room))):
-                    self._table.request_chunks(connection, partial_piece, chunks, now)
+                connection.had_work_at = now
 
     def _report_losses_early(self, connection: DownloadConnection, now: float) -> None:
         for number, asked_at in connection.asked_at.items():

@@ -18,6 +18,9 @@ from lanternfish.swarm.download.connection_state import ConnectionState
 # A download is stalled when it has known of peers for this long without receiving this many chunks.
 STALLED_AFTER_S = 5.0
 MIN_PROGRESS_CHUNKS = 16
+# Chunks cannot be verified until their parcel is complete, so they count as progress on credit. The credit
+# ends this long after the first chunks that followed the last verified parcel.
+UNVERIFIED_CREDIT_S = 60.0
 
 # When too many trials are running, a peer that has been silent for this long, enough for two invitations, is
 # dropped to make room. Three ring relays can name about 200 peers.
@@ -29,8 +32,6 @@ TRIAL_RATE_DOUBLING_S = 1.0
 MAX_TRIAL_RATE_DOUBLINGS = 4
 PEER_TRIAL_TIMEOUT_S = 4.0  # A peer's trial has failed if the peer delivers nothing within this time.
 INITIAL_TRIAL_BACKOFF_S, MAX_TRIAL_BACKOFF_S = 3.0, 60.0
-# While one connection still seems healthy, peers that were tried before are retried only this often.
-KNOWN_PEER_RETRY_INTERVAL_S = 12.0
 
 # The flood alarm is raised after this long without progress. The alarm makes seeders compute proofs of work,
 # so a local fault must not raise it. A peer therefore counts as tried only once it has been invited, which
@@ -66,6 +67,10 @@ class StallRecovery:
         # `PEERS_TRIED_BEFORE_ALARM` peers are recorded.
         self._tried_at: dict[PeerState, float] = {}
         self._flowed_at = self._alone_at = self._sent_at = now
+        self._credit_until = math.inf
+
+    def on_verified(self) -> None:
+        self._credit_until = math.inf
 
     def record_peer_trial(self, peer: PeerState, now: float) -> None:
         if len(self._tried_at) < PEERS_TRIED_BEFORE_ALARM:
@@ -75,8 +80,11 @@ class StallRecovery:
         self, peers: Iterable[PeerState], connections: list[DownloadConnection], now: float
     ) -> None:
         peers = [peer for peer in peers if not peer.banned]
-        if sum(each.delivered - self._delivered.get(each, 0) for each in connections) >= MIN_PROGRESS_CHUNKS:
-            self._flowed_at, self._tried_at = now, {}
+        self._delivered = {each: self._delivered.get(each, 0) for each in connections}
+        if sum(each.delivered - self._delivered[each] for each in connections) >= MIN_PROGRESS_CHUNKS:
+            self._credit_until = min(self._credit_until, now + UNVERIFIED_CREDIT_S)
+            if now < self._credit_until:
+                self._flowed_at, self._tried_at = now, {}
             self._delivered = {connection: connection.delivered for connection in connections}
         if len(peers) < 2:
             self._alone_at = now
@@ -96,7 +104,7 @@ class StallRecovery:
 
     def reset_while_idle(self, now: float) -> None:
         """Records that no pieces are wanted, so that the lack of data does not count as a stall."""
-        self._flowed_at = now
+        self._flowed_at, self._credit_until = now, math.inf
         self._tried_at = {}
         self._stop_search(now)
 
@@ -123,13 +131,10 @@ class StallRecovery:
         self._invited = [rendezvous for rendezvous in self._invited if rendezvous.is_invitation_pending]
         waiting = [peer for peer in peers if not (peer.connections or peer.invitations) and now >= _due(peer)]
         # While some connection still delivers, only untried peers are invited. On crowded relays every peer
-        # is slow, and retrying the same peers would add to the load. One known peer is still retried
-        # occasionally, so that a fast seeder cannot displace the others and then withhold data.
+        # is slow, and retrying the same peers would add to the load. They still get their regular turns.
         waiting.sort(key=lambda peer: (peer.tried_at, not peer.descriptor.complete))
         if any(each.delivered and each.state is ConnectionState.ACTIVE for each in connections):
-            is_due = now > max(self._flowed_at, self._sent_at) + KNOWN_PEER_RETRY_INTERVAL_S
-            untried = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
-            waiting = untried or (waiting[:1] if is_due else [])
+            waiting = [peer for peer in waiting if peer.tried_at == -math.inf and peer.last_rate is None]
         allowed = int(min(now - self._sent_at, 1) * trials_per_second)
         for peer in waiting[:allowed]:
             if self._circuits.build_delay_s(now) or self._circuits.budget.is_backing_off(now):

@@ -1,10 +1,15 @@
-"""The user's limit on the combined rate at which a node's downloads request data."""
+"""The user's limit on the combined rate at which a node's downloads receive data.
+
+Data is charged when it arrives, so a request that is never answered costs nothing. The unspent allowance acts
+as a window: each download keeps no more than that requested, so requests slow down as it is used up.
+"""
 
 import math
 
 from lanternfish.host import TokenBucket
 
-RATE_LIMIT_BURST_S = 1.0
+# The allowance accumulates for this long, which must exceed a round trip for the limit to be reached.
+RATE_LIMIT_BURST_S = 2.5
 
 
 class DownloadRateLimiter:

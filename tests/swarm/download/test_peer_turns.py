@@ -1,0 +1,84 @@
+"""Slow or hostile peers cannot keep a download away from an honest one."""
+
+from unittest.mock import MagicMock, Mock
+
+import pytest
+
+from lab import Weather
+from lab.world import Original, World
+from lanternfish.swarm.download import peer_list, peer_turns
+from lanternfish.swarm.download.connection import PeerState
+from lanternfish.swarm.download.peer_list import PeerList
+from lanternfish.swarm.download.peer_turns import PEER_TURN_INTERVAL_S, PeerTurns
+from tests.swarm.hostile_seeders import Hostile
+
+LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
+
+
+def test_peers_are_invited_at_a_fixed_interval_in_the_order_of_their_waiting(monkeypatch):
+    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
+    invited = []
+    circuits = Mock(**{"build_delay_s.return_value": 0})
+    turns = PeerTurns(
+        Mock(), circuits, 0, invite=lambda _, peer, __: invited.append(peer), on_unanswered=None
+    )
+    peers = [PeerState(Mock(), waiting_since=number - 20, last_rate=50) for number in range(20)]
+    first = list(peers)
+    for second in range(61):
+        peers.insert(0, PeerState(Mock(), waiting_since=second))  # New identities cannot jump the queue.
+        turns.give_turn_if_due(peers, second)
+        if built.called:
+            built.call_args.kwargs["on_ready"](Mock(), second)
+            built.reset_mock()
+    assert invited == first[: int(60 / PEER_TURN_INTERVAL_S)]
+
+
+@pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (2, 3))])
+def test_two_slow_seeders_do_not_keep_a_download_from_a_fast_one(seed, hostile):
+    world, atlas = World(seed, LOSSY), Original.make("atlas", [8_000_000])
+    hostile.add(world, atlas, Hostile.having(gap_s=0.15))
+    [partial] = hostile.add(world, atlas, Hostile.having(gap_s=0.15)).seedings
+    partial.remove_held_pieces(int("01" * 15, 2))
+    partial._offer.set_complete(False, world.sim.now)
+    world.settle()
+    reader = world.downloader(atlas)
+    world.sim.run(60)
+    world.seeder(atlas)
+    world.sim.run_until(lambda: reader.saved_at, 120, step=1)
+
+
+def test_two_liars_that_share_each_block_are_banned_and_do_not_keep_a_download(hostile):
+    world, atlas = World(0, LOSSY), Original.make("atlas", [1_000_000])
+    liars = Hostile.having(flap_s=3, withheld_one_in=2, wrong=range(11, 170), claimed_rtt=60)
+    hostile.add(world, atlas, liars, keys=2)
+    world.settle()
+    reader = world.downloader(atlas)
+    world.sim.run(20)
+    world.seeder(atlas)
+    world.sim.run_until(lambda: reader.saved_at, 120, step=1)
+    assert reader.machine.host.drops["lying seeder"] == 2
+
+
+def test_several_withholding_seeders_do_not_hold_up_a_small_file(hostile):
+    world, note = World(1, LOSSY), Original.make("note", [15_000])
+    hostile.add(world, note, Hostile.having(withholds_end=True, claimed_rtt=60, chatters=True), keys=6)
+    world.settle()
+    reader = world.downloader(note)
+    world.sim.run(30)
+    world.seeder(note)
+    world.sim.run_until(lambda: reader.saved_at, 60, step=1)
+
+
+def test_a_full_list_gives_up_banned_peers_first_and_never_one_that_awaits_its_first_turn(monkeypatch):
+    monkeypatch.setattr(peer_list, "MAX_KNOWN_PEERS", 3)
+    peers = PeerList(forgotten := Mock())
+    _, tried, banned = (peers.add_from_descriptor(Mock(key=key), 0) for key in (b"new", b"tried", b"banned"))
+    tried.invited_at = 1
+    banned.ban()
+    peers.add_from_descriptor(Mock(key=b"a"), 2)
+    assert list(peers.peers) == [b"new", b"tried", b"a"]
+    assert peers.add_from_descriptor(Mock(key=b"banned"), 3) is None
+    peers.add_from_descriptor(Mock(key=b"b"), 4)
+    assert peers.add_from_descriptor(Mock(key=b"c"), 5) is None
+    assert list(peers.peers) == [b"new", b"a", b"b"]
+    forgotten.assert_called_with(b"c")
