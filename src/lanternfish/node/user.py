@@ -1,5 +1,6 @@
 """Assembles a user's node, which downloads through one set of guards and seeds through another."""
 
+import os
 from collections.abc import Callable, Collection
 from functools import partial
 from typing import Any
@@ -11,9 +12,10 @@ from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.onion import CircuitManager, SeedGuards
+from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.rendezvous.client import PreemptiveCircuits
-from lanternfish.rendezvous.service import SeederListener, seeder_keys_of
-from lanternfish.store import DownloadDestination, PieceSource
+from lanternfish.rendezvous.service import SeederListener, is_own_descriptor
+from lanternfish.store import DownloadDestination, PieceSource, PieceStore, SharedPath
 from lanternfish.swarm import bits
 from lanternfish.swarm.download import (
     AvailabilityCheck,
@@ -30,6 +32,7 @@ from lanternfish.swarm.upload import Seeder, Seeding
 from lanternfish.transport import DownlinkAllocator
 
 SAVED_SEEDER_SECRET_KEY = "seeder secret"
+COPY_LABEL_SIZE = 16
 
 
 class UserNode:
@@ -197,10 +200,21 @@ class UserNode:
             f"{SAVED_SEEDER_SECRET_KEY} {slot}" if slot else SAVED_SEEDER_SECRET_KEY
         )
 
-    def _is_own_key(self, uri: ShareUri, key: bytes) -> bool:
+    def _is_own_key(self, uri: ShareUri, descriptor: SeederDescriptor) -> bool:
         """Whether a seeder's key belongs to this node, or to another process with the same home folder."""
         slots = [0, *(slot for _, slot in self._listeners)]
-        return any(key in seeder_keys_of(self._seeder_secret(slot), uri) for slot in slots)
+        return any(is_own_descriptor(descriptor, self._seeder_secret(slot), uri) for slot in slots)
+
+    def _copy_label(self, source: PieceSource, pieces: int) -> bytes:
+        """Returns what gives a stored copy keys of its own, although other processes have the same secret.
+
+        Two seeders with one key overwrite each other's announcements. A whole copy keeps its keys across
+        restarts. A partial copy gets new ones each time, because a clone of this machine may have a whole
+        copy at the same path.
+        """
+        if pieces.bit_count() < source.manifest.piece_count:
+            return self.host.random.randbytes(COPY_LABEL_SIZE)
+        return os.fsencode(source.path) if isinstance(source, SharedPath | PieceStore) else b""
 
     def _seed(
         self,
@@ -221,6 +235,7 @@ class UserNode:
             self._listeners[public, slot] = SeederListener(
                 self.host, circuits, self.directory_client, secret, public
             )
-        seeding = Seeding(self._seeder, self._listeners[public, slot], source, pieces, now, on_damage)
+        copy = self._copy_label(source, pieces)
+        seeding = Seeding(self._seeder, self._listeners[public, slot], source, pieces, now, on_damage, copy)
         self._seedings[uri, slot] = seeding
         return seeding

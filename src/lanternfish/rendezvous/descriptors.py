@@ -114,18 +114,31 @@ class SeederDescriptor:
         )
 
 
-class SeederKeys:
-    """A seeder's secret keys for one collection.
+def _connection_key(secret: bytes, key: bytes) -> PrivateKey:
+    return PrivateKey(derive_key(secret, b"lanternfish channel" + key))
 
-    The keys are the same after a restart, and cannot be linked to the same seeder's keys for other
-    collections.
+
+def is_signed_with_secret(descriptor: SeederDescriptor, secret: bytes, uri: ShareUri) -> bool:
+    """Whether a descriptor's keys come from this secret, for whichever copy. Only its owner can tell."""
+    # Earlier releases derive the connection key differently, and have one signing key for all copies.
+    return (
+        descriptor.connection_key == _connection_key(secret, descriptor.key).public
+        or descriptor.key == SeederKeys(secret, uri).key
+    )
+
+
+class SeederKeys:
+    """A seeder's secret keys for one stored copy of a collection.
+
+    The keys depend only on the arguments, and cannot be linked to the same seeder's keys for other
+    collections or copies.
     """
 
-    def __init__(self, secret: bytes, uri: ShareUri) -> None:
-        self.secret = derive_key(secret, b"lanternfish persona" + uri.info_hash)
+    def __init__(self, secret: bytes, uri: ShareUri, copy: bytes = b"") -> None:
+        self.secret = derive_key(secret, b"lanternfish persona" + uri.info_hash + copy)
         self._signer = SigningKey(derive_key(self.secret, b"signing"))
         self.key = self._signer.public
-        self.connection_key = PrivateKey(derive_key(self.secret, b"channel"))
+        self.connection_key = _connection_key(secret, self.key)
         # Descriptor versions are based on the clock, so that they keep increasing across restarts. A secret
         # offset hides the clock's actual value from readers.
         self._offset = int.from_bytes(derive_key(self.secret, b"version", DESCRIPTOR_VERSION_SIZE - 1))

@@ -26,6 +26,7 @@ MIN_ANNOUNCEMENT_POW_SCORE = 16
 # How long a ring relay remembers a downloader's report that no announced seeder works. This exceeds the
 # interval at which seeders re-announce to a full topic, so each of them sees the report.
 FLOOD_ALARM_DURATION_S = 20.0
+MAX_SLOT_LIFETIME_S = 4 * 3600  # A ring relay keeps an announcement for no longer than this.
 DESCRIPTORS_PER_REPLY = 3
 MAX_TALLIES_PER_REQUEST = 30  # No more ring positions than this fit in one CREATE cell.
 # Three serial numbers, the flag for a hot topic, and the number of descriptors.

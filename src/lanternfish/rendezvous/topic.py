@@ -7,6 +7,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lanternfish.crypto import derive_key
+from lanternfish.directory.client import DirectoryClient
 from lanternfish.manifest import ShareUri
 from lanternfish.rendezvous.descriptors import DESCRIPTOR_SIZE
 from lanternfish.wire import Malformed, sizes
@@ -35,6 +36,16 @@ def topic_day_number(uri: ShareUri, unix_time: float) -> int:
         int(unix_time + int.from_bytes(derive_key(uri.info_hash, b"lanternfish midnight", 4)) % DAY_S)
         // DAY_S
     )
+
+
+def plausible_times(directory_client: DirectoryClient, now: float) -> list[float]:
+    """Returns the best estimate of the Unix time, and also the relay list's date if that is hours earlier.
+
+    Until the next list arrives, a node cannot tell whether its clock is ahead or the authorities are down.
+    """
+    estimate, relays = directory_client.clock.unix_time(now), directory_client.current
+    is_in_doubt = relays is not None and estimate - relays.serial > MAX_CLOCK_SKEW_S / 2
+    return [estimate, relays.serial] if relays is not None and is_in_doubt else [estimate]
 
 
 @dataclass(frozen=True, slots=True)

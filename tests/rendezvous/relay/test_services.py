@@ -94,6 +94,21 @@ def test_a_full_store_admits_a_bid_for_a_small_topic_that_is_next_in_line_for_ev
     assert relay.read_all() == [1, 3]
 
 
+@pytest.mark.parametrize("slots_per_topic", [1, 60])
+def test_a_flood_of_bids_in_a_full_store_displaces_itself_and_not_the_older_slots(
+    relay, monkeypatch, slots_per_topic
+):
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 500)
+    for n in range(100):
+        salt = relay.announce(n, position=n.to_bytes(32)).price.salt
+    relay.wait(1)
+    for n in range(100_000, 103_000):
+        relay.announce(n, 16 + n % 1000, salt, position=(n // slots_per_topic).to_bytes(32))
+    assert all(relay.read_all(n.to_bytes(32)) == [n] for n in range(100))
+    relay.wait(2 * proof_of_work.POW_SALT_PERIOD_S)
+    assert relay.announce(1, salt=relay.announce(1, position=THERE).price.salt, position=THERE).stored
+
+
 def test_readers_share_a_bounded_stream_of_pages_evenly(relay):
     for n in range(60):
         relay.announce(n)

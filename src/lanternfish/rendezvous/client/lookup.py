@@ -22,6 +22,7 @@ from lanternfish.rendezvous.topic import (
     HOT_TOPIC_REPLICAS,
     RESERVE_DESCRIPTOR_REPLICAS,
     Topic,
+    plausible_times,
     topic_day_number,
 )
 from lanternfish.wire import Malformed, Reader
@@ -32,8 +33,8 @@ PARALLEL_RING_READERS = 3
 FAST_POLL_INTERVAL_S = 4.0
 SLOW_POLL_INTERVAL_S = 15.0
 # When the network is congested, a lookup that has read all of a relay's descriptors closes its circuit for
-# about this long.
-CONGESTED_LOOKUP_PAUSE_S = 120.0
+# about this long. Slow seeders look like congestion too, so this also delays finding a faster one.
+CONGESTED_LOOKUP_PAUSE_S = 30.0
 MAX_UNANSWERED_RING_POLLS = 4  # After this many unanswered polls in a row, the circuit is assumed to be dead.
 RING_POLL_TIMEOUT_S = 1.5
 # A ring relay may have just restarted, be dishonest or be flooded, so one of a lookup's circuits keeps moving
@@ -142,7 +143,11 @@ class DescriptorLookup(Generic[DescriptorT]):
             return cause
         if not self.answered:
             return "none of the relays that list this collection's seeders has answered yet"
-        return "the seeders that were found do not answer" if self._versions else "nobody is seeding this"
+        if self._versions:
+            return "the seeders that were found do not answer"
+        if len(plausible_times(self._directory_client, self._host.now)) > 1:
+            return "no seeder was found, and this computer's clock is hours ahead of the relay list's date"
+        return "nobody is seeding this"
 
     def circuit_paths(self) -> list[tuple[Relay, ...]]:
         """Returns the paths of the lookup's circuits, with the open circuits first."""
@@ -174,7 +179,9 @@ class DescriptorLookup(Generic[DescriptorT]):
         return (self.congested and not self._wants_more_seeders) or self._circuits.budget.is_backing_off(now)
 
     def _topic(self, now: float) -> Topic:
-        return Topic.for_day(self._uri, topic_day_number(self._uri, self._host.unix_time(now)))
+        return Topic.for_day(
+            self._uri, topic_day_number(self._uri, self._directory_client.clock.unix_time(now))
+        )
 
     def _ring(self, topic: Topic, count: int) -> list[Relay]:
         return (

@@ -64,7 +64,7 @@ class SwarmSizeQuery:
         # The request that is currently being filled for each relay, by relay id.
         latest: dict[bytes, RingPositions] = {}
         for uri in self._tallies:
-            topic = Topic.for_day(uri, topic_day_number(uri, self._host.unix_time(now)))
+            topic = Topic.for_day(uri, topic_day_number(uri, directory_client.clock.unix_time(now)))
             for relay in relays.ring_successors(topic.day, topic.position, DESCRIPTOR_REPLICAS):
                 if relay.id not in latest or len(latest[relay.id]) == MAX_TALLIES_PER_REQUEST:
                     latest[relay.id] = {}

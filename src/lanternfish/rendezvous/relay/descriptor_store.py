@@ -18,6 +18,7 @@ from lanternfish.rendezvous.messages import (
     DESCRIPTORS_PER_CELL,
     DESCRIPTORS_PER_REPLY,
     FLOOD_ALARM_DURATION_S,
+    MAX_SLOT_LIFETIME_S,
     MAX_TALLIES_PER_REQUEST,
     MIN_ANNOUNCEMENT_POW_SCORE,
     Announcement,
@@ -31,19 +32,22 @@ from lanternfish.rendezvous.relay.demand import DemandCounter
 from lanternfish.rendezvous.topic import RING_POSITION_SIZE
 from lanternfish.wire import Reader
 
-# When a topic or the whole store is full, a new announcement evicts the lowest bid if it bids more, and is
-# refused otherwise. Within a topic, announcements without bids evict each other in rotation, so that a
-# downloader eventually learns of every seeder in a large swarm.
+# When a topic is full, a new announcement evicts the lowest bid if it bids more, and is refused otherwise.
+# Announcements without bids evict each other in rotation, so that a downloader eventually learns of every
+# seeder in a large swarm.
 # Few enough that a downloader can try all the seeders at three ring relays within a minute.
 MAX_DESCRIPTORS_PER_TOPIC = 64
+# When the whole store is full, a new announcement must outbid the newest of this many slots, drawn at random.
+# A flood therefore displaces mostly itself, and hardly ever a slot that has been renewed for long. Yet a
+# newcomer can always buy a place, because no slot is exempt.
 MAX_STORED_DESCRIPTORS = budget.ANNOUNCEMENTS.max_entries
+EVICTION_SAMPLE_SLOTS = 8
 # This many of a topic's oldest descriptors cannot be evicted by newer announcements for the same topic.
 PROTECTED_OLDEST_SLOTS = 4
 # Public seeders use the least relay capacity, so this many of their descriptors are evicted last among equal
 # bids, and the first page of every lookup includes one. Anybody can claim to be public, but gains nothing
 # beyond those two advantages.
 PREFERRED_PUBLIC_SLOTS = 8
-MAX_SLOT_LIFETIME_S = 4 * 3600
 EXPIRY_SWEEP_INTERVAL_S = 10.0
 # Expired descriptors are removed in steps of this many topics, so that a sweep of a full store does not stall
 # the forwarding of cells.
@@ -73,8 +77,12 @@ LOOKUP_RATE_WINDOW_S = 20.0
 class _Slot:
     """One seeder's stored descriptor, with its expiry time and its proof-of-work bid."""
 
-    sealed: bytes
-    serial: int
+    position: bytes
+    claim: bytes
+    created_at: float
+    index: int  # The slot's place in the store's list of all slots.
+    sealed: bytes = b""
+    serial: int = 0
     expires_at: float = 0.0
     bid: int = 0
     bid_expires_at: float = 0.0
@@ -113,14 +121,19 @@ class _StoredTopic:
         crowded = len(self.readers) + arriving > HOT_TOPIC_READERS
         return crowded or self._lookups_per_second(now) > HOT_TOPIC_LOOKUPS_PER_S
 
-    def median_evictable_bid(self, same_topic: bool, now: float) -> int:
+    def median_evictable_bid(self, now: float) -> int:
         """Returns the median bid among the slots that can be evicted.
 
         The protected oldest slots are left out. Their low bids would lower the median, and an attacker could
         then hold all the other slots with bids that the quoted price does not beat.
         """
-        slots = list(self.slots.values())[PROTECTED_OLDEST_SLOTS if same_topic else 0 :]
+        slots = list(self.slots.values())[PROTECTED_OLDEST_SLOTS:]
         return max(1, median_low(slot.current_bid(now) for slot in slots))
+
+    def cheapest_slot(self, now: float) -> _Slot:
+        spared = self.public_slots()
+        slots = list(self.slots.values())[PROTECTED_OLDEST_SLOTS:]
+        return min(slots, key=lambda slot: (slot.current_bid(now), slot in spared))
 
     def public_slots(self) -> list[_Slot]:
         """Returns the newest public seeders' slots, so that earlier claimants cannot exclude a new mirror."""
@@ -144,12 +157,16 @@ class DescriptorStore:
         self._host = host
         self._demand = DemandCounter(host, demand_period)
         self._salts = proof_of_work.SaltIssuer(host)
-        self._topics: OrderedDict[bytes, _StoredTopic] = OrderedDict()
+        self._topics: dict[bytes, _StoredTopic] = {}
         self._scheduler = _PageScheduler(host)
-        self.slot_count = 0
+        self._slots: list[_Slot] = []
         # The ring positions that the current expiry sweep has not yet checked.
         self._unswept: list[bytes] = []
         self._sweeper = host.timer(self._sweep)
+
+    @property
+    def slot_count(self) -> int:
+        return len(self._slots)
 
     def handle_announcement(self, circuit_end: CircuitEnd, request: Reader, now: float) -> bytes | None:
         announcement = Announcement.read(request)
@@ -167,15 +184,9 @@ class DescriptorStore:
         bid = score if lapses_at > now else 0
 
         topic = self._topic(position, now)
-        contested = self._topic_to_evict_from(topic)
-        price = contested.median_evictable_bid(contested is topic, now) if contested else 0
-        stored = (
-            claim in topic.slots
-            or contested is None
-            or self._displace(contested, contested is topic, bid, now)
-        )
+        stored, price = self._make_room(topic, claim, bid, now)
         if stored:
-            slot = self._write(topic, claim, announcement.sealed, now)
+            slot = self._write(topic, announcement, now)
             slot.expires_at = now + min(announcement.lifetime, MAX_SLOT_LIFETIME_S)
             slot.bid, slot.bid_expires_at, slot.public = bid, lapses_at, announcement.public
             self._sweeper.set_no_later_than(now + EXPIRY_SWEEP_INTERVAL_S)
@@ -248,37 +259,37 @@ class DescriptorStore:
             self._topics[position] = _StoredTopic(now)
         return self._topics[position]
 
-    def _topic_to_evict_from(self, topic: _StoredTopic) -> _StoredTopic | None:
-        """Returns the topic that must lose a slot before `topic` can gain one, or None if there is room."""
+    def _make_room(self, topic: _StoredTopic, claim: bytes, bid: int, now: float) -> tuple[bool, int]:
+        """Evicts a slot if the claim needs one and may have it. Returns whether it fits, and the price."""
         if len(topic.slots) >= MAX_DESCRIPTORS_PER_TOPIC:
-            return topic
-        if self.slot_count < MAX_STORED_DESCRIPTORS * self._host.room:
-            return None
-        while True:  # The whole store is full, so the topics lose slots in round-robin order.
-            position, other = next(iter(self._topics.items()))
-            self._topics.move_to_end(position)
-            # The announcing topic is skipped, because all its slots may be protected.
-            if other.slots and other is not topic:
-                return other
+            rival, price = topic.cheapest_slot(now), topic.median_evictable_bid(now)
+            wins = bid > rival.current_bid(now) or not rival.current_bid(now)
+        elif claim not in topic.slots and self.slot_count >= max(1, MAX_STORED_DESCRIPTORS * self._host.room):
+            sample = self._host.random.sample(self._slots, min(EVICTION_SAMPLE_SLOTS, self.slot_count))
+            rival = max(sample, key=lambda slot: (slot.created_at, slot.index))
+            wins, price = bid > rival.current_bid(now), max(1, rival.current_bid(now))
+        else:
+            return True, 0
+        if claim in topic.slots:
+            return True, price
+        if wins:
+            self._remove(rival)
+            if self._topics[rival.position] is not topic:
+                self._forget_if_unused(rival.position)
+        return wins, price
 
-    def _displace(self, topic: _StoredTopic, same_topic: bool, bid: int, now: float) -> bool:
-        claims = list(topic.slots)[PROTECTED_OLDEST_SLOTS:] if same_topic else reversed(topic.slots)
-        spared = topic.public_slots()
-        claim = min(
-            claims, key=lambda claim: (topic.slots[claim].current_bid(now), topic.slots[claim] in spared)
-        )
-        current_bid = topic.slots[claim].current_bid(now)
-        if current_bid >= bid and (current_bid or not same_topic):
-            return False
-        del topic.slots[claim]
-        self.slot_count -= 1
-        return True
+    def _remove(self, slot: _Slot) -> None:
+        del self._topics[slot.position].slots[slot.claim]
+        last = self._slots.pop()
+        if last is not slot:
+            self._slots[slot.index], last.index = last, slot.index
 
-    def _write(self, topic: _StoredTopic, claim: bytes, sealed: bytes, now: float) -> _Slot:
+    def _write(self, topic: _StoredTopic, announcement: Announcement, now: float) -> _Slot:
+        claim, sealed = announcement.claim, announcement.sealed
         slot = topic.slots.get(claim)
         if slot is None:
-            slot = topic.slots[claim] = _Slot(b"", 0)
-            self.slot_count += 1
+            slot = topic.slots[claim] = _Slot(announcement.position, claim, now, self.slot_count)
+            self._slots.append(slot)
         if slot.sealed != sealed:
             topic.latest += 1
             slot.sealed, slot.serial = sealed, topic.latest
@@ -303,9 +314,8 @@ class DescriptorStore:
         for position in unswept[:TOPICS_PER_SWEEP_STEP]:
             if (topic := self._topics.get(position)) is None:
                 continue
-            for claim in [claim for claim, slot in topic.slots.items() if slot.expires_at <= now]:
-                del topic.slots[claim]
-                self.slot_count -= 1
+            for slot in [slot for slot in topic.slots.values() if slot.expires_at <= now]:
+                self._remove(slot)
             # Copy the dicts to free memory, because a dict does not shrink when entries are deleted.
             topic.slots, topic.readers = dict(topic.slots), dict(topic.readers)
             self._forget_if_unused(position)

@@ -24,6 +24,7 @@ from lanternfish.rendezvous.messages import (
     CLAIM_SECRET_SIZE,
     DEFER_UNTIL_CONFIRMED,
     FLOOD_ALARM_DURATION_S,
+    MAX_SLOT_LIFETIME_S,
     MIN_ANNOUNCEMENT_POW_SCORE,
     Announcement,
     AnnouncementReceipt,
@@ -37,21 +38,24 @@ from lanternfish.rendezvous.topic import (
     MAX_CLOCK_SKEW_S,
     RESERVE_DESCRIPTOR_REPLICAS,
     Topic,
+    plausible_times,
     topic_day_number,
 )
 from lanternfish.wire import Malformed, Reader
 
 # Re-announcing restores a descriptor to a ring relay that has restarted. A seeder with many collections
-# lengthens the interval, so that its total rate of announcements stays within `REANNOUNCEMENTS_PER_S`.
+# lengthens the interval, so that its total rate of announcements stays within `REANNOUNCEMENTS_PER_S`. That
+# rate is exceeded if slots would otherwise expire.
 MIN_REANNOUNCE_INTERVAL_S = 30.0
 REANNOUNCEMENTS_PER_S = 0.75
 REANNOUNCEMENTS_PER_SLOT_LIFETIME = 3
-# The largest value that fits in the announcement's lifetime field. A ring relay may grant less.
-MAX_REQUESTED_LIFETIME_S = 2**16 - 1
+MAX_REANNOUNCE_INTERVAL_S = MAX_SLOT_LIFETIME_S / REANNOUNCEMENTS_PER_SLOT_LIFETIME
 # Further announcements are queued. The queue is bounded, because it holds at most one entry for each topic at
 # each relay.
 MAX_CONCURRENT_ANNOUNCEMENTS = 32
 DAY_ROLLOVER_CHECK_INTERVAL_S = 300.0
+# The clock is checked at this interval, so that descriptors move at once if it is set or corrected.
+CLOCK_CHECK_INTERVAL_S = 5.0
 
 # An ordinary seeder announces a hot (very popular) topic to this many overflow replicas. An original or
 # public seeder announces to all of them.
@@ -85,16 +89,30 @@ class Announcer:
         self._queue: deque[_Placement] = deque()
         self._in_flight = 0
         self._timer = host.timer(self._start_some)
+        self._published: dict[PublishedDescriptor, None] = {}
+        self._clock_offset = 0.0
+        self._clock_timer = host.timer(self._check_clock)
 
     @property
     def reannounce_interval_s(self) -> float:
         """The time between re-announcements of one descriptor to one relay, in seconds."""
-        return max(MIN_REANNOUNCE_INTERVAL_S, self.placement_count / REANNOUNCEMENTS_PER_S)
+        interval = max(MIN_REANNOUNCE_INTERVAL_S, self.placement_count / REANNOUNCEMENTS_PER_S)
+        return min(interval, MAX_REANNOUNCE_INTERVAL_S)
 
     def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self.public and relay.side is Side.SEED:
             return (relay,)
         return self.circuits.paths.choose_path(now, last=relay, busy=self.circuits.circuits_per_relay)
+
+    def follow_clock(self, published: "PublishedDescriptor", now: float) -> None:
+        if not self._published:
+            self._check_clock(now)
+        self._published[published] = None
+
+    def forget(self, published: "PublishedDescriptor") -> None:
+        self._published.pop(published, None)
+        if not self._published:
+            self._clock_timer.cancel()
 
     def enqueue(self, placement: "_Placement", now: float) -> None:
         self._queue.append(placement)
@@ -103,6 +121,14 @@ class Announcer:
     def on_announcement_finished(self, now: float) -> None:
         self._in_flight -= 1
         self._timer.set_no_later_than(now)
+
+    def _check_clock(self, now: float) -> None:
+        self._clock_timer.set(now + CLOCK_CHECK_INTERVAL_S)
+        offset = self.directory_client.clock.unix_time(now) - now
+        if abs(offset - self._clock_offset) > DAY_ROLLOVER_CHECK_INTERVAL_S:
+            self._clock_offset = offset
+            for published in self._published:
+                published.check_days(now)
 
     def _start_some(self, now: float) -> None:
         while self._queue and self._in_flight < MAX_CONCURRENT_ANNOUNCEMENTS:
@@ -141,7 +167,7 @@ class PublishedDescriptor:
         # The current topics, each with the descriptor encrypted under that topic's key.
         self._topics: dict[Topic, bytes] = {}
         self._placements: dict[tuple[Topic, bytes], _Placement] = {}
-        self._timer = announcer.host.timer(self._check_days)
+        self._timer = announcer.host.timer(self.check_days)
 
     @property
     def is_stored(self) -> bool:
@@ -186,7 +212,8 @@ class PublishedDescriptor:
     def publish(self, descriptor: Descriptor, now: float) -> None:
         self._descriptor = descriptor
         self._topics = {}
-        self._check_days(now)
+        self.announcer.follow_clock(self, now)
+        self.check_days(now)
         for placement in self._placements.values():
             placement.reannounce_now(now)
 
@@ -206,15 +233,18 @@ class PublishedDescriptor:
 
     def close(self, now: float) -> None:
         self._timer.cancel()
+        self.announcer.forget(self)
         self._topics = {}
         self.reassign_ring_relays(now)
 
-    def _check_days(self, now: float) -> None:
+    def check_days(self, now: float) -> None:
+        """Moves the descriptor to the topics of every day that it may be for a downloader."""
         assert self._descriptor is not None
         host = self.announcer.host
         days = sorted(
             {
-                topic_day_number(self._uri, host.unix_time(now) + s)
+                topic_day_number(self._uri, time + s)
+                for time in plausible_times(self.announcer.directory_client, now)
                 for s in (-MAX_CLOCK_SKEW_S, MAX_CLOCK_SKEW_S)
             }
         )
@@ -278,6 +308,9 @@ class _Placement:
         self._circuit: Circuit | None = None
         self._closed = False
         self._timer = self._announcer.host.timer(self._prepare, now)
+        # The interval for which the last announcement's lifetime was chosen, and when that lifetime ends.
+        self._interval, self._expires_at = MIN_REANNOUNCE_INTERVAL_S, now
+        self._expiry_timer = self._announcer.host.timer(self._on_expired)
         self._announcer.placement_count += 1
 
     @property
@@ -297,6 +330,7 @@ class _Placement:
         self._closed = True
         self._announcer.placement_count -= 1
         self._timer.cancel()
+        self._expiry_timer.cancel()
         if self._search is not None:
             self._search.cancel()
         self._close_circuit(now)
@@ -324,9 +358,9 @@ class _Placement:
             self._fail(True, now)
             return False
         self._sent = self._published.encrypted_for_topic(self.topic)
-        lifetime = min(
-            int(announcer.reannounce_interval_s * REANNOUNCEMENTS_PER_SLOT_LIFETIME), MAX_REQUESTED_LIFETIME_S
-        )
+        self._interval = announcer.reannounce_interval_s
+        lifetime = int(self._interval * REANNOUNCEMENTS_PER_SLOT_LIFETIME)
+        self._expires_at = now + lifetime
         announcement = Announcement(
             self.topic.position, self._claim, lifetime, self._proof, self._sent, announcer.public
         )
@@ -358,10 +392,13 @@ class _Placement:
             self._fail(True, now)
             return
         self.stored, self.hot, self.failing, self._failures = receipt.stored, receipt.hot, False, 0
-        pause = self._announcer.reannounce_interval_s * self._announcer.host.random.uniform(0.75, 1.25)
+        self._expiry_timer.set(self._expires_at)
+        pause = self._interval * self._announcer.host.random.uniform(0.75, 1.25)
         self.contested, self.refused = bool(receipt.price.score or not receipt.stored), not receipt.stored
         self.alarm_until = now + FLOOD_ALARM_DURATION_S * receipt.alarm
-        if not (self._published.origin and self.contested):
+        if self.refused and not self._published.origin:
+            pause = self._bid_when_shut_out(receipt.price)
+        elif not (self._published.origin and self.contested):
             self._target = MIN_ANNOUNCEMENT_POW_SCORE
         elif self._published.needs_proof_of_work(self.topic, now):
             if not self.is_bidding_for_slot:
@@ -371,6 +408,21 @@ class _Placement:
             pause = self._make_nominal_bid(receipt.price, now)
         self._timer.set(now + pause if self._sent == self._published.encrypted_for_topic(self.topic) else now)
         self._published.on_announcement_result(now)
+
+    def _on_expired(self, now: float) -> None:
+        """Stops counting on a slot that could not be renewed in time."""
+        self.stored = False
+        self.reannounce_now(now)
+
+    def _bid_when_shut_out(self, price: ProofOfWorkQuote) -> float:
+        """Prepares an ordinary seeder's cheap bid, if that could win. It never competes with dearer bids.
+
+        Returns the delay before the next announcement, in seconds.
+        """
+        if price.score < NOMINAL_SLOT_BID and self._salt != price.salt:
+            self._salt, self._target, self._proof = price.salt, NOMINAL_SLOT_BID, None
+            return NEW_BID_PAUSE_S
+        return MIN_REANNOUNCE_INTERVAL_S
 
     def _make_nominal_bid(self, price: ProofOfWorkQuote, now: float) -> float:
         """Prepares a cheap bid, which keeps an original seeder's slot as long as few other seeders bid.

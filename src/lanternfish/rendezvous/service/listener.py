@@ -11,7 +11,7 @@ from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
 from lanternfish.rendezvous.connection import Connection
-from lanternfish.rendezvous.descriptors import SeederDescriptor, SeederKeys
+from lanternfish.rendezvous.descriptors import SeederDescriptor, SeederKeys, is_signed_with_secret
 from lanternfish.rendezvous.introduction import (
     COLLECTION_LABEL_SIZE,
     Invitation,
@@ -22,7 +22,7 @@ from lanternfish.rendezvous.service.announcer import Announcer, PublishedDescrip
 from lanternfish.rendezvous.service.intro_circuits import IntroCircuitSet
 from lanternfish.rendezvous.service.join import RendezvousJoin
 from lanternfish.rendezvous.service.lane_tester import LaneTester
-from lanternfish.rendezvous.topic import topic_day_number
+from lanternfish.rendezvous.topic import plausible_times, topic_day_number
 from lanternfish.wire import Malformed, Reader
 
 # A seeder has at most this many sets of introduction circuits, because each set causes traffic even when
@@ -49,9 +49,9 @@ def _secret_for(secret: bytes, public: bool) -> bytes:
     return derive_key(secret, b"public" if public else b"hidden")
 
 
-def seeder_keys_of(secret: bytes, uri: ShareUri) -> list[bytes]:
-    """Returns the public keys that identify this seeder for a collection, when hidden and when public."""
-    return [SeederKeys(_secret_for(secret, public), uri).key for public in (False, True)]
+def is_own_descriptor(descriptor: SeederDescriptor, secret: bytes, uri: ShareUri) -> bool:
+    """Whether a listener with this secret, in any process, published the descriptor."""
+    return is_signed_with_secret(descriptor, _secret_for(secret, descriptor.public), uri)
 
 
 class SeederListener:
@@ -87,17 +87,20 @@ class SeederListener:
         admit: AdmitCallback,
         on_open: Callable[[Connection, float], object],
         on_findable: Callable[[float], object],
+        copy: bytes = b"",
     ) -> "OfferedCollection":
         """Starts announcing a collection and accepting connections for it.
 
         `admit` receives a downloader's hello, and returns the seeder's greeting, or None to ignore the
-        downloader. It should not reserve resources, because the connection may never open.
+        downloader. It should not reserve resources, because the connection may never open. `copy`
+        distinguishes this stored copy from others that are seeded with the same secret.
         """
         if len(self._sets) < MAX_INTRO_CIRCUIT_SETS:
             intro_circuits = self._open_intro_circuits(now)
         else:
             intro_circuits = min(self._sets, key=lambda intro_circuits: len(self._sets[intro_circuits]))
-        offer = OfferedCollection(self, intro_circuits, uri, complete, now, admit, on_open, on_findable)
+        keys = SeederKeys(self._secret, uri, copy)
+        offer = OfferedCollection(self, intro_circuits, uri, keys, complete, now, admit, on_open, on_findable)
         assert offer._label not in self._offers, "offered twice"
         self._offers[offer._label] = offer
         self._sets[intro_circuits].append(offer)
@@ -153,7 +156,8 @@ class SeederListener:
             invitation = Invitation.read(Reader(responder.payload))
         except Malformed:
             return "malformed introduction"
-        if abs(invitation.day - topic_day_number(offer._uri, self._host.unix_time(now))) > 1:
+        times = plausible_times(self._directory_client, now)
+        if all(abs(invitation.day - topic_day_number(offer._uri, time)) > 1 for time in times):
             return "introduction too old"
         relays = self._directory_client.current
         rendezvous_point = None if relays is None else relays.get_reachable(invitation.rendezvous_point_id)
@@ -209,13 +213,14 @@ class OfferedCollection:
         listener: SeederListener,
         intro_circuits: IntroCircuitSet,
         uri: ShareUri,
+        keys: SeederKeys,
         complete: bool,
         now: float,
         admit: AdmitCallback,
         on_open: Callable[[Connection, float], object],
         on_findable: Callable[[float], object],
     ) -> None:
-        self._seeder_keys = SeederKeys(listener._secret, uri)
+        self._seeder_keys = keys
         self.key = self._seeder_keys.key
         # This seeder's current descriptor, or None until an introduction point has been chosen.
         self.descriptor: SeederDescriptor | None = None

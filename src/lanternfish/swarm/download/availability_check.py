@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import Manifest
+from lanternfish.rendezvous import SeederDescriptor
 from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
@@ -38,7 +39,7 @@ class AvailabilityCheck:
         new_pool: Callable[[ConnectionPoolOwner, float], ConnectionPool],
         throttle: DownloadRateLimiter,
         now: float,
-        is_own_key: Callable[[bytes], bool],
+        is_own_key: Callable[[SeederDescriptor], bool],
         on_verdict: Callable[[bool, float], object],
     ) -> None:
         self._host = host
@@ -79,7 +80,7 @@ class AvailabilityCheck:
             for peer in self._fetch.pool.peers
             if self._claims_everything(peer)
             and peer.descriptor.key not in self._tried
-            and not self._is_own_key(peer.descriptor.key)
+            and not self._is_own_key(peer.descriptor)
         ]
         if candidates:
             self._seeder = self._fetch.table.only = self._host.random.choice(candidates)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from lanternfish.host import Host
+from lanternfish.host import Host, TokenBucket
 from lanternfish.rendezvous import Connection
 from lanternfish.swarm import bits, messages
 from lanternfish.swarm.messages import PARITY_PARCEL_OFFSET, DownloaderHello, DownloaderMessage, SeederMessage
@@ -34,6 +34,10 @@ BUSY_HAVE_INTERVAL_S = 3.0
 # the initial estimate.
 RATE_KNOWN_AFTER_S = 3.0
 
+# Introductions over a connection need no proof of work, so they are rationed. Further ones are ignored, and
+# the downloader then repeats them through the introduction points.
+MAX_INTRODUCTIONS_PER_CONNECTION_PER_S, INTRODUCTION_BURST_PER_CONNECTION = 1.0, 24
+
 MAX_UNUSED_TURNS_FRACTION = 0.1
 FULL_MESSAGE_INTERVAL_S = 6.0
 
@@ -56,10 +60,12 @@ class UploadConnection:
         self.circuit = established.circuit
         self.sent_chunks = 0
         self.asked_at = self._opened_at = self._counted_at = now
+        self._served_at = now  # When a chunk was last taken for sending.
         self._counted = 0  # The value of `sent_chunks` when the rate was last reported.
         self._host = host
         self._piece_reader = piece_reader
         self._on_introduction = on_introduction
+        self._introductions = TokenBucket(INTRODUCTION_BURST_PER_CONNECTION)
         self._on_close = on_close
         # The bitset of requested chunks that are not yet queued for sending, by parcel, oldest request first.
         self._wanted: dict[int, int] = {}
@@ -102,6 +108,11 @@ class UploadConnection:
     @property
     def has_pending_requests(self) -> bool:
         return bool(self._wanted or self._ready)
+
+    @property
+    def idle_since(self) -> float:
+        """Requests for nothing, and chunks that were requested long ago, do not keep a connection busy."""
+        return min(self.asked_at, self._served_at)
 
     @property
     def unacknowledged_chunks(self) -> int:
@@ -173,7 +184,10 @@ class UploadConnection:
                     # other connections may have contradicted this one.
                     self._advertised &= ~self._piece_reader.held
                 case DownloaderMessage.INTRODUCE:
-                    self._on_introduction(reader.read_remaining(), now)
+                    if self._introductions.try_take(MAX_INTRODUCTIONS_PER_CONNECTION_PER_S, now):
+                        self._on_introduction(reader.read_remaining(), now)
+                    else:
+                        self._host.drops["too many introductions over connections"] += 1
         except Malformed:
             self._host.drops["malformed request"] += 1
             self.close(now)
@@ -271,6 +285,7 @@ class UploadConnection:
         if not self._ready:
             return None
         self.sent_chunks += 1
+        self._served_at = now
         return self._ready.popleft()
 
     def _next_announcement(self, now: float) -> bytes | None:

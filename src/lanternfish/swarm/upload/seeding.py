@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import asdict
 from typing import Any
 
-from lanternfish.host import Host
+from lanternfish.host import Host, TokenBucket
 from lanternfish.link import Uplink
 from lanternfish.rendezvous import Connection
 from lanternfish.rendezvous.service import SeederListener
@@ -20,9 +20,16 @@ from lanternfish.wire import Malformed
 from lanternfish.wire.sizes import CHUNK_SIZE
 
 # The limit on upload connections across all of a node's collections. At the limit, a new connection replaces
-# an idle one, or one of the downloader that has the most. If neither exists, the new connection is refused.
+# an idle one, or one of the downloader that has the most. Failing that, a downloader's first connection
+# replaces the oldest one of the busiest collection, so that nobody holds a place for good.
 MAX_UPLOAD_CONNECTIONS = 512
 EVICTABLE_AFTER_IDLE_S = 20.0
+# A crowded uplink has no room either. Handshakes would use it up, so connections are replaced only this
+# often.
+REPLACEMENTS_WHILE_CROWDED_PER_S = 0.5
+
+# One collection answers at most this many introductions that arrive over open connections.
+MAX_INTRODUCTIONS_PER_COLLECTION_PER_S, INTRODUCTION_BURST_PER_COLLECTION = 16.0, 128
 
 # The limit on unacknowledged chunks that a seeder keeps for retransmission: 100 MB, or two seconds at 400
 # Mbit/s. Beyond the limit, the connection with the most chunks in flight is closed.
@@ -66,35 +73,50 @@ class Seeder:
         self.host = host
         self.cache = ParcelCache()
         self._uplink = uplink
-        self._connections: list[UploadConnection] = []
+        self._connections: dict[UploadConnection, Seeding] = {}  # Oldest first, each with its collection.
+        self._replacements = TokenBucket(1)
         self._uplink_check_at = 0.0
         self._sent_bytes = 0  # The uplink's total of bytes sent, when its utilisation was last checked.
         self._timer = host.timer(self._review)
 
-    def has_room(self, token: bytes, now: float) -> bool:
-        if self._uplink.is_crowded(now):
+    def make_room(self, token: bytes, now: float) -> bool:
+        """Returns whether a downloader may open another connection."""
+        if not self._uplink.is_crowded(now):
+            return len(self._connections) < MAX_UPLOAD_CONNECTIONS or bool(
+                self._eviction_candidate(token, now)
+            )
+        if self._replacements.available_tokens(REPLACEMENTS_WHILE_CROWDED_PER_S, now) < 1:
             return False
-        return (
-            len(self._connections) < MAX_UPLOAD_CONNECTIONS
-            or self._eviction_candidate(token, now) is not None
-        )
+        if leaver := self._eviction_candidate(token, now):
+            self._replacements.spend()
+            leaver.close(now)
+        return leaver is not None
 
-    def add(self, connection: UploadConnection, now: float) -> None:
-        self._connections.append(connection)
+    def add(self, connection: UploadConnection, seeding: "Seeding", now: float) -> None:
+        is_full = len(self._connections) >= MAX_UPLOAD_CONNECTIONS
+        leaver = (self._eviction_candidate(connection.token, now) or connection) if is_full else None
+        self._connections[connection] = seeding
         self._timer.set_no_later_than(now + UPLOAD_REVIEW_INTERVAL_S)
-        if len(self._connections) > MAX_UPLOAD_CONNECTIONS:
-            (self._eviction_candidate(connection.token, now) or connection).close(now)
+        if leaver:
+            leaver.close(now)
 
     def remove(self, connection: UploadConnection) -> None:
-        self._connections.remove(connection)
+        del self._connections[connection]
 
     def _eviction_candidate(self, token: bytes, now: float) -> UploadConnection | None:
-        idlest = min(self._connections, key=lambda connection: connection.asked_at)
-        if now - idlest.asked_at > EVICTABLE_AFTER_IDLE_S:
+        if not self._connections:
+            return None
+        idlest = min(self._connections, key=lambda connection: connection.idle_since)
+        if now - idlest.idle_since > EVICTABLE_AFTER_IDLE_S:
             return idlest
         established = Counter(connection.token for connection in self._connections)
         greediest = max(self._connections, key=lambda connection: established[connection.token])
-        return greediest if established[greediest.token] > established[token] + 1 else None
+        if established[greediest.token] > established[token] + 1:
+            return greediest
+        if established[token]:
+            return None
+        crowds = Counter(self._connections.values())
+        return max(self._connections, key=lambda connection: crowds[self._connections[connection]])
 
     def _review(self, now: float) -> None:
         established = Counter(
@@ -172,15 +194,19 @@ class Seeding:
         pieces: int,
         now: float,
         on_damage: Callable[[int, float], None] | None = None,
+        copy: bytes = b"",
     ) -> None:
         self.manifest = source.manifest
-        self.findable = False
+        self.findable = (
+            False  # Whether the collection has become findable. `status` says whether it still is.
+        )
         self.closed = False
         self._seeder = seeder
         self._host = seeder.host
         self._on_damage = on_damage
         self._piece_reader = PieceReader(self._host, source, pieces, seeder.cache, self._damaged)
         self._connections: list[UploadConnection] = []
+        self._introductions = TokenBucket(INTRODUCTION_BURST_PER_COLLECTION)
         self._chunks_of_closed = 0
         self._damaged_pieces = 0
         self._damage_report = self._host.timer(self._report_damage)
@@ -198,6 +224,7 @@ class Seeding:
             admit=self._admit,
             on_open=self._on_open,
             on_findable=self._on_findable,
+            copy=copy,
         )
 
     @property
@@ -209,6 +236,8 @@ class Seeding:
         self._piece_reader.add_held_pieces(pieces)
         if self._complete:
             self._offer.set_complete(True, now)
+            if not self.closed:
+                self._watch_timer.set_no_later_than(now + ANNOUNCE_CHECK_INTERVAL_S)
 
     def remove_held_pieces(self, pieces: int) -> None:
         self._piece_reader.remove_held_pieces(pieces)
@@ -221,7 +250,7 @@ class Seeding:
         return {
             "name": self.manifest.name,
             "total_bytes": self.manifest.total_bytes,
-            "findable": self.findable,
+            "findable": self.findable and not self._waiting,
             "waiting": asdict(self._waiting) if self._waiting else None,
             "downloaders": len({connection.token for connection in self._connections}),
             "channels": len(self._connections),
@@ -267,7 +296,7 @@ class Seeding:
         except Malformed:
             self._host.drops["malformed hello"] += 1
             return None
-        if not self._seeder.has_room(token, now):
+        if not self._seeder.make_room(token, now):
             self._host.drops["no room for a downloader"] += 1
             return None
         held = messages.FULL_BITSET if self._complete else self._piece_reader.held
@@ -279,7 +308,7 @@ class Seeding:
             established,
             self._piece_reader,
             now,
-            on_introduction=self._offer.answer_introduction,
+            on_introduction=self._on_introduction,
             on_close=self._on_close,
         )
         if all(other.token != connection.token for other in self._connections):
@@ -287,7 +316,13 @@ class Seeding:
             # after it connected. A mirror may delete its own copy on the evidence of what this seeder serves.
             self._piece_reader.clear_cache()
         self._connections.append(connection)
-        self._seeder.add(connection, now)
+        self._seeder.add(connection, self, now)
+
+    def _on_introduction(self, introduction: bytes, now: float) -> None:
+        if self._introductions.try_take(MAX_INTRODUCTIONS_PER_COLLECTION_PER_S, now):
+            self._offer.answer_introduction(introduction, now)
+        else:
+            self._host.drops["too many introductions over connections"] += 1
 
     def _on_close(self, connection: UploadConnection, now: float) -> None:
         self._chunks_of_closed += connection.sent_chunks

@@ -1,0 +1,52 @@
+"""Positions on the ring take their time from the signed list, if that proves the local clock wrong."""
+
+import pytest
+
+from lab import Weather
+from lab.rigs.rendezvous import Downloader, Seeder
+from lab.world import Original, World
+
+TALKS = [Original.make(f"talk{number}", [2000]) for number in range(6)]
+
+
+@pytest.mark.parametrize(("seeder_hours", "reader_hours"), [(-8, 0), (0, -8), (14, 0), (0, 14), (-48, 48)])
+def test_a_clock_in_the_wrong_time_zone_hides_nothing(seeder_hours, reader_hours):
+    world = World(1, Weather(rtt=0.1), relays=8)
+
+    def with_clock(user, hours):
+        user.machine.clock_error = hours * 3600
+        user.machine.restart()
+        return user
+
+    with_clock(world.seeder(*TALKS), seeder_hours)
+    readers = [with_clock(world.downloader(talk), reader_hours) for talk in TALKS]
+    world.sim.run_until(lambda: all(reader.saved_at for reader in readers), 120, step=1)
+
+
+def test_while_no_new_list_shows_the_time_a_seeder_is_found_and_a_reader_is_told_about_its_clock():
+    world = World(1, relays=4, authorities=1)
+    seeder, ahead = Seeder(world, clock_error=48 * 3600), Downloader(world, clock_error=96 * 3600)
+    reader = Downloader(world)
+    world.sim.run_until(lambda: all(user.node.directory_client.current for user in (seeder, ahead, reader)))
+    world.authorities[0].kill()
+    world.sim.run(5)
+    for user in seeder, ahead:
+        user.node.directory_client.clock.__init__(user.host)  # As after a restart with a stored list.
+        user.node.directory_client.clock.note_nothing_newer = lambda now: None
+    offer = seeder.offer()
+    ahead.search()
+    reader.search().reach(offer.key)
+    world.sim.run(5)
+    assert "clock" in ahead.finder.wait_reason
+
+
+def test_a_seeder_whose_clock_is_set_moves_its_descriptor_within_seconds(monkeypatch):
+    world = World(1, relays=4, authorities=1)
+    seeder = Seeder(world)
+    offer = seeder.offer()
+    world.sim.run_until(lambda: seeder.findable)
+    days = {topic.day for topic in offer._published._topics}
+    clock = seeder.node.directory_client.clock
+    monkeypatch.setattr(clock, "error_s", lambda now: 3 * 86_400)
+    world.sim.run(6)
+    assert {topic.day for topic in offer._published._topics} == {day - 3 for day in days}

@@ -1,0 +1,45 @@
+"""Two stored copies that are seeded from one home, by different processes, do not hide each other."""
+
+import pytest
+
+from lab.world import HASHES, OUT, Original, World
+from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY
+from lanternfish.store import SharedPath
+
+MAPS = Original.make("maps", [3_000_000])
+
+
+def twin_of(user, original):
+    secret = original.machine.host.persistent_secret(SAVED_SEEDER_SECRET_KEY)
+    user.machine.host.save_value(SAVED_SEEDER_SECRET_KEY, secret)
+    return user
+
+
+def test_a_partial_copy_does_not_hide_the_whole_one_from_itself_or_from_others():
+    world = World(1)
+    archive = world.seeder(MAPS)
+    world.settle()
+    twin = twin_of(world.downloader(MAPS, seed=True), archive)
+    twin.machine.node.set_rate_limits(None, 200_000)
+    world.sim.run_until(lambda: twin.download.seeding and twin.download.seeding.findable, 20)
+    assert not twin.saved_at and twin.download.seeding.key != archive.seedings[0].key
+    twin.machine.restart()
+    reader = world.downloader(MAPS)
+    world.sim.run_until(lambda: twin.saved_at and reader.saved_at, 60)
+
+
+@pytest.mark.parametrize("public", [False, True])
+def test_whole_copies_have_keys_of_their_own_which_last_and_which_their_home_recognises(public):
+    world = World(1)
+    archive, stranger = world.seeder(MAPS, public=public), world.seeder(MAPS, public=public)
+    twin = twin_of(world.seeder(), archive)
+    twin.disk.put(OUT / MAPS.name, MAPS.files)
+    copy = SharedPath.open(OUT / MAPS.name, HASHES, disk=twin.disk)
+    twin.seedings.append(twin.machine.node.start_seeding(copy, world.sim.now, public=public))
+    world.settle()
+    key = archive.seedings[0].key
+    assert twin.seedings[0].key != key
+    descriptors = [user.seedings[0]._offer.descriptor for user in (archive, twin, stranger)]
+    assert [archive.machine.node._is_own_key(MAPS.uri, each) for each in descriptors] == [True, True, False]
+    archive.machine.restart()
+    assert archive.seedings[0].key == key
