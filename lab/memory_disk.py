@@ -51,10 +51,13 @@ class MemoryDisk:
     def __init__(self) -> None:
         self.full = False
         self.gone = False
+        self.can_exchange = True  # Windows and many network disks cannot exchange two names atomically.
         # A hook that is called before each change to the disk, and may raise an error to prevent the change.
         self.before: Callable[[str, Path], None] | None = None
         self._root = _Inode(EntryKind.FOLDER)
         self._moved: dict[_Inode, None] = {}
+        # The two sides of each unsynced exchange, with the index of the place to which it moved each.
+        self._exchanges: list[dict[_Inode, int]] = []
         self._written: dict[_Inode, None] = {}
         self._databases: list[_Database] = []
         self._locks: dict[Path, object] = {}
@@ -101,6 +104,10 @@ class MemoryDisk:
             inode.undo.clear()
         for inode in self._moved:
             self._unlink(inode)
+        while self._exchanges:
+            is_kept = random.random() < 0.5
+            for inode, at in self._exchanges.pop().items():
+                inode.places = inode.places[at:] if is_kept else inode.places[:at]
         for inode in self._moved:
             inode.places = [random.choice(inode.places)]
             if place := inode.places[0]:
@@ -149,6 +156,10 @@ class MemoryDisk:
                 # source folder is synced.
                 place = inode.places[-1] or inode.places[-2]
                 if place and place[0] is synced:
+                    for sides in [sides for sides in self._exchanges if inode in sides]:
+                        self._exchanges.remove(sides)
+                        for side, at in sides.items():
+                            side.places = side.places[at:]
                     inode.places = inode.places[-1:]
                     del self._moved[inode]
 
@@ -165,6 +176,16 @@ class MemoryDisk:
         if self._find(new):
             raise _error(errno.EEXIST, new)
         self._move(self._get(old), (self._get(new.parent), new.name))
+
+    def exchange(self, one: Path, other: Path) -> bool:
+        if self.can_exchange:
+            self._change("exchange", one)
+            sides = {self._get(one): other, self._get(other): one}
+            self._exchanges.append({inode: len(inode.places) for inode in sides})
+            for inode, path in sides.items():
+                inode.places.append((folder := self._get(path.parent), path.name))
+                folder.children[path.name], self._moved[inode] = inode, None
+        return self.can_exchange
 
     def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         self._change("replace_with_hard_link", copy)

@@ -134,3 +134,22 @@ def test_a_withdrawn_copy_is_not_whole_even_to_a_mount_that_follows_its_folder()
     assert disk.contents(PLACE.with_suffix(".withdrawn") / MAPS.name).keys() < MAPS.files.keys()
     copies.cancel_deletion(MAPS.uri)
     assert disk.contents(PLACE / MAPS.name) == MAPS.files
+
+
+def test_a_copy_is_counted_whatever_its_files_are_named():
+    disk, copies = mirrored()
+    disk.make_folder(hidden := PLACE / MAPS.name / ".lanternfish")
+    for name in MAPS.files:
+        disk.rename(PLACE / MAPS.name / name, hidden / Path(name).name)
+    assert copies.list_copies({})[MAPS.uri].size > 40_012
+
+
+def test_a_copy_that_has_only_a_manifest_is_deleted_once_its_download_has_stopped():
+    source, disk = MemoryDisk(), MemoryDisk()
+    source.put(FOLDER / MAPS.name, MAPS.files)
+    copies = MirrorFolder(disk, FOLDER, CATALOGUE)
+    destination = copies.open_copy(MAPS.uri)
+    destination.open_piece_store(SharedPath.open(FOLDER / MAPS.name, None, disk=source).manifest)
+    assert not copies.list_copies({}) and destination.stored_manifest()
+    destination.close()
+    assert not copies.list_copies({}) and not disk.contents(PLACE)

@@ -13,7 +13,8 @@ import pytest
 
 from lanternfish.archive import bags
 from lanternfish.archive.editions import MirrorEditionDeduplicator
-from lanternfish.archive.fixity import FixityLog, FixityResult, check_fixity, load_expected_collection
+from lanternfish.archive.fixity import FixityResult, check_fixity, load_expected_collection
+from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.archive.repair import CollectionRepair, files_possibly_edited_by_user
 from lanternfish.manifest import PIECE_SIZE, Manifest

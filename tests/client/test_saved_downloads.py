@@ -68,7 +68,7 @@ def test_discarding_unfinished_data_keeps_the_record_of_the_saved_files(owner, r
 
 def test_a_copy_is_checked_against_the_later_edition_whatever_its_dates(owner, voices, reader, get, folder):
     reader.do("get", **get)
-    [earlier] = folder.parent.glob(f"{STAGING_FOLDER}/*")
+    [earlier] = folder.parent.glob(f"{STAGING_FOLDER}/*/")
     reader.do("get", **later_edition(owner, voices, get))
     for path in earlier.iterdir():
         os.utime(path, (4e9, 4e9))

@@ -19,7 +19,7 @@ from lanternfish.store import (
     StoreError,
     downloads_saved_in_folder,
 )
-from lanternfish.store.update import sole_collection_saved_in
+from lanternfish.store.place import sole_collection_saved_in
 from tests.store.rig import Stopped, twice
 
 OUT = Path("/home/out")

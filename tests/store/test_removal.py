@@ -43,6 +43,8 @@ MAY_OVERWRITE = MAY_DELETE | {
     "store/saved.py": "a download's record",
     "store/dates.py": "a download's record",
     "store/update.py": "a download's record",
+    "store/swap.py": "a download's record",
+    "store/place.py": "a destination's journal",
     "store/pieces.py": "drafts, which have never been in view",
     "store/locations.py": "drafts, which have never been in view",
     "store/hashes.py": "the cache in the home",
@@ -54,7 +56,7 @@ MAY_OVERWRITE = MAY_DELETE | {
 _FILE_API = r"(os|shutil|system|LOCAL_DISK|\w*disk)"
 DELETES = re.compile(
     rf"(.*\.)?(unlink|rmdir|removedirs|rmtree|replace_with_hard_link|TemporaryDirectory)"
-    rf"|(.*\.)?{_FILE_API}\.(remove|remove_file_or_empty_folder|replace|rename_replacing|move)"
+    rf"|(.*\.)?{_FILE_API}\.(remove|remove_file_or_empty_folder|replace|rename_replacing|move|exchange(_paths)?)"
     r"|os\.renames?"  # Unlike `Disk.rename`, these functions overwrite an existing file at the new path.
 )
 OVERWRITES = re.compile(

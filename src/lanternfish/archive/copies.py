@@ -15,6 +15,7 @@ independent copy. A bind mount or a network export follows a renamed folder, so 
 the folder, to DIR/ID.withdrawn/.lanternfish/apart. Every function here blocks.
 """
 
+import contextlib
 import hashlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -33,6 +34,7 @@ from lanternfish.store import (
     staging_folder_name,
     walk_folder_tree,
 )
+from lanternfish.store.place import delete_lock_files_in
 from lanternfish.store.quota import DiskQuota
 from lanternfish.store.removal import (
     OtherSeederEvidence,
@@ -76,6 +78,10 @@ def _measure(manifest: Manifest) -> int:
     parents = {file.path[:-1] for file in manifest.files}
     folders = {path[: depth + 1] for path in parents for depth in range(len(path))}
     return estimate_disk_usage_bytes(manifest.uri, len(manifest.files) + len(folders), manifest.total_bytes)
+
+
+class UnfinishedDeletionError(OSError):
+    """A deletion failed after it had begun. The next scan of the mirror's folder finishes it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -153,16 +159,35 @@ class MirrorFolder:
             else:
                 continue
             staging = place / STAGING_FOLDER / staging_folder_name(uri)
-            contents = (
-                walk_folder_tree(disk, place, STAGING_FOLDER),
-                walk_folder_tree(disk, staging / "draft"),
-            )
-            if any(entry.kind is EntryKind.FILE for entries in contents for _, entry in entries):
+            if not self._has_data(place, staging):
+                self._delete_empty_copy(place, uri, marked)
+            else:
                 found[uri] = MirroredCopy(
                     size, bool(disk.stat(staging / "saved")), marked == [self._mark(place)]
                 )
         self._quota.reset_to_measured_sizes({uri: copy.size for uri, copy in found.items()})
         return found
+
+    def _has_data(self, place: Path, staging: Path) -> bool:
+        """Whether a copy is recorded as saved, or has a file anywhere but among its records."""
+        disk = self._disk
+        names = disk.list_folder(place) if disk.stat(place) else []
+        roots = staging / "draft", *(place / name for name in names if name != STAGING_FOLDER)
+        entries = (entry for root in roots for _, entry in walk_folder_tree(disk, root))
+        return bool(disk.stat(staging / "saved")) or any(one.kind is not EntryKind.FOLDER for one in entries)
+
+    def _delete_empty_copy(self, place: Path, uri: ShareUri, marked: list[Path]) -> None:
+        """Deletes the manifest and ledger of a copy that has no piece, unless it is in use or another's.
+
+        A manifest can take many megabytes, and no other seeder needs to vouch for deleting it.
+        """
+        staging = place / STAGING_FOLDER / staging_folder_name(uri)
+        if marked == [self._mark(place)] and self._disk.stat(staging / "manifest"):
+            with contextlib.suppress(StoreError):
+                destination = DownloadDestination(uri, place, disk=self._disk, begin=False)
+                with contextlib.closing(destination):
+                    if not self._has_data(place, staging):
+                        destination.discard_partial_data()
 
     def mark_for_deletion(self, uri: ShareUri) -> Manifest:
         """Renames a copy so that no seeder can read it while its deletion is pending. Returns its manifest.
@@ -201,8 +226,10 @@ class MirrorFolder:
         if not disk.stat(_withdrawn(place)):
             raise StoreError("another command has begun to use the copy")
         disk.rename(self._mark(place), self._mark(place, _LEAVING))
-        disk.sync(self._marks)
-        self._recover(place)
+        try:
+            self._recover(place)
+        except OSError as error:
+            raise UnfinishedDeletionError(error.errno, error.strerror, error.filename) from error
         self._quota.release(uri)
 
     def _recover(self, place: Path) -> None:
@@ -214,6 +241,7 @@ class MirrorFolder:
             disk.rename(withdrawn / _APART, first)
             disk.sync(first.parent)
         if disk.stat(leaving):
+            disk.sync(self._marks)
             if manifest := self._manifest(withdrawn):
                 files = range(len(manifest.files))
                 self._remove_files(
@@ -222,6 +250,8 @@ class MirrorFolder:
                 disk.sync(withdrawn)
             for record in self._records(withdrawn):
                 delete_working_files(disk, record.path)
+            if disk.stat(withdrawn / STAGING_FOLDER):
+                delete_lock_files_in(withdrawn, disk)
             remove_if_empty(disk, withdrawn / STAGING_FOLDER)
             remove_if_empty(disk, withdrawn)
         if disk.stat(withdrawn):

@@ -1,4 +1,4 @@
-"""Fixity checks: verifies that a collection on disk is unchanged, and keeps a log of the checks.
+"""Fixity checks: verifies that a collection on disk is unchanged.
 
 A check only reads and takes no lock, so it can run while the collection is being seeded. Every function here
 blocks.
@@ -6,11 +6,10 @@ blocks.
 
 import contextlib
 import hashlib
-import json
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from lanternfish import system
 from lanternfish.archive.downloads import (
@@ -72,6 +71,7 @@ def load_expected_collection(
     *,
     accept: bool = False,
     shared: Manifest | None = None,
+    is_shared_current: bool = True,
     earlier: Iterable[Manifest] = (),
     rules: FileSelectionRules | None = None,
     before_accepting: Callable[[list[str]], object] = lambda _: None,
@@ -82,7 +82,9 @@ def load_expected_collection(
     files from it. Any other path is verified against a baseline manifest, recorded at its first check. The
     baseline is the manifest under which the path was last `shared`, or else describes the present contents.
     Later links only add new files to the baseline, so sharing a folder again does not hide a change to an
-    existing file. `earlier` has the manifests of the previous links, most recent first.
+    existing file. `earlier` has the manifests of the previous links, most recent first. Every file of the
+    latest link is covered, unless its removal has been accepted and it is still absent, or another edition
+    has since been downloaded to the path, in which case `is_shared_current` is false.
 
     With `accept`, a new baseline is recorded that includes all edits, additions and removals. New files that
     the `rules` exclude are not added to it. `before_accepting` is first given the names of the edited and
@@ -94,6 +96,14 @@ def load_expected_collection(
     # An earlier release's baseline has no notes, and covers all the links but the latest.
     seen = notes.links if notes else [*links][1:] if baseline else []
     new_files = [file for name in reversed(links) if name not in seen for file in links[name].files]
+    if shared and notes and is_shared_current and (latest := next(iter(links))) in seen:
+        # The link may have been issued again, after the baseline had lost some of its files.
+        linked = LocalCollection(path, shared, ())
+        new_files += [
+            file
+            for index, file in enumerate(shared.files)
+            if notes.settled != latest or LOCAL_DISK.stat(linked.path_of(index))
+        ]
     download = None if accept else find_download_at_path(path, since=baseline.modified if baseline else 0)
     saved_files = [download.manifest.files[file] for file in download.files] if download else []
     if download and notes and notes.download == staging_folder_name(download.manifest.uri):
@@ -234,14 +244,41 @@ def _load_baseline(record: Path) -> Manifest:
 
 
 def _extended(baseline: Manifest, more: Iterable[ManifestFile]) -> Manifest:
-    """Returns the baseline plus the files whose paths it lacks, or unchanged if those paths conflict."""
-    files = {file.path: file for file in baseline.files}
-    for file in more:
-        files.setdefault(file.path, file)
-    if baseline.is_folder and len(files) > len(baseline.files):
+    """Returns the baseline plus the files whose paths it lacks. `more` has the oldest files first.
+
+    A manifest cannot hold two names that differ only in case, nor a file and a folder of one name. Of such
+    paths, the baseline's is kept, or else the newest.
+    """
+    files, more = {file.path: file for file in baseline.files}, list(more)
+    oldest = {file.path: file for file in reversed(more) if file.path not in files}
+    if not (baseline.is_folder and oldest):
+        return baseline
+    taken: dict[tuple[str, ...], tuple[tuple[str, ...], bool]] = {}
+    for path in [*files, *oldest]:
+        key = tuple(map(file_name_collision_key, path))
+        names = {key[:depth]: (path[:depth], depth == len(path)) for depth in range(1, len(path) + 1)}
+        if all(taken.get(name, spelling) == spelling for name, spelling in names.items()):
+            taken |= names
+            if path in oldest:
+                files[path] = oldest[path]
+    if len(files) > len(baseline.files):
         with contextlib.suppress(BadManifest):
             return Manifest.build(baseline.name, files.values())
     return baseline
+
+
+def damaged_files_outside_baseline(expected: LocalCollection, shared: Manifest) -> list[str]:
+    """Checks the files of the latest link that are on disk, but that the baseline had no room for."""
+    covered = {expected.manifest.files[index].path for index in expected.files}
+    linked = LocalCollection(expected.path, shared, ())
+    others = [
+        index
+        for index, file in enumerate(shared.files)
+        if file.path not in covered and (entry := LOCAL_DISK.stat(linked.path_of(index)))
+        if entry.kind is EntryKind.FILE
+    ]
+    damaged = check_fixity(replace(linked, files=others)).damaged if others else []
+    return ["/".join(shared.files[index].path) for index in damaged]
 
 
 def _left_out_as_they_are(old: LocalCollection, rules: FileSelectionRules) -> Iterator[ManifestFile]:
@@ -304,6 +341,12 @@ def has_fixity_record(path: Path, baselines: Path) -> bool:
     )
 
 
+def baseline_version(path: Path, baselines: Path) -> object:
+    """Returns a value that changes whenever a path's baseline is recorded again."""
+    record = _baseline(path, baselines)
+    return LOCAL_DISK.stat(record), read_or_empty_if_damaged(LOCAL_DISK, record, 0, HASH_SIZE)
+
+
 def _baseline(path: Path, baselines: Path) -> Path:
     """Returns the file that stores a path's baseline manifest.
 
@@ -326,7 +369,8 @@ def _key(path: Path, baselines: Path) -> Path:
 
 def check_fixity(collection: LocalCollection) -> FixityResult:
     """Reads every byte of a collection, and reports which files are damaged, missing or extra."""
-    manifest = collection.manifest
+    # The collection's own name may be a symbolic link, if it was moved to another disk.
+    manifest, collection = collection.manifest, replace(collection, path=LOCAL_DISK.resolve(collection.path))
     # Lanternfish never shares a folder named `.lanternfish`, but a manifest made by another program might
     # contain one.
     entries = walk_folder_tree(
@@ -368,30 +412,3 @@ def _root(path: Path, size: int) -> bytes | None:
         if error.errno not in FILE_DAMAGE_ERRORS:
             raise
         return None
-
-
-class FixityLog:
-    """The append-only log of fixity checks, with one JSON object per line. It has paths, but no links."""
-
-    def __init__(self, path: Path) -> None:
-        self.path = path
-
-    def append_entry(self, entry: dict[str, Any]) -> None:
-        system.ensure_owner_only_file(self.path)
-        with open(self.path, "ab") as log:
-            # If a crash left the last line unfinished, start a new line so that this entry stays readable.
-            torn = log.tell() and LOCAL_DISK.read(LOCAL_DISK.resolve(self.path), log.tell() - 1, 1) != b"\n"
-            log.write(b"\n" * torn + json.dumps(entry).encode() + b"\n")
-        LOCAL_DISK.sync(LOCAL_DISK.resolve(self.path))
-
-    def read_entries(self) -> Iterator[dict[str, Any]]:
-        with contextlib.suppress(FileNotFoundError), open(self.path, "rb") as log:
-            for line in log:
-                with contextlib.suppress(ValueError, KeyError, TypeError):
-                    entry = json.loads(line)
-                    if all(isinstance(entry[key], str) for key in ("event", "path", "time")):
-                        yield entry
-
-    def last_check_times(self) -> dict[str, str]:
-        """Returns the time of the most recent complete check of each path."""
-        return {entry["path"]: entry["time"] for entry in self.read_entries() if entry["event"] == "checked"}

@@ -6,8 +6,9 @@ been edited is replaced only on request. Every function here blocks.
 """
 
 import contextlib
+import errno
 import shutil
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -32,10 +33,18 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from lanternfish.store.dates import ModificationTimes
+from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import is_unmodified_since_hashing, load_cached_hashes
-from lanternfish.store.removal import delete_if_copy_exists, delete_working_files, make_folders
+from lanternfish.store.mounts import is_mount_point
+from lanternfish.store.place import Place
+from lanternfish.store.removal import (
+    delete_if_copy_exists,
+    delete_working_files,
+    exchange_with_replaced,
+    make_folders,
+    make_folders_for_replaced,
+)
 from lanternfish.store.source import matches_merkle_root
-from lanternfish.store.update import EDITION_SWAP_LOCK_FILE
 
 # The most intact pieces that are held in memory at once while being copied out of damaged files.
 SALVAGE_BATCH_PIECES = 64
@@ -84,17 +93,27 @@ class CollectionRepair:
         files: Sequence[int],
         cache: Path,
         rules: FileSelectionRules | None = None,
+        as_checked: Mapping[tuple[str, ...], FileStat | None] | None = None,
     ) -> None:
-        """`rules` are the exclusion rules with which the folder is shared, if it is the user's own folder."""
+        """`rules` are the exclusion rules with which the folder is shared, if it is the user's own folder.
+
+        `as_checked` has each file's size and date when it was judged to need repair. By default that is now.
+        """
         self._collection = collection
         self._was_there = bool(LOCAL_DISK.stat(collection.path))
         self._last_saved = _uri_of(download_saved_at_path(collection.path))
         self.files = files
         self._rules = rules
-        self._as_found = {file: LOCAL_DISK.stat(collection.path_of(file)) for file in files}
+        self._as_found = {
+            file: as_checked[collection.manifest.files[file].path]
+            if as_checked
+            else LOCAL_DISK.stat(collection.path_of(file))
+            for file in files
+        }
         self._cache = cache
         self._uri = collection.manifest.uri
-        self._staging = collection.path.parent / STAGING_FOLDER
+        self._root = LOCAL_DISK.resolve(collection.path)
+        self._staging = _working_folder_of(collection.path)
         self.scratch = _scratch_of(collection)
 
     def salvage_intact_pieces(self) -> None:
@@ -110,24 +129,20 @@ class CollectionRepair:
         """Locks the scratch folder, and returns it as the destination for the download."""
         return DownloadDestination(self._uri, self.scratch)
 
-    def swap_in_repaired_files(self, label: str) -> Path:
+    def swap_in_repaired_files(self, label: str, check_premise: Callable[[], object] = bool) -> Path:
         """Swaps the downloaded files into the collection.
 
-        Returns the folder, named by `label`, that keeps the replaced files.
+        Returns the folder, named by `label`, that keeps the replaced files. The download may have taken
+        hours, so the reasons for the repair are checked again under the lock. `check_premise` raises
+        StoreError if one that only the caller knows no longer holds.
         """
-        with contextlib.ExitStack() as stack:
-            # The download may have taken hours, so check again that the edition is unchanged. The lock stops
-            # an update from running between that check and the renames.
-            try:
-                stack.callback(LOCAL_DISK.lock(_record_of(self._collection) / EDITION_SWAP_LOCK_FILE))
-            except BlockingIOError:
-                raise StoreError(
-                    "another command is replacing this collection's files; verify again when it has finished"
-                ) from None
-            except FileNotFoundError:
-                pass  # The collection has no download record, so there is no lock to take.
+        with locked_for_change(self._collection.path):
             self._refuse_if_replaced()
+            check_premise()
             return self._swap(label)
+
+    def discard_scratch(self) -> None:
+        delete_working_files(LOCAL_DISK, self.scratch)
 
     def _refuse_if_replaced(self) -> None:
         """Refuses to continue if the collection has been updated to another edition, moved or removed."""
@@ -150,20 +165,14 @@ class CollectionRepair:
         manifest, kept = self._collection.manifest, self._staging / REPLACED_FILES_FOLDER / label
         mended = LocalCollection(join_manifest_path(self.scratch, manifest.name), manifest, self.files)
         replaced = LocalCollection(join_manifest_path(kept, manifest.name), manifest, self.files)
+        real = replace(self._collection, path=self._root)
         files = [file for file in self.files if self._still_needs_repair(file)]
         for file in files:
-            make_folders(LOCAL_DISK, self._collection.path_of(file).parent, inside=self._staging.parent)
+            make_folders(LOCAL_DISK, real.path_of(file).parent, inside=self._staging.parent)
         record, entries = _record_of(self._collection), {}
         for file in files:
-            path, new = self._collection.path_of(file), mended.path_of(file)
-            if entry := LOCAL_DISK.stat(path):
-                if entry.kind is EntryKind.FILE:
-                    shutil.copymode(system.to_long_path_form(path), system.to_long_path_form(new))
-                delete_if_copy_exists(LOCAL_DISK, path, aside=replaced.path_of(file))
-                LOCAL_DISK.sync(replaced.path_of(file).parent)
-            entries[file] = LOCAL_DISK.stat(new)
-            LOCAL_DISK.rename(new, path)
-            LOCAL_DISK.sync(path.parent)
+            entries[file] = LOCAL_DISK.stat(mended.path_of(file))
+            _replace_file(real.path_of(file), mended.path_of(file), replaced.path_of(file))
         if self._collection.downloaded:
             ModificationTimes(LOCAL_DISK, record, manifest).record(entries)
             LOCAL_DISK.sync(record)
@@ -187,7 +196,7 @@ class CollectionRepair:
         """
         collection, source = self._collection, None
         with contextlib.suppress(StoreError, OSError):
-            if download_saved_at_path(collection.path):
+            if self._last_saved == self._uri:
                 destination = DownloadDestination(self._uri, collection.path.parent, repair=True)
                 stack.callback(destination.close)
                 return destination.open_piece_store(collection.manifest, collection.files)
@@ -195,12 +204,66 @@ class CollectionRepair:
         return source if source and source.manifest.uri == self._uri else None
 
 
+@contextlib.contextmanager
+def locked_for_change(path: Path) -> Iterator[None]:
+    """Keeps downloads, updates and repairs from moving a collection's files. Raises StoreError if one is.
+
+    Each of those makes the working folder first, so nothing is locked or written where there is none.
+    """
+    folder = _working_folder_of(path)
+    with contextlib.ExitStack() as stack:
+        try:
+            if LOCAL_DISK.stat(folder):
+                stack.enter_context(
+                    Place(LOCAL_DISK, folder.with_name(LOCAL_DISK.resolve(path).name)).locked()
+                )
+        except OSError as error:
+            if error.errno == errno.EBUSY:
+                raise StoreError(
+                    "another command is replacing this collection's files; verify again when it has finished"
+                ) from None
+            # Files cannot be moved on a disk that cannot be written to.
+            if error.errno not in (errno.EROFS, errno.EACCES):
+                raise
+        yield
+
+
+def _replace_file(path: Path, new: Path, aside: Path) -> None:
+    """Moves `new` to `path`, and whatever is there to `aside`. Where it can, it leaves no gap between."""
+    entry = LOCAL_DISK.stat(path)
+    if entry:
+        if entry.kind is EntryKind.FILE:
+            shutil.copymode(system.to_long_path_form(path), system.to_long_path_form(new))
+        make_folders_for_replaced(LOCAL_DISK, aside)
+        LOCAL_DISK.rename(new, aside)
+        LOCAL_DISK.sync(aside.parent)
+        is_exchanged = False
+        try:
+            is_exchanged = exchange_with_replaced(LOCAL_DISK, path, aside)
+        finally:
+            if not is_exchanged:
+                LOCAL_DISK.rename(aside, new)
+        if not is_exchanged:
+            LOCAL_DISK.sync(new.parent)
+            delete_if_copy_exists(LOCAL_DISK, path, aside=aside)
+        LOCAL_DISK.sync(aside.parent)
+    if LOCAL_DISK.stat(new):
+        LOCAL_DISK.rename(new, path)
+    LOCAL_DISK.sync(path.parent)
+
+
+def _working_folder_of(path: Path) -> Path:
+    """Returns the folder for a repair's files, which must be on the collection's own disk to be renamed."""
+    root = LOCAL_DISK.resolve(path)
+    return (root if is_mount_point(root) else root.parent) / STAGING_FOLDER
+
+
 def _record_of(collection: LocalCollection) -> Path:
     return collection.path.parent / STAGING_FOLDER / staging_folder_name(collection.manifest.uri)
 
 
 def _scratch_of(collection: LocalCollection) -> Path:
-    return collection.path.parent / STAGING_FOLDER / f"repair-{staging_folder_name(collection.manifest.uri)}"
+    return _working_folder_of(collection.path) / f"repair-{staging_folder_name(collection.manifest.uri)}"
 
 
 def _uri_of(collection: LocalCollection | None) -> ShareUri | None:

@@ -125,10 +125,12 @@ class _FixityCheckRunner:
 
         due = {path: next_check_due_time(checked.get(path), every, time.time()) for path in paths}
         while True:
+            due = {path: 0 if at > time.time() + every else at for path, at in due.items()}
             path = min(due, key=due.__getitem__)
             if not self._common.json and due[path] > time.time():
                 print_notice(f"The next check is of {path}, in {format_duration(due[path] - time.time())}.")
-            while (left := due[path] - time.time()) > 0:
+            # A wait that is longer than the interval means that the clock was wrong, and has been set back.
+            while 0 < (left := due[path] - time.time()) <= every:
                 time.sleep(min(left, MAX_SLEEP_S))
             self.daemon = connect_to_running_daemon(self._common, needs_network=False)
             self.check_and_repair(path)

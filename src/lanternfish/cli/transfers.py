@@ -166,7 +166,7 @@ def ping(common: CommonOptions, link: "ShareUri", interval: float) -> None:
 
 def _only_download_in(folder: Path) -> str | None:
     from lanternfish.store import LOCAL_DISK, StoreError
-    from lanternfish.store.update import sole_collection_saved_in
+    from lanternfish.store.place import sole_collection_saved_in
 
     try:
         return sole_collection_saved_in(LOCAL_DISK.resolve(folder), LOCAL_DISK)

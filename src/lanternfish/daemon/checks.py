@@ -13,7 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lanternfish.archive.fixity import FixityLog
+from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, FixityCheckLogged
 from lanternfish.client.task import OneShotTask, TransferTask
@@ -22,6 +22,7 @@ from lanternfish.client.tasks.verify import (
     FIXITY_JOB_QUEUE,
     FIXITY_LOG_NAME,
     FixityLogEntry,
+    due_time_after,
     inspect,
     next_check_due_time,
 )
@@ -201,7 +202,7 @@ class FixityScheduler:
         if schedule.at_once or not schedule.every:
             return 0
         if path in self._checked_at:
-            return min(self._checked_at[path], unix_time) + schedule.every
+            return due_time_after(self._checked_at[path], schedule.every, unix_time)
         return next_check_due_time(self._results.get(path, {}).get("time"), schedule.every, unix_time)
 
     def _on_event(self, event: Event, _: object) -> None:
@@ -220,7 +221,7 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
     for entry in heapq.merge(*map(entries, paths), key=lambda entry: entry["time"]):
         # Skip a corrupted line of the log.
         with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):
-            next_check_due_time(entry["time"], 0, 0)
+            datetime.fromisoformat(entry["time"])
             _apply_log_entry(results, entry)
     return results
 

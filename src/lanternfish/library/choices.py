@@ -53,6 +53,8 @@ class Transfer(StoredRecord, frozen=True):
     round: int = 1  # Incremented by each request that makes the transfer's task start again.
     # Why the latest request was refused. The results of earlier requests remain in effect.
     refusal: str | None = None
+    # For an update, the edition that was saved when it was requested (see `store.place.edition_saved_as`).
+    replaces_edition: str | None = None
     # The remaining fields apply only to shares and published catalogues.
     roots: dict[str, str] = {}
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those

@@ -72,6 +72,7 @@ from lanternfish.store import (
 )
 from lanternfish.store.exclusions import resolve_exclusions
 from lanternfish.store.hashes import HashesByPath
+from lanternfish.store.place import edition_saved_as
 
 if TYPE_CHECKING:
     from lanternfish.library.review import SharingReview
@@ -406,7 +407,10 @@ class Library:
     def _validated(self, request: TransferRequest) -> Transfer:
         match request:
             case DownloadRequest():
-                return Transfer(self._validated_get(request))
+                get = self._validated_get(request)
+                return Transfer(
+                    get, replaces_edition=get.replace and edition_saved_as(Path(get.to), get.replace)
+                )
             case MirrorCatalogueRequest():
                 return Transfer(
                     replace(
@@ -545,8 +549,11 @@ class Library:
                 # A repeated request without `replace` does not cancel an update that is in progress.
                 if not again.replace and name in (None, before.replace):
                     merged = replace(merged, replace=before.replace)
+                is_new_update = bool(again.replace) and new.replaces_edition != old.replaces_edition
+                if is_new_update:
+                    old = replace(old, replaces_edition=new.replaces_edition)
                 # Restart the task, which also verifies again any files that were saved.
-                if not staged or self._is_saved(id):
+                if is_new_update or not staged or self._is_saved(id):
                     return replace(old, request=merged, round=old.round + 1)
                 return _widened(old, merged)
         place = (

@@ -3,7 +3,6 @@
     DIR/NAME                           whole, verified files only
     DIR/.lanternfish/ID/format         the version of everything in this folder
     DIR/.lanternfish/ID/lock
-    DIR/.lanternfish/ID/swapping       locked while a repair or an update exchanges files
     DIR/.lanternfish/ID/manifest
     DIR/.lanternfish/ID/pieces.sqlite  the ledger, which lists the stored pieces
     DIR/.lanternfish/ID/draft          the unfinished download, which becomes DIR/NAME
@@ -11,6 +10,7 @@
     DIR/.lanternfish/ID/dates          their modification dates, which distinguish corruption from an edit
     DIR/.lanternfish/ID/leaving-N      exists while damaged file N is being moved back to staging
     DIR/.lanternfish/ID/updating-N     exists while this download is replacing an earlier edition
+    DIR/.lanternfish/name-HASH.*       the lock and the journal of DIR/NAME itself (see `place`)
     DIR/.lanternfish/replaced/         the old versions of files that were repaired or replaced
 
 The staging folder is beside the saved collection because a rename is atomic only within one file system. It
@@ -26,7 +26,10 @@ from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.ledger import PieceLedger
 from lanternfish.store.locations import FileLocations
+from lanternfish.store.mounts import is_mount_point
 from lanternfish.store.pieces import PieceStore
+from lanternfish.store.pieceset import PieceSet
+from lanternfish.store.place import Place, edition_saved_as, settle_places_in
 from lanternfish.store.removal import delete_working_files, remove_if_empty
 from lanternfish.store.retrying_reader import RetryingReader
 from lanternfish.store.reuse import EarlierEditionPieceCopier
@@ -45,7 +48,7 @@ from lanternfish.store.source import (
     read_or_empty_if_damaged,
     require_disk_present,
 )
-from lanternfish.store.update import EditionUpdate
+from lanternfish.store.update import EditionUpdate, inherited_files, overtaken_error
 from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME, encode_format_stamp
 
 # Errors to ignore when syncing a destination's ancestor folders, which may be unreadable, read-only or on a
@@ -66,6 +69,7 @@ class DownloadDestination:
         begin: bool = True,
         fetch_missing: bool = True,
         replace: str | None = None,
+        replaces_edition: str | None = None,
         earlier: Callable[[str], LocalCollection | None] | None = None,
         admit: Callable[[Manifest], None] | None = None,
     ) -> None:
@@ -75,6 +79,8 @@ class DownloadDestination:
         - Without `begin`, the staging folder must exist already, and is not created.
         - Without `fetch_missing`, a selected file that is missing is assumed to have been deleted on purpose.
         - `replace` names the collection in this directory of which this download is a new edition.
+        - `replaces_edition` is what `edition_saved_as` returned when that update was requested. No other
+          edition is replaced. By default, the update is requested now.
         - `earlier` finds an earlier edition elsewhere, whose pieces are copied but which is never modified.
           Pieces are copied from no other collection.
         - `admit` is called with the manifest before anything is stored, and can refuse it by raising
@@ -96,6 +102,11 @@ class DownloadDestination:
         # While the lock is released, a hash of the ledger's piece list, to detect changes by other processes.
         self._ledger_hash_at_release: int | None = None
         self._reader = RetryingReader(disk)
+        self._place: Place | None = None
+        settle_places_in(self.directory, disk)
+        if replace and replaces_edition is None:
+            replaces_edition = edition_saved_as(self.directory, replace, disk)
+        self._replaces_edition = replaces_edition
         if not begin:
             require_disk_present(disk, self._staging)
         require_supported_staging_format(disk, self._staging)
@@ -136,7 +147,7 @@ class DownloadDestination:
         path.
         """
         assert manifest.uri == self.uri
-        disk, path = self._disk, self._staging / "manifest"
+        disk = self._disk
         require_disk_present(disk, self._staging)
         if files is not None and not all(0 <= file < len(manifest.files) for file in files):
             raise StoreError(
@@ -157,17 +168,32 @@ class DownloadDestination:
             except OSError as error:
                 if error.errno not in _IGNORED_SYNC_ERRORS:
                     raise
-        locations = FileLocations(
-            disk, manifest, self._staging / "draft", join_manifest_path(self.directory, manifest.name)
-        )
+        self._place = Place(disk, join_manifest_path(self.directory, manifest.name))
+        with self._place.locked():
+            return self._open(manifest, files, self._place)
+
+    def _open(self, manifest: Manifest, files: Collection[int] | None, place: Place) -> PieceStore:
+        disk, path = self._disk, self._staging / "manifest"
+        locations = FileLocations(disk, manifest, self._staging / "draft", place.path)
+        permitted = "", self._staging.name, self._replaces_edition
+        if self.replace and edition_saved_as(self.directory, self.replace, disk) not in permitted:
+            raise overtaken_error(place.path)
         update = EditionUpdate.resume(disk, manifest, self._staging, wanted=bool(self.replace))
         if self.replace and not update:
             update = EditionUpdate.begin(disk, manifest, self._staging)
         if files is not None:
-            files = {*files, *self._inherited_files(manifest)}
+            files = {*files, *self._inherited_files(manifest, update)}
+        if update and update.earlier_edition():
+            update.require_replaceable(range(len(manifest.files)))
         store = PieceStore(
-            disk, manifest, self._ledger, locations, files, self._repair, update, self._fetch_missing
+            disk, manifest, self._ledger, locations, place, files, self._repair, update, self._fetch_missing
         )
+        lacks_pieces = bool(store.wanted_pieces() - store.pieces())
+        if lacks_pieces and not self._repair and disk.stat(place.path) and is_mount_point(place.path):
+            raise StoreError(
+                f"{shown(place.path)} is the top folder of a disk, so finished files cannot be moved into it;"
+                f" save to a folder on that disk instead, as in --to {shown(place.path)}"
+            )
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
         if read_staging_format_version(disk, self._staging) < STAGING_FORMAT_VERSION:
@@ -176,22 +202,30 @@ class DownloadDestination:
             disk.sync(self._staging / FORMAT_VERSION_FILE_NAME)
         locations.sync([path, self._staging])
         self.reuse = None
-        if store.wanted_pieces() - store.pieces():
+        if lacks_pieces:
             earlier = update.earlier_edition() if update else self._earlier and self._earlier(manifest.name)
             self.reuse = EarlierEditionPieceCopier(disk, store, earlier) if earlier else None
         return store
 
-    def _inherited_files(self, manifest: Manifest) -> list[int]:
-        """Returns this edition's files whose paths were already saved here as part of another edition.
+    def _inherited_files(self, manifest: Manifest, update: EditionUpdate | None) -> list[int]:
+        # An earlier release may have been killed after it had moved the earlier edition aside.
+        paths = [join_manifest_path(self.directory, manifest.name), *([update.aside] if update else [])]
+        editions = (download_saved_at_path(path, self._disk) for path in filter(self._disk.stat, paths))
+        return inherited_files(manifest, next(filter(None, editions), None))
 
-        This download's record will replace that edition's record, so it must cover those files too.
-        """
-        path = join_manifest_path(self.directory, manifest.name)
-        earlier = download_saved_at_path(path, self._disk) if self._disk.stat(path) else None
-        if earlier is None or earlier.manifest.uri == self.uri:
-            return []
-        names = {earlier.manifest.files[file].path for file in earlier.files}
-        return [index for index, file in enumerate(manifest.files) if file.path in names]
+    def stored_and_total_bytes(self, manifest: Manifest, files: Collection[int] | None) -> tuple[int, int]:
+        """Returns the progress that a download of `files` would report, without opening its store."""
+        disk, final = self._disk, join_manifest_path(self.directory, manifest.name)
+        if files is None:
+            files = range(len(manifest.files))
+        else:
+            marks = DownloadRecord(disk, self._staging, None).saved_file_flags(manifest)
+            saved = (file for file, mark in enumerate(marks) if mark)
+            files = {*files, *saved, *self._inherited_files(manifest, None)} & {*range(len(manifest.files))}
+        wanted = PieceSet(piece for file in files for piece in manifest.pieces_of_file(file))
+        is_there = disk.stat(self._staging / "draft") or disk.stat(final)
+        held = wanted.filter_members(self._ledger.load_piece_numbers() if is_there else ())
+        return sum(map(manifest.piece_bytes, held)), sum(map(manifest.piece_bytes, wanted))
 
     def release_lock_and_files(self) -> None:
         """Releases the lock and all open files, so that one process can seed any number of collections.
@@ -200,8 +234,9 @@ class DownloadDestination:
         operation.
         """
         if self._ledger_hash_at_release is None:
-            self._ledger_hash_at_release = hash(tuple(self._ledger.load_piece_numbers()))
+            pieces = hash(tuple(self._ledger.load_piece_numbers()))
             self._ledger.close_until_next_use()
+            self._ledger_hash_at_release = pieces
             self._unlock()
 
     def reacquire_lock(self) -> None:
@@ -212,6 +247,7 @@ class DownloadDestination:
         """
         if self._ledger_hash_at_release is None:
             return
+        require_disk_present(self._disk, self._staging)
         with contextlib.ExitStack() as undo:
             try:
                 unlock = self._disk.lock(self._staging / "lock")
@@ -248,8 +284,11 @@ class DownloadDestination:
         """Cancels the download and deletes its unfinished files. Saved files and their record are kept."""
         self.reacquire_lock()
         try:
-            manifest = self._disk.stat(self._staging / "saved") and self.stored_manifest()
-            if manifest and self._disk.stat(join_manifest_path(self.directory, manifest.name)):
+            if manifest := self.stored_manifest():
+                self._place = Place(self._disk, join_manifest_path(self.directory, manifest.name))
+                self._place.settle()
+            is_saved = self._place and all(map(self._disk.stat, [self._staging / "saved", self._place.path]))
+            if manifest and is_saved:
                 marks = DownloadRecord(self._disk, self._staging, None).saved_file_flags(manifest)
                 kept = {
                     piece
@@ -273,6 +312,8 @@ class DownloadDestination:
         # Some file systems keep a deleted file's name for as long as the file is open, so close the lock file
         # first.
         self._unlock()
-        with contextlib.suppress(OSError):  # Other downloads may still be using these folders.
+        with contextlib.suppress(OSError, StoreError):  # Other downloads may still be using these folders.
             remove_if_empty(self._disk, self._staging)
+            if self._place:
+                self._place.delete_lock_file()
             remove_if_empty(self._disk, self._staging.parent)

@@ -71,6 +71,9 @@ class Disk(Protocol):
     def rename(self, old: Path, new: Path) -> None:
         """Renames atomically, and raises FileExistsError rather than replace anything."""
 
+    def exchange(self, one: Path, other: Path) -> bool:
+        """Exchanges two names atomically. Returns False, and changes nothing, if the disk cannot."""
+
     def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         """Atomically replaces `copy` with a hard link to `original`, and makes the file read-only."""
 
@@ -168,6 +171,9 @@ class LocalDisk:
 
     def rename(self, old: Path, new: Path) -> None:
         system.rename_without_replacing(old, new)
+
+    def exchange(self, one: Path, other: Path) -> bool:
+        return system.exchange_paths(one, other)
 
     def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         if self.stat(scratch):

@@ -28,6 +28,8 @@ class PieceLedger:
         self._database: sqlite3.Connection | None = None
         self._closed = False
         self._released = False
+        # While the ledger is released, its proofs, if they cannot be read from the database's main file.
+        self._unmerged: dict[int, bytes] = {}
 
     def load_piece_numbers(self) -> list[int]:
         """Returns the numbers of all recorded pieces. A corrupted ledger is replaced by an empty one."""
@@ -37,7 +39,7 @@ class PieceLedger:
     def merkle_proof(self, piece: int) -> bytes:
         with self._lock:
             if self._released:
-                return self._peek(piece)
+                return self._unmerged.get(piece) or self._peek(piece)
             with self._transaction() as database:
                 return _proof(database, piece)
 
@@ -52,8 +54,15 @@ class PieceLedger:
     def close_until_next_use(self) -> None:
         """Closes the database until the next load or write. Until then, proofs are read without locking."""
         with self._lock:
-            self._released = True
             self._disconnect()
+            # Closing merges the write-ahead log into the main file, unless the disk is full. A reader that
+            # takes no lock cannot see that log.
+            log, self._unmerged = self._disk.stat(self._path.with_name(f"{self._path.name}-wal")), {}
+            if log and log.size:
+                with self._transaction() as database:
+                    self._unmerged = dict(database.execute("SELECT piece, CAST(proof AS BLOB) FROM pieces"))
+                self._disconnect()
+            self._released = True
 
     def close(self) -> None:
         with self._lock:
@@ -104,8 +113,12 @@ class PieceLedger:
                 for path in self._files():
                     delete_working_files(self._disk, path)
         database = self._disk.open_database(self._path)
-        database.execute(f"CREATE TABLE IF NOT EXISTS {_TABLE}")
-        self._disk.sync(self._path.parent)
+        try:
+            database.execute(f"CREATE TABLE IF NOT EXISTS {_TABLE}")
+            self._disk.sync(self._path.parent)
+        except BaseException:
+            database.close()  # An open connection would lock the next attempt out.
+            raise
         return database
 
     def _files(self) -> list[Path]:

@@ -41,13 +41,13 @@ class FileLocations:
     def path_under_root(self, root: Path, file: int) -> Path:
         return root.joinpath(*self._parts(file))
 
-    def scan_existing_files(self, root: Path) -> tuple[dict[int, int], Path | None]:
-        """Returns the sizes of the collection's files under `root`, and the first unrelated file there."""
+    def scan_existing_files(self, root: Path) -> tuple[dict[int, int], list[tuple[str, ...]]]:
+        """Returns the sizes of the collection's files under `root`, and the unrelated files there."""
         if not self._disk.stat(root):
-            return {}, None
+            return {}, []
         files = {self._parts(file): file for file in range(len(self._manifest.files))}
         folders = _folders_above(files)
-        sizes, unrelated = {}, None
+        sizes, unrelated = {}, []
         for parts, entry in walk_folder_tree(self._disk, root):
             if parts in files and entry.kind is EntryKind.FILE:
                 sizes[files[parts]] = entry.size
@@ -56,7 +56,7 @@ class FileLocations:
                 # redirect writes outside the destination.
                 raise self.path_occupied_error(root.joinpath(*parts))
             elif entry.kind is not EntryKind.FOLDER:
-                unrelated = unrelated or root.joinpath(*parts)
+                unrelated.append(parts)
         if unrelated:
             # A file system that ignores case or accents may list one of the collection's files under another
             # spelling.

@@ -16,6 +16,11 @@ def mount_point(path: Path) -> str:
     )
 
 
+def is_mount_point(path: Path) -> bool:
+    """Whether a path, with its links resolved, is the top folder of a file system."""
+    return mount_point(path) == os.path.realpath(path)
+
+
 def _listed() -> set[str]:
     """The mount points that Linux lists, since `ismount` cannot see a bind mount within one file system."""
     try:

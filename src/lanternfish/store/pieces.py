@@ -4,7 +4,10 @@ Crash safety depends on the order of writes: a piece's bytes and its files' dire
 the ledger records the piece, and only then is the piece reported as stored. The ledger therefore never lists
 a piece that was not written, and a restart can trust it immediately. The ledger cannot know whether the disk
 has changed since, so no file gets its final name until this process has audited its pieces: read them back
-and verified them again.
+and verified them again against the manifest's hashes.
+
+Files move into and out of `DIR/NAME` only under the lock of that name, and what was checked before the lock
+was taken is checked again.
 """
 
 import itertools
@@ -13,21 +16,22 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, merkle, shown
-from lanternfish.store.checksums import WrittenPieceChecksums
 from lanternfish.store.dates import ModificationTimes
-from lanternfish.store.disk import Disk, FileStat
+from lanternfish.store.disk import Disk, EntryKind, FileStat
 from lanternfish.store.ledger import PieceLedger
 from lanternfish.store.locations import FileLocations
 from lanternfish.store.pieceset import PieceSet
+from lanternfish.store.place import Place
 from lanternfish.store.removal import delete_working_files
 from lanternfish.store.saved import (
+    DownloadRecord,
     PartialCopySize,
     download_saved_at_path,
     partial_copy_size,
-    record_saved_files,
-    unmark_other_saved_editions,
 )
+from lanternfish.store.selection import is_hidden_file
 from lanternfish.store.source import (
+    FILE_DAMAGE_ERRORS,
     DamagedPiecesError,
     StoreError,
     hash_pieces,
@@ -51,6 +55,7 @@ class PieceStore:
         manifest: Manifest,
         ledger: PieceLedger,
         locations: FileLocations,
+        place: Place,
         files: Collection[int] | None,
         repair: bool,
         update: EditionUpdate | None = None,
@@ -72,6 +77,7 @@ class PieceStore:
         self._disk = disk
         self._ledger = ledger
         self._locations = locations
+        self._place = place
         self._staging = locations.draft.parent
         self._files = range(len(manifest.files)) if files is None else sorted(set(files))
         self._repair = repair
@@ -86,12 +92,11 @@ class PieceStore:
         if (
             self._held
             and not disk.stat(locations.draft)
-            and (not disk.stat(locations.final) or self._awaits_earlier_edition())
+            and ((fetch_missing and not disk.stat(locations.final)) or self._awaits_earlier_edition())
         ):
             ledger.remove(self._held)
             self._held = PieceSet()
         self._unaudited = self._held.copy()
-        self._checksums = WrittenPieceChecksums(disk, manifest, locations.path_of)
         # The size and modification time of each large file after our last write, to detect writes by other
         # programs.
         self._last_stat: dict[int, FileStat | None] = {}
@@ -157,7 +162,6 @@ class PieceStore:
         self._remember_stats(large)
         self._ledger.add({piece: parcels[piece][: self.manifest.proof_size(piece)] for piece in pieces})
         self._held.update(pieces)
-        self._checksums.record(part for part in spans if files[part[0].file].size > PIECE_SIZE)
         self._mark_large_for_audit(pieces)
 
     def pieces_awaiting_audit(self, most: int | None = None) -> list[int]:
@@ -181,14 +185,9 @@ class PieceStore:
 
         Drops the damaged ones, and returns their numbers.
         """
-        held, intact, damaged = self._held.filter_members(pieces), PieceSet(), []
-        for piece in held:
-            if piece not in intact:
-                intact.update(self._checksums.read_back_and_verify(piece))
-            if piece not in intact and self._parcel(piece) is None:
-                damaged.append(piece)
-        damaged = self.drop_damaged_pieces(*damaged)
-        self._unaudited.difference_update([*held, *intact])
+        held = self._held.filter_members(pieces)
+        damaged = self.drop_damaged_pieces(*(piece for piece in held if self._parcel(piece) is None))
+        self._unaudited.difference_update(held)
         return damaged
 
     def drop_damaged_pieces(self, *suspects: int) -> list[int]:
@@ -200,9 +199,36 @@ class PieceStore:
             return []
         # The disk may have been disconnected during the first read and reconnected since.
         require_disk_present(self._disk, self._staging)
-        pieces = [piece for piece in self._held.filter_members(suspects) if self._parcel(piece) is None]
-        if not pieces:
-            return []
+        with self._place.locked():
+            pieces = [piece for piece in self._held.filter_members(suspects) if self._parcel(piece) is None]
+            large = {self.manifest.file_spans(one)[0].file for one in pieces if self.manifest.proof_size(one)}
+            intact = PieceSet(piece for file in sorted(large) for piece in self._rebuild_proofs(file))
+            if pieces := [piece for piece in pieces if piece not in intact]:
+                self._drop(pieces)
+        return pieces
+
+    def _rebuild_proofs(self, file: int) -> Iterable[int]:
+        """Returns a large file's pieces, with new proofs in the ledger, if the file matches its root.
+
+        A piece also fails verification if its stored proof is what has been damaged.
+        """
+        pieces, (_, size, root) = self.manifest.pieces_of_file(file), self.manifest.files[file]
+        path = self._locations.path_of(file)
+        entry = self._disk.stat(path)
+        if not (entry and entry[:2] == (EntryKind.FILE, size) and all(one in self._held for one in pieces)):
+            return ()
+        try:
+            tree = MerkleTree(hash_pieces(self._locations.reader, path, size))
+        except OSError as error:
+            if error.errno not in FILE_DAMAGE_ERRORS:
+                raise
+            return ()
+        if tree.root != root:
+            return ()
+        self._ledger.add({piece: tree.proof(at) for at, piece in enumerate(pieces)})
+        return pieces
+
+    def _drop(self, pieces: list[int]) -> None:
         require_disk_present(self._disk, self._staging)
         self._refuse_if_superseded()
         files = {span.file for piece in pieces for span in self.manifest.file_spans(piece)}
@@ -226,7 +252,6 @@ class PieceStore:
         self._ledger.remove(pieces)
         self._held.difference_update(pieces)
         self._unaudited.difference_update(pieces)
-        return pieces
 
     def _awaits_earlier_edition(self) -> bool:
         """Whether an earlier edition still occupies the final path, as it does until this one is complete."""
@@ -298,7 +323,7 @@ class PieceStore:
         """
         require_disk_present(self._disk, self._staging)
         locations, files = self._locations, self.manifest.files
-        with self._move_lock:
+        with self._place.locked(), self._move_lock:
             locations.recover_interrupted_moves()
             drafts = self._scan_existing_files()
             for file in self._files:
@@ -320,17 +345,24 @@ class PieceStore:
                     self._disk.write(locations.path_of(file), 0, b"", 0)
                 locations.sync([*map(locations.path_of, empty), *folders])
             ModificationTimes(self._disk, self._staging, self.manifest).record(entries)
-            if self._update:
-                self._update.move_earlier_aside()
-            locations.move_to_final_paths(self._files)
-        is_first = not self._disk.stat(self._staging / "saved")
-        record_saved_files(self._disk, self._staging, self.manifest, self._files)
-        if is_first:
-            unmark_other_saved_editions(self._disk, self._staging, self.manifest.name)
-        if self._update:
-            self.replaced, self._update = self._update.finish(locations.at_final_path), None
+            self._disk.sync(self._staging)
+            self._move_into_place()
         self.part = partial_copy_size(self.manifest, locations.at_final_path)
         return self.path
+
+    def _move_into_place(self) -> None:
+        update = self._update
+        if update and (earlier := update.earlier_edition()):
+            update.require_replaceable(self._files)
+            self.replaced = update.finish_update_of_earlier_edition() or self.replaced
+            self._place.replace_edition(earlier, self.manifest, update, self._files)
+            self._locations.at_final_path = set(self._files)
+        else:
+            self._place.save_files(self.manifest, self._locations, self._files)
+        if update and (kept := update.finish(self._locations.at_final_path)):
+            # If two updates have kept files, name the folder that holds both.
+            self.replaced = kept.parent.parent if self.replaced else kept
+        self._update = None
 
     def _scan_existing_files(self) -> dict[int, int]:
         """Scans the final path and the staging folder, and returns the sizes of the unfinished files.
@@ -340,7 +372,7 @@ class PieceStore:
         """
         locations, files = self._locations, self.manifest.files
         found, unrelated = (
-            ({}, None) if self._awaits_earlier_edition() else locations.scan_existing_files(locations.final)
+            ({}, []) if self._awaits_earlier_edition() else locations.scan_existing_files(locations.final)
         )
         drafts, _ = locations.scan_existing_files(locations.draft)
         # A file whose pieces are all in the ledger, and which is no longer in the staging folder, was saved
@@ -353,10 +385,14 @@ class PieceStore:
             and all(piece in self._held for piece in self.manifest.pieces_of_file(file))
         }
         # Extra files are tolerated in a folder that this download saved, since users and file managers add
-        # files.
+        # files. The record says whose the folder is, unless none of its files is left and somebody has put
+        # other things under its name.
         if unrelated:
-            if not ours:
-                raise locations.path_occupied_error(unrelated)
+            marks = DownloadRecord(self._disk, self._staging, None).saved_file_flags(self.manifest)
+            saved = {file for file, mark in enumerate(marks) if mark}
+            is_recorded = saved and (saved & {*found, *drafts} or all(map(is_hidden_file, unrelated)))
+            if not (ours or is_recorded):
+                raise locations.path_occupied_error(locations.final.joinpath(*unrelated[0]))
             self._refuse_if_superseded()
         for file, size in found.items():
             if size != files[file].size:
@@ -378,9 +414,10 @@ class PieceStore:
     def _adopt(self, files: list[int], found: Collection[int]) -> None:
         """Verifies files that were already at the final path, and records their pieces as stored."""
         manifest, locations = self.manifest, self._locations
-        proofs = {}
+        proofs, entries = {}, {}
         for file in files:
             path = locations.path_under_root(locations.final, file)
+            entries[file] = self._disk.stat(path)
             tree = MerkleTree(hash_pieces(self._disk, path, manifest.files[file].size))
             if tree.root != manifest.files[file].root:
                 raise locations.path_occupied_error(path)
@@ -393,6 +430,9 @@ class PieceStore:
         if files:
             locations.sync(locations.path_under_root(locations.final, file) for file in files)
             locations.sync(locations.parent_folders(locations.final, files))
+            # Without their dates, an edit of these files would be taken for corruption, and undone.
+            ModificationTimes(self._disk, self._staging, manifest).record(entries)
+            self._disk.sync(self._staging)
             self._ledger.add(whole)
             self._unaudited.update(self._held.filter_members(proofs))
             self._held.update(whole)

@@ -62,13 +62,29 @@ def delete_if_copy_exists(
         else:
             disk.remove(path)
     elif aside:
-        replaced = next(
-            each
-            for each in reversed(aside.parents)
-            if each.parts[-2:] == (STAGING_FOLDER, REPLACED_FILES_FOLDER)
-        )
-        make_folders(disk, aside.parent, inside=replaced.parent.parent)
+        make_folders_for_replaced(disk, aside)
         disk.rename(path, aside)
+
+
+def exchange_with_replaced(disk: Disk, path: Path, replacement: Path) -> bool:
+    """Exchanges a file or folder with its replacement, which must be waiting in a `replaced` folder.
+
+    Returns False, and changes nothing, if the disk cannot do so atomically.
+    """
+    _replaced_folder_above(replacement)
+    return disk.exchange(path, replacement)
+
+
+def make_folders_for_replaced(disk: Disk, aside: Path) -> None:
+    """Durably makes the folders above a path in a `replaced` folder."""
+    make_folders(disk, aside.parent, inside=_replaced_folder_above(aside).parent.parent)
+
+
+def _replaced_folder_above(path: Path) -> Path:
+    for folder in reversed(path.parents):
+        if folder.parts[-2:] == (STAGING_FOLDER, REPLACED_FILES_FOLDER):
+            return folder
+    raise ValueError(f"a user's file may be moved only to a `replaced` folder, and {path.name} is in none")
 
 
 def _proof_is_valid(disk: Disk, path: Path, proof: DuplicateFileEvidence | OtherSeederEvidence) -> bool:

@@ -167,6 +167,16 @@ class DownloadRecord:
         return read_or_empty_if_damaged(self.disk, self.path / "saved", 0, len(manifest.files))
 
 
+def records_saved_under_name(path: Path, disk: Disk = LOCAL_DISK) -> list[DownloadRecord]:
+    """Returns the records of the downloads that were saved at this path, most recent first."""
+    return [
+        record
+        for record in download_records_in_folder(path.parent, disk)
+        if record.saved and (manifest := record.manifest())
+        if join_manifest_path(path.parent, manifest.name) == path
+    ]
+
+
 def download_records_in_folder(folder: Path, disk: Disk = LOCAL_DISK) -> list[DownloadRecord]:
     """Returns a folder's download records, most recently saved first, and unfinished downloads last."""
     parent, records = folder / STAGING_FOLDER, []

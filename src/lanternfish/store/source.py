@@ -61,14 +61,14 @@ def read_piece_with_proof(
 def read_or_empty_if_damaged(disk: Disk | RetryingReader, path: Path, offset: int, size: int) -> bytes:
     """Reads from a file, and returns empty bytes if the file is missing or has a bad sector."""
     try:
-        return disk.read(path, offset, size)
+        return _read(disk, path, offset, size)
     except OSError as error:
         if error.errno not in FILE_DAMAGE_ERRORS:
             raise
         return b""
 
 
-def hash_pieces(disk: Disk, path: Path, size: int) -> bytes:
+def hash_pieces(disk: Disk | RetryingReader, path: Path, size: int) -> bytes:
     """Returns the concatenated hashes of a file's pieces, from which its `MerkleTree` is built."""
     rows = (
         merkle.leaf_hashes(read_exactly(disk, path, at, min(PIECE_SIZE, size - at)))
@@ -82,18 +82,29 @@ def matches_merkle_root(disk: Disk, path: Path, size: int, root: bytes) -> bool:
     if not (before := disk.stat(path)) or before[:2] != (EntryKind.FILE, size):
         return False
     try:
-        return MerkleTree(hash_pieces(disk, path, size)).root == root and disk.stat(path) == before
+        found = MerkleTree(hash_pieces(disk, path, size)).root
     except OSError as error:
         if error.errno not in FILE_DAMAGE_ERRORS | {errno.EACCES}:
             raise
         return False
+    return found == root and disk.stat(path) == before
 
 
-def read_exactly(disk: Disk, path: Path, offset: int, size: int) -> bytes:
-    content = disk.read(path, offset, size)
+def read_exactly(disk: Disk | RetryingReader, path: Path, offset: int, size: int) -> bytes:
+    content = _read(disk, path, offset, size)
     if len(content) != size:
         raise OSError(errno.EIO, "the file shrank while it was being read", str(path))
     return content
+
+
+def _read(disk: Disk | RetryingReader, path: Path, offset: int, size: int) -> bytes:
+    """Reads again after an I/O error, so that a momentary one is not taken for a damaged file or record."""
+    try:
+        return disk.read(path, offset, size)
+    except OSError as error:
+        if error.errno != errno.EIO or isinstance(disk, RetryingReader):
+            raise
+    return disk.read(path, offset, size)
 
 
 def require_disk_present(disk: Disk, landmark: Path) -> None:

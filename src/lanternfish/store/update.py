@@ -3,14 +3,12 @@
     DIR/.lanternfish/ID/updating-N              names the one edition that this download may replace
     DIR/.lanternfish/replaced/ID-earlier-N/     the earlier edition and its record, after being moved aside
 
-The earlier edition is not touched until the new one is complete in the staging folder. Then one rename moves
-the earlier edition aside, and another gives the new edition its name. Only after that are the files that
-users added moved back, and the earlier files deleted of which the new edition has an exact copy. Every step
-is idempotent, so recovery after a crash simply runs them all again.
+The earlier edition is not touched until the new one is complete in the staging folder. Then `swap` puts the
+new edition in its place. Only after that are the files that users added moved back, and the earlier files
+deleted of which the new edition has an exact copy. The marker stays until the user has been told what was
+kept.
 """
 
-import contextlib
-import errno
 import itertools
 import re
 from collections.abc import Collection
@@ -18,19 +16,17 @@ from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store.disk import Disk, EntryKind, join_manifest_path, walk_folder_tree
+from lanternfish.store.mounts import is_mount_point
 from lanternfish.store.removal import (
     DuplicateFileEvidence,
     delete_if_copy_exists,
     delete_working_files,
-    make_folders,
     remove_if_empty,
 )
 from lanternfish.store.saved import (
     LocalCollection,
     download_records_in_folder,
     download_saved_at_path,
-    downloads_saved_in_folder,
-    require_supported_staging_format,
     staging_folder_name,
 )
 from lanternfish.store.source import (
@@ -42,27 +38,6 @@ from lanternfish.store.source import (
 
 _MARKER = "updating-"
 
-# The lock file, in a download's staging folder, that is held while a repair or an update exchanges files. The
-# download's main lock cannot be used for this, because a `get` may hold it for days.
-EDITION_SWAP_LOCK_FILE = "swapping"
-
-
-def sole_collection_saved_in(folder: Path, disk: Disk) -> str | None:
-    """Returns the name of the only collection saved in a folder, or None if there is none.
-
-    Raises StoreError if there are several. The user must then say which to replace, because otherwise the
-    author of the link could choose by naming the new collection.
-    """
-    names = sorted(
-        {one.manifest.name for one in downloads_saved_in_folder(folder, disk) if disk.stat(one.path)}
-    )
-    if len(names) > 1:
-        raise StoreError(
-            f"{shown(folder)} holds several downloads; say which one this is a new edition of,"
-            f" as in --replace {shown(names[0])}"
-        )
-    return names[0] if names else None
-
 
 class EditionUpdate:
     """The steps that replace one specific earlier edition of a collection with a new download."""
@@ -70,12 +45,14 @@ class EditionUpdate:
     def __init__(self, disk: Disk, manifest: Manifest, staging: Path, number: int) -> None:
         self._disk = disk
         self._manifest = manifest
+        self.staging = staging
+        self.number = number
         self._marker = staging / f"{_MARKER}{number}"
-        self._final = join_manifest_path(staging.parent.parent, manifest.name)
-        self._aside = (
+        self.final = join_manifest_path(staging.parent.parent, manifest.name)
+        self.aside = (
             staging.with_name(REPLACED_FILES_FOLDER)
             / f"{staging.name[:8]}-earlier-{number}"
-            / self._final.name
+            / self.final.name
         )
 
     @classmethod
@@ -98,27 +75,25 @@ class EditionUpdate:
     def begin(cls, disk: Disk, manifest: Manifest, staging: Path) -> "EditionUpdate | None":
         """Begins an update, or returns None if there is no earlier edition to replace."""
         updates = (cls(disk, manifest, staging, number) for number in itertools.count(1))
-        update = next(update for update in updates if not disk.stat(update._aside.parent))
+        update = next(update for update in updates if not disk.stat(update.aside.parent))
         if not (earlier := update._other_edition()):
             return None
         name = _name_of(earlier)
         disk.write(update._marker, 0, name, len(name))
         disk.sync(update._marker)
+        disk.sync(staging)
         return update
 
     def earlier_edition(self) -> LocalCollection | None:
         """Returns the edition that is being replaced, or None once it has been moved aside."""
         other_edition = self._other_edition()
         if not self._may_replace(other_edition):
-            raise StoreError(
-                f"another edition was saved as {shown(self._final)} meanwhile, so nothing was changed;"
-                " to replace that one too, use --update again"
-            )
+            raise overtaken_error(self.final)
         return other_edition
 
     def _other_edition(self) -> LocalCollection | None:
         """Returns the other edition that is currently saved at this collection's path, if there is one."""
-        latest = download_saved_at_path(self._final, self._disk) if self._disk.stat(self._final) else None
+        latest = download_saved_at_path(self.final, self._disk) if self._disk.stat(self.final) else None
         return latest if latest and latest.manifest.uri != self._manifest.uri else None
 
     def _may_replace(self, other_edition: LocalCollection | None) -> bool:
@@ -127,50 +102,41 @@ class EditionUpdate:
         name = _name_of(other_edition)
         return read_or_empty_if_damaged(self._disk, self._marker, 0, len(name)) == name
 
-    def move_earlier_aside(self) -> None:
-        """Moves the earlier edition and its download records into the `replaced` folder."""
-        disk, staging, root = self._disk, self._marker.parent, self._aside.parent
-        # The earlier editions' records are moved too. Otherwise `verify` would check the new files against an
-        # old manifest.
-        records = [
-            record.path
-            for record in download_records_in_folder(self._final.parent, disk)
-            if record.saved and record.path != staging
-            if (manifest := record.manifest()) and manifest.name == self._manifest.name
-        ]
-        make_folders(disk, root / STAGING_FOLDER, inside=staging.parent)
-        with contextlib.ExitStack() as locks:
-            for record in records:
-                require_supported_staging_format(disk, record)
-                try:
-                    for name in "lock", EDITION_SWAP_LOCK_FILE:
-                        locks.callback(disk.lock(record / name))
-                except BlockingIOError:
-                    raise OSError(errno.EBUSY, "another command is using the earlier edition") from None
-            if self.earlier_edition():
-                if disk.stat(self._aside):
-                    raise StoreError(
-                        f"the earlier edition cannot be moved aside, because {shown(self._aside)} is in"
-                        " the way; move that elsewhere, and try again"
-                    )
-                delete_if_copy_exists(disk, self._final, aside=self._aside)
-        for folder in root, self._final.parent:
-            disk.sync(folder)
-        for record in records:
-            disk.rename(record, root / STAGING_FOLDER / record.name)
-        for folder in root / STAGING_FOLDER, staging.parent:
-            disk.sync(folder)
+    def require_replaceable(self, files: Collection[int]) -> None:
+        """Raises StoreError unless a swap would leave all that the user has saved and added in the folder."""
+        entry = self._disk.stat(self.final)
+        if entry and (entry.kind is EntryKind.OTHER or is_mount_point(self.final)):
+            raise StoreError(
+                f"{shown(self.final)} is a link or the top folder of a disk, so it cannot be exchanged for a"
+                " new edition; nothing was changed; download that edition to another folder"
+            )
+        if not {*inherited_files(self._manifest, self._other_edition())} <= {*files}:
+            raise StoreError(
+                f"more files were saved in {shown(self.final)} meanwhile, so nothing was changed; to update"
+                " those too, use --update again"
+            )
+
+    def finish_update_of_earlier_edition(self) -> Path | None:
+        """Finishes the update that brought the earlier edition, if it was interrupted. See `finish`."""
+        if not (earlier := self.earlier_edition()):
+            return None
+        staging = self.staging.with_name(staging_folder_name(earlier.manifest.uri))
+        pending = EditionUpdate.resume(self._disk, earlier.manifest, staging, wanted=False)
+        return pending.finish(earlier.files) if pending else None
+
+    def merge(self, saved_files: Collection[int]) -> None:
+        if earlier := download_saved_at_path(self.aside, self._disk):
+            self._merge_earlier_edition(earlier, saved_files)
 
     def finish(self, saved_files: Collection[int]) -> Path | None:
         """Cleans up after the new edition is saved.
 
         Returns the folder that keeps the earlier edition's remaining files, or None if no files remain.
         """
-        disk, root = self._disk, self._aside.parent
-        if earlier := download_saved_at_path(self._aside, disk):
-            self._merge_earlier_edition(earlier, saved_files)
-        disk.sync(root)
-        if not (kept := disk.stat(self._aside)):
+        disk, root = self._disk, self.aside.parent
+        self.merge(saved_files)
+        if not (kept := disk.stat(self.aside)) and disk.stat(root):
+            disk.sync(root)
             for record in download_records_in_folder(root, disk):
                 delete_working_files(disk, record.path)
             remove_if_empty(disk, root / STAGING_FOLDER)
@@ -178,20 +144,20 @@ class EditionUpdate:
             disk.sync(root.parent)
         delete_working_files(disk, self._marker)
         disk.sync(self._marker.parent)
-        return self._aside if kept else None
+        return self.aside if kept else None
 
     def _merge_earlier_edition(self, earlier: LocalCollection, saved_files: Collection[int]) -> None:
         """Moves the user's added files into the new edition, and deletes earlier files that it duplicates."""
         disk = self._disk
         listed = {earlier.path_of(index): file for index, file in enumerate(earlier.manifest.files)}
-        new = LocalCollection(self._final, self._manifest, range(len(self._manifest.files)))
+        new = LocalCollection(self.final, self._manifest, range(len(self._manifest.files)))
         files = {new.path_of(file) for file in new.files}
         duplicates = {self._manifest.files[file][1:]: new.path_of(file) for file in saved_files}
         folders = {
             folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)
         }
-        for parts, entry in reversed(list(walk_folder_tree(disk, self._aside))):
-            path, new_path = self._aside.joinpath(*parts), self._final.joinpath(*parts)
+        for parts, entry in reversed(list(walk_folder_tree(disk, self.aside))):
+            path, new_path = self.aside.joinpath(*parts), self.final.joinpath(*parts)
             counterpart = disk.stat(new_path)
             if (
                 counterpart
@@ -217,8 +183,8 @@ class EditionUpdate:
                 self._move_added_file_back(path, parts)
 
     def _move_added_file_back(self, path: Path, parts: tuple[str, ...]) -> None:
-        disk, new_path = self._disk, self._final.joinpath(*parts)
-        for folder in [self._final.joinpath(*parts[:depth]) for depth in range(len(parts))]:
+        disk, new_path = self._disk, self.final.joinpath(*parts)
+        for folder in [self.final.joinpath(*parts[:depth]) for depth in range(len(parts))]:
             if (entry := disk.stat(folder)) and entry.kind is not EntryKind.FOLDER:
                 return
             disk.make_folder(folder)
@@ -226,6 +192,32 @@ class EditionUpdate:
         if not disk.stat(new_path):
             disk.rename(path, new_path)
             disk.sync(new_path.parent)
+
+
+def inherited_files(manifest: Manifest, earlier: LocalCollection | None) -> list[int]:
+    """Returns an edition's files whose paths were saved as part of an earlier edition.
+
+    The new edition's record will replace the earlier one's, so it must cover those files too.
+    """
+    if earlier is None or earlier.manifest.uri == manifest.uri:
+        return []
+    names = {earlier.manifest.files[file].path for file in earlier.files}
+    return [index for index, file in enumerate(manifest.files) if file.path in names]
+
+
+def edition_named_by_marker(disk: Disk, staging: Path) -> str | None:
+    """Returns the name of the staging folder of the edition that a download has begun to replace, if any."""
+    for name in disk.list_folder(staging) if disk.stat(staging) else []:
+        if name.startswith(_MARKER):
+            return read_or_empty_if_damaged(disk, staging / name, 0, len(staging.name)).decode("latin-1")
+    return None
+
+
+def overtaken_error(path: Path) -> StoreError:
+    return StoreError(
+        f"another edition was saved as {shown(path)} after this update was requested, so nothing was changed;"
+        " to replace that one too, use --update again"
+    )
 
 
 def _name_of(edition: LocalCollection) -> bytes:

@@ -5,24 +5,42 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from lanternfish.host import Host, no_op_callback
+from lanternfish.manifest import shown
 from lanternfish.store import StoreError
 
 ResultT = TypeVar("ResultT")
 DISK_RETRY_INTERVAL_S = 3.0
 
-_ADVICE = {
-    **dict.fromkeys([errno.EACCES, errno.EPERM, errno.EROFS], "make the folder writable"),
+# Any other error fails the download once it has occurred this many times in a row. Its first occurrence may
+# only mean that the disk was unplugged in the middle of a job.
+MAX_ATTEMPTS_AFTER_OTHER_ERRORS = 3
+
+# The errors that can pass while the download waits, with what the user can do about each.
+_PASSING_ERRORS = {
+    **dict.fromkeys([errno.ENOSPC, errno.EDQUOT], "make room or reconnect the disk"),
     **dict.fromkeys(
-        [errno.EINVAL, errno.EILSEQ, errno.ENAMETOOLONG], "save to a disk that allows these names"
+        [errno.EIO, errno.ENXIO, errno.ESTALE, errno.ENOTCONN, errno.ETIMEDOUT, errno.EHOSTDOWN],
+        "check the disk and its connection",
     ),
+    **dict.fromkeys([errno.EACCES, errno.EROFS], "make the folder writable"),
     errno.ENODEV: "reconnect the disk. If the folder was emptied on purpose, `get` it again",
-    **dict.fromkeys([errno.EAGAIN, errno.EBUSY, errno.EMFILE, errno.ENFILE], "it will be tried again"),
+    **dict.fromkeys(
+        [errno.EAGAIN, errno.EBUSY, errno.EINTR, errno.EMFILE, errno.ENFILE, errno.ENOMEM],
+        "it will be tried again",
+    ),
+}
+_ADVICE_AFTER_FAILURE = {
+    **dict.fromkeys(
+        [errno.EINVAL, errno.EILSEQ, errno.ENAMETOOLONG, errno.ENOENT],
+        "save to a disk that allows these names",
+    ),
     errno.EFBIG: "save to a disk that allows files this large",
+    errno.EPERM: "make the folder writable",
 }
 
 
 class DiskQueue:
-    """Runs disk jobs one at a time, and retries any job that fails with an operating system error."""
+    """Runs disk jobs one at a time, and retries a job for as long as its error is one that can pass."""
 
     def __init__(self, host: Host, queue: str, on_refused: Callable[[str, float], None]) -> None:
         self.busy = False
@@ -31,10 +49,11 @@ class DiskQueue:
         self._queue = queue
         self._on_refused = on_refused
         self._closed = False
+        self._other_errors = 0
 
     def run(self, work: Callable[[], ResultT], done: Callable[[ResultT, float], None]) -> None:
         def succeeded(result: ResultT, now: float) -> None:
-            self.busy, self.trouble = False, None
+            self.busy, self.trouble, self._other_errors = False, None, 0
             if not self._closed:
                 done(result, now)
 
@@ -47,8 +66,16 @@ class DiskQueue:
                 # Any other exception is a bug in this program, and must fail only this download.
                 self._on_refused(f"Storing this collection failed unexpectedly: {error!r:.200}", now)
             else:
-                advice = _ADVICE.get(error.errno or 0, "make room or reconnect the disk")
-                self.trouble = f"{error.strerror or error}. Nothing is lost: {advice}"
+                code, cause = error.errno or 0, error.strerror or error
+                self._other_errors = 0 if code in _PASSING_ERRORS else self._other_errors + 1
+                if self._other_errors >= MAX_ATTEMPTS_AFTER_OTHER_ERRORS:
+                    where = shown(str(error.filename)) if error.filename else "the collection"
+                    advice = _ADVICE_AFTER_FAILURE.get(code, "correct that, or save to another folder")
+                    self._on_refused(f"Cannot store {where}: {cause}. Nothing is lost: {advice}", now)
+                    return
+                self.trouble = (
+                    f"{cause}. Nothing is lost: {_PASSING_ERRORS.get(code, 'it will be tried again')}"
+                )
                 self._host.timer(lambda now: self.run(work, done), now + DISK_RETRY_INTERVAL_S)
 
         if not self._closed:

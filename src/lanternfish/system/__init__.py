@@ -26,6 +26,7 @@ read_file_at_offset = _this.read_file_at_offset
 write_file_at_offset = _this.write_file_at_offset
 fsync_path = _this.fsync_path
 rename_without_replacing = _this.rename_without_replacing
+exchange_paths = _this.exchange_paths
 rename_replacing = _this.rename_replacing
 rename_exclusively = _this.rename_exclusively
 remove_file_or_empty_folder = _this.remove_file_or_empty_folder

@@ -21,6 +21,7 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 _AT_FDCWD = -100
 _RENAME_NOREPLACE = 1  # The flag that stops a rename from overwriting its target, on Linux.
 _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on macOS.
+_RENAME_EXCHANGE = 2  # The flag that makes a rename exchange two names, on Linux and on macOS.
 _SYNC_FILE_RANGE_WRITE = 2
 
 # The limit on open files is raised to this, which is Linux's default. The default on macOS is only 256.
@@ -100,6 +101,20 @@ def rename_without_replacing(old: Path, new: Path) -> None:
     if os.path.lexists(new):
         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), str(new))
     os.rename(old, new)
+
+
+def exchange_paths(one: Path, other: Path) -> bool:
+    """Exchanges two names atomically. Returns False, and changes nothing, if the file system cannot."""
+    if hasattr(_LIBC, "renameat2"):
+        failed = _LIBC.renameat2(_AT_FDCWD, bytes(one), _AT_FDCWD, bytes(other), _RENAME_EXCHANGE)
+    elif hasattr(_LIBC, "renamex_np"):
+        failed = _LIBC.renamex_np(bytes(one), bytes(other), _RENAME_EXCHANGE)
+    else:
+        return False
+    code = ctypes.get_errno()
+    if failed and code not in (errno.EINVAL, errno.ENOSYS, errno.ENOTSUP, errno.EPERM):
+        raise OSError(code, os.strerror(code), str(one))
+    return not failed
 
 
 def rename_replacing(old: Path, new: Path) -> None:

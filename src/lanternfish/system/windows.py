@@ -144,6 +144,10 @@ def rename_without_replacing(old: Path, new: Path) -> None:
 rename_exclusively = rename_without_replacing
 
 
+def exchange_paths(one: Path, other: Path) -> bool:
+    return False
+
+
 def rename_replacing(old: Path, new: Path) -> None:
     _move(old, new, _WRITE_THROUGH | _REPLACE_EXISTING)
 

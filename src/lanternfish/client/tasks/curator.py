@@ -15,7 +15,12 @@ from functools import partial
 from typing import Protocol
 
 from lanternfish.archive.catalogue import CatalogueEntry
-from lanternfish.archive.copies import MirroredCopy, MirrorFolder, estimate_disk_usage_bytes
+from lanternfish.archive.copies import (
+    MirroredCopy,
+    MirrorFolder,
+    UnfinishedDeletionError,
+    estimate_disk_usage_bytes,
+)
 from lanternfish.archive.mirror_policy import DemandEstimate, MirrorPolicy
 from lanternfish.client.events import (
     Event,
@@ -157,6 +162,14 @@ class MirrorCurator:
             del self._held[uri]
             event: Event = MirrorCopyDeleted(
                 str(uri), f"Deleted the copy in {place} to make room. Other users seed it."
+            )
+        except UnfinishedDeletionError as error:
+            del self._held[uri]
+            self._to_fetch = []  # The room is not free yet.
+            event = MirrorCopyDeleted(
+                str(uri),
+                f"Began to delete the copy in {place}, which other users seed, and will finish later:"
+                f" {user_message_for_error(error)}.",
             )
         except (OSError, StoreError) as error:
             self._kept_until[uri] = host.now + EVICTION_RETRY_PERIODS * self._period

@@ -3,7 +3,6 @@
 import contextlib
 import math
 from collections.abc import Collection
-from fnmatch import fnmatchcase
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -12,6 +11,12 @@ from lanternfish import system
 from lanternfish.client import events
 from lanternfish.client.events import Event
 from lanternfish.client.task import TransferTask, close_on_exit
+from lanternfish.client.tasks.stored_download import (
+    PlaybackStore,
+    match_patterns,
+    stored_progress,
+    unmatched_pattern_message,
+)
 from lanternfish.host import no_op_callback
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.library import has_staging_folder
@@ -26,15 +31,15 @@ from lanternfish.store import (
     DownloadDestination,
     PartialCopySize,
     PieceSet,
-    PieceStore,
     StoreError,
     download_saved_at_path,
     join_manifest_path,
     mount_point,
-    partial_copy_size,
     staging_folder_name,
 )
+from lanternfish.store.place import settle_places_in
 from lanternfish.store.saved import DownloadRecord
+from lanternfish.store.update import edition_named_by_marker
 from lanternfish.swarm.download import Download, disk_job_queue_name
 
 if TYPE_CHECKING:
@@ -84,9 +89,23 @@ class DownloadTask(TransferTask):
         self._excluded: tuple[int, str | None] = 0, None
         self._saved_files_missing = False  # Whether the saved files were missing when they were last checked.
         self._next_check_at = 0.0
-        self._playback_store = _PlaybackStore(self._uri)
+        self._playback_store = PlaybackStore(self._uri)
         self._playback_timer = self.host.timer(self._close_playback_store)
+        self.has_read_ledger = True  # False while the home's figures await `read_progress_from_ledger`.
         self._look_for_replaced_editions()
+
+    def read_progress_from_ledger(self) -> None:
+        """Replaces the home's figures, which may be old or unwritten, with the destination's own."""
+
+        def found(figures: object, now: float) -> None:
+            self.has_read_ledger = True
+            if isinstance(figures, dict) and self.client.transfers.get(self.id) is self:
+                self.update_resume_data(**figures)
+            self.client.news.notify()
+
+        if not self.success_event:
+            self.has_read_ledger = False
+            self.host.run(self._queue, partial(stored_progress, self.request), found, found)
 
     async def run(self) -> None:
         with await self.client.lock_seeding_roles(*seeding_roles_of(self.request)):
@@ -156,6 +175,7 @@ class DownloadTask(TransferTask):
     ) -> _Claim | str:
         """Locks the destination, or returns a message that says what is missing. It runs as a job."""
         folder, home = Path(request.to), self.client.library.home
+        settle_places_in(LOCAL_DISK.resolve(folder))
         mount, staged = mount_point(folder), has_staging_folder(request)
         if not staged:
             if known.mount not in (None, mount):
@@ -187,9 +207,15 @@ class DownloadTask(TransferTask):
             folder,
             begin=not staged,
             replace=request.replace,
+            replaces_edition=self._edition_to_replace(),
             fetch_missing=asked_again or not (staged and known.saved),
         )
         return _Claim(destination, mount, staged)
+
+    def _edition_to_replace(self) -> str | None:
+        """Earlier releases recorded the edition that an update replaces only in its staging folder."""
+        recorded = self.transfer.replaces_edition
+        return edition_named_by_marker(LOCAL_DISK, self.staging) if recorded is None else recorded
 
     async def _chosen_files(self, manifest: Manifest) -> list[int] | None:
         """Returns the indexes of the files to download, or None for all of them.
@@ -197,10 +223,12 @@ class DownloadTask(TransferTask):
         This resolves the request's patterns or, if no files are selected yet, waits for the user to choose.
         """
         if patterns := self.request.only:
-            matches = await self.host.await_blocking_job(self._queue, partial(_match, manifest, patterns))
+            matches = await self.host.await_blocking_job(
+                self._queue, partial(match_patterns, manifest, patterns)
+            )
             files, refusal = (
                 [file for files in matches.values() for file in files],
-                _unmatched_pattern_message(manifest, matches),
+                unmatched_pattern_message(manifest, matches),
             )
             await self.client.run_library_transaction(
                 partial(self.client.library.replace_patterns_with_files, self.id, patterns, files, refusal)
@@ -327,7 +355,9 @@ class DownloadTask(TransferTask):
 
         def unmatched() -> str | None:
             manifest = self._manifest or DownloadRecord(LOCAL_DISK, self.staging, None).manifest()
-            return _unmatched_pattern_message(manifest, _match(manifest, patterns)) if manifest else None
+            return (
+                unmatched_pattern_message(manifest, match_patterns(manifest, patterns)) if manifest else None
+            )
 
         if refusal := await self.host.await_blocking_job(self._queue, unmatched):
             raise Refused(refusal)
@@ -521,73 +551,6 @@ class DownloadTask(TransferTask):
             self.host.run(self._queue, self._playback_store.close, no_op_callback, no_op_callback)
 
 
-class _PlaybackStore:
-    """Opens a stopped download's stored pieces for reading. The methods block, so they run as jobs."""
-
-    def __init__(self, uri: ShareUri) -> None:
-        self._uri = uri
-        self._destination: DownloadDestination | None = None
-        self._store: PieceStore | None = None
-
-    @property
-    def is_open(self) -> bool:
-        return self._destination is not None
-
-    def load_manifest_and_pieces(
-        self, request: DownloadRequest
-    ) -> tuple[Manifest, PieceSet, PartialCopySize | None]:
-        """Returns the manifest, the stored pieces, and the size of the copy if it is partial.
-
-        The saved files are read from the record on disk, because an earlier request may have saved more files
-        than the current one chose.
-        """
-        store = self._open(request)
-        saved = download_saved_at_path(store.path)
-        files = saved.files if saved and saved.manifest.uri == self._uri else store.selected_files
-        return store.manifest, store.pieces(), partial_copy_size(store.manifest, files)
-
-    def read_piece(self, request: DownloadRequest, piece: int) -> bytes:
-        return self._open(request).read_piece(piece)
-
-    def close(self) -> None:
-        destination, self._destination, self._store = self._destination, None, None
-        if destination:
-            destination.close()
-
-    def _open(self, request: DownloadRequest) -> PieceStore:
-        if self._store is None:
-            self.close()
-            self._destination = DownloadDestination(
-                self._uri, Path(request.to), begin=False, replace=request.replace
-            )
-            if (manifest := self._destination.stored_manifest()) is None:
-                raise StoreError("no part of this collection is stored on disk")
-            self._store = self._destination.open_piece_store(manifest, request.files)
-        return self._store
-
-
 def _release_claim(found: _Claim | str) -> None:
     if isinstance(found, _Claim):
         found.destination.close()
-
-
-def _unmatched_pattern_message(manifest: Manifest, matches: dict[str, list[int]]) -> str | None:
-    for pattern in (pattern for pattern, files in matches.items() if not files):
-        return f"no file of {manifest.name} matches {pattern!r}; list them with `files`"
-    return None
-
-
-def _match(manifest: Manifest, patterns: list[str]) -> dict[str, list[int]]:
-    """Returns the indexes of the files that each pattern matches.
-
-    A pattern names a file or a folder inside the collection, and may contain wildcards.
-    """
-    paths = ["/".join(file.path) for file in manifest.files]
-    return {
-        pattern: [
-            index
-            for index, path in enumerate(paths)
-            if f"{path}/".startswith(f"{pattern.rstrip('/')}/") or fnmatchcase(path, pattern)
-        ]
-        for pattern in patterns
-    }

@@ -3,6 +3,8 @@
 The `verify` command and the daemon's scheduled checks both use this module.
 """
 
+import contextlib
+from collections.abc import Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
@@ -12,13 +14,15 @@ from typing import Any
 from lanternfish import system
 from lanternfish.archive.downloads import as_spelled_on_disk
 from lanternfish.archive.fixity import (
-    FixityLog,
+    baseline_version,
     check_fixity,
+    damaged_files_outside_baseline,
     files_differing_from_latest_link,
     has_fixity_record,
     load_expected_collection,
 )
-from lanternfish.archive.repair import CollectionRepair, files_possibly_edited_by_user
+from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.archive.repair import CollectionRepair, files_possibly_edited_by_user, locked_for_change
 from lanternfish.client.events import FixityCheckLogged, WaitingEvent
 from lanternfish.client.task import OneShotTask, user_message_for_error
 from lanternfish.client.tasks.one_shots import fetch_copies
@@ -28,7 +32,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.links import earlier_manifests, last_shared_manifest_and_rules
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.library.validation import with_absolute_log_path
-from lanternfish.manifest import Manifest, shown
+from lanternfish.manifest import Manifest, ManifestFile, shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import (
@@ -41,7 +45,9 @@ from lanternfish.store import (
     partial_copy_size,
     staging_folder_name,
 )
+from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import refresh_cached_mtimes
+from lanternfish.store.place import Place
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import disk_job_queue_name
 
@@ -50,6 +56,10 @@ FIXITY_JOB_QUEUE = "checking"
 # These errors end a check, and are written to the log as its result.
 FIXITY_CHECK_EXCEPTIONS = StoreError, Refused, OSError
 FIXITY_LOG_ENTRY_PREFIX = b'{"event": '  # Every entry begins with these bytes.
+# A repair asks for at most this many links in turn, since each that has no seeder costs its whole patience.
+MAX_LINKS_TRIED_FOR_REPAIR = 4
+# If there are several, each is first asked for only this long, so that a dead link delays a live one little.
+FIRST_REPAIR_PATIENCE_S = 20.0
 
 FixityLogEntry = dict[str, Any]  # One line of the fixity log, which is a JSON object.
 
@@ -76,29 +86,39 @@ async def inspect(path: Path, options: FixityCheckOptions, one_shot: OneShotTask
 
 
 async def repair(inspection: "FixityCheck", one_shot: OneShotTask) -> None:
-    """Downloads intact copies of the damaged files to a scratch folder, and then swaps them into place."""
-    host, uri = one_shot.host, inspection.source.manifest.uri
+    """Repairs the damaged files from each link that has them in turn, until none is left."""
+    refusal = None
+    for source, patience in inspection.repair_attempts():
+        try:
+            await _repair_from(source, patience, inspection, one_shot)
+        except Refused as error:
+            refusal = error
+            if one_shot.abandoned:
+                break
+    one_shot.side = None
+    if entry := await one_shot.host.await_blocking_job(FIXITY_JOB_QUEUE, inspection.log_repair):
+        one_shot.emit_event(FixityCheckLogged(entry))
+    if refusal and not inspection.is_repaired:
+        raise refusal
+
+
+async def _repair_from(
+    source: LocalCollection, patience: float, inspection: "FixityCheck", one_shot: OneShotTask
+) -> None:
+    """Downloads intact copies of damaged files to a scratch folder, and then swaps them into place."""
+    host, uri = one_shot.host, source.manifest.uri
+    job = partial(host.await_blocking_job, FIXITY_JOB_QUEUE)
     with one_shot.client.paused_for_repair(str(uri)):
         # Wait until the stopped download has closed its files, which it does in its last job.
         await host.await_blocking_job(disk_job_queue_name(uri), no_op_callback)
-        if (
-            file_repair := await host.await_blocking_job(FIXITY_JOB_QUEUE, inspection.prepare_repair)
-        ) is not None:
+        if (file_repair := await job(partial(inspection.prepare_repair, source))) is not None:
             if one_shot.abandoned:
                 raise Refused("the files were not repaired, because the repair was stopped")
             one_shot.side = Side.DOWNLOAD
             one_shot.client.reconcile_tasks(host.now)
-            await fetch_copies(
-                uri, file_repair.scratch, file_repair.files, inspection.options.patience, one_shot
-            )
+            await fetch_copies(uri, file_repair.scratch, file_repair.files, patience, one_shot)
             one_shot.side = None
-        one_shot.emit_event(
-            FixityCheckLogged(
-                await host.await_blocking_job(
-                    FIXITY_JOB_QUEUE, partial(inspection.finish_repair, file_repair)
-                )
-            )
-        )
+        await job(partial(inspection.finish_repair, source, file_repair))
 
 
 def open_fixity_log(home: Home, options: FixityCheckOptions) -> FixityLog:
@@ -122,9 +142,18 @@ def fixity_check_passed(last: FixityLogEntry) -> bool:
 def next_check_due_time(last_check: str | None, every: float, unix_time: float) -> float:
     """Returns the Unix time at which the next scheduled check is due, or 0 if there has been no check.
 
-    The time is computed from the log, so a restart neither skips a check nor runs one early.
+    The time is computed from the log, so a restart neither skips a check nor runs one early. A date that
+    cannot be read counts as no check.
     """
-    return min(datetime.fromisoformat(last_check).timestamp(), unix_time) + every if last_check else 0
+    try:
+        return due_time_after(datetime.fromisoformat(last_check or "").timestamp(), every, unix_time)
+    except (ValueError, OverflowError, OSError):
+        return 0
+
+
+def due_time_after(checked_at: float, every: float, unix_time: float) -> float:
+    """A check that is dated in the future was made under a wrong clock, so the next one is due now."""
+    return checked_at + every if checked_at <= unix_time else 0
 
 
 class FixityCheck:
@@ -134,8 +163,6 @@ class FixityCheck:
     """
 
     holding: LocalCollection
-    # The files to repair, described by the manifest of the link from which they will be downloaded.
-    source: LocalCollection
 
     def __init__(self, library: Library, path: Path, options: FixityCheckOptions) -> None:
         self.options = options
@@ -150,30 +177,53 @@ class FixityCheck:
         # Damaged files that cannot be downloaded, because the latest link does not include them.
         self._unlinked: list[int] = []
         self._superseded: list[int] = []  # Files that match the baseline, but not the latest link.
+        self._uncovered: list[str] = []  # Damaged files of the latest link that the baseline cannot hold.
+        # The links that have some of the files to repair, in the order in which they are tried.
+        self._sources: list[LocalCollection] = []
+        self._attempts: list[CollectionRepair] = []
+        self._repaired: set[ManifestFile] = set()
+        # What the decision to repair rests on: the baseline, the latest link, and each file's size and date.
+        self._premise: object = None
+        self._as_checked: dict[tuple[str, ...], FileStat | None] = {}
+        self._label = datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ")
+        self._kept: Path | None = None
         self._subject = {} if (root := LOCAL_DISK.resolve(path)) == path else {"root": str(root)}
 
     def verify_and_log(self) -> FixityLogEntry:
         path, options, baselines = self._path, self.options, self._library.home.ensure_folder("fixity")
+        root = LOCAL_DISK.resolve(path)
+        for place in as_spelled_on_disk(path), root:
+            Place(LOCAL_DISK, place).settle()
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        self.holding = load_expected_collection(
-            path,
-            baselines,
-            self._cache,
-            accept=options.accept,
-            shared=shared,
-            earlier=earlier_manifests(self._library, as_spelled_on_disk(path)),
-            rules=rules,
-            before_accepting=self._before_accepting,
-        )
+        saved = download_saved_at_path(as_spelled_on_disk(path)) or download_saved_at_path(root)
+        issued = self._library.database.choices.issued_links_of_path(str(root))
+        is_current = not (saved and issued) or issued[0].download == _link_of(saved)
+        # Accepting takes the lock, so that a repair either sees the new baseline or has already finished.
+        with locked_for_change(path) if options.accept else contextlib.nullcontext():
+            self.holding = load_expected_collection(
+                path,
+                baselines,
+                self._cache,
+                accept=options.accept,
+                shared=shared,
+                is_shared_current=is_current,
+                earlier=earlier_manifests(self._library, as_spelled_on_disk(path)),
+                rules=rules,
+                before_accepting=self._before_accepting,
+            )
+        self._premise = baseline_version(path, baselines), shared and shared.uri
         # Record which download was checked, so that the result is not shown for another edition at the same
         # path.
         if self.holding.downloaded:
             self._subject["download"] = staging_folder_name(self.holding.manifest.uri)
-        findings, saved = check_fixity(self.holding), download_saved_at_path(self.holding.path)
-        issued = self._library.database.choices.issued_links_of_path(str(self.holding.path))
-        if saved and issued and issued[0].download not in (None, str(saved.manifest.uri)):
+        findings = check_fixity(self.holding)
+        if shared and is_current and not self.holding.downloaded:
+            self._uncovered = damaged_files_outside_baseline(self.holding, shared)
+        if saved and _link_of(download_saved_at_path(saved.path)) != _link_of(saved):
+            raise StoreError("the collection was updated or removed during the check; verify again")
+        if not is_current and issued[0].download is not None:
             shared = None  # The link was issued before an update, so it says nothing about the present files.
         superseded = files_differing_from_latest_link(path, baselines, self.holding, shared)
         self._superseded = sorted({*superseded}.difference(findings.damaged_or_missing_files))
@@ -185,14 +235,15 @@ class FixityCheck:
         # The first check of files that were never shared has no earlier hashes to compare with, so it cannot
         # call them intact.
         compared = not first or shared is not None
+        is_damaged = findings.damaged_or_missing_files or self._superseded or self._uncovered
         manifest, files = self.holding.manifest, self.holding.files
         return self._record(
             "checked",
-            intact=False if findings.damaged_or_missing_files or self._superseded else compared or None,
+            intact=False if is_damaged else compared or None,
             first=first,
             file_count=len(files),
             bytes=sum(manifest.files[file].size for file in files),
-            damaged=self._names(findings.damaged + self._superseded),
+            damaged=self._names(findings.damaged + self._superseded) + self._uncovered,
             missing=self._names(findings.missing),
             added=own,
             **({"accepted": self._accepted} if options.accept else {}),
@@ -214,9 +265,10 @@ class FixityCheck:
     def _plan_repair(
         self, damaged: list[int], shared: Manifest | None, saved: LocalCollection | None
     ) -> None:
-        """Decides which damaged files to repair, and from which link to download them."""
+        """Decides which damaged files to repair, and from which links to download them."""
         holding, files, rules = self.holding, self.holding.manifest.files, self._rules
         latest = {file: index for index, file in enumerate(shared.files)} if shared else {}
+        self._as_checked = {files[file].path: LOCAL_DISK.stat(holding.path_of(file)) for file in damaged}
         self._left_alone = files_possibly_edited_by_user(holding, damaged, self._cache)
         # Even when the user insists on a repair, a change that the user has since shared is not undone.
         if self.options.insist:
@@ -226,35 +278,68 @@ class FixityCheck:
                 file for file in changed if not (rules and rules.omits_path(files[file].path))
             ]
         self.to_repair = sorted(set(damaged) - set(self._left_alone))
-        self.source = replace(holding, files=self.to_repair)
-        issued = self._library.database.choices.issued_links_of_path(str(holding.path))
-        linked = [file for file in self.to_repair if files[file] in latest]
-        downloaded = {saved.manifest.files[index]: index for index in saved.files} if saved else {}
-        if holding.downloaded:
-            return
+        wanted = {files[file] for file in self.to_repair}
         # Prefer the link from which the files were downloaded, because it has more seeders.
-        if saved and all(files[file] in downloaded for file in self.to_repair):
-            self.source = replace(saved, files=[downloaded[files[file]] for file in self.to_repair])
-        elif shared and linked and all(one.link != str(holding.manifest.uri) for one in issued):
-            self._unlinked, self.to_repair = sorted(set(self.to_repair) - set(linked)), linked
-            self.source = LocalCollection(holding.path, shared, [latest[files[file]] for file in linked])
+        links = [holding] if holding.downloaded else [saved] if saved else []
+        for manifest in filter(None, [shared, *earlier_manifests(self._library, holding.path)]):
+            if all(manifest.uri != link.manifest.uri for link in links):
+                links.append(LocalCollection(holding.path, manifest, range(len(manifest.files))))
+        sources = [link for link in links if _with_only(link, wanted).files]
+        # The same files give the same link everywhere, so somebody may be sharing the baseline itself.
+        self._sources = sources[:MAX_LINKS_TRIED_FOR_REPAIR] or [holding]
+        linked = {source.manifest.files[index] for source in self._sources for index in source.files}
+        self._unlinked = [file for file in self.to_repair if files[file] not in linked]
+        self.to_repair = [file for file in self.to_repair if files[file] in linked]
 
-    def prepare_repair(self) -> CollectionRepair | None:
+    def repair_attempts(self) -> Iterator[tuple[LocalCollection, float]]:
+        """Yields each link with those of its files that are still to be repaired, and how long to wait."""
+        whole = self.options.patience
+        is_hurried = len(self._sources) > 1 and whole > FIRST_REPAIR_PATIENCE_S
+        for patience in [FIRST_REPAIR_PATIENCE_S, whole] if is_hurried else [whole]:
+            for link in self._sources:
+                wanted = {self.holding.manifest.files[file] for file in self.to_repair} - self._repaired
+                if (source := _with_only(link, wanted)).files:
+                    yield source, patience
+
+    @property
+    def is_repaired(self) -> bool:
+        return len(self._repaired) == len(self.to_repair)
+
+    def prepare_repair(self, source: LocalCollection) -> CollectionRepair | None:
         """Prepares the repair, or returns None if the collection's download has already fixed the files."""
-        if not (files := check_fixity(self.source).damaged_or_missing_files):
+        if not (files := check_fixity(source).damaged_or_missing_files):
             return None
-        file_repair = CollectionRepair(self.source, files, self._cache, self._rules)
+        file_repair = CollectionRepair(source, files, self._cache, self._rules, self._as_checked)
+        self._attempts.append(file_repair)
         file_repair.salvage_intact_pieces()
         return file_repair
 
-    def finish_repair(self, file_repair: CollectionRepair | None) -> FixityLogEntry:
-        kept = file_repair and file_repair.swap_in_repaired_files(
-            datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ")
-        )
+    def finish_repair(self, source: LocalCollection, file_repair: CollectionRepair | None) -> None:
+        if file_repair:
+            self._kept = file_repair.swap_in_repaired_files(self._label, self._refuse_if_owner_has_decided)
+        self._repaired.update(source.manifest.files[index] for index in source.files)
+
+    def _refuse_if_owner_has_decided(self) -> None:
+        """Stops a repair if the owner has accepted or shared the folder's contents since the check."""
+        shared, _ = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(self._path))
+        baseline = baseline_version(self._path, self._library.home.ensure_folder("fixity"))
+        if (baseline, shared and shared.uri) != self._premise:
+            raise StoreError(
+                "the folder's contents were accepted or shared meanwhile, so nothing was repaired; verify"
+                " again"
+            )
+
+    def log_repair(self) -> FixityLogEntry | None:
+        """Logs the files that have been repaired, if there are any."""
+        if not self._repaired:
+            return None
+        for attempt in self._attempts if self.is_repaired else ():
+            attempt.discard_scratch()
+        files = self.holding.manifest.files
         return self._record(
             "repaired",
-            files=self._names(self.to_repair),
-            kept_in=str(kept) if kept and kept.exists() else None,
+            files=self._names([file for file in self.to_repair if files[file] in self._repaired]),
+            kept_in=str(self._kept) if self._kept and self._kept.exists() else None,
             part=self._part(),
         )
 
@@ -267,6 +352,12 @@ class FixityCheck:
                 " restore the later one, or share the folder again"
             )
             return self._record("failed", message=message, changed=names + self._names(self._left_alone))
+        if self._uncovered:
+            message = (
+                f"{join_truncated(self._uncovered, 3)} differs from the latest link, and cannot be repaired"
+                " while its name conflicts with an earlier file's; restore it from a backup"
+            )
+            return self._record("failed", message=message, changed=self._uncovered)
         if names := self._names(self._unlinked):
             listed = join_truncated(names, 3)
             message = f"{listed} is not part of its latest link, so it must be restored from a backup"
@@ -318,3 +409,11 @@ class FixityCheck:
         } | self._subject
         self._log.append_entry(entry | fields)
         return entry | fields
+
+
+def _link_of(collection: LocalCollection | None) -> str | None:
+    return str(collection.manifest.uri) if collection else None
+
+
+def _with_only(link: LocalCollection, files: set[ManifestFile]) -> LocalCollection:
+    return replace(link, files=[index for index in link.files if link.manifest.files[index] in files])

@@ -1,0 +1,54 @@
+"""The log of fixity checks. Every function here blocks."""
+
+import contextlib
+import json
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from lanternfish import system
+from lanternfish.store import LOCAL_DISK, PartialCopySize
+
+
+class _Entry(msgspec.Struct):
+    """The fields that readers of the log rely on. A line that does not fit them has been damaged."""
+
+    event: str
+    path: str
+    time: str
+    root: str | None = None
+    download: str | None = None
+    message: str | None = None
+    part: PartialCopySize | None = None
+
+
+class FixityLog:
+    """The append-only log of fixity checks, with one JSON object per line. It has paths, but no links."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def append_entry(self, entry: dict[str, Any]) -> None:
+        system.ensure_owner_only_file(self.path)
+        with open(self.path, "ab") as log:
+            # If a crash left the last line unfinished, start a new line so that this entry stays readable.
+            torn = log.tell() and LOCAL_DISK.read(LOCAL_DISK.resolve(self.path), log.tell() - 1, 1) != b"\n"
+            log.write(b"\n" * torn + json.dumps(entry).encode() + b"\n")
+        LOCAL_DISK.sync(LOCAL_DISK.resolve(self.path))
+
+    def read_entries(self) -> Iterator[dict[str, Any]]:
+        """Yields the entries that are well-formed, oldest first."""
+        with contextlib.suppress(FileNotFoundError), open(self.path, "rb") as log:
+            for line in log:
+                try:
+                    entry = json.loads(line)
+                    msgspec.convert(entry, _Entry)
+                except (ValueError, msgspec.ValidationError):
+                    continue
+                yield entry
+
+    def last_check_times(self) -> dict[str, str]:
+        """Returns the time of the most recent complete check of each path."""
+        return {entry["path"]: entry["time"] for entry in self.read_entries() if entry["event"] == "checked"}

@@ -1,0 +1,108 @@
+"""Reads what a download that is not running has on disk. Every function here blocks, so it runs as a job."""
+
+import contextlib
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import Any
+
+from lanternfish.library.requests import DownloadRequest
+from lanternfish.manifest import Manifest, ShareUri
+from lanternfish.store import (
+    LOCAL_DISK,
+    STAGING_FOLDER,
+    DownloadDestination,
+    PartialCopySize,
+    PieceSet,
+    PieceStore,
+    StoreError,
+    download_saved_at_path,
+    partial_copy_size,
+    staging_folder_name,
+)
+from lanternfish.store.update import edition_named_by_marker
+
+
+def stored_progress(request: DownloadRequest) -> dict[str, Any] | None:
+    """Returns the fields of `ResumeData` that the destination's ledger gives, if the download has begun."""
+    destination = DownloadDestination(ShareUri.parse(request.link), Path(request.to), begin=False)
+    with contextlib.closing(destination):
+        if (manifest := destination.stored_manifest()) is None:
+            return None
+        matches = (file for files in match_patterns(manifest, request.only).values() for file in files)
+        if (files := None if request.files is None else [*request.files, *matches]) == []:
+            return None
+        verified, total = destination.stored_and_total_bytes(manifest, files)
+    return {"name": manifest.name, "verified_bytes": verified, "total_bytes": total}
+
+
+class PlaybackStore:
+    """Opens a stopped download's stored pieces for reading. The methods block, so they run as jobs."""
+
+    def __init__(self, uri: ShareUri) -> None:
+        self._uri = uri
+        self._destination: DownloadDestination | None = None
+        self._store: PieceStore | None = None
+
+    @property
+    def is_open(self) -> bool:
+        return self._destination is not None
+
+    def load_manifest_and_pieces(
+        self, request: DownloadRequest
+    ) -> tuple[Manifest, PieceSet, PartialCopySize | None]:
+        """Returns the manifest, the stored pieces, and the size of the copy if it is partial.
+
+        The saved files are read from the record on disk, because an earlier request may have saved more files
+        than the current one chose.
+        """
+        store = self._open(request)
+        saved = download_saved_at_path(store.path)
+        files = saved.files if saved and saved.manifest.uri == self._uri else store.selected_files
+        return store.manifest, store.pieces(), partial_copy_size(store.manifest, files)
+
+    def read_piece(self, request: DownloadRequest, piece: int) -> bytes:
+        return self._open(request).read_piece(piece)
+
+    def close(self) -> None:
+        destination, self._destination, self._store = self._destination, None, None
+        if destination:
+            destination.close()
+
+    def _open(self, request: DownloadRequest) -> PieceStore:
+        if self._store is None:
+            self.close()
+            # Reading must not begin an update, so only one that has begun already is named.
+            staging = Path(request.to, STAGING_FOLDER, staging_folder_name(self._uri))
+            self._destination = DownloadDestination(
+                self._uri,
+                Path(request.to),
+                begin=False,
+                replace=request.replace,
+                replaces_edition=edition_named_by_marker(LOCAL_DISK, staging) or "",
+            )
+            if (manifest := self._destination.stored_manifest()) is None:
+                raise StoreError("no part of this collection is stored on disk")
+            self._store = self._destination.open_piece_store(manifest, request.files)
+        return self._store
+
+
+def unmatched_pattern_message(manifest: Manifest, matches: dict[str, list[int]]) -> str | None:
+    for pattern in (pattern for pattern, files in matches.items() if not files):
+        return f"no file of {manifest.name} matches {pattern!r}; list them with `files`"
+    return None
+
+
+def match_patterns(manifest: Manifest, patterns: list[str]) -> dict[str, list[int]]:
+    """Returns the indexes of the files that each pattern matches.
+
+    A pattern names a file or a folder inside the collection, and may contain wildcards.
+    """
+    paths = ["/".join(file.path) for file in manifest.files]
+    return {
+        pattern: [
+            index
+            for index, path in enumerate(paths)
+            if f"{path}/".startswith(f"{pattern.rstrip('/')}/") or fnmatchcase(path, pattern)
+        ]
+        for pattern in patterns
+    }
