@@ -39,6 +39,8 @@ ResultT = TypeVar("ResultT")
 # A failed transfer is retried after this long, because a disk may be reconnected or a folder cleared while
 # nobody is present to run `resume`.
 FAILED_TRANSFER_RETRY_S = 120
+# After a start, answers wait this long for slow disks. A download that is still unread then shows no total.
+LEDGER_READING_PATIENCE_S = 5.0
 RECONCILE_INTERVAL_S = 10
 # While anything is seeded, the library is re-read this often, to notice files that another process has
 # excluded from sharing.
@@ -117,6 +119,10 @@ class Client:
         if network:
             self.connect_to_network(network, now)
         self._sync_tasks_with_choices(now)
+        self._unread = [task for task in self.transfers.values() if isinstance(task, DownloadTask)]
+        self._unread_until = now + LEDGER_READING_PATIENCE_S
+        for task in self._unread:
+            task.read_progress_from_ledger()
         host.spawn(self._watch_other_commands())
 
     def connect_to_network(self, network: Network, now: float) -> None:
@@ -230,6 +236,12 @@ class Client:
         self.reconcile_tasks(self.host.now)
         await self.host.raise_if_cancelled()  # Reconciling may have cancelled the calling task.
         return result
+
+    async def wait_for_ledgers(self) -> None:
+        """Waits, just after a start, until each stored download has read its progress from its own disk."""
+        if self._unread and (left := self._unread_until - self.host.now) > 0:
+            await self.news.wait_until(lambda: all(task.has_read_ledger for task in self._unread), left)
+        self._unread = []
 
     async def save_resume_data(self) -> None:
         """Writes transfers' progress to disk.

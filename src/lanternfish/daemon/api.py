@@ -330,6 +330,7 @@ class Api:
     # Handlers for read-only queries.
 
     async def _list(self, query: ListTransfers) -> dict[str, Any]:
+        await self._client.wait_for_ledgers()
         everything, search = self._client.transfers.values(), query.search.casefold()
         found = [
             task
@@ -352,6 +353,7 @@ class Api:
         return overview
 
     async def _summary(self, task: TransferTask) -> dict[str, Any]:
+        await self._client.wait_for_ledgers()
         summary = self._describe(task)
         await self._client.save_resume_data()
         return summary
@@ -403,7 +405,7 @@ class Api:
 
         A catalogue gets the worst values among its collections.
         """
-        fixity, known = self._checks.describe_worst_result(task), self._catalogues.seeders
+        fixity, known = self._checks.describe_worst_result(task), self._catalogues.complete_seeders
         seeders = min((known[link] for link in task.seeded_links if link in known), default=None)
         damaged = fixity is not None and fixity["state"] in ("damaged", "failed")
         scarce = seeders is not None and seeders < TARGET_SEEDER_COUNT

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import math
 import re
 from collections.abc import Sequence
 from functools import partial
@@ -69,13 +70,15 @@ class CatalogueService:
 
     def __init__(self, client: Client) -> None:
         self.seeders: dict[str, int] = {}  # The most recently counted number of seeders, by collection link.
+        # The same for the collections that this node seeds, counting only seeders that have every piece.
+        self.complete_seeders: dict[str, int] = {}
         # The title of each listed collection, by link. Another thread replaces the whole mapping at once.
         self.titles: dict[str, str] = {}
         self._client = client
         self._host = client.host
         self._updates: dict[str, OneShotTask] = {}  # The most recent update task of each catalogue, by link.
         self._counts: dict[Side, OneShotTask] = {}
-        self._counted_at: dict[str, float] = {}
+        self._counted_at: dict[tuple[Side, str], float] = {}
         # The following three attributes are used only by jobs on the search index's queue.
         self._indexed: dict[str, SubscriptionRecord] = {}
         self._known: list[Subscription] = []
@@ -160,20 +163,22 @@ class CatalogueService:
                 Side.SEED,
                 [link for task in self._client.transfers.values() for link in task.seeded_links],
             )
-        if (links := list(filter(self._is_stale, links))) and not self._is_counting(side):
+        if (links := [link for link in links if self._is_stale(side, link)]) and not self._is_counting(side):
             if side in self._counts:
                 self._client.release_one_shot(self._counts[side], self._host.now)
-            self._counted_at |= dict.fromkeys(links, self._host.now)
+            self._counted_at |= {(side, link): self._host.now for link in links}
             self._counts[side] = self._client.start_one_shot(
-                partial(count_seeders, links, self.seeders), side
+                partial(count_seeders, links, self.seeders, None if catalogue else self.complete_seeders),
+                side,
             )
 
     def _is_counting(self, side: Side) -> bool:
         return side in self._counts and not (self._counts[side].is_finished or self._counts[side].error)
 
-    def _is_stale(self, link: str) -> bool:
-        wait = RECOUNT_SEEDERS_AFTER_S if self.seeders.get(link) else RECOUNT_NO_SEEDERS_AFTER_S
-        return link not in self._counted_at or self._host.now >= self._counted_at[link] + wait
+    def _is_stale(self, side: Side, link: str) -> bool:
+        counts = self.complete_seeders if side is Side.SEED else self.seeders
+        wait = RECOUNT_SEEDERS_AFTER_S if counts.get(link) else RECOUNT_NO_SEEDERS_AFTER_S
+        return self._host.now >= self._counted_at.get((side, link), -math.inf) + wait
 
     def _begin_update(self, link: str) -> None:
         self._end_update(link)

@@ -16,7 +16,7 @@ from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.host import no_op_callback
 from lanternfish.manifest import Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import DamagedPiecesError
+from lanternfish.store import DamagedPiecesError, StoreError
 from lanternfish.swarm.download import disk_job_queue_name
 
 POLL_INTERVAL_S = 0.1
@@ -109,7 +109,9 @@ class PlaybackPieceReader:
             return await self._host.await_blocking_job("playback", partial(shared_path.read_piece, coming[0]))
         for task in self.transfers_of_link(link):
             if isinstance(task, DownloadTask) and task.can_supply_piece(file, coming[0]):
-                return await task.read_piece_for_playback(coming)
+                # A piece that has been deleted or changed on disk is fetched like any other.
+                with contextlib.suppress(DamagedPiecesError, StoreError):
+                    return await task.read_piece_for_playback(coming)
         if not self._is_own(link):
             with contextlib.suppress(TimeoutError), self._viewing(link, manifest) as viewer:
                 return await viewer.fetch_piece(coming, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)

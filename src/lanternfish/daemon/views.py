@@ -3,7 +3,10 @@
 from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
+
+from msgspec.structs import replace
 
 from lanternfish.client.client import FAILED_TRANSFER_RETRY_S, Client
 from lanternfish.client.events import Event, NodeNotice, event_to_json
@@ -13,7 +16,8 @@ from lanternfish.client.tasks.publish import PublishTask
 from lanternfish.library.requests import DownloadRequest
 from lanternfish.manifest import PIECE_SIZE, Manifest
 from lanternfish.runtime.traffic_meter import TrafficMeter
-from lanternfish.store import PieceSet
+from lanternfish.store import LOCAL_DISK, LocalCollection, PieceSet, join_manifest_path
+from lanternfish.store.saved import DownloadRecord
 
 # The seconds of rate history that are kept for each transfer's chart.
 RATE_HISTORY_S = 120
@@ -75,6 +79,7 @@ class TransferSnapshot:
     manifest: Manifest
     chosen: frozenset[int] | None
     held: Collection[int]
+    staging: Path | None = None  # A download's staging folder, whose record says which files are saved.
 
 
 @dataclass(slots=True)
@@ -140,6 +145,8 @@ class TransferStatusViews:
             pace = 0
         is_away = isinstance(transfer, DownloadTask) and transfer.missing_files_event
         saved = known.saved if transfer.goal_reached and not is_away else None
+        if isinstance(transfer, DownloadTask) and not transfer.has_read_ledger:
+            known = replace(known, verified_bytes=0, total_bytes=None)
         if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
             transfer.load_manifest_and_pieces(now)
         return {
@@ -190,8 +197,9 @@ class TransferStatusViews:
             # The piece store is still being opened. Reporting now would make the stored pieces seem lost.
             return None
         chosen = None if files is None else frozenset(files)
+        staging = transfer.staging if isinstance(transfer, DownloadTask) else None
         return TransferSnapshot(
-            transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held
+            transfer.manifest, chosen, held.copy() if isinstance(held, PieceSet) else held, staging
         )
 
     def _activity(self, transfer: TransferTask, now: float) -> dict[str, Any]:
@@ -266,10 +274,22 @@ def list_files(
         matches = [index for index in indices if index in matches]
     if search:
         matches = [index for index in matches if search in "/".join(manifest.files[index].path).casefold()]
-    return {
-        "matches": len(matches),
-        "files": [_file(contents, i) for i in list(matches)[offset : offset + limit]],
-    }
+    files = [_file(contents, index) for index in list(matches)[offset : offset + limit]]
+    saved = _saved_files(contents, [one["index"] for one in files if one["verified_bytes"] == one["size"]])
+    return {"matches": len(matches), "files": [one | {"saved": one["index"] in saved} for one in files]}
+
+
+def _saved_files(contents: TransferSnapshot, received: list[int]) -> set[int]:
+    """Returns those of the received files that are in their folder now."""
+    manifest, staging = contents.manifest, contents.staging
+    if staging is None:
+        return {*received}
+    collection = LocalCollection(join_manifest_path(staging.parent.parent, manifest.name), manifest, received)
+    try:
+        marks = DownloadRecord(LOCAL_DISK, staging, None).saved_file_flags(manifest)
+        return {i for i in received if any(marks[i : i + 1]) and LOCAL_DISK.stat(collection.path_of(i))}
+    except OSError:
+        return set()
 
 
 def _file(contents: TransferSnapshot, index: int) -> dict[str, Any]:

@@ -10,17 +10,22 @@ from lanternfish.client.events import FileListReceived
 from lanternfish.client.task import OneShotTask, close_on_exit
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
-from lanternfish.host import no_op_callback
+from lanternfish.host import ConditionVariable, no_op_callback
 from lanternfish.library import requests
 from lanternfish.library.validation import absolute_path, normalise_catalogue_link, normalise_share_link
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.rendezvous.client import SwarmSizeQuery
+from lanternfish.rendezvous.client.lookup import SeederLookup
+from lanternfish.rendezvous.descriptors import SeederDescriptor
 from lanternfish.rendezvous.messages import TopicTally
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import DownloadDestination
 from lanternfish.swarm.download import OnDemandFetcher, disk_job_queue_name
 from lanternfish.swarm.wait import WaitReason
+
+# A count of complete seeders reads descriptors for at most this long. Any that it has not seen do not count.
+DESCRIPTOR_COUNT_PATIENCE_S = 10.0
 
 OneShotCoroutineFunction = Callable[[OneShotTask], Awaitable[object]]
 
@@ -90,14 +95,43 @@ async def query_tallies(
     )
 
 
-async def count_seeders(links: Sequence[str], counts: dict[str, int], one_shot: OneShotTask) -> None:
-    """Stores each collection's number of seeders in `counts`, unless no ring relay answered for it."""
+async def count_seeders(
+    links: Sequence[str], counts: dict[str, int], complete: dict[str, int] | None, one_shot: OneShotTask
+) -> None:
+    """Stores each collection's number of seeders in `counts`, unless no ring relay answered for it.
+
+    For collections that this node seeds, `complete` gets the number of seeders that have every piece.
+    """
     assert one_shot.side
-    for uri, tallies in (
-        await query_tallies(one_shot.client.user_node, one_shot.side, [*map(ShareUri.parse, links)])
-    ).items():
+    user, side = one_shot.client.user_node, one_shot.side
+    for uri, tallies in (await query_tallies(user, side, [*map(ShareUri.parse, links)])).items():
         if tallies:
-            counts[str(uri)] = median_high(tally.seeders for tally in tallies)
+            counts[str(uri)] = seeders = median_high(tally.seeders for tally in tallies)
+            if (
+                complete is not None
+                and (whole := await _count_complete(user, side, uri, seeders)) is not None
+            ):
+                complete[str(uri)] = whole
+
+
+async def _count_complete(user: UserNode, side: Side, uri: ShareUri, seeders: int) -> int | None:
+    """Returns how many seeders say that they have every piece, or None if no ring relay answers.
+
+    Only their descriptors say so, and the ring relays cannot read those.
+    """
+    if seeders <= 1:
+        return seeders
+    host, news, is_complete = user.host, ConditionVariable(user.host), dict[bytes, bool]()
+
+    def found(descriptor: SeederDescriptor, now: float) -> None:
+        is_complete[descriptor.key] = descriptor.complete
+        news.notify()
+
+    lookup = SeederLookup(host, user.circuit_manager(side), user.directory_client, uri, host.now, found)
+    lookup.counts_as_download = False
+    with close_on_exit(host, lookup):
+        await news.wait_until(lambda: len(is_complete) >= seeders, DESCRIPTOR_COUNT_PATIENCE_S)
+    return sum(is_complete.values()) if lookup.answered else None
 
 
 class OnDemandPieceFetcher:

@@ -83,6 +83,8 @@ class DescriptorLookup(Generic[DescriptorT]):
         self.answered = False  # Whether any ring relay has answered yet.
         # Set by the owner when its connections are so slow that polling would be a large part of its traffic.
         self.congested = False
+        # Cleared by an owner that only counts seeders, so that mirrors do not take its lookup for demand.
+        self.counts_as_download = True
         self._host = host
         self._circuits = circuits
         self._directory_client = directory_client
@@ -364,7 +366,7 @@ class _RingReader:
             if path := circuits.paths.choose_path(now, last=relay, busy=circuits.circuits_per_relay):
                 self.relay_id, self._built_at = relay.id, now
                 self._cursor, self._unanswered, self._found, self._rate_limited = 0, 0, False, False
-                flags = bytes([lookup.flood_alarm_raised, self._first])
+                flags = bytes([lookup.flood_alarm_raised, self._first and lookup.counts_as_download])
                 self._circuit = circuits.build(
                     path,
                     bytes([ServiceRequest.LOOK_UP]) + self._topic.position + flags + DEFER_UNTIL_CONFIRMED,

@@ -241,6 +241,7 @@ class Seeding:
 
     def remove_held_pieces(self, pieces: int) -> None:
         self._piece_reader.remove_held_pieces(pieces)
+        self._offer.set_complete(self._complete, self._host.now)
 
     def recheck_damaged_pieces(self, now: float) -> None:
         self._piece_reader.recheck_damaged_pieces(now)

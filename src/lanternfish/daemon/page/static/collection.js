@@ -168,6 +168,6 @@ function Contents({ looked: { link, ticket, file_count, yours }, here, transfer,
 
 function DownloadOne({ link, file, download }) {
   const [state] = useQuery("files", { id: link, indices: [file.index] }).result?.files ?? [];
-  if (state?.wanted) return html`<small>${t(state.verified_bytes === state.size ? "files.saved" : "files.chosen")}</small>`;
+  if (state?.wanted) return html`<small>${t(state.saved ? "files.saved" : "files.chosen")}</small>`;
   return html`<button onClick=${download.begin([file.index])}>${t("viewer.download")}</button>`;
 }

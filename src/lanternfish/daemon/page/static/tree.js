@@ -71,7 +71,7 @@ export function Tree({ link, root, current, onOpen, selection, onSelect, isDownl
   const visible = (parent) => parent.children.flatMap((node) => (!node.children ? node.files : isOpen(node, parent) ? visible(node) : []));
   const indices = isDownloading ? visible(root).map(({ index }) => index) : [];
   const { result } = useQuery(isDownloading && "files", { id: link, indices, limit: indices.length });
-  const saved = new Set(result?.files.filter((file) => file.wanted && file.verified_bytes === file.size).map(({ index }) => index));
+  const saved = new Set(result?.files.filter((file) => file.wanted && file.saved).map(({ index }) => index));
 
   function row(node, parent) {
     const [file] = node.files;

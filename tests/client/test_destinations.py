@@ -1,0 +1,259 @@
+"""Tests that what a destination holds outranks what a home remembers, and that waiting work checks again."""
+
+import errno
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.client.tasks.verify import FixityCheck, next_check_due_time
+from lanternfish.library.library import Library
+from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.runtime import Home, Refused
+from lanternfish.store import LocalDisk
+from tests.client.test_reconciling import VOICES, voices  # noqa: F401
+from tests.client.test_saved_downloads import checked, folder, get  # noqa: F401
+from tests.daemon.test_player import read
+from tests.store.rig import contents, link, linux_only, put, rot
+
+# ruff: noqa: F811
+
+
+def edition(world, tmp_path, number):
+    """Returns the seeder and the link of an edition that has a file with its number."""
+    seeder = SimulatedDaemon(world, tmp_path / f"seeder {number}")
+    path = put(seeder.folder / "voices", {"edition": b"%d" % number})
+    return seeder, seeder.do("share", path=str(path), public=True)["link"]
+
+
+def copy_home(daemon, backup):
+    daemon.kill()
+    shutil.copytree(daemon.home, backup)
+    daemon.start()
+
+
+def restore_home(daemon, backup):
+    daemon.kill()
+    shutil.rmtree(daemon.home)
+    shutil.copytree(backup, daemon.home)
+    daemon.start()
+
+
+def share(owner, path):
+    """Shares a path, and agrees to give out whatever it has gained."""
+    try:
+        return owner.do("share", path=str(path))
+    except Refused as question:
+        return owner.do("share", path=str(path), confirm=str(question).rpartition("--confirm ")[2].split()[0])
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_waiting_update_does_not_undo_a_later_one(world, reader, folder, tmp_path, restored):
+    (_, first), (seeder, second), (_, third) = (edition(world, tmp_path, number) for number in (1, 2, 3))
+    update = {"to": str(folder.parent), "replace": "voices"}
+    reader.do("get", link=first, to=update["to"])
+    seeder.kill()
+    id = reader.call("get", link=second, **update)["id"]
+    copy_home(reader, tmp_path / "backup")
+    (reader if restored else SimulatedDaemon(world, tmp_path / "other")).do("get", link=third, **update)
+    if restored:
+        restore_home(reader, tmp_path / "backup")
+    seeder.start()
+    world.sim.run_until(
+        lambda: reader.client.transfers[id].error or reader.client.transfers[id].is_finished, 300
+    )
+    world.sim.run(150)  # A failed transfer is tried again.
+    assert contents(folder) == {"edition": b"3"}
+    assert "use --update again" in reader.call("summary", id=id)["error"]
+    reader.do("get", link=second, **update)
+    assert contents(folder) == {"edition": b"2"}
+
+
+@pytest.mark.parametrize("fault", ["old home", "full disk"])
+def test_progress_does_not_fall_with_a_home_that_is_behind(world, owner, reader, tmp_path, fault):
+    shared = owner.do("share", path=str(put(owner.folder / "maps", {"sheet": bytes(6_000_000)})), public=True)
+    reader.call("configure", download_limit=200_000)
+    id = reader.call("get", link=shared["link"], to=str(reader.folder / "room"))["id"]
+    copy_home(reader, tmp_path / "backup")
+    reader.full = fault == "full disk"
+    world.sim.run_until(lambda: reader.client.transfers[id].resume_data.verified_bytes > 1_000_000)
+    reported = reader.call("summary", id=id)["verified_bytes"]
+    reader.kill()
+    owner.kill()
+    reader.full = False
+    restore_home(reader, tmp_path / "backup") if fault == "old home" else reader.start()
+    assert reader.run(reader.api._summary(reader.client.transfers[id]))["verified_bytes"] >= reported
+
+
+@pytest.mark.parametrize("decision", ["accept", "share"])
+def test_a_waiting_repair_does_not_undo_an_edit_that_was_kept_meanwhile(
+    world, owner, voices, tmp_path, decision
+):
+    friend = SimulatedDaemon(world, tmp_path / "friend")
+    copy = shutil.copytree(voices, friend.folder / "voices")
+    owner.call("remove", id=owner.do("share", path=voices)["id"])
+    checked(owner, voices)
+    put(Path(voices), {"tape": b"the corrected transcript"})
+    owner.call("verify", paths=[voices], insist=True, patience=100)
+    world.sim.run_until(lambda: owner.client.repairing)
+    world.sim.run(5)
+    if decision == "share":
+        share(owner, voices)
+    else:  # Another command in the same home.
+        options = FixityCheckOptions(accept=True, repair=False)
+        assert FixityCheck(Library(Home(owner.home)), Path(voices), options).verify_and_log()["accepted"]
+    friend.do("share", path=str(copy))
+    world.sim.run_until(lambda: not owner.client.choices.schedules, 300)
+    assert Path(voices, "tape").read_bytes() == b"the corrected transcript"
+    assert (
+        "meanwhile" in [event for event in owner.events if event["event"] == "fixity"][-1]["entry"]["message"]
+    )
+
+
+@pytest.mark.parametrize("seeded", ["latest", "first"])
+def test_rot_is_repaired_from_whichever_link_has_a_seeder(world, owner, voices, tmp_path, seeded):
+    friend = SimulatedDaemon(world, tmp_path / "friend")
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    first = shutil.copytree(voices, friend.folder / "first" / "voices")
+    put(Path(voices), {"interviews/names.csv": b"corrected"})
+    share(owner, voices)
+    latest = shutil.copytree(voices, friend.folder / "latest" / "voices")
+    friend.do("share", path=str(latest if seeded == "latest" else first))
+    rot(Path(voices, "tape"))
+    owner.stream("inspect", path=voices, patience=30)
+    assert contents(Path(voices)) == VOICES | {"interviews/names.csv": b"corrected"}
+
+
+def test_a_file_that_is_withdrawn_and_published_again_is_checked(owner, voices):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    Path(voices, "tape").rename(owner.folder / "withdrawn")
+    share(owner, voices)
+    checked(owner, voices, accept=True)
+    (owner.folder / "withdrawn").rename(Path(voices, "tape"))
+    share(owner, voices)
+    checked(owner, voices)
+    rot(Path(voices, "tape"))
+    assert checked(owner, voices)["damaged"] == ["tape"]
+
+
+@linux_only
+def test_new_files_are_checked_although_a_name_has_changed_its_case(owner, voices):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    share(owner, put(Path(voices), {"second": b"second", "third.WAV": b"third"}))
+    Path(voices, "third.WAV").rename(Path(voices, "third.wav"))
+    share(owner, voices)
+    assert checked(owner, voices)["intact"]
+    rot(Path(voices, "second"))
+    assert checked(owner, voices)["damaged"] == ["second"]
+
+
+@linux_only
+def test_a_published_file_is_checked_although_its_name_collides_with_an_earlier_one(owner, voices):
+    owner.do("share", path=voices)
+    checked(owner, voices)
+    Path(voices, "tape").rename(Path(voices, "TAPE"))
+    share(owner, voices)
+    rot(Path(voices, "TAPE"))
+    assert checked(owner, voices)["changed"] == ["TAPE"]
+
+
+@linux_only
+@pytest.mark.parametrize("how", ["link", "mount point"])
+def test_a_download_on_another_disk_is_checked_and_repaired(reader, get, folder, monkeypatch, how):
+    reader.do("get", **get)
+    disk, rename = folder, LocalDisk.rename
+    if how == "link":
+        (disk := reader.folder / "other disk").mkdir()
+        link(folder, folder.rename(disk / "moved"))
+
+    def rename_within_one_disk(self, old, new):
+        if old.resolve().is_relative_to(disk) != new.resolve().is_relative_to(disk):
+            raise OSError(errno.EXDEV, os.strerror(errno.EXDEV))
+        rename(self, old, new)
+
+    monkeypatch.setattr("lanternfish.store.mounts._listed", lambda: {str(disk)})
+    monkeypatch.setattr(LocalDisk, "rename", rename_within_one_disk)
+    assert checked(reader, folder)["intact"]
+    rot(folder / "tape")
+    reader.stream("inspect", path=str(folder))
+    assert (folder / "tape").read_bytes() == VOICES["tape"] and checked(reader, folder)["intact"]
+
+
+def test_an_error_that_cannot_pass_ends_a_download_with_its_cause(reader, get, folder, monkeypatch):
+    write = LocalDisk.write
+
+    def write_unless_named_tape(disk, path, *arguments):
+        if path.name == "tape":  # This is how exFAT refuses a name that it cannot store.
+            raise OSError(errno.ENOENT, os.strerror(errno.ENOENT), str(path))
+        write(disk, path, *arguments)
+
+    with monkeypatch.context() as patch, pytest.raises(Refused, match=r"tape.*allows these names"):
+        patch.setattr(LocalDisk, "write", write_unless_named_tape)
+        reader.do("get", **get)
+    reader.do("get", **get)
+    assert contents(folder) == VOICES
+
+
+def test_scheduled_checks_go_on_after_the_clock_was_ahead(world, owner, voices, monkeypatch):
+    owner.do("share", path=voices)
+    owner.call("verify", id="voices", every=30, repair=False)
+    with monkeypatch.context() as patch:
+        unix_time = type(owner.client.host).unix_time
+        patch.setattr(type(owner.client.host), "unix_time", lambda *a: unix_time(*a) + 365 * 86400)
+        world.sim.run(70)
+    rot(Path(voices, "tape"))
+    world.sim.run(130)
+    assert owner.call("summary", id="voices")["fixity"]["state"] == "damaged"
+
+
+@pytest.mark.parametrize("logged", ["2999-01-01T00:00:00+00:00", "2027,01-01T00:00:00+00:00"])
+def test_a_check_is_due_now_if_the_last_one_has_an_impossible_date(logged):
+    assert next_check_due_time(logged, 3600, 2e9) == 0
+
+
+def test_a_damaged_line_of_the_log_is_not_shown(world, reader, get, folder):
+    reader.do("get", only=["tape"], **get)
+    assert checked(reader, folder)["part"]
+    log = reader.home / "fixity.log"
+    log.write_text(log.read_text().replace("total_files", "uotal_files"))
+    reader.start()
+    world.sim.run(5)
+    assert reader.call("summary", id="voices")["fixity"]["state"] == "unchecked"
+
+
+@pytest.mark.parametrize("only", [["tape"], []])
+def test_only_a_seeder_of_everything_counts_as_another_copy(world, owner, reader, get, only):
+    put(owner.folder / "holdings" / "voices", {"large": bytes(600_000)})
+    shared = share(owner, owner.folder / "holdings" / "voices")
+    reader.do("get", seed=True, only=only, **get | {"link": shared["link"]})
+    world.sim.run(60)
+    owner.call("count_seeders")
+    world.sim.run(60)
+    summary = owner.call("summary", id="voices")
+    assert (summary["seeders"], summary["at_risk"]) == ((1, True) if only else (2, False))
+
+
+def test_a_deleted_file_is_shown_from_the_network_and_is_not_ticked(reader, get, folder):
+    id = reader.do("get", **get)["id"]
+    (folder / "tape").unlink()
+    reader.start()
+    names = sorted(VOICES)
+    assert {name: read(reader, get["link"], index) for index, name in enumerate(names)} == VOICES
+    ticked = [file["path"] for file in reader.call("files", id=id)["files"] if file["saved"]]
+    assert ticked == [name for name in names if name != "tape"]
+
+
+def test_a_received_file_is_not_ticked_until_it_is_in_its_folder(world, owner, reader):
+    path = put(owner.folder / "maps", {"a": bytes(300_000), "b": bytes(6_000_000)})
+    reader.call("configure", download_limit=200_000)
+    link = owner.do("share", path=str(path), public=True)["link"]
+    task = reader.client.transfers[reader.call("get", link=link, to=str(reader.folder / "room"))["id"]]
+    world.sim.run_until(task.stored_pieces)
+    read(reader, link, 0)
+    first = reader.call("files", id=task.id)["files"][0]
+    assert (first["verified_bytes"], first["saved"]) == (300_000, False)
