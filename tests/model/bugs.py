@@ -13,14 +13,16 @@ from msgspec.structs import replace
 from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.fixity import has_fixity_record
 from lanternfish.client.tasks import verify
+from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.library import library, withheld
 from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.node.user import UserNode
-from lanternfish.store import pieces
+from lanternfish.store import DownloadDestination, LocalDisk, PieceStore, pieces
 from lanternfish.store.dates import ModificationTimes
+from lanternfish.store.place import Place
 from lanternfish.store.update import EditionUpdate
 from lanternfish.swarm.download import AvailabilityCheck
 from tests.model.mirroring import AMPLE, TOO_SMALL
@@ -291,6 +293,85 @@ def removed_share_kills_catalogue_link():
     return [around(Library, "_remove", remove)]
 
 
+# A second process, and a home that is restored.
+
+FIRST_EDITION = call.a_second_process_gets(0, only=False, killed_at=None)
+
+
+@bug(
+    "competing",
+    "unasked",
+    FIRST_EDITION,
+    call.the_seeder_leaves_or_returns(),
+    call.the_daemon_is_asked(1, only=False, seconds=0),
+    call.a_second_process_gets(2, only=False, killed_at=None),
+    call.the_home_is_backed_up(),
+    call.the_seeder_leaves_or_returns(),
+    call.time_passes(20),
+)
+def waiting_update_undoes_later_edition():
+    """An update decides which edition it replaces each time that it starts."""
+    return [patch.object(DownloadTask, "_edition_to_replace", lambda _: None)]
+
+
+@bug(
+    "competing",
+    "progress has fallen",
+    call.the_daemon_is_asked(0, only=False, seconds=0),
+    call.the_home_is_backed_up(),
+    call.time_passes(20),
+    call.the_seeder_leaves_or_returns(),
+    call.the_home_is_restored(0),
+)
+def old_home_reports_stale_progress():
+    """A daemon lists the figures in its home until a download has opened its store."""
+    return [patch.object(DownloadTask, "read_progress_from_ledger", lambda _: None)]
+
+
+@bug("competing", "absent", FIRST_EDITION, call.a_second_process_gets(1, only=False, killed_at=5))
+def killed_update_hides_saved_copy():
+    """Two renames replace an edition, even on a disk that can exchange names."""
+    return [patch.object(LocalDisk, "exchange", lambda *_: False)]
+
+
+@bug(
+    "competing",
+    "an addition has left|holds other data|does not find",
+    FIRST_EDITION,
+    call.notes_are_written(),
+    call.a_second_process_gets(1, only=False, killed_at=7),
+    call.verify(),
+)
+def killed_update_strands_added_files():
+    """Nobody finishes what a killed update had begun."""
+    return [around(Place, "_recover", lambda _, place: place._delete(place._swap_journal))]
+
+
+@bug(
+    "competing",
+    "saved files have left",
+    FIRST_EDITION,
+    call.a_second_process_gets(1, only=True, killed_at=1),
+    call.a_second_process_gets(1, only=True, killed_at=None),
+)
+def killed_update_drops_saved_files():
+    """An update that starts again does not know what it inherits."""
+
+    def inherited(real, destination, *arguments):
+        return real(destination, *arguments) if destination._fresh else []
+
+    return [
+        around(DownloadDestination, "_inherited_files", inherited),
+        patch.object(EditionUpdate, "require_replaceable", lambda *_: None),
+    ]
+
+
+@bug("competing", "saved files have left", FIRST_EDITION, call.the_proofs_rot(), FIRST_EDITION)
+def rotten_proof_removes_intact_file():
+    """A piece whose stored proof is wrong is taken for damaged."""
+    return [patch.object(PieceStore, "_rebuild_proofs", lambda *_: ())]
+
+
 # Wrong answers.
 
 
@@ -335,7 +416,10 @@ def verify_ignores_later_files():
             **options,
         )
 
-    return [around(verify, "load_expected_collection", expected_at)]
+    return [
+        around(verify, "load_expected_collection", expected_at),
+        patch.object(verify, "damaged_files_outside_baseline", lambda *_: []),
+    ]
 
 
 @bug("reading", "a partial copy is shown as saved", call.get(which=0, only=0, fault=None))

@@ -3,6 +3,7 @@
 from hypothesis import HealthCheck, Phase, seed, settings
 from hypothesis.stateful import run_state_machine_as_test
 
+from tests.model.competing import Competing
 from tests.model.mirroring import Mirroring
 from tests.model.nesting import Nesting
 from tests.model.reading import Reading
@@ -15,7 +16,9 @@ class Everything(Sharing, Reading, Mirroring):
     """One daemon that does it all. Each scene alone reaches its own rare states sooner."""
 
 
-SCENES = {scene.__name__.lower(): scene for scene in (Sharing, Reading, Mirroring, Everything, Nesting)}
+SCENES = {
+    scene.__name__.lower(): scene for scene in (Sharing, Reading, Mirroring, Everything, Nesting, Competing)
+}
 
 
 def play(scene: str, *steps) -> None:
