@@ -43,7 +43,8 @@ and otherwise asks for `--replace NAME`. A mirror goes by catalogue and name.
 - *Hard-link the unchanged files into the draft.* A draft is written in place, so mending it would write to a file in
   view.
 - **Copy into a draft, and exchange the whole by two renames.** Chosen: from the draft on it is an ordinary download. It
-  needs room for both editions until it ends, and between the renames the name is absent.
+  needs room for both editions until it ends, and between the renames the name is absent. The two renames have since
+  become [one exchange](bugs/killed_update_hides_saved_copy.md), where the disk can do that.
 
 The earlier edition's record leaves before the new files appear. Otherwise, after a crash, `verify` would hold them to
 the old manifest and undo the update. Cutting the power at every step found one fault: deleted duplicates came back,

@@ -99,7 +99,8 @@ times for each piece. The later rows are too noisy to rank, though reading back 
 So the last four runs were also timed from inside: the slow ones were slow before reading began, and the last third of
 each went between 12% slower and 10% faster than the rest. We put the cost at 2 to 5%, where the processor is the limit.
 One run of the third row spent 1.1 s of it on a gigabyte. A CRC finds accidents; it is no defence against another
-program that means harm, which could as well write a moment after `saved`.
+program that means harm, which could as well write a moment after `saved`. The CRC has since been
+[replaced by the manifest's hashes](bugs/saved_with_same_crc.md).
 
 Reading small files early, and noting each one's time to see later writers, made many-files 37.4 s against 33.7. Reading
 them last makes `publish` take 0.10 s instead of 0.01 for 520 files, and 2.7 s instead of 1.2 for 100,000
