@@ -427,5 +427,5 @@ def partial_copy_is_shown_as_saved():
     """A download of some files does not say that there are others."""
     return [
         patch.object(pieces, "partial_copy_size", lambda *_: None),
-        patch("lanternfish.client.tasks.download.partial_copy_size", lambda *_: None),
+        patch("lanternfish.client.tasks.stored_download.partial_copy_size", lambda *_: None),
     ]
