@@ -41,7 +41,8 @@ circuits.
 ## What we did not do
 
 - **Shed until the process is small again.** Python seldom gives memory back, so that might never end. The room depends
-  on the size alone. The price is that a relay which has once grown may keep lower limits until it restarts.
+  on the size alone. The price is that a relay which has once grown keeps lower limits for a while. At first that
+  lasted [until it restarted](bugs/limits_stay_low_after_a_flood.md).
 - **Allow 5,120 circuits.** It was tried, and the siege looked much better, for the wrong reason: the table was full, so
   the circuits that would have opened 3,000 outgoing links were refused. The siege now checks that its links opened.
 - **Shorten the queue.** It is 24 MiB, but [2,000 circuits](crowd.md) may each have eight cells spared in it.

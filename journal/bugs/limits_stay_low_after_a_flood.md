@@ -7,7 +7,7 @@ process.
 
 **Fix.** A minute after it last shed load, a relay restores its limits and reuses the memory that it has. If it grows by
 another MiB it sheds at once, and waits twice as long. Above 224 MiB the limits stay low, because the bound on memory
-comes first. No attack has taken a relay past 208 MiB.
+comes first.
 
 **Test.** `test_limits_return_to_normal_although_the_process_stays_large` in `tests/relay/test_budget.py`. The siege
 also checks that a newcomer is served after the load.

@@ -1,7 +1,6 @@
 # Old relay lists that arrived in full each kept their own records
 
-**How it showed.** When the siege was given 48 old lists, the relay weighed 72 MiB before any attack, where the budget
-allows 42.
+**How it showed.** When the siege was given 48 old lists, they made the relay 16 MiB heavier than they needed to.
 
 **Cause.** The budget assumes that lists share their unchanged records, which was true only of lists that arrived as
 differences.

@@ -1,127 +1,68 @@
-"""Strangers make one real relay hold all that they can, and its process and socket are weighed.
+"""Strangers make one relay hold all that they can, and its process is weighed.
 
-`brimming.py` fills the tables with entries of the usual weight, on a virtual clock. Here each entry is made
-as heavy as it can be: the strangers never echo a delay stamp, ask for keys that they never use, and ask for
-the relay list 32 times at once. The 3,000 other relays are honest. All are played by one socket, in a network
-namespace of its own, so this needs `unshare` and `ip`. It takes about seven minutes.
+`brimming.py` fills the tables with entries of the usual weight. Here each entry is made as heavy as it can
+be: the strangers never echo a delay stamp, ask for keys that they never use, queue the longest introductions,
+name every old relay list, and ask for the list 32 times at once. The 3,000 other relays echo stamps honestly.
+The relay is the real command, on a virtual clock (`lockstep.py`), so the machine's speed plays no part.
 
-    python -m tests.promises.siege [OTHER_RELAYS]
+    python -m tests.promises.siege
 """
 
 import contextlib
 import copy
 import gc
+import itertools
 import json
-import multiprocessing
-import os
-import re
-import select
 import socket
-import struct
-import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import patch
 
+from lab.rigs.directory import NETWORK, consensus_of, fake_relay
 from lanternfish.crypto import PrivateKey, hybrid
-from lanternfish.directory import Network, Relay, Side, consensus, keys, records
-from lanternfish.directory.messages import ConsensusRequest, MessageType, document_id
-from lanternfish.host import Host, no_op_callback
-from lanternfish.link import CellKind, Links, handshake
+from lanternfish.directory import Relay, Side
+from lanternfish.directory.consensus import Consensus
+from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusRequest, MessageType, document_id
+from lanternfish.directory.relay import cache
+from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
+from lanternfish.host import Host, budget, no_op_callback
+from lanternfish.link import CellKind, Links, acceptor, handshake
 from lanternfish.link.meters import DelayMeter
 from lanternfish.link.outgoing import OutgoingLink
+from lanternfish.link.uplink import MAX_QUEUED_CELLS
 from lanternfish.onion import Circuit
 from lanternfish.onion.layers import PING_COMMAND
-from lanternfish.rendezvous import proof_of_work
-from lanternfish.rendezvous.messages import (
-    CLAIM_SECRET_SIZE,
-    MIN_ANNOUNCEMENT_POW_SCORE,
-    Announcement,
-    ServiceRequest,
-)
+from lanternfish.relay.hop import CIRCUIT_IDLE_TIMEOUT_S
+from lanternfish.rendezvous.descriptors import intro_circuit_id
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES
+from lanternfish.rendezvous.messages import CLAIM_SECRET_SIZE, Announcement, IntroduceStatus, ServiceRequest
+from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWork, ProofOfWorkQuote
+from lanternfish.rendezvous.relay import introduction_point
+from lanternfish.rendezvous.relay.descriptor_store import MAX_STORED_DESCRIPTORS
 from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE, RING_POSITION_SIZE
-from lanternfish.runtime.saved_state import SavedState
-from lanternfish.wire import sizes
+from lanternfish.wire import Address, Extensions, Reader
+from lanternfish.wire.reader import length_prefixed
 from tests.promises.brimming import NOBODY
+from tests.promises.lockstep import STEP_S, LockstepRelay
 
 MAX_MIB = 200  # so that the promised 256 has slack
-ADDRESS, OUR_PORT = ("30.251.0.1", 7400), 7500
-ANNOUNCEMENTS, LINKS, CIRCUITS, HALF_OPEN = 21_000, 5100, 5800, 2100
-IP_PKTINFO = 8
-JUNK = f"""import socket, time
-sock, end = socket.socket(type=socket.SOCK_DGRAM), time.time() + 8
-while time.time() < end:
-    sock.sendto(bytes({sizes.CELL_SIZE}), {ADDRESS})
-"""
-
-
-def announcement(_: int) -> bytes:
-    position, claim = os.urandom(RING_POSITION_SIZE), os.urandom(CLAIM_SECRET_SIZE)
-    while (
-        proof_of_work.proof_of_work_score(position + claim, proof_of_work.NO_POW_SALT, nonce := os.urandom(8))
-        < MIN_ANNOUNCEMENT_POW_SCORE
-    ):
-        pass
-    proof = proof_of_work.ProofOfWork(proof_of_work.NO_POW_SALT, nonce)
-    return Announcement(position, claim, 3600, proof, os.urandom(ENCRYPTED_DESCRIPTOR_SIZE)).encode()
-
-
-class Victim:
-    """The real command. It starts with a list that we have signed, as its only authority."""
-
-    def __init__(self, home: Path, others: list[Relay]) -> None:
-        self._home = home
-        word = self._run("directory", "keygen").strip()
-        network = self._run("network", "create", "--directory", f"{word}@30.250.0.1:7400")
-        (home / "network.toml").write_text(network)
-        (home / "relay.key").write_text((secret := os.urandom(32)).hex())
-        self.relay = Relay(PrivateKey(secret).public, ADDRESS, Side.SEED, 10**6)
-        self.document = self._sign(Network.parse(network), [self.relay, *others])
-        memory = SavedState(home / "relay.db")
-        memory.queue_for_saving({"relay-list": self.document})
-        memory.save()
-        terms = "--listen", "{}:{}".format(*ADDRESS), "--upload", "50Mbit", "--side", "seed", "--json"
-        command = self._command("relay", "--network", str(home / "network.toml"), *terms)
-        self.process = subprocess.Popen(**command, stdout=subprocess.DEVNULL)
-        while not list((home / "run").glob("*.sock")):
-            assert self.process.poll() is None, "the relay did not start"
-            time.sleep(0.05)
-
-    def status(self) -> dict:
-        return json.loads(self._run("status", "--json"))
-
-    def weigh(self) -> tuple[float, float, float]:
-        """In MiB: the total, the process, and what waits in its socket."""
-        status = Path(f"/proc/{self.process.pid}/status").read_text()
-        resident = int(re.findall(r"VmRSS:\s*(\d+)", status)[0]) / 1024
-        rows = [row.split() for row in Path("/proc/net/udp").read_text().splitlines()[1:]]
-        queues = [row[4].split(":") for row in rows if row[1].endswith(f":{ADDRESS[1]:04X}")]
-        queued = sum(int(size, 16) for both in queues for size in both) / 2**20
-        return round(resident + queued, 1), round(resident, 1), round(queued, 1)
-
-    def _sign(self, network: Network, relays: list[Relay]) -> bytes:
-        rows = tuple(sorted(map(records.encode_relay, relays)))
-        digest = records.digest_records(rows)
-        header = consensus.ConsensusHeader(
-            int(time.time()), network, None, (consensus.NO_RANDOM_COMMITMENT,), digest
-        )
-        signer = keys.AuthoritySecret(bytes.fromhex((self._home / "directory.key").read_text()))
-        return consensus.Consensus(
-            consensus.SignedHeader(header, {0: signer.sign(header.bytes_to_sign)}), rows
-        ).encode_document()
-
-    def _command(self, *words: str) -> dict:
-        env = {name: value for name, value in os.environ.items() if not name.startswith("LANTERNFISH")}
-        env["LANTERNFISH_HOME"] = str(self._home)
-        return {"args": [sys.executable, "-m", "lanternfish", *words], "env": env}
-
-    def _run(self, *words: str) -> str:
-        return subprocess.check_output(**self._command(*words), text=True, timeout=120)
+# No datagram passes through the relay's socket, so its receive buffer is taken to be full all the time.
+FULL_SOCKET_MIB = 2 * budget.SOCKET_BUFFER_MEMORY_SHARE.max_entries / budget.MIB
+KEY = PrivateKey(bytes(range(32)))
+VICTIM = Relay(KEY.public, ("30.251.0.1", 7400), Side.SEED, 10**6)
+PORT = 7500
+OTHER_RELAYS, ANNOUNCEMENTS, LINKS, CIRCUITS, HALF_OPEN = 3000, 21_000, 5100, 5800, 2100
+CHURN_PER_LIST = 25  # That is 5% an hour, with which the differences from old lists overfill the cache.
+# Announcements and introductions arrive through a few of the other relays, whose allowance is the largest.
+CARRIERS = 12
+# That allowance is enough to keep the queues of this many introduction circuits full.
+FLOODED_INTRO_CIRCUITS, INTRODUCTIONS_PER_S = 80, 420
+RECOVERY_S = CIRCUIT_IDLE_TIMEOUT_S + 10  # The circuits of strangers who vanish must first expire.
 
 
 class Deaf(OutgoingLink):
@@ -135,154 +76,225 @@ class Deaf(OutgoingLink):
 class Siege:
     """Each attack yields after every step, so that `phase` can set its pace."""
 
-    def __init__(self, victim: Victim, others: dict[bytes, PrivateKey]) -> None:
-        self.peak = victim.weigh()
-        self.held: dict[int, Circuit] = {}
-        self._victim = victim
-        self._host = Host(Random(2))
-        self._socket = socket.socket(type=socket.SOCK_DGRAM)
-        self._socket.setsockopt(socket.SOL_IP, IP_PKTINFO, 1)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-        self._socket.bind(("", OUR_PORT))
-        self._bots: dict[bytes, Links] = {}
-        self._fellows = {ip: self._links_at(ip, key) for ip, key in others.items()}
+    def __init__(self, victim: LockstepRelay) -> None:
+        self.now = 0.0
+        self.most: dict[str, float] = {}  # The most that each of the relay's tables has held.
         self.honest = False  # whoever is reading a cell
+        self._victim = victim
+        self._random = Random(2)
+        self._host = Host(self._random)
+        self._sent: list[tuple[bytes, Address]] = []
+        self._bots: dict[Address, Links] = {}
+        self._held: dict[int, Circuit] = {}
+        self._lists: list[Consensus] = []
+        keys = {address_of(200, number): PrivateKey.generate(self._random) for number in range(OTHER_RELAYS)}
+        self._fellows = {address: self._links_at(address, key) for address, key in keys.items()}
+        self._carriers = itertools.cycle(list(self._fellows.values())[:CARRIERS])
+        self._listed = [
+            Relay(key.public, address, Side.SEED, 10**6, extensions=onion_key(key.public))
+            for address, key in keys.items()
+        ]
 
-    def phase(self, name: str, rate: float, steps: Iterator[object]) -> None:
-        began = time.monotonic()
+    def phase(self, name: str, rate: float, steps: Iterator[object]) -> dict:
+        began, began_really = self.now, time.monotonic()
         for count, _ in enumerate(steps, 1):
-            if count % 20 == 0:
-                self._listen_until(max(began + count / rate, time.monotonic() + 10 / rate))
-            if count % 500 == 0:
-                self.peak = max(self.peak, self._victim.weigh())
-        self._listen_until(time.monotonic() + 1)
-        self.peak = max(self.peak, weight := self._victim.weigh())
-        circuits = sum(circuit.is_open for circuit in self.held.values())
-        print(f"{name}: {time.monotonic() - began:.0f} s, {circuits} circuits open, MiB {weight}", flush=True)
+            self.run_until(began + count / rate)
+        self.run_until(self.now + 1)
+        status = self._look()
+        took = f"{self.now - began:.0f} s ({time.monotonic() - began_really:.0f} s really)"
+        print(f"{name}: {took}, {status['circuits']} circuits, {status['resident_mib']} MiB", flush=True)
+        return status
 
-    def announce(self, bodies: list[bytes]) -> Iterator[object]:
-        everyone = [self._bot(bytes([30, 0, number, 1])) for number in range(250)]
-        for number, body in enumerate(bodies):
-            circuit = self._build(everyone[number % len(everyone)], ServiceRequest.ANNOUNCE, body)
-            circuit._on_open = lambda reply, now, circuit=circuit: circuit.close(now)
-            yield
+    def run_until(self, end: float) -> None:
+        while self.now + STEP_S <= end:
+            self._host.timers.fire_due_timers(self.now)
+            answers = self._victim.step(self.now, self._sent)
+            self._sent.clear()
+            self.now += STEP_S
+            for datagram, address in answers:
+                self.honest = address in self._fellows
+                if links := (self._fellows if self.honest else self._bots).get(address):
+                    links.receive(datagram, VICTIM.address, self.now)
+            if self.now % 0.5 < STEP_S:
+                self._look()
+
+    def publish_lists(self) -> Iterator[object]:
+        count = cache.MAX_CACHED_CONSENSUSES
+        gone = [fake_relay(n, extensions=onion_key(bytes(32))) for n in range(CHURN_PER_LIST * (count - 1))]
+        for age in reversed(range(count)):
+            relays = [VICTIM, *gone[: CHURN_PER_LIST * age], *self._listed[CHURN_PER_LIST * age :]]
+            self._lists.append(consensus_of(relays, int(time.time()) - 600 * age))
+            yield self._victim.adopt(self.now, self._lists[-1].encode_document())
+
+    def announce(self) -> Iterator[object]:
+        for _ in range(ANNOUNCEMENTS):
+            sizes = RING_POSITION_SIZE, CLAIM_SECRET_SIZE, ENCRYPTED_DESCRIPTOR_SIZE
+            position, claim, sealed = map(self._random.randbytes, sizes)
+            body = Announcement(position, claim, 3600, ProofOfWork(NO_POW_SALT, bytes(8)), sealed).encode()
+            yield self._request(ServiceRequest.ANNOUNCE, body)
 
     def hold(self) -> Iterator[object]:
-        for number in range(CIRCUITS):
-            links = self._bot(bytes([30, *divmod(number % LINKS, 250), 1]))
-            self.held[number] = self._build(links, ServiceRequest.LISTEN, os.urandom(CLAIM_SECRET_SIZE))
-            yield
+        """Asks for each circuit, and once more for those that were refused."""
+        for number in list(range(CIRCUITS)) * 2:
+            if number not in self._held or self._held[number].closed:
+                links = self._bot(address_of(0, number % LINKS))
+                self._held[number] = self._build(links, ServiceRequest.LISTEN, claim_of(number))
+                yield
 
     def rekey(self) -> Iterator[object]:
-        key = self._victim.relay.key
         for links in self._bots.values():
-            if (link := links.connect(ADDRESS, key, now := time.monotonic())).is_open:
-                initiator = hybrid.Initiator(key, handshake.REKEY_PROLOGUE, self._host.random)
+            if (link := links.connect(VICTIM.address, VICTIM.key, self.now)).is_open:
+                initiator = hybrid.Initiator(VICTIM.key, handshake.REKEY_PROLOGUE, self._random)
                 for body in handshake.split_rekey_message(initiator.message):
-                    yield link._control.push(CellKind.REKEY, body, now)
+                    yield link._control.push(CellKind.REKEY, body, self.now)
 
     def ping(self, rounds: int) -> Iterator[object]:
-        for circuit in list(self.held.values()) * rounds:
-            yield circuit.send(PING_COMMAND, b"", time.monotonic())
+        for circuit in list(self._held.values()) * rounds:
+            yield circuit.send(PING_COMMAND, b"", self.now)
 
-    def extend(self, listed: list[Relay]) -> Iterator[object]:
-        for links, other in zip(self._bots.values(), listed, strict=False):
+    def extend(self) -> Iterator[object]:
+        for links, other in zip(self._bots.values(), self._listed, strict=False):
             circuit = self._build(links, ServiceRequest.LISTEN, b"", other)
-            yield self._host.timer(circuit.close, time.monotonic() + 0.3)
+            yield self._host.timer(circuit.close, self.now + 0.3)
 
     def half_open(self) -> Iterator[object]:
         for number in range(HALF_OPEN):
-            links = self._bot(bytes([30, 100 + number // 250, number % 250, 1]))
-            yield Deaf(links, ADDRESS, self._victim.relay.key, time.monotonic())
+            yield Deaf(self._bot(address_of(100, number)), VICTIM.address, VICTIM.key, self.now)
 
     def ask(self) -> Iterator[object]:
-        question = ConsensusRequest(
-            0, bytes(32), document_id(self._victim.document), tuple(range(32))
-        ).encode()
-        for links in list(self._bots.values())[:LINKS]:
-            link = links.connect(ADDRESS, self._victim.relay.key, time.monotonic())
-            for _ in range(32):
-                yield link.send_message(MessageType.ASK, question, time.monotonic())
+        """Each stranger asks for the difference from an old list, and then for the whole list."""
+        whole = document_id(self._lists[-1].encode_document())
+        question = ConsensusRequest(0, bytes(32), whole, tuple(range(32))).encode()
+        for links, old in zip(list(self._bots.values())[:LINKS], itertools.cycle(self._lists)):
+            link = links.connect(VICTIM.address, VICTIM.key, self.now)
+            first = ConsensusRequest(old.serial, old.header.digest, NO_DOCUMENT_ID, (0,)).encode()
+            for body in first, *[question] * 32:
+                yield link.send_message(MessageType.ASK, body, self.now)
 
-    def _bot(self, ip: bytes) -> Links:
-        if ip not in self._bots:
-            self._bots[ip] = self._links_at(ip, None)
-        return self._bots[ip]
+    def introduce(self) -> Iterator[object]:
+        salt = NO_POW_SALT
 
-    def _links_at(self, ip: bytes, key: PrivateKey | None) -> Links:
-        host, source = copy.copy(self._host), [(socket.SOL_IP, IP_PKTINFO, struct.pack("I4s4s", 0, ip, ip))]
-        host.outbox = SimpleNamespace(append=lambda sent: self._socket.sendmsg([sent[0]], source, 0, ADDRESS))
+        def hear(reply: bytes) -> None:
+            nonlocal salt
+            if reply[0] != IntroduceStatus.NO_INTRO_CIRCUIT:
+                salt = ProofOfWorkQuote.read(Reader(reply[1:])).salt
+
+        numbers = [number for number, circuit in self._held.items() if circuit.is_open][
+            :FLOODED_INTRO_CIRCUITS
+        ]
+        for turn in range(int(1.3 * introduction_point.MAX_REMEMBERED_PROOFS)):
+            start = (
+                intro_circuit_id(claim_of(numbers[turn % len(numbers)]))
+                + ProofOfWork(salt, turn.to_bytes(8)).encode()
+            )
+            yield self._request(
+                ServiceRequest.INTRODUCE, start + length_prefixed(bytes(MAX_INTRODUCTION_BYTES)), hear
+            )
+
+    def serves_newcomers_after_the_load(self) -> bool:
+        """Everybody vanishes, and `RECOVERY_S` later ten new users each ask for a circuit."""
+        self._bots, self._fellows, self._host = {}, {}, Host(self._random)
+        self.run_until(self.now + RECOVERY_S)
+        circuits = [
+            self._build(
+                self._bot(address_of(150, number)), ServiceRequest.LISTEN, claim_of(CIRCUITS + number)
+            )
+            for number in range(10)
+        ]
+        self.run_until(self.now + 2)
+        return all(circuit.is_open for circuit in circuits) and self._look()["memory_room"] == 1
+
+    def _look(self) -> dict:
+        status = self._victim.status(self.now)
+        for name, value in (status | status["links"]).items():
+            if isinstance(value, int | float):
+                self.most[name] = max(value, self.most.get(name, 0))
+        return status
+
+    def _bot(self, address: Address) -> Links:
+        if address not in self._bots:
+            self._bots[address] = self._links_at(address, None)
+        return self._bots[address]
+
+    def _links_at(self, address: Address, key: PrivateKey | None) -> Links:
+        host = copy.copy(self._host)  # one clock for all, but each has its own address
+        host.outbox = SimpleNamespace(append=lambda sent: self._sent.append((sent[0], address)))
         return Links(host, identity=key, ceiling=1e7)
 
+    def _request(self, request: ServiceRequest, body: bytes, hear: Callable = no_op_callback) -> None:
+        def answered(reply: bytes, now: float) -> None:
+            hear(reply)
+            circuit.close(now)
+
+        circuit = self._build(next(self._carriers), request, body)
+        circuit._on_open = answered
+
     def _build(self, links: Links, request: ServiceRequest, body: bytes, *beyond: Relay) -> Circuit:
-        now, path = time.monotonic(), [self._victim.relay, *beyond]
-        link = links.connect(ADDRESS, path[0].key, now)
-        return Circuit(
-            links.host,
-            NOBODY,
-            link,
-            path,
-            bytes([request]) + body,
-            now,
-            no_op_callback,
-            no_op_callback,
-            no_op_callback,
-        )
-
-    def _listen_until(self, end: float) -> None:
-        while True:
-            with contextlib.suppress(BlockingIOError):
-                for _ in range(500):
-                    datagram, [(_, _, info)], _, source = self._socket.recvmsg(2000, 64, socket.MSG_DONTWAIT)
-                    self.honest = (ip := info[8:12]) in self._fellows
-                    if links := (self._fellows if self.honest else self._bots).get(ip):
-                        links.receive(datagram, source, time.monotonic())
-            self._host.timers.fire_due_timers(now := time.monotonic())
-            if now >= end:
-                return
-            select.select([self._socket], [], [], min(0.005, end - now))
+        link, ignore = links.connect(VICTIM.address, VICTIM.key, self.now), no_op_callback
+        path, inner = [VICTIM, *beyond], bytes([request]) + body
+        return Circuit(links.host, NOBODY, link, path, inner, self.now, ignore, ignore, ignore)
 
 
-def measure(home: Path, other_relays: int) -> float:
-    """The most that the relay weighed, in MiB."""
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    subprocess.run(["ip", "route", "add", "local", "30.0.0.0/8", "dev", "lo"], check=True)
-    with multiprocessing.get_context("fork").Pool(3) as pool:
-        bodies = pool.map(announcement, range(ANNOUNCEMENTS), 100)
-    addresses = [bytes([30, 200 + number // 250, number % 250, 1]) for number in range(other_relays)]
-    others = {ip: PrivateKey(os.urandom(32)) for ip in addresses}
-    listed = [Relay(others[ip].public, (socket.inet_ntoa(ip), OUR_PORT), Side.SEED, 10**6) for ip in others]
+def address_of(block: int, number: int) -> Address:
+    return f"30.{block + number // 250}.{number % 250}.1", PORT
+
+
+def claim_of(number: int) -> bytes:
+    return number.to_bytes(CLAIM_SECRET_SIZE)
+
+
+def onion_key(public: bytes) -> Extensions:
+    return Extensions({ONION_KEY_EXTENSION_TYPE: public})
+
+
+def _free_port() -> int:
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+def measure(home: Path) -> float:
+    """The most that the relay weighed, in MiB. Raises AssertionError if the siege did not fill the relay."""
+    (home / "network.toml").write_text(NETWORK.to_toml())
+    (home / "relay.key").write_text(KEY.secret.hex())
+    options = "--listen", f"127.0.0.1:{_free_port()}", "--announce", "{}:{}".format(*VICTIM.address)
     with contextlib.ExitStack() as stack:
-        victim = Victim(home, listed)
-        stack.enter_context(victim.process)
-        stack.callback(victim.process.kill)
-        siege, read = Siege(victim, others), DelayMeter.read
+        victim = LockstepRelay(home, *options, "--upload", "50Mbit", "--side", "seed")
+        stack.callback(victim.close)
+        siege, read = Siege(victim), DelayMeter.read
         stack.enter_context(patch.object(DelayMeter, "read", lambda *a: read(*a) if siege.honest else None))
         gc.disable()
-        print("MiB are (total, resident, socket). Idle:", siege.peak)
-        siege.phase("announcements", 280, siege.announce(bodies))
+        stack.callback(gc.enable)
+        siege.phase("eight hours of relay lists", 50, siege.publish_lists())
+        siege.phase("announcements", 280, siege.announce())
         siege.phase("links and mailboxes", 180, siege.hold())
         siege.phase("new keys, never used", 500, siege.rekey())
         siege.phase("pings whose stamps are not echoed", 3600, siege.ping(56))
-        siege.phase("a circuit towards each listed relay", 200, siege.extend(listed))
+        siege.phase("a circuit towards each listed relay", 100, siege.extend())
         siege.phase("half-open handshakes", 150, siege.half_open())
-        siege.phase("asking for the relay list", 1800, siege.ask())
-        siege.phase("flood", 50_000, siege.ping(25))
-        with subprocess.Popen([sys.executable, "-c", JUNK]):
-            siege.phase("flood, with junk to fill the socket", 50_000, siege.ping(25))
-        status = victim.status()
-        print({name: status.get(name) for name in ("circuits", "links", "circuits_refused", "memory_room")})
-        print("pauses:", json.dumps(status["pauses"]))
-        print("peak MiB:", siege.peak)
+        siege.phase("asking for old lists and the whole list", 1800, siege.ask())
+        siege.phase("introductions", INTRODUCTIONS_PER_S, siege.introduce())
+        status = siege.phase("flood", 50_000, siege.ping(50))
+        print(json.dumps(status), json.dumps(siege.most), sep="\n")
+
         # A relay that turned an attack away at the door would be light for the wrong reason.
         assert status["circuits"] > 0.9 * CIRCUITS, "the circuits were not held"
-        assert status["links"]["links"] > 0.9 * (LINKS + min(other_relays, 3000)), "the links were not opened"
-        return siege.peak[0]
+        assert status["links"]["links"] > 0.9 * (LINKS + OTHER_RELAYS), "the links were not opened"
+        limits = {
+            "announcements": MAX_STORED_DESCRIPTORS,
+            "half_open": acceptor.MAX_HALF_OPEN_LINKS,
+            "document_parts": cache.MAX_CACHED_DOCUMENT_PARTS,
+            "introductions": FLOODED_INTRO_CIRCUITS * introduction_point.MAX_QUEUED_PER_INTRO_CIRCUIT,
+            "spent_proofs": introduction_point.MAX_REMEMBERED_PROOFS,
+            "queued_cells": MAX_QUEUED_CELLS,
+        }
+        for name, limit in limits.items():
+            assert siege.most[name] > 0.9 * limit, f"{name} reached only {siege.most[name]} of {limit}"
+        assert siege.serves_newcomers_after_the_load()
+        return siege.most["peak_mib"] + FULL_SOCKET_MIB
 
 
 if __name__ == "__main__":
-    if not os.environ.get("OWN_NETWORK"):
-        os.environ["OWN_NETWORK"] = "1"
-        os.execvp("unshare", ["unshare", "-n" if os.getuid() == 0 else "-rn", *sys.orig_argv])
     with tempfile.TemporaryDirectory() as folder:
-        sys.exit(measure(Path(folder), int(sys.argv[1]) if sys.argv[1:] else 3000) >= MAX_MIB)
+        print("peak MiB, with a full socket:", peak := measure(Path(folder)))
+    sys.exit(peak >= MAX_MIB)
