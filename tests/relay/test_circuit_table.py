@@ -266,12 +266,12 @@ def test_a_replayed_create_is_not_acted_on_after_a_restart(age_s, stops_gently):
 def test_the_saved_memory_of_creates_is_bounded_and_keeps_the_newest():
     memory, creates = {}, [b"\0" + number.to_bytes(8) for number in range(100_000)]
     for start in range(0, len(creates), 20_000):
-        seen = replays.SavedReplayCache(Host(Random(1), 0, memory))
+        log = replays.ReplayLog(host := Host(Random(1), 0, memory))
         for create in creates[start : start + 20_000]:
-            seen.add(create, 0)
-        seen.save(0)
-        memory = seen._host._memory
-    seen = replays.SavedReplayCache(Host(Random(1), 0, memory))
+            log.append(create, 0)
+        log.save(0)
+        memory = memory | host.unsaved
+    seen = replays.ReplayLog(Host(Random(1), 0, memory)).restore_cache()
     assert all(create in seen for create in creates[-replays.REPLAY_CACHE_ENTRIES_PER_GENERATION :])
     assert creates[0] not in seen and sum(map(len, memory.values())) < 600_000
 

@@ -21,7 +21,7 @@ from lanternfish.relay.hop import Hop
 from lanternfish.relay.last_hop import LastHop
 from lanternfish.relay.next_hops import NextHopHandshake, NextHops
 from lanternfish.relay.padding import DelayLine, PaddedForwardingHop
-from lanternfish.relay.replays import SavedReplayCache
+from lanternfish.relay.replays import ReplayLog
 from lanternfish.wire import Address, Malformed
 
 IDLE_CIRCUIT_SWEEP_INTERVAL_S = 3.0
@@ -50,7 +50,8 @@ class CircuitTable:
         self._directory_client = directory_client
         self._services = services
         self._admission = AdmissionControl(host, links)
-        self._replays = SavedReplayCache(host)
+        self._replay_log = ReplayLog(host)
+        self._replays = self._replay_log.restore_cache()
         self._next_hops = NextHops(links)
         self._delay_line = DelayLine(host)
         self._unknown_circuits = UnknownCircuitResponder(links)
@@ -73,7 +74,7 @@ class CircuitTable:
         """Stops admitting circuits, and closes the existing circuits within `SHUTDOWN_DRAIN_TIME_S`."""
         if not self._admission.leaving:
             self._admission.leaving = True
-            self._replays.save(now)
+            self._replay_log.save(now)
             self._drained_by = now + SHUTDOWN_DRAIN_TIME_S
             self._drainer.set(now)
 
@@ -133,7 +134,8 @@ class CircuitTable:
             self.host.drops["bad CREATE"] += 1
             self._unknown_circuits.answer(link, circuit_id, CellKind.DESTROY, b"", now)
             return
-        self._replays.add(create, now)
+        self._replays.add(create)
+        self._replay_log.append(create, now)
         self._admitted += 1
         if proposed.depth:
             transit = (

@@ -32,34 +32,31 @@ class ReplayCache:
         return fingerprint in self._newer or fingerprint in self._older
 
     def add(self, create: bytes) -> None:
-        self._remember(_fingerprint(create))
+        self.add_fingerprint(_fingerprint(create))
 
-    def _remember(self, fingerprint: int) -> None:
+    def add_fingerprint(self, fingerprint: int) -> None:
         if len(self._newer) >= REPLAY_CACHE_ENTRIES_PER_GENERATION:
             self._older, self._newer = self._newer, set()
         self._newer.add(fingerprint)
 
 
-class SavedReplayCache:
-    """A replay cache that outlasts a restart, as the onion keys that open the CREATE cells do."""
+class ReplayLog:
+    """Saves what a replay cache holds, so that it outlasts a restart as the onion keys do."""
 
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._cache = ReplayCache()
         self._timer = host.timer(self.save)
-        saved = (host.load_saved_value(SAVED_REPLAY_PAGE_KEY.format(slot)) for slot in range(SAVED_PAGES))
-        pages = sorted(filter(None, saved))
-        for page in pages:
-            for start in range(_PAGE_NUMBER_BYTES, len(page), _FINGERPRINT_BYTES):
-                self._cache._remember(int.from_bytes(page[start : start + _FINGERPRINT_BYTES]))
         # The newest page: its serial number, and then its fingerprints.
-        self._page = pages[-1] if pages else bytes(_PAGE_NUMBER_BYTES)
+        self._page = max(self._saved_pages(), default=bytes(_PAGE_NUMBER_BYTES))
 
-    def __contains__(self, create: bytes) -> bool:
-        return create in self._cache
+    def restore_cache(self) -> ReplayCache:
+        cache = ReplayCache()
+        for page in sorted(self._saved_pages()):
+            for start in range(_PAGE_NUMBER_BYTES, len(page), _FINGERPRINT_BYTES):
+                cache.add_fingerprint(int.from_bytes(page[start : start + _FINGERPRINT_BYTES]))
+        return cache
 
-    def add(self, create: bytes, now: float) -> None:
-        self._cache.add(create)
+    def append(self, create: bytes, now: float) -> None:
         if len(self._page) >= _PAGE_NUMBER_BYTES + FINGERPRINTS_PER_PAGE * _FINGERPRINT_BYTES:
             self.save(now)
             self._page = (self._page_number + 1).to_bytes(_PAGE_NUMBER_BYTES)
@@ -68,6 +65,10 @@ class SavedReplayCache:
 
     def save(self, now: float) -> None:
         self._host.save_value(SAVED_REPLAY_PAGE_KEY.format(self._page_number % SAVED_PAGES), self._page)
+
+    def _saved_pages(self) -> list[bytes]:
+        keys = map(SAVED_REPLAY_PAGE_KEY.format, range(SAVED_PAGES))
+        return list(filter(None, map(self._host.load_saved_value, keys)))
 
     @property
     def _page_number(self) -> int:
