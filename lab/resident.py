@@ -14,7 +14,7 @@ from lab.records import Recorder
 from lab.workload import Member
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Network, Side
-from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY as RELAY_LIST
+from lanternfish.host import SAVED_CONSENSUS_KEY as RELAY_LIST
 from lanternfish.host import Event, Node
 from lanternfish.manifest import ShareUri
 from lanternfish.node.authority import AuthorityNode

@@ -15,8 +15,8 @@ from lab.options import new_parser
 from lab.rigs.directory import NETWORK, ConsensusServer, Newcomer, consensus_of, fake_relay, secret
 from lab.workload import percentile
 from lab.world import Original, World
-from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
+from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.link import uplink
 from lanternfish.wire.extensions import Extensions
 

@@ -10,7 +10,7 @@ from lab.processor import CpuLimitedMachine, metered
 from lab.rigs.directory import NETWORK, consensus_of, fake_relay
 from lab.weather import ROUGH
 from lanternfish.directory.client import DirectoryClient
-from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
+from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.link import Links
 from tests.directory.test_rush import ConsensusServer, Newcomer
 

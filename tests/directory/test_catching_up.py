@@ -10,9 +10,9 @@ from lab.rigs.directory import (
     production_federation,
     run_to_second,
 )
-from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.messages import ConsensusPart, document_id
 from lanternfish.directory.periods import DAY, HOUR, MINUTE
+from lanternfish.host import SAVED_CONSENSUS_KEY
 from tests.directory.test_attackers import serve
 
 

@@ -7,7 +7,7 @@ from lab.rigs.directory import Federation, directory_client, listing, saturate
 from lab.weather import ROUGH, WORST_IN_PAIRS
 from lab.world import Original, World
 from lanternfish.directory import Network, Side
-from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
+from lanternfish.host import SAVED_CONSENSUS_KEY
 
 
 def contacts(federation, machine):

@@ -17,7 +17,6 @@ from lab.rigs.directory import (
     secret,
 )
 from lanternfish.directory import periods
-from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.consensus import Consensus
 from lanternfish.directory.messages import (
     MAX_PARTS_PER_REQUEST,
@@ -26,6 +25,7 @@ from lanternfish.directory.messages import (
     MessageType,
 )
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
+from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.link import CELL_WIRE_BYTES, Links
 from lanternfish.wire import NO_EXTENSIONS
 

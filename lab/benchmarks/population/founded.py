@@ -11,10 +11,9 @@ from lab.shards import Shard
 from lab.simulator import SOCKET_BUFFER
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import AuthoritySecret, Network, Relay, Side, format_address
-from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY
 from lanternfish.directory.relay import onion_keys
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
-from lanternfish.host import Host, Node
+from lanternfish.host import SAVED_CONSENSUS_KEY, Host, Node
 from lanternfish.node.authority import AuthorityNode
 from lanternfish.node.relay import RelayNode
 from lanternfish.wire import NO_EXTENSIONS

@@ -7,10 +7,21 @@ their requests for I/O on their `Host`. A driver performs those requests: `runti
 
 from lanternfish.host.bounds import TokenBucket, evict_oldest_entries
 from lanternfish.host.coroutines import ConditionVariable, Semaphore, Task, TaskGroup
-from lanternfish.host.host import BlockingJob, Closable, Event, Host, Node, no_op_callback
+from lanternfish.host.host import (
+    RESERVE_CONSENSUS_KEY,
+    SAVED_CONSENSUS_KEY,
+    BlockingJob,
+    Closable,
+    Event,
+    Host,
+    Node,
+    no_op_callback,
+)
 from lanternfish.host.timers import Timer, TimerQueue
 
 __all__ = [
+    "RESERVE_CONSENSUS_KEY",
+    "SAVED_CONSENSUS_KEY",
     "BlockingJob",
     "Closable",
     "ConditionVariable",

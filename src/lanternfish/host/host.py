@@ -16,6 +16,10 @@ MAX_SLOW_TURNS = 64  # This many slow iterations of the event loop are remembere
 Event = dict[str, Any]
 SECRET_SIZE = 32
 
+# The saved value for which the driver reserves disk space, because a node must never go back to an older
+# consensus. If it was ever saved there, the next start finds that copy, newer or older, under the second key.
+SAVED_CONSENSUS_KEY, RESERVE_CONSENSUS_KEY = "relay-list", "relay-list-reserve"
+
 
 def no_op_callback(*_: object) -> None:
     """A callback that does nothing. Assigning it over another callback releases that callback's owner."""

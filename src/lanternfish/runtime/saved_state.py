@@ -8,7 +8,9 @@ import zlib
 from pathlib import Path
 
 from lanternfish import system
+from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
+from lanternfish.runtime.reserve import DiskReserve
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ class SavedState:
         self._noting = threading.Lock()
         self._saving = threading.Lock()
         self._failing = False
+        self._reserve = DiskReserve(path)
 
     def load(self) -> dict[str, bytes]:
         """Loads every intact value, even from a damaged file.
@@ -54,6 +57,8 @@ class SavedState:
             )
             self.queue_for_saving(values)
             self.save()
+        if reserved := self._reserve.load():
+            values[RESERVE_CONSENSUS_KEY] = reserved
         return values
 
     def _read(self, values: dict[str, bytes]) -> bool:
@@ -113,6 +118,11 @@ class SavedState:
                 self._failing = True
                 with self._noting:
                     self._unsaved = values | self._unsaved
+            if consensus := values.get(SAVED_CONSENSUS_KEY):
+                if self._failing:
+                    self._reserve.save(consensus)
+                else:
+                    self._reserve.make_room(len(consensus))
             return not self._failing
 
     def _connect(self) -> sqlite3.Connection:
@@ -124,6 +134,8 @@ class SavedState:
             # Deleted values are overwritten, so that old onion keys do not remain in the database's free
             # pages.
             database.execute("PRAGMA secure_delete = ON")
+            # By default the journal's deletion is not synced, so a power cut could undo the last commit.
+            database.execute("PRAGMA synchronous = EXTRA")
             if not _has_checksums(database):
                 with database:
                     # The write lock is taken first, because another process may be upgrading the table at the

@@ -11,12 +11,12 @@ from lanternfish.directory.authority.catching_up import CatchUp
 from lanternfish.directory.authority.gossip import Gossip
 from lanternfish.directory.authority.reachability import ReachabilityTester
 from lanternfish.directory.authority.voting import Voting
-from lanternfish.directory.client.client import SAVED_CONSENSUS_KEY, AddressAndKey, DirectoryClient
+from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
 from lanternfish.directory.keys import AuthoritySecret
 from lanternfish.directory.network import AuthorityInfo, Network
 from lanternfish.directory.relay.cache import DirectoryCache
 from lanternfish.directory.versions import UpgradeAdvice
-from lanternfish.host import Host
+from lanternfish.host import SAVED_CONSENSUS_KEY, Host
 from lanternfish.link import Links
 from lanternfish.wire import Address, Malformed, Reader
 

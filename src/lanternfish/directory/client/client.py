@@ -13,6 +13,7 @@ The local clock may be wrong by hours without affecting any of this.
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from lanternfish.directory.addresses import is_ipv6
@@ -24,11 +25,10 @@ from lanternfish.directory.network import Network
 from lanternfish.directory.periods import DAY, HOUR, MINUTE, timings_for_network
 from lanternfish.directory.relays import Relay, RelayList, relay_id
 from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS, UpgradeAdvice
-from lanternfish.host import Host
+from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY, Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Address, Malformed, Reader
 
-SAVED_CONSENSUS_KEY = "relay-list"
 TRY_NEXT_SOURCE_AFTER_S = 1.0
 # A full consensus is downloaded from one source at a time. Another source is added each time this many
 # seconds pass.
@@ -246,17 +246,16 @@ class DirectoryClient:
             listener(consensus, now)
 
     def _restore(self, now: float) -> None:
-        try:
-            consensus = self.consensus.parse_and_verify_next(
-                self._host.load_saved_value(SAVED_CONSENSUS_KEY) or b""
-            )
-            self._relays = decode_relay_records(consensus.records, {})
-        except Malformed:
-            # Nothing usable was saved: this is a first start, or the saved consensus belongs to another
-            # network or has an older format.
+        for key in SAVED_CONSENSUS_KEY, RESERVE_CONSENSUS_KEY:
+            # Nothing usable is saved at a first start, or if the saved consensus belongs to another network.
+            with suppress(Malformed):
+                consensus = self.consensus.parse_and_verify_next(self._host.load_saved_value(key) or b"")
+                if consensus.supersedes(self.consensus):
+                    self._relays = decode_relay_records(consensus.records, {})
+                    self.consensus = consensus
+        if not self.consensus.serial:
             return
-        self.consensus = consensus
-        self.clock.note_consensus(consensus.serial, now)
+        self.clock.note_consensus(self.consensus.serial, now)
         self.current = self._usable_relay_list()
         self._report_upgrade_advice()
 

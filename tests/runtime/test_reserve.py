@@ -1,0 +1,63 @@
+"""A node does not go back to an older relay list after a full disk or a power cut."""
+
+import contextlib
+import sqlite3
+
+import pytest
+
+from lab.rigs.directory import OfflineDirectoryClient, consensus_of, fake_relay
+from lanternfish.host import SAVED_CONSENSUS_KEY
+from lanternfish.runtime.saved_state import SavedState
+
+RELAYS = [fake_relay(number) for number in range(300)]
+
+
+def save_list(state, serial):
+    state.queue_for_saving(
+        {SAVED_CONSENSUS_KEY: consensus_of(RELAYS[: 200 + serial], serial).encode_document()}
+    )
+    return state.save()
+
+
+def restored_serial(path):
+    return OfflineDirectoryClient([], memory=SavedState(path).load()).directory_client.consensus.serial
+
+
+@contextlib.contextmanager
+def full_disk(folder):
+    def refuse(state):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    sizes = {file: file.stat().st_size for file in folder.iterdir()}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(SavedState, "_connect", refuse)
+        yield
+    assert sizes == {file: file.stat().st_size for file in folder.iterdir()}
+
+
+def test_lists_that_arrive_while_the_disk_is_full_survive_a_restart(tmp_path):
+    path = tmp_path / "relay.db"
+    assert save_list(SavedState(path), 1)
+    with full_disk(tmp_path):
+        for serial in 20, 30, 40:
+            assert not save_list(SavedState(path), serial)
+            assert restored_serial(path) == serial
+    assert save_list(SavedState(path), 50)
+    assert restored_serial(path) == 50
+
+
+def test_a_power_cut_while_the_disk_is_full_loses_only_the_list_being_written(tmp_path):
+    path = tmp_path / "relay.db"
+    save_list(SavedState(path), 1)
+    with full_disk(tmp_path):
+        save_list(SavedState(path), 20)
+        before = {file: file.read_bytes() for file in tmp_path.iterdir()}
+        save_list(SavedState(path), 30)
+        for file, old in before.items():
+            file.write_bytes(file.read_bytes()[:4096] + old[4096:])
+    assert restored_serial(path) == 20
+
+
+def test_a_commit_waits_until_its_journal_is_gone_from_the_disk(tmp_path):
+    with contextlib.closing(SavedState(tmp_path / "relay.db")._connect()) as database:
+        assert database.execute("PRAGMA synchronous").fetchone() == (3,)  # EXTRA
