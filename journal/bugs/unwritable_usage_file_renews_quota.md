@@ -9,6 +9,6 @@ memory. It is lost if the relay restarts before the disk recovers.
 
 **Test.** `test_a_count_that_can_be_read_but_not_written_still_holds` in `tests/runtime/test_traffic_meter.py`.
 
-**Cost.** One more read of the file every ten seconds, outside the event loop.
+**Cost.** None.
 
 **Failed attempts.** None.

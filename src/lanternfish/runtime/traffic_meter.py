@@ -42,9 +42,8 @@ class TrafficMeter:
         self._path = home.ensure_folder() / f"{role}-usage.db"
         now = driver.now()
         self._month = self._month_at(now)
-        _add(self._path, self._month, 0)  # This reports a damaged or unwritable file at once.
         # This month's bytes in the database, which is the total of all processes that use this home folder.
-        self._recorded = _read(self._path, self._month) or 0
+        self._recorded = _add(self._path, self._month, 0) or _read(self._path, self._month) or 0
         self._counted = 0  # The bytes of this process that are already included in `_recorded`.
         self._saving = False
         self._save_at = now + TRAFFIC_COUNT_SAVE_INTERVAL_S
@@ -100,7 +99,8 @@ class TrafficMeter:
 
     def _save(self, now: float) -> None:
         def add_and_read() -> tuple[bool, int | None]:
-            return _add(self._path, month, size), _read(self._path, month)
+            total = _add(self._path, month, size)
+            return (True, total) if total is not None else (False, _read(self._path, month))
 
         def saved(outcome: tuple[bool, int | None], now: float) -> None:
             added, total = outcome
@@ -130,21 +130,19 @@ def _read(path: Path, month: int) -> int | None:
     return None
 
 
-def _add(path: Path, month: int, size: int) -> bool:
-    """Adds `size` bytes to a month's saved total. Returns False if the disk failed."""
+def _add(path: Path, month: int, size: int) -> int | None:
+    """Adds `size` bytes to a month's saved total. Returns the new total, or None if the disk failed."""
     try:
         system.ensure_owner_only_file(path)
         with contextlib.closing(system.open_sqlite_database(path)) as database, database:
             database.execute("CREATE TABLE IF NOT EXISTS usage (month INTEGER PRIMARY KEY, bytes INTEGER)")
             database.execute("INSERT OR IGNORE INTO usage VALUES (?, 0)", (month,))
             database.execute("UPDATE usage SET bytes = bytes + ? WHERE month = ?", (size, month))
-            # A damaged row raises an error here.
-            int(database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0])
+            return int(database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0])
     except (*DATABASE_ERRORS, OSError, TypeError, ValueError) as error:
         if not is_database_corruption(error):
             log.warning("Cannot record this month's traffic in %s: %s.", path, error)
         else:
             with contextlib.suppress(OSError):
                 quarantine_damaged_file(path, "This month's traffic is counted from now.")
-        return False
-    return True
+        return None
