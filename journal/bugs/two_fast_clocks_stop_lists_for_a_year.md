@@ -13,12 +13,14 @@ recovers when they go back. An authority never signs twice under one serial, so 
 clock are repeated one second later. An authority also abstains while the others' clocks contradict its own, so a jump
 of less than a period dates no list at all.
 
-**Test.** `tests/directory/test_clock_slips.py`.
+**Test.** `tests/directory/test_clock_slips.py`, and `tests/directory/test_days_of_faults.py`.
 
 **Cost.** The header gains an extension of 10 bytes, and ASK gains 17 bytes, both of which earlier releases ignore. Nodes
 of an earlier release still order lists by serial, so if they fetch a list from the future, they keep it until they are
-upgraded or the date passes. When a majority of the clocks really jump together, two periods pass without a list.
+upgraded or the date passes. After its clock has jumped forwards, an authority misses up to two periods if
+any other disagrees.
 
-**Failed attempts.** None was built. Keeping the serial as the order, and adding one to it while clocks are behind it,
+**Failed attempts.** At first an authority did not announce a jump, so two periods were lost even when all the clocks
+jumped together, which two existing tests showed. Keeping the serial as the order, and adding one to it while clocks are behind it,
 would have spared earlier releases. But a hostile authority could then withhold a list from the future, and later use it
 to freeze chosen users for a year.

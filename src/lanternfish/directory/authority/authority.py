@@ -45,7 +45,7 @@ class Authority:
         )
         self.cache = DirectoryCache(host, links, self.directory_client, sheds_load=True)
         self.reachability = ReachabilityTester(host, links, self.directory_client, secret, bandwidth, now)
-        self.gossip = Gossip(host, links, self.directory_client, secret, self._locate)
+        self.gossip = Gossip(host, links, self.directory_client, secret, self._locate, now)
         catch_up = CatchUp(
             host,
             links,

@@ -5,6 +5,7 @@ authenticate its initiator, so the sender signs each message for one specific re
 """
 
 import hashlib
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from statistics import median
@@ -34,6 +35,7 @@ MAX_PARTIAL_MESSAGES_PER_SENDER = 32
 CLOCK_WARNING_INTERVAL_S = 600.0
 # Two clocks disagree if they differ by a voting step plus this much, which allows for rounding and transit.
 CLOCK_SLACK_S = 2
+CLOCK_MEMORY_PERIODS = 2  # What was seen of a clock counts for this many periods.
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,6 +66,7 @@ class Gossip:
         directory_client: DirectoryClient,
         secret: AuthoritySecret,
         locate: Callable[[AuthorityInfo], Address],
+        now: float,
     ) -> None:
         self.on_signed_message: Callable[[SignedMessage, int, float], None] = no_op_callback
         # Says whether messages with a serial are of any use now. Others are not remembered as received, so a
@@ -84,6 +87,8 @@ class Gossip:
         self._clock_offsets: dict[int, tuple[float, float]] = {}
         self._unix_offset = host.unix_offset  # The setting of our clock that those figures refer to.
         self._clock_reported_at = -CLOCK_WARNING_INTERVAL_S
+        self._leapt_at = -math.inf  # When our clock last jumped forwards.
+        self._clock_timer = host.timer(self._watch_own_clock, now)
         register_message_handler(host, links, MessageType.GOSSIP, self._on_message)
 
     def broadcast(self, signed_message: SignedMessage, now: float) -> None:
@@ -123,19 +128,38 @@ class Gossip:
             )
 
     def is_clock_outvoted(self, now: float) -> bool:
-        """Whether so many authorities' clocks disagree with ours that no majority can share our period."""
-        network, limit = self._directory_client.network, self._directory_client.periods.step + CLOCK_SLACK_S
-        disagreeing = sum(abs(lead) >= limit for lead in self._recent_leads(now))
+        """Whether so many authorities' clocks disagree with ours that no majority can share our period.
+
+        Just after our clock has jumped forwards, one is enough. A list from the future would stop the nodes
+        of earlier releases, which order lists by their dates.
+        """
+        network, periods = self._directory_client.network, self._directory_client.periods
+        disagreeing = sum(abs(lead) >= periods.step + CLOCK_SLACK_S for lead in self._recent_leads(now))
+        if now - self._leapt_at < CLOCK_MEMORY_PERIODS * periods.consensus:
+            return disagreeing > 0
         return len(network.authorities) - disagreeing < network.majority_size
 
     def _recent_leads(self, now: float) -> list[float]:
-        self._follow_own_clock()
-        lifetime = 2 * self._directory_client.periods.consensus
+        self._follow_own_clock(now)
+        lifetime = CLOCK_MEMORY_PERIODS * self._directory_client.periods.consensus
         return [lead for lead, then in self._clock_offsets.values() if now - then < lifetime]
 
-    def _follow_own_clock(self) -> None:
+    def _watch_own_clock(self, now: float) -> None:
+        self._follow_own_clock(now)
+        self._clock_timer.set(now + self._directory_client.periods.retry)
+
+    def _follow_own_clock(self, now: float) -> None:
+        """Corrects the offsets for any change to our clock, and shows the others our time after a jump."""
         jump, self._unix_offset = self._host.unix_offset - self._unix_offset, self._host.unix_offset
         self._clock_offsets = {seat: (lead + jump, at) for seat, (lead, at) in self._clock_offsets.items()}
+        network = self._directory_client.network
+        seat = network.authority_index(self._secret.public)
+        if abs(jump) > self._directory_client.periods.step and seat is not None:
+            self._leapt_at = now if jump > 0 else -math.inf
+            # Every message carries the sender's time, and one for serial 0 has no other effect.
+            subject, digest = SignatureSubject.LIST, bytes(DIGEST_SIZE)
+            signature = self._secret.sign(statement_to_sign(subject, network, 0, digest))
+            self.broadcast(SignedMessage(subject, 0, seat, digest, signature, b""), now)
 
     def clock_skew_warning(self, now: float) -> str | None:
         """Returns a rate-limited warning if most other authorities' clocks disagree with ours."""
@@ -177,7 +201,7 @@ class Gossip:
         addressed = _bytes_to_sign(network.authorities[our_seat], content)
         if not self._verifier.is_genuine(key, addressed, signature, link.address, now):
             raise Malformed("gossip message is not signed by the authority that it names as sender")
-        self._follow_own_clock()
+        self._follow_own_clock(now)
         self._clock_offsets[sender] = self._host.unix_time(now) - clock, now
         step = self._directory_client.periods.step
         if sum(now - then < step for _, then in self._clock_offsets.values()) >= seats - 1:
