@@ -34,6 +34,11 @@ class Side(Enum):
 OUTBOUND_ONLY_ADDRESSES: dict[Side, Address] = {Side.DOWNLOAD: ("240.0.0.1", 1), Side.SEED: ("240.1.0.1", 1)}
 
 
+def side_of_subnet(subnet: bytes) -> Side:
+    """Returns the side of a subnet that has not chosen one."""
+    return list(Side)[hashlib.sha256(subnet).digest()[0] % 2]
+
+
 def relay_id(key: bytes) -> bytes:
     return hashlib.sha256(b"lanternfish relay id" + key).digest()[:RELAY_ID_SIZE]
 

@@ -62,6 +62,7 @@ class Authority:
             now,
             catch_up=catch_up,
             opinion=self.reachability.proposed_relay_records,
+            extensions=self.reachability.sides.proposed_tables,
             successor=self._successor,
             advice=advice,
         )

@@ -96,6 +96,7 @@ class BandwidthScanner:
         self,
         host: Host,
         link_to: Callable[[Address, bytes, float], Link | None],
+        has_received_since: Callable[[float], bool],
         periods: DirectoryTimings,
         bandwidth: float,
         sign_credential: Callable[[bytes], bytes],
@@ -106,6 +107,7 @@ class BandwidthScanner:
         itself to that relay.
         """
         self._link_to = link_to
+        self._has_received_since = has_received_since
         self._signed_credential = sign_credential
         self._host = host
         self._periods = periods
@@ -158,7 +160,7 @@ class BandwidthScanner:
         link = self._link_to(rating.address, rating.key, now)
         # An outbound-only relay that has no link to this authority is treated as a relay that sent nothing.
         if link is None:
-            self._record_measurement(rating, 0, now)
+            self._record_measurement(rating, 0, now - MAX_PACKET_TRAIN_WAIT_S, now)
             self._timer.set(now)
             return
         cells = packet_train_cell_count(min(rating.claim, self._bandwidth))
@@ -168,7 +170,7 @@ class BandwidthScanner:
         for _ in range(2):
             link.send_message(MessageType.GAUGE, request, now)
 
-        give_up_at = now + MAX_PACKET_TRAIN_WAIT_S
+        began, give_up_at = now, now + MAX_PACKET_TRAIN_WAIT_S
 
         def finish(now: float) -> None:
             if now < give_up_at and not link.closed and not train.has_ended(now):
@@ -176,7 +178,7 @@ class BandwidthScanner:
                 return
             link.circuits.pop(circuit_id, None)
             if rating in self._rated:
-                self._record_measurement(rating, train.rate, now)
+                self._record_measurement(rating, train.rate, began, now)
 
         self._host.timer(finish, now + link.rtt + PACKET_TRAIN_TIMEOUT_S)
         self._free_at = now + cells * CELL_WIRE_BYTES / self._budget * self._periods.slowdown_factor(
@@ -184,7 +186,11 @@ class BandwidthScanner:
         )
         self._timer.set(self._free_at)
 
-    def _record_measurement(self, rating: BandwidthRating, rate: float, now: float) -> None:
+    def _record_measurement(self, rating: BandwidthRating, rate: float, began: float, now: float) -> None:
+        if not rate and not self._has_received_since(began):
+            # Nothing arrived from anybody, so the authority may be offline, and the attempt does not count.
+            rating.timer.set(now + self._host.random.uniform(0, self._periods.probe))
+            return
         rating.best, rating.attempts = max(rating.best, rate), rating.attempts + 1
         at_our_limit = rating.best >= DOWNLINK_SATURATION_FRACTION * self._bandwidth
         shown = rating.best * (

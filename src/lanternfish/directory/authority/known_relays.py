@@ -7,7 +7,7 @@ from lanternfish.directory.authority.votes import ownership_groups, subnet_owner
 from lanternfish.directory.enrolment import ListingRuling
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.records import MAX_RELAYS_IN_CONSENSUS
-from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, Relay, Side
+from lanternfish.directory.relays import OUTBOUND_ONLY_ADDRESSES, Relay
 from lanternfish.host import evict_oldest_entries
 from lanternfish.wire import Address
 
@@ -15,8 +15,8 @@ MAX_RELAYS_PER_MACHINE = 2
 # One machine may register only this many relays a day, because each new key costs the authorities a
 # measurement and escapes the old key's history.
 MAX_ADMISSIONS_PER_DAY = 8
-# The size limit of two tables: each relay's last side (download or seed), and the times at which each
-# machine's relays were admitted. When a table is full, its oldest entry is forgotten.
+# The size limit of two tables: the relays that may return freely, and the times at which each machine's
+# relays were admitted. When a table is full, its oldest entry is forgotten.
 MAX_REMEMBERED_ENTRIES = 100_000
 
 
@@ -32,9 +32,6 @@ class KnownRelays:
         self._by_owner: dict[bytes, dict[bytes, Relay]] = {}
         # The machine that each outbound-only relay connects from, by relay key.
         self._outbound_machines: dict[bytes, bytes] = {}
-        # Each relay's side (download or seed), by relay key. A side is remembered after the relay is removed,
-        # so that the relay cannot switch.
-        self._sides: dict[bytes, Side] = {}
         self._admissions: dict[bytes, deque[float]] = {}  # The times of recent admissions, by machine.
         # The relay keys and addresses whose next admission does not count towards the daily limit.
         self._free_readmissions: dict[tuple[bytes, Address], None] = {}
@@ -89,9 +86,6 @@ class KnownRelays:
         self.relays[relay.key] = relay
         for owner in ownership_groups(relay, self._testing):
             self._by_owner.setdefault(owner, {})[relay.key] = relay
-        self._sides.pop(relay.key, None)
-        self._sides[relay.key] = relay.side
-        evict_oldest_entries(self._sides, MAX_REMEMBERED_ENTRIES)
 
     def remove(self, key: bytes) -> None:
         relay = self.relays.pop(key, None)
@@ -117,8 +111,7 @@ class KnownRelays:
             for owner in ownership_groups(relay, self._testing)
             for other in self._owned_by(owner, relay)
         ]
-        sides = [self._sides.get(relay.key, relay.side), *(other.side for other in related)]
-        if any(side is not relay.side for side in sides):
+        if any(other.side is not relay.side for other in related):
             return ListingRuling.OTHER_SIDE
         if any(self._others_at(each, relay) >= MAX_RELAYS_PER_MACHINE for each in addresses):
             return ListingRuling.CROWDED

@@ -25,6 +25,7 @@ from lanternfish.directory.addresses import is_ipv6, is_public_address, provider
 from lanternfish.directory.authority.bandwidth import BandwidthRating, BandwidthScanner
 from lanternfish.directory.authority.history import RelayHistory
 from lanternfish.directory.authority.known_relays import KnownRelays
+from lanternfish.directory.authority.sides import SideRegister
 from lanternfish.directory.calls import ReachabilityCalls, reachability_call_secret
 from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
 from lanternfish.directory.enrolment import (
@@ -128,9 +129,11 @@ class ReachabilityTester:
         self._link_key = PrivateKey(secret.link_secret)
         self.calls = ReachabilityCalls(host, links)
         self._known_relays = KnownRelays(self._testing)
+        self.sides = SideRegister(host, directory_client)
+        self._has_voted = False
         self.history = RelayHistory(host, self._periods, self._known_relays.relays, now)
         self._scanner = BandwidthScanner(
-            host, self._link_to, self._periods, bandwidth, self._signed_credential
+            host, self._link_to, links.has_received_since, self._periods, bandwidth, self._signed_credential
         )
         self._targets: dict[tuple[bytes, Address], ProbeTarget] = {}
         # The number of relays waiting for admission, by machine.
@@ -144,8 +147,10 @@ class ReachabilityTester:
 
     def proposed_relay_records(self, now: float) -> EncodedRelayRecords:
         """Returns the encoded records of the relays that this authority wants in the next consensus."""
-        records = []
+        records, self._has_voted = [], True
         for key, relay in self._known_relays.relays.items():
+            if not self.sides.allows(relay):
+                continue  # The relay was admitted before the consensus that places its subnet had arrived.
             target, listed = self._targets[key, relay.address], self._listed(key)
             rating, uptime = target.rating, now - target.since
             assert rating
@@ -218,6 +223,12 @@ class ReachabilityTester:
                 target.subnet = relay.extensions.get(SUBNET_EXTENSION_TYPE)
                 self._known_relays.add_unchecked(self_declared_fields(relay))
                 self._rate(target, relay, now)
+            if not self._has_voted:
+                # The saved history may be lost or old, so no rating starts below the consensus's.
+                history_entry = self.history[relay.key]
+                history_entry.burst = max(history_entry.burst, relay.capacity)
+                if history_entry.sustained or relay.capacity > self._periods.unscanned:
+                    history_entry.sustained = max(history_entry.sustained, relay.capacity)
 
     def _add_target(self, key: bytes, address: Address, now: float) -> ProbeTarget:
         target = self._targets[key, address] = ProbeTarget(
@@ -405,6 +416,9 @@ class ReachabilityTester:
         self, target: ProbeTarget, relay: Relay, now: float, seen_at: Address | None = None
     ) -> None:
         before = self._known_relays.relays.get(relay.key)
+        if not self.sides.allows(relay):
+            self._stop_vouching(target, ListingRuling.OTHER_SIDE)
+            return
         if relay == before and not self._known_relays.is_new_or_moved(relay, seen_at):
             return
         if relay.outbound_only and before and not before.outbound_only:
@@ -413,13 +427,7 @@ class ReachabilityTester:
             return
         for other in self._known_relays.relays_displaced_by(relay):
             self._stop_vouching(self._targets[other.key, other.address], ListingRuling.UNREACHABLE)
-        listed = self._listed(relay.key)
-        refusal = (
-            ListingRuling.OTHER_SIDE
-            if listed and listed.side is not relay.side
-            else self._known_relays.admit(relay, now, seen_at)
-        )
-        if refusal:
+        if refusal := self._known_relays.admit(relay, now, seen_at):
             self._stop_vouching(target, refusal)
             return
         if before and before.address != relay.address:

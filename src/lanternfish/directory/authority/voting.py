@@ -90,6 +90,7 @@ class Voting:
         *,
         catch_up: CatchUp,
         opinion: Callable[[float], EncodedRelayRecords],
+        extensions: Callable[[], Extensions],
         successor: Callable[[], Network | None],
         advice: UpgradeAdvice,
     ) -> None:
@@ -99,6 +100,7 @@ class Voting:
         self._secret = secret
         self._catch_up = catch_up
         self._opinion = opinion
+        self._extensions = extensions
         self._successor = successor
         self._advice = advice
         self._periods = directory_client.periods
@@ -180,7 +182,7 @@ class Voting:
         reveal = self._randomness(base.serial)
         commitment = hash_commitment(self._randomness(voting_round.serial))
         records = limit_vote_changes(base.records, opinion, voting_round.serial)
-        extensions = Extensions(succession_extensions(base, voting_round.serial))
+        extensions = self._extensions() | succession_extensions(base, voting_round.serial)
         body = Vote(records, reveal, commitment, self._successor(), self._advice, extensions).encode(base)
         self._sign_and_broadcast(
             voting_round, SignatureSubject.VOTE, hashlib.sha256(body).digest(), body, now

@@ -6,7 +6,6 @@ relay, it also applies as outbound-only. It keeps applying for its own address m
 an ordinary relay as soon as its port is opened.
 """
 
-import hashlib
 import math
 from collections import Counter
 from dataclasses import dataclass, field, replace
@@ -35,7 +34,7 @@ from lanternfish.directory.network import AuthorityInfo
 from lanternfish.directory.records import MAX_ENCODABLE_RELAY_CAPACITY
 from lanternfish.directory.relay.onion_keys import OnionKeys
 from lanternfish.directory.relay.standing_links import StandingLinks
-from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE, Relay, Side
+from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE, Relay, Side, side_of_subnet
 from lanternfish.directory.trains import MAX_PACKET_TRAIN_ATTEMPTS, packet_train_cell_count, send_packet_train
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
@@ -211,7 +210,7 @@ class RelayPublisher:
             None,
         )
         neighbourhood = provider_subnet(address, self._directory_client.network.testing)
-        return kept or list(Side)[hashlib.sha256(neighbourhood).digest()[0] % 2]
+        return kept or side_of_subnet(neighbourhood)
 
     def _remember_side(self, key: str) -> None:
         if self._host.load_saved_value(key) != self._relay.side.value.encode():

@@ -1,0 +1,30 @@
+# A relay came back on the other side, and was next to both ends of one download
+
+**How it showed.** In `relay_changes_side_during_download` and `sim_relay_changes_sides_during_a_transfer`, a guard of
+one end returned at its address with the other `--side`. It had a new key, or its old key after the directories had
+restarted. The directories listed it, and the other end of the same download then used it.
+
+**Cause.** An authority remembered sides only by key, and only in memory. A subnet was bound to a side only while some
+relay in it was admitted.
+
+**Fix.** The signed list says which side a subnet is on, so the answer survives any loss of disks. Its header has a
+table of the subnets that each side has ever had. When a table overflows, at about 66 subnets, a hash of the prefix
+decides the side of every new subnet, and the tables keep only the earlier exceptions. Testing networks never use the
+hash. Each authority also saves the side of every key, family and subnet that it has seen listed, and checks sides again
+when it votes (`directory/authority/sides.py`).
+
+The saved sides are the only record of three things: delisted keys and families, exceptions that do not fit in a table,
+and, in a large network, most subnets of second addresses. Many exceptions arise only in a testing network with over 50
+relays, or in a network that was large before this change and whose volunteers chose their sides. If a majority of the
+authorities lose their disks while such a subnet has no listed relay, it can change sides once.
+
+**Test.** `tests/directory/test_sides.py`. An earlier test required that a wiped relay be listed on the other side. It
+now returns on its own side.
+
+**Cost.** Two header extensions add up to 404 bytes to every list, and earlier releases ignore them. They appear once a
+majority of the authorities have upgraded. An operator cannot correct `--side` once a relay has been listed. In a large
+network, `--side` is refused in half of all new subnets, a family is confined to subnets of its side, and a relay that
+moves to another subnet serves as outbound-only half of the time.
+
+**Failed attempts.** None was built. Deriving every side from the subnet would leave one network of three relays in four
+without one of the sides, and would delist relays of existing networks.

@@ -1,0 +1,105 @@
+"""A subnet keeps its side, whatever happens to its relays and to the authorities."""
+
+from dataclasses import replace
+
+import pytest
+
+from lab.rigs.directory import Federation, OfflineDirectoryClient, directory_client, fake_relay, listing
+from lanternfish.directory import Side
+from lanternfish.directory.addresses import provider_subnet
+from lanternfish.directory.authority.sides import MAX_SIDE_TABLE_BYTES, SideRegister
+from lanternfish.directory.enrolment import as_outbound_only
+from lanternfish.directory.relays import side_of_subnet
+
+
+def opposite(side):
+    return Side.SEED if side is Side.DOWNLOAD else Side.DOWNLOAD
+
+
+@pytest.mark.parametrize("authorities", ["running", "restarted", "wiped in turn"])
+@pytest.mark.parametrize("key", ["new", "old"])
+def test_a_relay_that_returns_at_its_address_is_refused_on_the_other_side(authorities, key):
+    federation = Federation().settled()
+    sim, relay = federation.sim, federation.relays[0]
+    side = listing(relay, federation.a).side
+    relay.kill()
+    sim.run_until(lambda: not listing(relay, federation.a), 60)
+    for authority in (federation.a, federation.b, federation.c) if authorities != "running" else ():
+        if authorities == "wiped in turn":
+            authority.wipe()
+        authority.restart()
+        federation.periods(4)
+    if key == "new":
+        relay.wipe()
+    federation.run_relay(relay, opposite(side))
+    federation.periods(20)
+    assert not listing(relay, federation.a)
+    assert relay.node.publisher.status(sim.now)["directories"] == ["other side"] * 3
+
+    federation.run_relay(relay, side)
+    sim.run_until(lambda: listing(relay, federation.a), 60)
+
+
+def test_a_key_keeps_its_side_at_a_new_address_after_the_authorities_restart():
+    federation = Federation().settled()
+    relay = federation.relays[0]
+    side = listing(relay, federation.a).side
+    relay.kill()
+    federation.sim.run_until(lambda: not listing(relay, federation.a), 60)
+    for authority in federation.a, federation.b, federation.c:
+        authority.restart()
+    relay.change_address()
+    federation.run_relay(relay, opposite(side))
+    federation.periods(20)
+    assert directory_client(federation.a).current.relays and not listing(relay, federation.a)
+
+
+def register_after_wipe(*lists):
+    """Returns the register of a wiped authority, once these lists and then an empty one are signed."""
+    node = OfflineDirectoryClient([])
+    client = node.directory_client
+    for relays in *lists, []:
+        node.publish(relays)
+        tables = SideRegister(node.host, client).proposed_tables()
+        assert all(len(table) <= MAX_SIDE_TABLE_BYTES for table in tables.values())
+        header = replace(client.consensus.header, extensions=tables)
+        client.consensus = replace(client.consensus, signed=replace(client.consensus.signed, header=header))
+    return SideRegister(OfflineDirectoryClient([]).host, client)
+
+
+def on_derived_side(number):
+    return fake_relay(number, side_of_subnet(provider_subnet(fake_relay(number).address, testing=False)))
+
+
+def successor(relay, side):
+    """A relay with a new key, on another machine of the same subnet."""
+    return fake_relay(10_000, side, address=(relay.address[0] + "9", 7001))
+
+
+def test_in_a_small_network_a_new_subnet_chooses_its_side():
+    founders = [fake_relay(number) for number in range(20)]
+    register = register_after_wipe(founders)
+    assert all(register.allows(fake_relay(20, side)) for side in Side)
+    assert not any(register.allows(successor(relay, opposite(relay.side))) for relay in founders)
+
+
+def test_three_thousand_subnets_keep_their_sides_with_no_disk_and_no_listed_relay():
+    founders = [fake_relay(number) for number in range(100)]
+    volunteers = [on_derived_side(number) for number in range(100, 3000)]
+    register = register_after_wipe(founders, volunteers[:100], volunteers)
+    for relay in founders + volunteers:
+        assert register.allows(successor(relay, relay.side))
+        assert not register.allows(successor(relay, opposite(relay.side)))
+    assert all(register.allows(as_outbound_only(fake_relay(4000, side))) for side in Side)
+    second = ("2600:1::1", 7)
+    assert all(register.allows(replace(relay, address6=second)) for relay in volunteers[:10])
+
+
+def test_a_large_network_from_before_the_tables_keeps_every_relay_on_its_side():
+    relays = [fake_relay(number) for number in range(1000)]
+    node = OfflineDirectoryClient(relays)
+    SideRegister(node.host, node.directory_client)
+    client = register_after_wipe(relays)._directory_client
+    register = SideRegister(node.host, client)
+    assert all(map(register.allows, relays))
+    assert not any(register.allows(successor(relay, opposite(relay.side))) for relay in relays)
