@@ -143,8 +143,10 @@ class Introducer:
 
     def _path_to(self, point: Relay, now: float) -> Sequence[Relay] | None:
         paths = self._circuits.paths
-        while self._warm_paths:
-            if path := paths.replace_last_hop(self._warm_paths.pop(0), point, now):
+        for place, warm in enumerate(self._warm_paths):
+            if path := paths.replace_last_hop(warm, point, now):
+                # The path is kept, because it may be the only one that suits a later introduction point.
+                self._warm_paths.append(self._warm_paths.pop(place))
                 return path
         return paths.choose_path(now, last=point, busy=self._circuits.circuits_per_relay)
 
