@@ -17,6 +17,7 @@ from lanternfish.host.host import (
     Node,
     no_op_callback,
 )
+from lanternfish.host.other_commands import OtherCommands
 from lanternfish.host.timers import Timer, TimerQueue
 
 __all__ = [
@@ -28,6 +29,7 @@ __all__ = [
     "Event",
     "Host",
     "Node",
+    "OtherCommands",
     "Semaphore",
     "Task",
     "TaskGroup",

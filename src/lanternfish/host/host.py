@@ -7,6 +7,7 @@ from random import Random
 from typing import Any, NoReturn, Protocol, TypeVar
 
 from lanternfish.host.coroutines import Task, TaskDoneCallback, suspend_task_until
+from lanternfish.host.other_commands import OtherCommands
 from lanternfish.host.timers import Timer, TimerQueue
 from lanternfish.wire import Address
 
@@ -89,6 +90,7 @@ class Host:
         self.now = 0.0  # The current time, for coroutines only. Callbacks receive the time as an argument.
         self.task: Task | None = None  # The task whose coroutine is currently running.
         self.is_reachable = False  # Whether this node is known to accept inbound links from any address.
+        self.other_commands = OtherCommands()  # The driver replaces this if the home can be shared.
         self._memory = dict(memory or {})
 
     def unix_time(self, now: float) -> float:
@@ -201,6 +203,18 @@ class Host:
     def save_value(self, key: str, value: bytes) -> None:
         """Saves a value across restarts. A crash may lose recent values, but never leaves a partial one."""
         self._memory[key] = self.unsaved[key] = value
+
+    def save_shared_value(self, key: str, value: bytes) -> bool:
+        """Saves a value on which all the commands of a home must agree, unless another was first.
+
+        If another command has changed the value, this returns False, and that value can then be loaded.
+        """
+        if (saved := self.other_commands.compare_and_save(key, value)) is None:
+            self.save_value(key, value)
+            return True
+        self._memory[key] = saved
+        self.unsaved.pop(key, None)
+        return saved == value
 
     def persistent_secret(self, key: str) -> bytes:
         """Returns a named secret, which is generated on first use and saved across restarts."""

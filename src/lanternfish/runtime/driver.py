@@ -22,6 +22,7 @@ from typing import TypeVar
 
 from lanternfish.host import Event, Host, Node, no_op_callback
 from lanternfish.runtime.loop_pacer import LoopPacer
+from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.runtime.pauses import (
     LOOP_STEP_RECEIVING,
     LOOP_STEP_SENDING,
@@ -56,6 +57,7 @@ class EventLoopDriver:
     def __init__(self, udp: UdpSockets, saved_state: SavedState) -> None:
         self.udp = udp
         self.host = Host(SystemRandom(), time() - monotonic(), saved_state.load())
+        self.host.other_commands = self._other_commands = OtherCommandsInHome(saved_state)
         # Callbacks that each receive every event that the node reports.
         self.listeners: list[Callable[[Event, float], object]] = []
         self.pauses = LoopPauseLog(self.host)
@@ -123,6 +125,7 @@ class EventLoopDriver:
 
     def close(self) -> None:
         self.udp.close()
+        self._other_commands.close()
         self._wakeup_reader.close()
         self._wakeup_writer.close()
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import os
 import sqlite3
 import threading
 import zlib
@@ -28,7 +29,10 @@ class SavedState:
     """
 
     def __init__(self, path: Path) -> None:
+        self.folder = path.parent
         self._path = path
+        # The checksum of each value as this process last read or wrote it.
+        self._seen: dict[str, int] = {}
         self._unsaved: dict[str, bytes] = {}
         # Protects the unsaved values. This lock is never held during disk I/O.
         self._noting = threading.Lock()
@@ -57,6 +61,7 @@ class SavedState:
             )
             self.queue_for_saving(values)
             self.save()
+        self._seen = {key: _crc(key.encode(), value) for key, value in values.items()}
         if reserved := self._reserve.load():
             values[RESERVE_CONSENSUS_KEY] = reserved
         return values
@@ -73,7 +78,7 @@ class SavedState:
             database.text_factory = bytes
             tables = database.execute("SELECT sql FROM sqlite_master WHERE type = 'table'").fetchall()
             if not database.execute("SELECT 1 FROM sqlite_master").fetchall():
-                return intact  # The database has no tables yet, because it has only just been created.
+                return False  # SQLite takes a file that was cut to 0 or 1 bytes for a new database.
             intact &= tables in ([(f"CREATE TABLE {table}".encode(),)] for table in (_FIRST_TABLE, _TABLE))
             query = f"SELECT key, value, {'crc' if _has_checksums(database) else 'NULL'} FROM memory"
             for key, value, crc in database.execute(query):
@@ -107,6 +112,7 @@ class SavedState:
                 with contextlib.closing(self._connect()) as database, database:
                     rows = [(key, value, _crc(key.encode(), value)) for key, value in values.items()]
                     database.executemany("REPLACE INTO memory VALUES (?, ?, ?)", rows)
+                self._seen.update((key, crc) for key, _, crc in rows)
                 self._failing = False
             except (*DATABASE_ERRORS, OSError) as error:
                 if not self._failing:
@@ -125,10 +131,47 @@ class SavedState:
                     self._reserve.make_room(len(consensus))
             return not self._failing
 
+    def compare_and_save(self, key: str, value: bytes) -> bytes | None:
+        """Saves one value under the database's write lock, unless another process has changed it meanwhile.
+
+        Returns whichever value is now saved, or None if the database cannot be written. This call blocks.
+        """
+        name = key.encode()
+        with self._saving:
+            try:
+                with contextlib.closing(self._connect()) as database, database:
+                    database.execute("BEGIN IMMEDIATE")
+                    query = "SELECT value, crc FROM memory WHERE key = ?"
+                    theirs, crc = database.execute(query, (key,)).fetchone() or (None, None)
+                    if isinstance(theirs, bytes) and crc == _crc(name, theirs) != self._seen.get(key):
+                        value = theirs
+                    else:
+                        row = key, value, _crc(name, value)
+                        database.execute("REPLACE INTO memory VALUES (?, ?, ?)", row)
+            except (*DATABASE_ERRORS, OSError):
+                return None
+            self._seen[key] = _crc(name, value)
+            with self._noting:
+                self._unsaved.pop(key, None)
+            return value
+
+    def _create(self) -> None:
+        """Creates the file together with its table, so that a file without one is known to be damaged."""
+        draft = self.folder / f".draft-{os.urandom(8).hex()}"
+        try:
+            # The file is readable only by its owner, because it lists the user's guards.
+            system.create_owner_only_file(draft)
+            with contextlib.closing(system.open_sqlite_database(draft)) as database:
+                database.execute("PRAGMA journal_mode = OFF")
+                database.execute(f"CREATE TABLE {_TABLE}")
+            with contextlib.suppress(FileExistsError):  # Another process has created the file first.
+                system.rename_exclusively(draft, self._path)
+        finally:
+            draft.unlink(missing_ok=True)
+
     def _connect(self) -> sqlite3.Connection:
         if not self._path.exists():
-            # The file is readable only by its owner, because it lists the user's guards.
-            system.ensure_owner_only_file(self._path)
+            self._create()
         database = system.open_sqlite_database(self._path, timeout=SQLITE_BUSY_TIMEOUT_S)
         try:
             # Deleted values are overwritten, so that old onion keys do not remain in the database's free
