@@ -76,8 +76,9 @@ class OfflineDirectoryClient:
         self.directory_client = DirectoryClient(self.host, Links(self.host), NETWORK, 0, caches=None)
         self.publish(relays)
 
-    def publish(self, relays) -> None:
-        self.directory_client.current = RelayList(0, relays)
+    def publish(self, relays, at: int = 0) -> None:
+        """Replaces the list with one that was signed `at` seconds after the start."""
+        self.directory_client.current = RelayList(UNIX_TIME_AT_START + at, relays)
 
 
 class Federation:

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from lab import MBIT, Simulator, Weather
+from lab.simulator import UNIX_TIME_AT_START
 from lanternfish.crypto import PrivateKey
 from lanternfish.directory import Relay, RelayList, Side
 from lanternfish.host import Host
@@ -170,7 +171,7 @@ class CircuitTestbed:
         for machine, identity in zip(self.machines, self.identities, strict=True):
             machine.start(lambda host, now, key=identity: BareRelay(host, key, self.directory_client, upload))
             self.relays.append(Relay(identity.public, machine.address, Side.DOWNLOAD, int(upload)))
-        self.directory_client.current = RelayList(1, self.relays)
+        self.directory_client.current = RelayList(UNIX_TIME_AT_START, self.relays)
         self.user = self.add_user("user")
         self.padded = False  # Whether new circuits ask their guards for delay padding.
 

@@ -92,7 +92,9 @@ def exposure(
     users = [PathSelector(Host(Random(f"{seed} {n}"), 1.8e9), client, Side.SEED) for n in range(seeders)]
     as_guard, as_middle = set(), set()
     for now in range(0, DAYS * DAY, STEP):
-        client.current = RelayList(now, [attacker, *filter(None, (place.step() for place in places))])
+        client.current = RelayList(
+            1_800_000_000 + now, [attacker, *filter(None, (place.step() for place in places))]
+        )
         for number, paths in enumerate(users):
             for guard, lane in paths.lanes_in_use(now):
                 if guard.id == attacker.id:

@@ -13,7 +13,9 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import SHARED, Original, World
 from lanternfish.directory import Side
 from lanternfish.onion import SeedGuards
+from lanternfish.onion.relay_claims import RelayClaims
 from lanternfish.store import SharedPath
+from tests.attackers.side_channels.both_addresses import shares
 
 # Without the rule on sides, a run of 30 transfers has about three breaches, and one run in eight has none.
 SEEDS = range(101, 105)
@@ -89,14 +91,20 @@ def fetch_and_seed(relays: int, seeds_from: float) -> Auditor:
 @pytest.mark.parametrize("seeds_from", [0, 8])
 def test_no_guard_of_a_downloader_carries_a_public_seeders_end(seeds_from):
     assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() == 0
-    with patch.object(SeedGuards, "follow_path_selector"):
+    with (
+        patch.object(RelayClaims, "is_claimed", return_value=False),
+        patch.object(SeedGuards, "is_in_use", return_value=False),
+    ):
         assert fetch_and_seed(10, seeds_from).at_a_guard_of_the_downloader() > 0
 
 
-def test_the_check_fails_if_a_connection_outlives_its_last_hop_becoming_a_guard():
-    with patch.object(SeedGuards, "close_if_last_hop_becomes_guard"):
-        assert fetch_and_seed(10, 8).at_a_guard_of_the_downloader() > 0
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="more users both seed and download than there are relays"
+)
+def test_no_relay_knows_the_addresses_of_two_people_who_both_seed_and_download():
+    assert shares(pairs=300)["hidden seeder, and both do both"] == 0
 
 
 def test_three_relays_suffice_for_a_public_seeder_and_a_downloader_who_seeds():
-    assert fetch_and_seed(3, 0).connections()
+    auditor = fetch_and_seed(3, 0)
+    assert auditor.connections() and auditor.at_a_guard_of_the_downloader() == 0

@@ -9,6 +9,9 @@ import sys
 
 import pytest
 
+from lanternfish.runtime import SavedState
+from tests.store.rig import put
+
 pytestmark = pytest.mark.slow
 
 FILES = {
@@ -99,11 +102,21 @@ def test_a_relay_says_how_many_circuits_it_holds(reader, link, network_file):
     assert sum(relay["circuits"] for relay in relays) >= 3
 
 
-def test_the_doctor_finds_a_working_network(reader):
+@pytest.mark.parametrize("history", ["downloaded", "shared", "neither"])
+def test_the_doctor_finds_a_working_network_and_uses_no_side_that_the_home_does_not(reader, link, history):
+    if history == "downloaded":
+        reader.ask("files", link)
+    elif history == "shared":
+        sharing = reader.start("share", put(reader.folder / "notes", {"note": b"note"}))
+        sharing.wait_for("sharing")
+        sharing.terminate()
     done = reader.run("doctor", "--json")
     verdicts = {event["check"]: event["verdict"] for event in map(json.loads, done.stdout.splitlines())}
     assert done.returncode == 0
-    assert {verdicts[check] for check in ("UDP", "clock", "relay list", "circuits")} == {"ok"}
+    assert {verdicts[check] for check in ("UDP", "clock", "relay list")} == {"ok"}
+    assert verdicts["circuits"] == ("warning" if history == "neither" else "ok")
+    saved = SavedState(reader.home / "user.db").load()
+    assert ("entries-download" in saved) == (history == "downloaded")
 
 
 def test_the_doctor_says_when_nobody_answers(newcomer):

@@ -140,13 +140,29 @@ def test_a_public_mirror_stays_within_its_disk_limit_until_the_limit_is_raised(o
         reader.share("diary")
 
 
+def test_an_idle_daemon_contacts_nobody_and_then_only_the_side_that_it_uses(world, tmp_path):
+    owner, contacted = Person(world, tmp_path / "idle"), set()
+    world.sim.taps.append(lambda sender, to, *_: contacted.add(to) if sender is owner.machine else None)
+    world.sim.run(30)
+    listed = owner.client.user_node.directory_client.current
+    assert contacted and not any(map(listed.has_address, contacted))
+    contacted.clear()
+    world.sim.run(120)
+    assert not contacted and not owner.client.user_node.directory_client.wait_reason
+    owner.share("tape")
+    assert contacted <= {relay.address for relay in listed.relays if relay.side is Side.SEED}
+    assert owner.client.user_node.directory_client.current.serial > listed.serial + 100
+
+
 def test_a_seeder_contacts_download_side_relays_only_during_and_soon_after_downloads(world, owner, reader):
     def sides_spoken_to():
         sides = {
             relay.address: relay.side for relay in owner.client.user_node.directory_client.current.relays
         }
         seen = set()
-        world.sim.taps.append(lambda sender, to, *_: sender is owner.machine and seen.add(sides.get(to)))
+        world.sim.taps.append(
+            lambda sender, to, *_: seen.add(sides.get(to)) if sender is owner.machine else None
+        )
         world.sim.run(120)
         world.sim.taps.pop()
         return seen - {None}

@@ -147,7 +147,7 @@ def hours_until_found(options) -> tuple[list[float], list[int]]:
     ]
     found, orders = [], []
     for hour in range(max(HOURS.values())):
-        listed = directory_client.current = RelayList(hour, [own, *honest])
+        listed = directory_client.current = RelayList(1_800_000_000 + 3600 * hour, [own, *honest])
         for hunter in list(hunters):
             if (at := hunter.hunt(hour, listed)) is not None:
                 hunters.remove(hunter)

@@ -1,6 +1,7 @@
 """The `doctor` command, which diagnoses setup and network problems and says how to fix them.
 
-It joins the network exactly as a downloader would, so it reveals this machine's address to nobody new.
+It contacts only the guards that its home already uses, so it reveals this machine's address to no new relay.
+A home that has no guards yet might go on to use either side, so there it contacts only the directories.
 """
 
 import os
@@ -18,6 +19,7 @@ from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import RelayList, Side
+from lanternfish.directory.client.path_selection import has_saved_guards
 from lanternfish.host import no_op_callback
 from lanternfish.link.probe import PathMtuProbe
 from lanternfish.runtime import Refused, UdpSockets, describe_os_error
@@ -129,7 +131,8 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         circuits = user.status(now)["circuits_ready"]
         if answered or circuits:
             probe.stop()
-        if (circuits and user.directory_client.caught_up) or now > began + patience:
+        tested = circuits if side else answered and user.directory_client.current
+        if (tested and user.directory_client.caught_up) or now > began + patience:
             user.keep_circuits_ready(False, now)
             process.schedule_shutdown(now)
         else:
@@ -144,7 +147,10 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         began = process.driver.now()
         user = UserNode(process.host, process.require_network, began)
         user.directory_client.on_answer.append(lambda address, now: answered.add(address))
-        user.keep_circuits_ready(True, began)
+        # A home that downloads has drawn seeding guards too, but may never have contacted them.
+        drawn = (side for side in (Side.DOWNLOAD, Side.SEED) if has_saved_guards(process.host, side))
+        if side := next(drawn, None):
+            user.keep_circuits_ready(True, began, side)
         user.receive = receive
         # Start probing the directory authorities halfway through the wait. By then the directory client has
         # contacted them too, so the probe reveals our address to nobody new.
@@ -187,6 +193,11 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
     yield check_relay_counts(relays)
     if circuits:
         yield DiagnosticResult("circuits", "ok", "built one through three relays")
+    elif not side:
+        advice = "A relay must not see both readers and sharers. Run this again after a download or a share."
+        yield DiagnosticResult(
+            "circuits", "warning", "not tested, as this home has used no relay yet", advice
+        )
     else:
         advice = (
             "The relays may be down or busy, or a firewall may let only some UDP through. Try again later."

@@ -130,6 +130,7 @@ class Client:
         assert self._user is None
         self.network, self._user = network, UserNode(self.host, network, now)
         self._user.set_rate_limits(self.limits.upload, self.limits.download)
+        self._user.keep_guards_only_for([], now)
         self.receive = self._user.receive
         self._timer.set_no_later_than(now)
 
@@ -505,16 +506,14 @@ class Client:
         self._downloading = downloading
         standing_by = now < self._circuits_ready_until and not self._suspension
         self.user_node.keep_circuits_ready(standing_by, now)
-        seeds = any(
+        seeds = [
             requests.seeder_visibility_of(transfer.request) for transfer in self.choices.transfers.values()
-        )
+        ]
         tasks = *self.transfers.values(), *self.one_shot_tasks.values()
         fetches = standing_by or any(task.is_running and task.needs_download_guards for task in tasks)
-        # An idle node keeps links to some guards, because it would otherwise have to fetch each relay list
-        # from a directory authority.
-        self.user_node.keep_guards_only_for(
-            [Side.DOWNLOAD] * (fetches or not seeds) + [Side.SEED] * seeds, now
-        )
+        sides = [Side.DOWNLOAD] * fetches + [Side.SEED] * any(seeds)
+        public = "public" in seeds and "hidden" not in seeds
+        self.user_node.keep_guards_only_for(sides, now, public=public, downloading=downloading)
 
     def _periodic_reconcile(self, now: float) -> None:
         self._timer.set(now + RECONCILE_INTERVAL_S)

@@ -167,10 +167,11 @@ class Links:
         assert self._acceptor, "only a node that accepts links can be called"
         self._acceptor.admits_call = admits_call
 
-    def close_if_unused(self, address: Address, key: bytes, now: float) -> None:
-        """Closes the link to a neighbour, unless a circuit is using that link."""
+    def close_if_unused(self, address: Address, key: bytes, now: float) -> bool:
+        """Closes the link to a neighbour, unless a circuit is using it. Returns whether no link remains."""
         if (link := self._outgoing.get((address, key))) and not link.circuits:
             link.close(now)
+        return not (link and link.circuits)
 
     def handshake(
         self, address: Address, key: bytes, now: float, done: Callable[[float | None, float], object]

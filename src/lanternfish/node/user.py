@@ -1,7 +1,8 @@
 """Assembles a user's node, which downloads through one set of guards and seeds through another."""
 
+import math
 import os
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Hashable
 from functools import partial
 from typing import Any
 from weakref import WeakValueDictionary
@@ -31,6 +32,9 @@ from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, Mult
 from lanternfish.swarm.upload import Seeder, Seeding
 from lanternfish.transport import DownlinkAllocator
 
+# A side that was not asked for counts as in use for this long after a path was last chosen on it.
+SIDE_IN_USE_S = 60.0
+
 SAVED_SEEDER_SECRET_KEY = "seeder secret"
 COPY_LABEL_SIZE = 16
 
@@ -43,8 +47,9 @@ class UserNode:
         self.links = Links(host, testing=network.testing)
         self.receive = self.links.receive
         self._circuits: dict[Side, CircuitManager] = {}
-        self._seed_guards = SeedGuards(host)
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
+        self._seed_guards = SeedGuards(host, self.links, self.directory_client, self._is_downloading)
+        self._expects_download = False
         # The seeder's listeners, keyed by whether the listener is public and by its key slot.
         self._listeners: dict[tuple[bool, int], SeederListener] = {}
         self._sides: list[Side] | None = None
@@ -63,24 +68,37 @@ class UserNode:
         It is created on first use, because a user who only downloads must never contact a seed-side guard.
         """
         if side not in self._circuits:
-            paths = PathSelector(self.host, self.directory_client, side)
-            circuits = self._circuits[side] = CircuitManager(self.host, self.links, paths, self._seed_guards)
-            if side is Side.SEED:
-                self._seed_guards.follow_path_selector(paths, circuits.circuits_per_relay)
+            seeding = side is Side.SEED
+            paths = (
+                self._seed_guards.paths if seeding else PathSelector(self.host, self.directory_client, side)
+            )
+            self._circuits[side] = CircuitManager(self.host, self.links, paths, self._seed_guards)
+            self._seed_guards.is_seeding |= seeding
         return self._circuits[side]
 
-    def keep_guards_only_for(self, sides: list[Side], now: float) -> None:
+    def keep_guards_only_for(
+        self, sides: list[Side], now: float, *, public: bool = False, downloading: bool = False
+    ) -> None:
         """Fetches the consensus only from the guards of `sides`, and closes idle links to the other guards.
 
-        Without this, an unused guard could keep its link to the user open for ever by pinging it.
+        Without this, an unused guard could keep its link to the user open for ever by pinging it. With no
+        sides, the node contacts nobody once it has a consensus. `public` says that the node seeds publicly,
+        and `downloading` that a download is running or about to start.
         """
-        self._sides = sides
+        if sides and not self._sides:
+            self.directory_client.note_path_selection(now)
+        for side in self._sides or ():
+            self._circuits[side].paths.used_at = -math.inf
+        self._sides, self._expects_download = sides, downloading
+        in_use = self._sides_in_use(now)
         for side in Side:
-            if side in sides:
+            if side in in_use:
                 self.circuit_manager(side)
             elif side in self._circuits:
-                for guard in self._circuits[side].paths.refresh_guards(now):
+                for guard in self._circuits[side].paths.sampled_guards(now):
                     self.links.close_if_unused(guard.address, guard.key, now)
+        self._seed_guards.is_seeding = Side.SEED in in_use
+        self._hide_unless(public)
 
     def start_seeding(self, source: PieceSource, now: float, *, public: bool = False) -> Seeding:
         seeding = self._seed(source, bits.lowest_n_bits(source.manifest.piece_count), now, public=public)
@@ -101,8 +119,8 @@ class UserNode:
         tuning: MultipathParameters = DEFAULT_MULTIPATH_PARAMETERS,
     ) -> Download:
         if seed:
-            # The seeding guards are chosen now, so that the download can take them into account when it picks
-            # rendezvous points.
+            # The seeding guards are claimed before the download chooses its rendezvous points.
+            self._hide_unless(public)
             self.circuit_manager(Side.SEED)
         download = Download(
             self.host,
@@ -139,12 +157,10 @@ class UserNode:
             self.host, uri, partial(self._pool_for, uri), self._throttle, now, on_news, manifest
         )
 
-    def keep_circuits_ready(self, wanted: bool, now: float) -> None:
+    def keep_circuits_ready(self, wanted: bool, now: float, side: Side = Side.DOWNLOAD) -> None:
         """Turns on or off the keeping of spare circuits and finished connections for the next download."""
         if wanted and self._preemptive_circuits is None:
-            self._preemptive_circuits = PreemptiveCircuits(
-                self.host, self.circuit_manager(Side.DOWNLOAD), now
-            )
+            self._preemptive_circuits = PreemptiveCircuits(self.host, self.circuit_manager(side), now)
         elif not wanted and self._preemptive_circuits is not None:
             self._preemptive_circuits.close(now)
             self._preemptive_circuits = None
@@ -191,9 +207,35 @@ class UserNode:
         else:
             self._idle_pools.keep(uri, pool, now)
 
-    def _guards(self, now: float) -> list[Relay]:
-        sides = self._sides or self._circuits
-        return [relay for side in sides for relay in self._circuits[side].paths.refresh_guards(now)]
+    def _sides_in_use(self, now: float) -> list[Side]:
+        """Returns the sides that were asked for, or else those on which the node builds circuits anyway."""
+        if self._sides is None:
+            return list(self._circuits)
+        return self._sides or [
+            side
+            for side, circuits in self._circuits.items()
+            if circuits.circuits_per_relay or now < circuits.paths.used_at + SIDE_IN_USE_S
+        ]
+
+    def _guards(self, now: float) -> list[Relay] | None:
+        """Returns the guards to ask for the consensus, or None if the node should contact nobody."""
+        selectors = [self._circuits[side].paths for side in self._sides_in_use(now)]
+        guards = [relay for paths in selectors for relay in paths.refresh_guards(now)]
+        is_idle = self._sides is not None and not selectors
+        if is_idle or (not guards and any(paths.are_all_guards_refused for paths in selectors)):
+            return None
+        return guards
+
+    def _hide_unless(self, public: bool) -> None:
+        """Records whether the node seeds publicly. It does not, as long as any hidden seeding is open."""
+        self._seed_guards.is_hidden = not public or any(
+            listener.has_offers for (is_public, _), listener in self._listeners.items() if not is_public
+        )
+
+    def _is_downloading(self, uri: Hashable | None) -> bool:
+        if uri is None and self._expects_download:
+            return True
+        return any(download.fetch and uri in (None, download.uri) for download in self._downloads)
 
     def _seeder_secret(self, slot: int) -> bytes:
         return self.host.persistent_secret(
@@ -229,6 +271,7 @@ class UserNode:
         uri, slot = source.manifest.uri, 0
         while (other := self._seedings.get((uri, slot))) and not other.closed:
             slot += 1
+        self._hide_unless(public)
         if (public, slot) not in self._listeners:
             secret = self._seeder_secret(slot)
             circuits = self.circuit_manager(Side.SEED)

@@ -59,7 +59,6 @@ class CloseReason(Enum):
     GUARD_LOST = "the first relay does not answer"
     DESTROYED = "a relay closed the circuit"
     SILENT = "the circuit stopped responding"
-    OWN_GUARD = "the circuit's last relay has become one of your entry relays"
 
 
 _NEXT_HOP_FAILURES = {

@@ -44,8 +44,8 @@ class CircuitManager:
         self, host: Host, links: Links, paths: PathSelector, seed_guards: SeedGuards | None = None
     ) -> None:
         self.paths = paths
-        # Shared between the user's downloading and seeding roles.
-        self.seed_guards = seed_guards or SeedGuards(host)
+        # Shared between a user's downloading and seeding roles. None for a node that can never seed.
+        self.seed_guards = seed_guards
         # The number of open or half-built circuits through each relay, by relay id.
         self.circuits_per_relay: Counter[bytes] = Counter()
         self.budget = RetryBudget()

@@ -1,51 +1,164 @@
-"""Stops a user's downloads from meeting a public seeder at a guard through which that user seeds.
+"""Keeps a home's seeding guards apart from the relays at which its downloads meet public seeders.
 
-A public seeder connects directly to the rendezvous point, which is a relay on the `seed` side. If that relay
-were also one of the downloader's own guards, it would know both users' addresses, and could link them by
-timing.
+A public seeder connects directly to the rendezvous point, which is a relay on the `seed` side. If the reader
+also seeded through that relay, the relay would know both users' addresses, and could link them by timing.
+
+Every download therefore avoids the home's sample of seeding guards, whether or not the home seeds yet. That
+is not enough in a network with no other `seed` relay, or when a new guard is drawn. Both uses of a relay are
+therefore claimed first, and whichever use comes second does without that relay until the first has ended.
 """
 
-from collections.abc import Mapping
-from functools import partial
+import math
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass, field
+from functools import cached_property
 
-from lanternfish.directory import Relay
-from lanternfish.directory.client import PathSelector
+from lanternfish.directory import Relay, Side
+from lanternfish.directory.client import DirectoryClient, PathSelector
 from lanternfish.host import Host
-from lanternfish.onion.circuit import Circuit, CloseReason
+from lanternfish.link import Links
+from lanternfish.onion.circuit import Circuit
+from lanternfish.onion.relay_claims import RelayClaims, RelayUse
+
+CLAIM_REVIEW_INTERVAL_S = 2.0
+# A guard stays claimed for this long after it was last chosen, which covers a request for the consensus.
+GUARD_CLAIM_LINGER_S = 60.0
+
+SEEDING_WAITS_MESSAGE = (
+    "the network has so few seed relays that a download in this home meets a public seeder at all of yours."
+    " They must not learn your address meanwhile, so seeding begins when that download ends"
+)
+DOWNLOAD_WAITS_MESSAGE = (
+    "this home seeds through every seed relay of the network, so a public seeder cannot be met without"
+    " showing one relay both addresses. Pause your shares, or wait for more relays or for a hidden seeder"
+)
+
+
+@dataclass(slots=True, repr=False)
+class _Transfer:
+    """The rendezvous points at which one collection has been requested from public seeders."""
+
+    points: list[Relay] = field(default_factory=list)
+    circuits: list[Circuit] = field(default_factory=list)
 
 
 class SeedGuards:
-    """The set of guards that this user currently uses for seeding."""
+    """Decides which `seed` relays one command may use as seeding guards, and which as rendezvous points."""
 
-    def __init__(self, host: Host) -> None:
+    def __init__(
+        self,
+        host: Host,
+        links: Links,
+        directory_client: DirectoryClient,
+        is_downloading: Callable[[Hashable | None], bool],
+    ) -> None:
+        """`is_downloading` says whether the given collection, or with None any, is still being fetched."""
+        # Whether the node uses the `seed` side, and whether it hides its address there. A public seeder
+        # contacts `seed` relays of other people's choosing, so it has nothing to keep from them.
+        self.is_seeding = False
+        self.is_hidden = True
+        self.download_waits = False  # Whether the latest search for a rendezvous point found all claimed.
         self._host = host
-        self._paths: PathSelector | None = None  # None until the user starts to seed.
-        self._relays: dict[bytes, Relay] = {}  # Keyed by relay id.
-        self._watched: list[Circuit] = []
+        self._links = links
+        self._directory_client = directory_client
+        self._is_downloading = is_downloading
+        self._claims = RelayClaims(host, directory_client.network.testing)
+        # The claimed guards, and the time at which each was last chosen, by id and addresses.
+        self._guards: dict[Hashable, tuple[Relay, float]] = {}
+        self._refused: list[Relay] = []  # The guards that were refused since the latest review.
+        self._transfers: dict[Hashable, _Transfer] = {}
+        self._timer = host.timer(self._review)
 
-    def __contains__(self, relay: Relay) -> bool:
-        return relay.id in self._relays
+    @cached_property
+    def paths(self) -> PathSelector:
+        """The path selector of the seeding role, which contacts nobody by itself."""
+        paths = PathSelector(self._host, self._directory_client, Side.SEED)
+        paths.claim_guard = self._claim_guard
+        return paths
 
-    def follow_path_selector(self, paths: PathSelector, circuits_per_relay: Mapping[bytes, int]) -> None:
-        """Keeps this set up to date with the guards that the seeding role's path selector uses."""
-        self._paths = paths
-        paths.on_guards = partial(self._update, circuits_per_relay)
+    def choose_rendezvous_point(self, downloading: PathSelector, now: float) -> Relay | None:
+        """Chooses a relay at which to meet a public seeder, or returns None if there is none for now."""
+        if self.is_seeding:
+            self.paths.refresh_guards(now)
+        point = self._draw_unclaimed(downloading, self.paths.sampled_guards(now), now)
+        if point is None or downloading.has_failed_recently(point, now):
+            point = self._draw_unclaimed(downloading, [], now)
+        self.download_waits = point is None and bool(self.paths.sampled_guards(now))
+        return point
 
-    def refresh_guards(self, now: float) -> list[Relay]:
-        if self._paths is not None:
-            self._paths.refresh_guards(now)
-        return list(self._relays.values())
+    def is_in_sample(self, relay: Relay, now: float) -> bool:
+        """Whether a relay is one of the home's seeding guards, or shares a subnet or family with one."""
+        return self.paths.is_related(relay, self.paths.sampled_guards(now))
 
-    def close_if_last_hop_becomes_guard(self, circuit: Circuit) -> None:
-        """Arranges to close a circuit to a public seeder if its rendezvous point becomes our guard."""
-        self._watched = [other for other in self._watched if not other.closed] + [circuit]
+    def is_in_use(self, relay: Relay) -> bool:
+        """Whether this command seeds through a relay, or through a related one."""
+        return self.paths.is_related(relay, (guard for guard, _ in self._guards.values()))
 
-    def _update(self, circuits_per_relay: Mapping[bytes, int], in_use: list[Relay], now: float) -> None:
-        new = {relay.id: relay for relay in in_use if relay not in self}
-        # A guard that is no longer selected stays in the set for as long as it carries any of our circuits.
-        self._relays = {
-            id: relay for id, relay in self._relays.items() if relay in in_use or id in circuits_per_relay
-        } | new
-        for circuit in self._watched if new else ():
-            if circuit.path[-1].id in new:
-                self._host.timer(partial(circuit.abort, CloseReason.OWN_GUARD), now)
+    def claim_rendezvous_point(self, circuit: Circuit, collection: Hashable, now: float) -> bool:
+        """Keeps the home from seeding through a circuit's last hop until the collection has been fetched.
+
+        Returns False if the home already seeds through that relay.
+        """
+        point, transfer = circuit.path[-1], self._transfers.setdefault(collection, _Transfer())
+        self._timer.set_no_later_than(now + CLAIM_REVIEW_INTERVAL_S)
+        if all(_place(point) != _place(other) for other in transfer.points):
+            if not self._claims.claim(point, RelayUse.RENDEZVOUS_POINT):
+                return False
+            transfer.points.append(point)
+        transfer.circuits.append(circuit)
+        return True
+
+    def _draw_unclaimed(self, downloading: PathSelector, avoid: list[Relay], now: float) -> Relay | None:
+        while point := downloading.pick_relay(now, side=Side.SEED, avoid=avoid):
+            if not self._claims.is_claimed(point, RelayUse.SEEDING_GUARD):
+                break
+            avoid = [*avoid, point]
+        return point
+
+    def _claim_guard(self, guard: Relay, now: float) -> bool:
+        if not self.is_hidden:
+            return True
+        self._timer.set_no_later_than(now + CLAIM_REVIEW_INTERVAL_S)
+        if _place(guard) not in self._guards:
+            if guard in self._refused:
+                return False
+            if self._is_needed_by_download(guard) or not self._claims.claim(guard, RelayUse.SEEDING_GUARD):
+                self._refused.append(guard)
+                return False
+        self._guards[_place(guard)] = guard, now
+        return True
+
+    def _is_needed_by_download(self, guard: Relay) -> bool:
+        """Whether seeding through this guard would leave a download of ours without any rendezvous point."""
+        listed, taken = self._directory_client.current, [guard, *(each for each, _ in self._guards.values())]
+        return self._is_downloading(None) and all(
+            relay.side is not Side.SEED or self.paths.is_related(relay, taken)
+            for relay in (listed.relays if listed else ())
+        )
+
+    def _review(self, now: float) -> None:
+        """Releases the relays of the transfers that have ended, and the guards that are no longer used."""
+        self._refused.clear()
+        for collection, transfer in list(self._transfers.items()):
+            transfer.circuits = [circuit for circuit in transfer.circuits if not circuit.closed]
+            if not transfer.circuits and not self._is_downloading(collection):
+                for point in self._transfers.pop(collection).points:
+                    self._claims.release(point, RelayUse.RENDEZVOUS_POINT)
+        in_use_since = now - GUARD_CLAIM_LINGER_S if self.is_seeding and self.is_hidden else math.inf
+        unused = [guard for guard, chosen_at in self._guards.values() if chosen_at < in_use_since]
+        if unused and not self._is_meeting_at_sample(now):
+            for guard in unused:
+                if self._links.close_if_unused(guard.address, guard.key, now):
+                    self._claims.release(self._guards.pop(_place(guard))[0], RelayUse.SEEDING_GUARD)
+        if self._guards or self._transfers:
+            self._timer.set(now + CLAIM_REVIEW_INTERVAL_S)
+
+    def _is_meeting_at_sample(self, now: float) -> bool:
+        """Whether a download has had to use the sample, and so could come to use a guard that is released."""
+        sample = self.paths.sampled_guards(now)
+        return any(self._claims.is_claimed(guard, RelayUse.RENDEZVOUS_POINT) for guard in sample)
+
+
+def _place(relay: Relay) -> Hashable:
+    """Returns the parts of a relay's record that a claim depends on."""
+    return relay.id, relay.addresses, relay.family

@@ -142,7 +142,8 @@ def test_slow_guards_and_middles_are_drawn_again_when_the_capacity_returns_under
     relays = slow + [fake_relay(n, capacity=100 * MBIT) for n in range(200, 224)]
     reader.publish(relays)
     if restart:
-        _, paths = seeder_over(relays, side, memory=reader.host.unsaved)
+        reader, paths = seeder_over(relays, side, memory=reader.host.unsaved)
+        reader.publish(relays, at=DAY + 60)
     lasting = 2 if side is Side.SEED else 1
     assert not any(relay in slow for _ in range(20) for relay in paths.choose_path(DAY + 60)[:lasting])
 

@@ -4,9 +4,9 @@ The client looks for a newer consensus in rounds. The first round asks every sou
 source can keep a returning node on an old consensus. Later rounds ask one source, and ask the next only if
 the first is slow.
 
-A user's sources are its own guards. A user asks the authorities only if it has no consensus, has a very old
-one, or gets no answer from any relay. After a round without answers, the user also tries the authorities'
-IPv6 addresses. It uses IPv6 for as long as only that answers, and goes on trying IPv4 in every round.
+A user's sources are its own guards. A user asks the authorities only if it has no consensus, or gets no
+answer from any guard. After a round without answers, the user also tries the authorities' IPv6 addresses. It
+uses IPv6 for as long as only that answers, and goes on trying IPv4 in every round.
 
 The local clock may be wrong by hours without affecting any of this.
 """
@@ -22,7 +22,7 @@ from lanternfish.directory.client.request import DirectoryRequest
 from lanternfish.directory.consensus import Consensus, decode_relay_records
 from lanternfish.directory.messages import ConsensusPart, MessageType, register_message_handler
 from lanternfish.directory.network import Network
-from lanternfish.directory.periods import DAY, HOUR, MINUTE, timings_for_network
+from lanternfish.directory.periods import HOUR, MINUTE, timings_for_network
 from lanternfish.directory.relays import Relay, RelayList, relay_id
 from lanternfish.directory.versions import SUPPORTED_PROTOCOL_VERSIONS, UpgradeAdvice
 from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY, Host
@@ -51,8 +51,6 @@ FALLBACK_RELAYS_ASKED = 3
 # A first consensus whose date is further than this from the local clock is not used until a majority of the
 # authorities have answered with nothing newer.
 STALE_CONSENSUS_AGE_S = 3 * HOUR
-# A user whose consensus is older than this asks the authorities as well as its guards.
-ASK_AUTHORITIES_ABOVE_AGE_S = DAY
 # The node reports that it is offline after requesting a consensus for this long without receiving any cell.
 ASSUME_OFFLINE_AFTER_S = 10.0
 
@@ -76,11 +74,12 @@ class DirectoryClient:
         network: Network,
         now: float,
         *,
-        caches: Callable[[float], list[Relay]] | None,
+        caches: Callable[[float], list[Relay] | None] | None,
         authorities: Callable[[], list[AddressAndKey]] | None = None,
     ) -> None:
         """`caches` returns a user's guards, and is None for relays and authorities.
 
+        A user who is idle returns None from `caches`, and then asks nobody unless it has no consensus.
         `authorities` overrides the authorities' addresses in the consensus.
         """
         self.current: RelayList | None = None
@@ -122,7 +121,7 @@ class DirectoryClient:
         self._answered_by: list[Address] = []
         self._tries_both_families = False  # Whether the current round tries both IPv4 and IPv6.
         self._preferred: Address | None = None
-        self._in_round = self._asks_all_sources = self._other_relays_asked = False
+        self._in_round = self._asks_all_sources = self._other_relays_asked = self._has_rested = False
         self._began = self._ended = self._next_source_at = -math.inf
         self._due_if_used = math.inf
         self._authorities_at = -math.inf  # A user who has guards does not ask an authority before this time.
@@ -296,6 +295,9 @@ class DirectoryClient:
         return self._links.has_received_since(self._silent_since)
 
     def _advance(self, now: float) -> None:
+        if not self._in_round and self.current and self._caches and self._caches(now) is None:
+            self._rest(now)
+            return
         if self._silent_since > now or self._hears_anybody():
             self._silent_since = now
         self._silent_for = now - self._silent_since
@@ -337,6 +339,12 @@ class DirectoryClient:
                     )
                 self._timer.set_no_later_than(request.due)
 
+    def _rest(self, now: float) -> None:
+        """Asks nobody until the user chooses a path, and then asks every guard, as after a restart."""
+        self._silent_since, self._silent_for, self._silent_rounds, self._busy_rounds = math.inf, 0, 0, 0
+        self._has_rested, self._due_if_used = True, now + MIN_FETCH_ROUND_INTERVAL_S
+        self._timer.set(now + self.periods.follow)
+
     def _begin_round(self, now: float) -> None:
         self._answered_by, self._tries_both_families = [], False
         self._sources_to_try = self._with_ipv4_addresses(self._sources(now))
@@ -348,6 +356,7 @@ class DirectoryClient:
             del self._sources_to_try[1:]
         self._in_round, self._began, self._preferred = True, now, None
         self._asks_all_sources = self._tries_both_families or not (self.caught_up and self.current)
+        self._asks_all_sources, self._has_rested = self._asks_all_sources or self._has_rested, False
         self._other_relays_asked, self._queue_length = False, math.inf
         self._answers, self._source_count = 0, len(self._sources_to_try)
 
@@ -356,11 +365,10 @@ class DirectoryClient:
             return self._authorities()
         if self.current is None:
             return self._authorities_for_user()
-        caches = [(relay.address, relay.key) for relay in self._caches(now)]
+        caches = [(relay.address, relay.key) for relay in self._caches(now) or ()]
         # The guards are asked first even if the consensus is very old, because they may still be running.
         stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES
-        out_of_date = self.caught_up and self._age(now) > ASK_AUTHORITIES_ABOVE_AGE_S
-        if not caches or ((stranded or out_of_date) and now >= self._authorities_at):
+        if not caches or (stranded and now >= self._authorities_at):
             return caches + self._authorities_for_user()
         return caches
 

@@ -3,12 +3,14 @@
 Circuit and link failures never change the sample. A guard is replaced when its lifetime ends, when it has
 been missing from the consensus for a long time, or when the total capacity of the candidates has doubled
 since it was chosen. Replacements are rate-limited.
+
+Time is taken from the consensus, so that whoever can set the user's clock cannot make it draw new guards.
 """
 
 import struct
 from collections.abc import Callable
 
-from lanternfish.directory.client.tenure import DrawRateLimiter, RelayListingHistory
+from lanternfish.directory.client.tenure import DrawRateLimiter, ListTime, RelayListingHistory
 from lanternfish.directory.periods import DAY, DirectoryTimings
 from lanternfish.directory.relays import RELAY_ID_SIZE, Relay
 from lanternfish.host import Host
@@ -32,6 +34,15 @@ _TENURE = struct.Struct(f">{RELAY_ID_SIZE}sQQ")
 DrawRelay = Callable[[list[Relay]], Relay | None]
 
 
+def _has_expired(end: int, listed_time: float, local_time: float) -> bool:
+    """Whether a guard's lifetime has ended by the consensus's time, and the local clock does not dispute it.
+
+    The authorities' clocks can slip too. A local clock that is earlier than the guard's whole lifetime is
+    itself wrong, and is ignored.
+    """
+    return end <= listed_time and not end - MAX_GUARD_LIFETIME_S - DAY <= local_time < end
+
+
 class GuardSample:
     """A user's guards for downloading or for seeding, in order of preference, saved across restarts."""
 
@@ -52,14 +63,30 @@ class GuardSample:
         return relay_id in self._expiry_times
 
     def update_from_consensus(
-        self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, now: float
+        self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, time: ListTime, now: float
     ) -> None:
         """Updates the sample from the consensus.
 
         `pool` is the total capacity of the listed relays on this side of the network.
         """
-        unix = self._host.unix_time(now)
-        self._expiry_times = {id: end for id, end in self._expiry_times.items() if end > unix}
+        self._update(listed, draw, pool, time, now)
+        while not self._save():
+            # Another command in this home has changed the sample first, so its draws stand.
+            self._restore()
+            self._update(listed, draw, pool, time, now)
+
+    def _update(
+        self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, time: ListTime, now: float
+    ) -> None:
+        unix, local = time.unix_time(now), self._host.unix_time(now)
+        # A consensus from the disk may be months old, and must not shorten a new guard's lifetime. A lifetime
+        # that started at a time too far ahead is cut to the maximum.
+        latest = unix if time.has_advanced else max(unix, local)
+        self._expiry_times = {
+            id: end if end < latest + MAX_GUARD_LIFETIME_S + DAY else int(latest + MAX_GUARD_LIFETIME_S)
+            for id, end in self._expiry_times.items()
+            if not _has_expired(end, unix, local)
+        }
         self._tenures = {id: self._tenures.get(id) or RelayListingHistory(pool) for id in self._expiry_times}
         for id, tenure in self._tenures.items():
             tenure.record_listing(listed(id) is not None, pool, unix)
@@ -68,7 +95,7 @@ class GuardSample:
         for place, old in enumerate(present[:GUARD_SAMPLE_SIZE]):
             if self._tenures[old.id].has_pool_doubled(pool) and self._budget.allows(unix):
                 present[place] = draw([relay for relay in present if relay is not old]) or old
-                self._admit(present[place], pool, unix, in_place_of=old)
+                self._admit(present[place], pool, latest, in_place_of=old)
 
         awaited = sum(tenure.is_briefly_absent(self._absence, unix) for tenure in self._tenures.values())
         while len(present) < max(MIN_LISTED_GUARDS, GUARD_SAMPLE_SIZE - awaited) and self._budget.allows(
@@ -77,14 +104,13 @@ class GuardSample:
             if (new := draw(present)) is None:
                 break
             present.append(new)
-            self._admit(new, pool, unix)
+            self._admit(new, pool, latest)
 
         for id in [id for id in self._expiry_times if not listed(id)][
             : max(0, len(self._expiry_times) - MAX_REMEMBERED_GUARDS)
         ]:
             del self._expiry_times[id], self._tenures[id]
         self.members = present[:GUARD_SAMPLE_SIZE]
-        self._save()
 
     def _admit(self, relay: Relay, pool: int, unix: float, in_place_of: Relay | None = None) -> None:
         self._budget.spend()
@@ -99,6 +125,7 @@ class GuardSample:
         self._tenures[relay.id] = RelayListingHistory(pool)
 
     def _restore(self) -> None:
+        self._expiry_times, self._tenures = {}, {}
         reader = Reader(self._host.load_saved_value(self._name) or b"")
         try:
             self._budget.paid_until = reader.uint(8)
@@ -112,12 +139,17 @@ class GuardSample:
         for id, *figures in _TENURE.iter_unpack(self._host.load_saved_value(f"tenures-{self._name}") or b""):
             self._tenures[id] = RelayListingHistory(*figures)
 
-    def _save(self) -> None:
+    def _save(self) -> bool:
+        """Saves any change. Returns False if another command has saved a different sample meanwhile."""
         members = b"".join(id + end.to_bytes(8) for id, end in self._expiry_times.items())
-        if members != (self._host.load_saved_value(self._name) or b"")[8:]:
-            self._host.save_value(self._name, self._budget.paid_until.to_bytes(8) + members)
+        changed = members != (self._host.load_saved_value(self._name) or b"")[8:]
+        if changed and not self._host.save_shared_value(
+            self._name, self._budget.paid_until.to_bytes(8) + members
+        ):
+            return False
         tenures = b"".join(
             _TENURE.pack(id, t.min_pool_capacity, t.absent_since) for id, t in self._tenures.items()
         )
         if tenures != (self._host.load_saved_value(f"tenures-{self._name}") or b""):
             self._host.save_value(f"tenures-{self._name}", tenures)
+        return True

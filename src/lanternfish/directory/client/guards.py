@@ -5,6 +5,8 @@ is therefore only a suspect until some other relay or authority answers. The gua
 for a backoff period, and the next guard in the sample replaces it.
 """
 
+from collections.abc import Container
+
 from lanternfish.directory.relays import Relay
 from lanternfish.wire import Address
 
@@ -35,14 +37,13 @@ class Guards:
         self._suspects = {id: since for id, since in self._suspects.items() if id in ids}
         self._backoffs = {id: rest for id, rest in self._backoffs.items() if id in ids}
 
-    def in_use(self, now: float) -> list[Relay]:
+    def in_use(self, now: float, barred: Container[bytes] = ()) -> list[Relay]:
         """Returns the guards to use now.
 
-        At least one guard is returned, even if all have failed, unless the sample is empty.
+        At least one guard is returned, even if all have failed, unless every id in the sample is `barred`.
         """
-        usable = [
-            relay for relay in self._members if not self._is_backing_off(relay.id, now)
-        ] or self._members
+        members = [relay for relay in self._members if relay.id not in barred]
+        usable = [relay for relay in members if not self._is_backing_off(relay.id, now)] or members
         chosen = [
             relay for relay in usable if now < self._suspects.get(relay.id, now) + TRY_NEXT_GUARDS_AFTER_S
         ] or usable

@@ -81,10 +81,7 @@ class Lanes:
         self._name = name
         self._absence = periods.absence
         self._budget = DrawRateLimiter(periods.new_guard, MIDDLE_REDRAW_BURST)
-        saved = host.load_saved_value(name) or b""
-        self._budget.paid_until = int.from_bytes(saved[:8])
-        for guard_id, middle_id, delay, capacity, *tenure in _ROW.iter_unpack(saved[8:]):
-            self.by_guard[guard_id] = Lane(middle_id, delay, capacity, RelayListingHistory(*tenure))
+        self._restore()
 
     def update_from_consensus(
         self,
@@ -93,14 +90,14 @@ class Lanes:
         listed: Callable[[bytes], Relay | None],
         draw: Callable[[Relay, list[Relay]], Relay | None],
         pool: int,
-        now: float,
+        unix: float,
     ) -> dict[bytes, Relay]:
         """Updates the lanes from the consensus, and returns each usable lane's middle relay by guard id.
 
         `guards` are the sampled guards that are currently listed. `draw` chooses a middle relay, given a
-        guard and the relays to avoid if possible. `pool` is the total capacity of all listed relays.
+        guard and the relays to avoid if possible. `pool` is the total capacity of all listed relays, and
+        `unix` is the time according to the consensus.
         """
-        unix = self._host.unix_time(now)
         self.by_guard = {id: lane for id, lane in self.by_guard.items() if id in sample}
         for each in self.by_guard.values():
             each.tenure.record_listing(listed(each.middle_id) is not None, pool, unix)
@@ -123,8 +120,11 @@ class Lanes:
                 delay = self._host.random.uniform(0, MAX_SECRET_DELAY_S)
                 capacity = 2 ** round(math.log2(guard.capacity))
                 self.by_guard[guard.id] = Lane(middle.id, delay, capacity, RelayListingHistory(pool))
-        self._save()
-        return middles
+        if self._save():
+            return middles
+        # Another command in this home has changed the lanes first, so its draws stand.
+        self._restore()
+        return self.update_from_consensus(sample, guards, listed, draw, pool, unix)
 
     def weight_factor(self, lane: Lane, now: float) -> float:
         """Returns a factor of at most 1 on a lane's share of new circuits, lower for slower lanes."""
@@ -147,7 +147,20 @@ class Lanes:
             return whole_lanes < PRIMARY_GUARD_COUNT or not lane.tenure.is_briefly_absent(self._absence, unix)
         return lane.tenure.has_pool_doubled(pool)
 
-    def _save(self) -> None:
+    def _restore(self) -> None:
+        """Loads the saved lanes. A lane that has not changed keeps its measurements."""
+        saved = self._host.load_saved_value(self._name) or b""
+        self._budget.paid_until = int.from_bytes(saved[:8])
+        before, self.by_guard = self.by_guard, {}
+        for guard_id, middle_id, delay, capacity, *figures in _ROW.iter_unpack(saved[8:]):
+            lane, tenure = before.get(guard_id), RelayListingHistory(*figures)
+            if lane is None or (lane.middle_id, lane.delay) != (middle_id, delay):
+                lane = Lane(middle_id, delay, capacity, tenure)
+            lane.tenure = tenure
+            self.by_guard[guard_id] = lane
+
+    def _save(self) -> bool:
+        """Saves any change. Returns False if another command has saved different lanes meanwhile."""
         rows = b"".join(
             _ROW.pack(
                 id,
@@ -159,5 +172,6 @@ class Lanes:
             )
             for id, lane in self.by_guard.items()
         )
-        if rows != (self._host.load_saved_value(self._name) or b"")[8:]:
-            self._host.save_value(self._name, self._budget.paid_until.to_bytes(8) + rows)
+        if rows == (self._host.load_saved_value(self._name) or b"")[8:]:
+            return True
+        return self._host.save_shared_value(self._name, self._budget.paid_until.to_bytes(8) + rows)

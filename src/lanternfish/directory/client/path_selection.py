@@ -19,9 +19,10 @@ from lanternfish.directory.client.guards import PRIMARY_GUARD_COUNT, Guards
 from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S, Lane, Lanes
 from lanternfish.directory.client.outbound_middles import OutboundMiddles
 from lanternfish.directory.client.path_bias import WARN_BELOW_SUCCESS_RATIO, PathBias
+from lanternfish.directory.client.tenure import ListTime
 from lanternfish.directory.client.weights import PathWeights, RelayPenalties, WeightedRelayPool
 from lanternfish.directory.relays import Relay, RelayList, Side
-from lanternfish.host import Host, evict_oldest_entries, no_op_callback
+from lanternfish.host import Host, evict_oldest_entries
 
 GUARD_REVIEW_INTERVAL_S = 10.0
 PATH_BIAS_WARNING_INTERVAL_S = 3600.0
@@ -43,11 +44,17 @@ NO_OPEN_CIRCUITS: Mapping[bytes, int] = MappingProxyType({})
 _weigh = lru_cache(maxsize=1)(PathWeights)
 
 
+def has_saved_guards(host: Host, side: Side) -> bool:
+    """Whether the home has ever drawn guards on a side, in either IP version."""
+    return any(host.load_saved_value(f"entries-{side.value}{version}") for version in ("", "-ipv6"))
+
+
 class PathSelector:
     """Chooses circuit paths for one role (downloading or seeding), and learns from circuits that fail."""
 
     def __init__(self, host: Host, directory_client: DirectoryClient, side: Side) -> None:
         self.side = side
+        self.used_at = -math.inf  # The time at which a path was last wanted.
         self._host = host
         self._random = host.random
         self._directory_client = directory_client
@@ -62,8 +69,10 @@ class PathSelector:
         self._weights = PathWeights(self._listed)
         self._outbound_middles = OutboundMiddles(self._listed)
         self._review_at = -math.inf
-        # A callback that receives the current guards before any path uses them.
-        self.on_guards: Callable[[list[Relay], float], None] = no_op_callback
+        self._time = ListTime()
+        # Asked before any guard is used. The next guard in the sample stands in for one that is refused.
+        self.claim_guard: Callable[[Relay, float], bool] = lambda guard, now: True
+        self.are_all_guards_refused = False
         directory_client.on_answer.append(self._guards.on_any_node_answered)
 
     def reachable_relay_by_id(self, relay_id: bytes) -> Relay | None:
@@ -73,9 +82,19 @@ class PathSelector:
 
     def refresh_guards(self, now: float) -> list[Relay]:
         self._review(now)
-        guards = self._guards.in_use(now)
-        self.on_guards(guards, now)
-        return guards
+        barred: list[bytes] = []
+        while True:
+            guards = self._guards.in_use(now, barred)
+            if not (refused := [guard.id for guard in guards if not self.claim_guard(guard, now)]):
+                self.are_all_guards_refused = bool(barred) and not guards
+                return guards
+            barred += refused
+
+    def sampled_guards(self, now: float) -> list[Relay]:
+        """Returns every listed guard of the sample, whether it is in use or in reserve."""
+        self._review(now)
+        members = self._guard_sample.members
+        return [_by_ipv6(relay) for relay in members] if self._ipv6_only else members
 
     def choose_path(
         self,
@@ -90,6 +109,7 @@ class PathSelector:
         Returns None if the consensus allows no such path. `busy` counts the user's open circuits through each
         relay.
         """
+        self.used_at = now
         self._directory_client.note_path_selection(now)
         for guard in self._ranked(self.refresh_guards(now), busy, now):
             if path := self.path_from_guard(guard, now, last=last, last_side=last_side, busy=busy):
@@ -174,10 +194,17 @@ class PathSelector:
         self._review(now)
         return self._draw(side, list(avoid), now)
 
+    def is_related(self, relay: Relay, others: Iterable[Relay]) -> bool:
+        """Whether a relay is one of `others`, or shares a family or a subnet with one."""
+        return self._related(relay, others)
+
     def on_relay_failed(self, relay: Relay, now: float) -> None:
         self._avoided_until.pop(relay.id, None)
         self._avoided_until[relay.id] = now + AVOID_FAILED_RELAY_S
         evict_oldest_entries(self._avoided_until, MAX_AVOIDED_RELAYS)
+
+    def has_failed_recently(self, relay: Relay, now: float) -> bool:
+        return now < self._avoided_until.get(relay.id, now)
 
     def penalise_relay(self, relay: Relay, now: float) -> None:
         """Lowers the weight of a relay that may have degraded a circuit. This never selects a new guard."""
@@ -285,6 +312,7 @@ class PathSelector:
         if (listed.relays, listed.outbound) != (self._listed.relays, self._listed.outbound):
             self._weights = _weigh(listed)
             self._outbound_middles = OutboundMiddles(listed)
+        self._time.note_consensus(listed.serial, now)
         self._listed, self._review_at = listed, now + GUARD_REVIEW_INTERVAL_S
         candidates = self._weights.guards[self.side]
         if self._ipv6_only:
@@ -296,11 +324,18 @@ class PathSelector:
         # The capacity of the guard candidates alone would be easy to manipulate, because a few relays can
         # decide whether the stable flag is required.
         pool = (candidates if self._ipv6_only else self._weights.others[self.side]).capacity
-        sample.update_from_consensus(self._as_guard, partial(self._draw_guard, candidates), pool, now)
+        sample.update_from_consensus(
+            self._as_guard, partial(self._draw_guard, candidates), pool, self._time, now
+        )
         members = sample.members
         if self._lanes is not None:
             self._lane_middles = self._lanes.update_from_consensus(
-                sample, members, listed.get_reachable, self._draw_lane_middle, self._weights.capacity, now
+                sample,
+                members,
+                listed.get_reachable,
+                self._draw_lane_middle,
+                self._weights.capacity,
+                self._time.unix_time(now),
             )
             members = [guard for guard in members if guard.id in self._lane_middles] or members
         self._guards.set_sampled_guards(
@@ -397,7 +432,7 @@ class PathSelector:
     def _failure_weight_factor(self, relay: Relay, now: float) -> float:
         return (
             FAILED_RELAY_WEIGHT
-            if now < self._avoided_until.get(relay.id, now)
+            if self.has_failed_recently(relay, now)
             else self._penalties.weight_factor(relay, now)
         )
 

@@ -12,6 +12,23 @@ from dataclasses import dataclass
 REDRAW_AT_POOL_GROWTH_FACTOR = 2
 
 
+class ListTime:
+    """The date of the latest consensus, plus the time for which it has been held. No wall clock enters it."""
+
+    def __init__(self) -> None:
+        self.has_advanced = False  # Whether a second consensus has been seen since the node started.
+        self._serial: int | None = None
+        self._seen_at = 0.0
+
+    def note_consensus(self, serial: int, now: float) -> None:
+        if serial != self._serial:
+            self.has_advanced = self._serial is not None
+            self._serial, self._seen_at = serial, now
+
+    def unix_time(self, now: float) -> float:
+        return (self._serial or 0) + now - self._seen_at
+
+
 @dataclass(slots=True)
 class RelayListingHistory:
     """What the consensus has said about one guard or lane middle relay since the user chose it."""

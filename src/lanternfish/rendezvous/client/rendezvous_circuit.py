@@ -71,13 +71,21 @@ class RendezvousCircuit:
         self._invited: _PendingInvitation | None = None
         self._deadline = host.timer(self._fail)
         self._retry = host.timer(self._send_again)
-        own_guards = circuits.seed_guards.refresh_guards(now) if seed_side else []
-        last = circuits.paths.pick_relay(now, side=Side.SEED, avoid=own_guards) if own_guards else None
-        # True if every relay on the `seed` side is one of our own guards, or is related to one.
-        self._only_own_guards_available = bool(own_guards) and last is None
-        last_side = Side.SEED if seed_side else None
-        path = circuits.paths.choose_path(
-            now, last=last, last_side=last_side, busy=circuits.circuits_per_relay
+        own_guards = circuits.seed_guards
+        last = own_guards.choose_rendezvous_point(circuits.paths, now) if own_guards and seed_side else None
+        path = None
+        if last or not (own_guards and seed_side):
+            last_side = Side.SEED if seed_side else None
+            path = circuits.paths.choose_path(
+                now, last=last, last_side=last_side, busy=circuits.circuits_per_relay
+            )
+        # True if the last hop happens to be one of the home's seeding guards, though others were available.
+        self._ends_at_own_guard = bool(
+            path
+            and own_guards
+            and not last
+            and path[-1].side is Side.SEED
+            and own_guards.is_in_sample(path[-1], now)
         )
         if path is None:
             self._deadline.set(now + NO_PATH_BACKOFF_S)
@@ -119,10 +127,10 @@ class RendezvousCircuit:
         """
         if self._circuit is None or not descriptor.public:
             return self._circuit is not None
-        point = self.circuit.path[-1]
-        return point.side is Side.SEED and (
-            self._only_own_guards_available or point not in self._circuits.seed_guards
-        )
+        point, own_guards = self.circuit.path[-1], self._circuits.seed_guards
+        if point.side is not Side.SEED or self._ends_at_own_guard:
+            return False
+        return not (own_guards and own_guards.is_in_use(point))
 
     def passes_through(self, relay: Relay) -> bool:
         return self._circuit is not None and relay in self._circuit.path
@@ -146,8 +154,11 @@ class RendezvousCircuit:
         """
         assert self._invited is None and len(hello) <= MAX_HELLO_BYTES
         self.circuit.spare = False
-        if descriptor.public and not self._only_own_guards_available:
-            self._circuits.seed_guards.close_if_last_hop_becomes_guard(self.circuit)
+        own_guards = self._circuits.seed_guards
+        if descriptor.public and own_guards and not own_guards.claim_rendezvous_point(self.circuit, uri, now):
+            self.cause = "the rendezvous point has become one of your entry relays"
+            self._deadline.set(now)
+            return
         day = topic_day_number(uri, self._host.unix_time(now) - clock_error_s)
         invitation = Invitation(day, self.circuit.path[-1].id, self._cookie, hello).encode()
         try:

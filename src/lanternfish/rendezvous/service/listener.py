@@ -10,6 +10,7 @@ from lanternfish.directory.client.client import NO_RELAY_ANSWERS_MESSAGE
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
+from lanternfish.onion.seed_guards import SEEDING_WAITS_MESSAGE
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import SeederDescriptor, SeederKeys, is_signed_with_secret
 from lanternfish.rendezvous.introduction import (
@@ -77,6 +78,10 @@ class SeederListener:
         self._replay_cache: dict[bytes, None] = {}
         self._joins: dict[RendezvousJoin, OfferedCollection] = {}
         directory_client.listeners.append(self._list_changed)
+
+    @property
+    def has_offers(self) -> bool:
+        return bool(self._offers)
 
     def offer(
         self,
@@ -246,6 +251,8 @@ class OfferedCollection:
         if directory_client.current is None or directory_client.wait_reason:
             return directory_client.wait_reason
         if not self._intro_circuits.is_open:
+            if self._listener._circuits.paths.are_all_guards_refused:
+                return SEEDING_WAITS_MESSAGE
             if directory_client.unanswered_for_s >= OFFLINE_SILENCE_THRESHOLD_S:
                 return NO_RELAY_ANSWERS_MESSAGE
             return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"

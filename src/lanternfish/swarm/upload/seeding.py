@@ -8,6 +8,7 @@ from typing import Any
 
 from lanternfish.host import Host, TokenBucket
 from lanternfish.link import Uplink
+from lanternfish.onion.seed_guards import SEEDING_WAITS_MESSAGE
 from lanternfish.rendezvous import Connection
 from lanternfish.rendezvous.service import SeederListener
 from lanternfish.store import PieceSource
@@ -214,9 +215,8 @@ class Seeding:
         self._waiting: WaitReason | None = None
         # Problems with announcing are reported only for a complete collection, because an unfinished download
         # reports its own status.
-        self._watch_timer = self._host.timer(
-            self._watch, now + ANNOUNCE_CHECK_INTERVAL_S if self._complete else None
-        )
+        self._watch_timer = self._host.timer(self._watch, now + ANNOUNCE_CHECK_INTERVAL_S)
+        self._began_complete = self._complete
         self._offer = listener.offer(
             self.manifest.uri,
             self._complete,
@@ -286,6 +286,8 @@ class Seeding:
     def _watch(self, now: float) -> None:
         self._watch_timer.set(now + ANNOUNCE_CHECK_INTERVAL_S)
         before, self._trouble = self._trouble, self._offer.wait_reason
+        if not self._began_complete and self._trouble != SEEDING_WAITS_MESSAGE:
+            self._trouble = None  # The download reports whatever trouble it shares with its seeding.
         waiting = WaitReason("announcing", self._trouble) if before and self._trouble else None
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))

@@ -1,0 +1,29 @@
+# A download met a public seeder at the home's own seeding guards
+
+**How it showed.** In `own_guard_meets_public_seeder`, one home ran `share` and `get` as two processes, and a public
+seeder sent the download straight to the guards of the share. In `sim_rendezvous_point_becomes_own_guard`, a share began
+during a download, and took one of its rendezvous points as a guard. In `get_seed_meets_public_seeder_at_own_guard`, the
+network had three `seed` relays, and `get --seed` used them for both purposes. Each time, one relay saw both addresses
+during the transfer.
+
+**Cause.** A download avoided only the guards through which its own process was already seeding, and gave up avoiding
+them when no other relay was left. The threat model listed the last two cases as exceptions.
+
+**Fix.** Every download draws the home's seeding guards first, and avoids all six. It uses one only if no other `seed`
+relay is listed or the one that it drew has just failed. In addition, a command claims a relay, with its subnets and
+family, before it seeds through it or invites a public seeder to it, and a home grants each relay to only one of those
+uses (`onion/seed_guards.py`). That also covers a guard that is drawn during a download. A rendezvous point stays
+claimed until the download ends. Whichever use comes second takes other relays, or waits and says why. A command that is
+downloading never seeds through the last free relay. A home that seeds publicly claims no guards. Between processes, a
+claim is an empty file beside a lock that ends with its process.
+
+**Test.** `tests/onion/test_seed_guards.py`. In `tests/attackers/test_one_relay.py`, the control now disables the
+claims. The test of closing a connection whose last hop became a guard went with that mechanism.
+
+**Cost.** In a network with at most six `seed` relays, a share that begins during a download from a public seeder may
+wait until it ends. With at most three, a download from a public seeder waits for as long as the home seeds through all
+of them. With a few more than six, downloads from public seeders share the few relays outside the sample. Each new
+rendezvous point costs two empty files and a listing of their folder, on the event loop. If no file can be created in
+the home, claims hold only within one process, and other processes are protected by the shared sample alone.
+
+**Failed attempts.** None.

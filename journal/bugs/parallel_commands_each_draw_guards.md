@@ -1,0 +1,17 @@
+# Commands that started together each drew their own guards
+
+**How it showed.** Six first `get` commands in one home showed its address to twelve relays. A home should know at most
+six on a side.
+
+**Cause.** Each process read the saved state once, drew what was missing, and overwrote the others' draws.
+
+**Fix.** Guards and lanes are saved under the database's write lock before they are used, and only if no other process
+has changed them. A process that comes second discards its draw and adopts the saved one. The same holds for every later
+replacement.
+
+**Test.** `tests/runtime/test_other_commands.py`.
+
+**Cost.** The event loop waits for one synced write whenever guards or lanes change, which is three times on a first
+download and rarely afterwards. While the database cannot be written, a command keeps its own draw, as before.
+
+**Failed attempts.** None.

@@ -1,0 +1,147 @@
+"""A home never meets a public seeder at a relay through which it seeds, in one command or in several."""
+
+from collections import Counter
+
+import pytest
+
+from lab import MBIT, Weather
+from lab.world import SHARED, Original, World
+from lanternfish.directory import Side
+from lanternfish.onion.seed_guards import DOWNLOAD_WAITS_MESSAGE, SEEDING_WAITS_MESSAGE
+from lanternfish.runtime import SavedState
+from lanternfish.runtime.other_commands import OtherCommandsInHome
+from lanternfish.store import SharedPath
+
+MAPS, NOTES = Original.make("maps", [4_000_000]), Original.make("notes", [1000])
+# A public seeder has sent at least this many datagrams to a rendezvous point, and fewer to any other relay.
+RENDEZVOUS_DATAGRAMS = 100
+
+
+class Scene:
+    """A public seeder, and the commands of one reader's home."""
+
+    def __init__(self, folder, seed_relays: int) -> None:
+        self.world = world = World(1, Weather(rtt=0.1), relays=0)
+        for side in [Side.SEED] * seed_relays + [Side.DOWNLOAD] * 5:
+            world.relay(side=side)
+        self.sim, self._folder = world.sim, folder
+        self.archive = world.seeder(MAPS, public=True, up=MBIT).machine
+        world.settle()
+        self.commands, self.sent = [], Counter()
+        self.sim.taps.append(lambda sender, to, *_: self.sent.update([(sender, to)]))
+
+    def command(self, user):
+        """Puts a user that has not run yet into the home, as a process of its own."""
+        saved_state = SavedState(self._folder / "user.db")
+        saved_state.load()
+        user.machine.host.other_commands = OtherCommandsInHome(saved_state)
+        self.commands.append(user.machine)
+        return user
+
+    def get(self, **options):
+        return self.command(self.world.downloader(MAPS, circuits=8, **options))
+
+    def share(self, public: bool = False):
+        return self.command(self.world.seeder(NOTES, public=public))
+
+    def next_to_both(self) -> list:
+        points = [r for r in self.world.relays if self.sent[self.archive, r.address] > RENDEZVOUS_DATAGRAMS]
+        assert points
+        return [r for r in points if any(self.sent[command, r.address] for command in self.commands)]
+
+    def close(self) -> None:
+        for machine in self.commands:
+            machine.host.other_commands.close()
+
+
+@pytest.fixture
+def scene_with(tmp_path, request):
+    def make(seed_relays):
+        scene = Scene(tmp_path, seed_relays)
+        request.addfinalizer(scene.close)
+        return scene
+
+    return make
+
+
+def causes(user):
+    return {event["cause"] for event in user.machine.reported("waiting")}
+
+
+@pytest.mark.parametrize("seed_relays", [4, 7])
+def test_a_download_avoids_the_guards_of_a_share_in_another_command(scene_with, seed_relays):
+    scene = scene_with(seed_relays)
+    scene.share()
+    scene.world.settle()
+    reader = scene.get()
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+    assert not scene.next_to_both()
+
+
+@pytest.mark.parametrize("in_one_command", [False, True])
+def test_a_share_that_begins_during_a_download_uses_none_of_its_rendezvous_points(scene_with, in_one_command):
+    scene = scene_with(12)
+    reader = sharer = scene.get()
+    scene.sim.run(10)
+    if in_one_command:
+        reader.disk.put(SHARED / "notes", NOTES.files)
+        reader.machine.node.start_seeding(
+            SharedPath.open(SHARED / "notes", None, disk=reader.disk), scene.sim.now
+        )
+    else:
+        sharer = scene.share()
+    scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 15)
+    assert not reader.saved_at
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+    assert not scene.next_to_both()
+
+
+@pytest.mark.parametrize("seed_relays", [1, 2, 3])
+def test_a_download_that_seeds_keeps_a_relay_for_itself_until_it_ends(scene_with, seed_relays):
+    scene = scene_with(seed_relays)
+    reader = scene.get(seed=True)
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+    assert not scene.next_to_both()
+    assert (SEEDING_WAITS_MESSAGE in causes(reader)) == (seed_relays == 1)
+    scene.sim.run_until(lambda: reader.machine.reported("sharing"), 60)
+
+
+@pytest.mark.parametrize("ending", ["saved", "killed"])
+def test_a_share_waits_and_says_why_while_another_command_downloads_at_its_only_guards(scene_with, ending):
+    scene = scene_with(2)
+    reader = scene.get()
+    scene.sim.run(10)
+    sharer = scene.share()
+    scene.sim.run_until(lambda: SEEDING_WAITS_MESSAGE in causes(sharer), 20)
+    if ending == "killed":
+        reader.machine.kill()
+        reader.machine.host.other_commands._unlock()
+        reader.machine.host.other_commands._unlock = None
+    else:
+        scene.sim.run_until(lambda: reader.saved_at, 120)
+    assert not scene.next_to_both()
+    scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 60)
+
+
+def test_a_download_waits_and_says_why_while_the_home_seeds_through_every_seed_relay(scene_with):
+    scene = scene_with(3)
+    sharer = scene.share()
+    sharer.machine.node.keep_guards_only_for([Side.SEED], scene.sim.now)
+    scene.world.settle()
+    reader = scene.get()
+    scene.sim.run(30)
+    assert DOWNLOAD_WAITS_MESSAGE in causes(reader) and not reader.verified
+    sharer.seedings[0].close(scene.sim.now)
+    sharer.machine.node.keep_guards_only_for([], scene.sim.now)
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+
+
+def test_a_home_that_seeds_publicly_neither_waits_nor_makes_its_downloads_wait(scene_with):
+    scene = scene_with(3)
+    reader = scene.get()
+    scene.sim.run(10)
+    sharer = scene.share(public=True)
+    scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 15)
+    second = scene.get()
+    scene.sim.run_until(lambda: second.verified, 60)
+    assert not {DOWNLOAD_WAITS_MESSAGE, SEEDING_WAITS_MESSAGE} & (causes(reader) | causes(sharer))

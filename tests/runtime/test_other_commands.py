@@ -1,0 +1,63 @@
+"""The commands of one home agree on their guards, and notice when the saved ones are lost."""
+
+import contextlib
+
+import pytest
+
+from lab.rigs.directory import OfflineDirectoryClient, fake_relay
+from lanternfish.directory import Side
+from lanternfish.directory.client import PathSelector
+from lanternfish.directory.periods import DAY
+from lanternfish.runtime import SavedState
+from lanternfish.runtime.other_commands import OtherCommandsInHome
+
+RELAYS = [fake_relay(number) for number in range(200)]
+
+
+def command(folder, side, seed):
+    saved_state = SavedState(folder / "user.db")
+    node = OfflineDirectoryClient(RELAYS, seed, saved_state.load())
+    node.host.other_commands = OtherCommandsInHome(saved_state)
+    return node, PathSelector(node.host, node.directory_client, side)
+
+
+def draws(paths, now):
+    return paths.sampled_guards(now), [(lane.middle_id, lane.delay) for _, lane in paths.lanes_in_use(now)]
+
+
+@pytest.mark.parametrize("side", Side)
+def test_commands_that_start_together_draw_one_set_of_guards_and_lanes_and_replace_it_once(tmp_path, side):
+    commands = [command(tmp_path, side, seed) for seed in range(6)]
+    first = draws(commands[0][1], 0)
+    assert all(draws(paths, 0) == first for _, paths in commands)
+    for node, _ in commands:
+        node.publish(RELAYS, at=121 * DAY)
+    second = draws(commands[-1][1], 121 * DAY)
+    assert second != first and all(draws(paths, 121 * DAY) == second for _, paths in commands)
+    assert command(tmp_path, side, 7)[1].sampled_guards(0) == second[0]
+
+
+def test_a_command_keeps_its_guards_while_they_cannot_be_saved(tmp_path):
+    node, paths = command(tmp_path / "absent", Side.SEED, 1)
+    first = draws(paths, 0)
+    assert draws(paths, DAY) == first and "entries-seed" in node.host.unsaved
+
+
+def test_a_name_is_held_until_it_is_released_or_its_command_ends(tmp_path):
+    one, other = (OtherCommandsInHome(SavedState(tmp_path / "user.db")) for _ in range(2))
+    with contextlib.closing(one):
+        one.hold(["a", "b"])
+        assert other.hold_any(["a"]) and not one.hold_any(["a"]) and not other.hold_any(["c"])
+        one.release(["a"])
+        assert not other.hold_any(["a"]) and other.hold_any(["a", "b"])
+    assert not other.hold_any(["b"]) and not list((tmp_path / "run" / "claims").iterdir())
+
+
+@pytest.mark.parametrize("size", [0, 1])
+def test_a_state_file_that_is_cut_to_almost_nothing_is_reported(tmp_path, caplog, size):
+    command(tmp_path, Side.SEED, 1)[1].refresh_guards(0)
+    path = tmp_path / "user.db"
+    assert SavedState(path).load() and not caplog.text
+    path.write_bytes(path.read_bytes()[:size])
+    assert SavedState(path).load() == {}
+    assert "user.db is damaged" in caplog.text and (tmp_path / "user.db.damaged-1").exists()
