@@ -13,3 +13,8 @@ answers wait for that.
 
 **Cost.** The first answers wait for up to 5 s. A download whose disk has not answered by then is listed without a total
 until it does.
+
+**Failed attempts.** The first version read only unfinished downloads. The model-based test then found an old home that
+called a completed copy partial. A saved part is now read again too, and a copy that the home calls whole is compared
+with its `saved` record (`test_an_old_home_does_not_call_a_completed_copy_partial`,
+`test_an_old_home_does_not_call_a_partial_copy_whole`).

@@ -87,6 +87,25 @@ def test_progress_does_not_fall_with_a_home_that_is_behind(world, owner, reader,
     assert reader.run(reader.api._summary(reader.client.transfers[id]))["verified_bytes"] >= reported
 
 
+def test_an_old_home_does_not_call_a_completed_copy_partial(reader, get, tmp_path):
+    id = reader.do("get", only=["tape"], **get)["id"]
+    copy_home(reader, tmp_path / "backup")
+    reported = reader.do("get", **get)["verified_bytes"]
+    restore_home(reader, tmp_path / "backup")
+    summary = reader.call("summary", id=id)
+    assert (summary["part"], summary["verified_bytes"]) == (None, reported)
+
+
+def test_an_old_home_does_not_call_a_partial_copy_whole(reader, get, folder, tmp_path):
+    id = reader.do("get", **get)["id"]
+    copy_home(reader, tmp_path / "backup")
+    reader.call("remove", id=id)
+    shutil.rmtree(folder.parent)
+    reader.do("get", only=["tape"], **get)
+    restore_home(reader, tmp_path / "backup")
+    assert reader.run(reader.api._summary(reader.client.transfers[id]))["saved"] is None
+
+
 @pytest.mark.parametrize("decision", ["accept", "share"])
 def test_a_waiting_repair_does_not_undo_an_edit_that_was_kept_meanwhile(
     world, owner, voices, tmp_path, decision
@@ -209,6 +228,21 @@ def test_scheduled_checks_go_on_after_the_clock_was_ahead(world, owner, voices, 
     rot(Path(voices, "tape"))
     world.sim.run(130)
     assert owner.call("summary", id="voices")["fixity"]["state"] == "damaged"
+
+
+@pytest.mark.parametrize("later", ["more files", "another edition"])
+def test_a_baseline_from_a_clock_that_was_ahead_hides_no_later_download(
+    owner, voices, reader, get, folder, later
+):
+    reader.do("get", only=["tape"], **get)
+    checked(reader, folder, accept=True)
+    for record in (reader.home / "fixity").iterdir():
+        os.utime(record, (4e9, 4e9))
+    if later == "another edition":
+        get |= {"link": share(owner, put(Path(voices), {"more": b"more"}))["link"], "replace": "voices"}
+    reader.do("get", **get)
+    rot(folder / "interviews/notes")
+    assert checked(reader, folder)["damaged"] == ["interviews/notes"]
 
 
 @pytest.mark.parametrize("logged", ["2999-01-01T00:00:00+00:00", "2027,01-01T00:00:00+00:00"])

@@ -13,8 +13,16 @@ from unittest.mock import patch
 from hypothesis import strategies as st
 from hypothesis.stateful import precondition, rule
 
-from lanternfish.manifest import PIECE_SIZE
-from lanternfish.store import DamagedPiecesError, DownloadDestination, LocalDisk, SharedPath, StoreError
+from lanternfish.manifest import PIECE_SIZE, ShareUri
+from lanternfish.store import (
+    STAGING_FOLDER,
+    DamagedPiecesError,
+    DownloadDestination,
+    LocalDisk,
+    SharedPath,
+    StoreError,
+    staging_folder_name,
+)
 from tests.model.base import Scene, picks, require, tally
 from tests.model.files import read_tree
 from tests.store.rig import Stopped
@@ -160,6 +168,10 @@ class Competing(Scene):
     def check_choices(self, listed) -> None:
         self._check_the_folder()
         for (_, link), summary in listed.items():
+            staging = self.room / STAGING_FOLDER / staging_folder_name(ShareUri.parse(link))
+            if not (staging / "manifest").exists():
+                self.reported.pop(link, None)  # another edition has replaced all that it had stored
+                continue
             fell = summary["verified_bytes"] < self.reported.get(link, 0)
             require(not fell, f"progress has fallen from {self.reported.get(link)}: {summary}")
             self.reported[link] = summary["verified_bytes"]

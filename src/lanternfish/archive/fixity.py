@@ -104,12 +104,19 @@ def load_expected_collection(
             for index, file in enumerate(shared.files)
             if notes.settled != latest or LOCAL_DISK.stat(linked.path_of(index))
         ]
-    download = None if accept else find_download_at_path(path, since=baseline.modified if baseline else 0)
+    download, saved = None if accept else _download_since_baseline(path, record), download_saved_at_path(path)
     saved_files = [download.manifest.files[file] for file in download.files] if download else []
     if download and notes and notes.download == staging_folder_name(download.manifest.uri):
         new_files, download = saved_files + new_files, None  # The same link was merely downloaded again.
     elif download and notes:  # A newer edition was downloaded. Keep checking the files that the user added.
         new_files = [file for file in _load_baseline(record).files if file.path in notes.added] + new_files
+    elif saved and notes and not accept:  # Dates cannot prove that no more files were saved since.
+        more = {saved.manifest.files[file]: saved.path_of(file) for file in saved.files}
+        new_files += [
+            file
+            for file, place in more.items()
+            if LOCAL_DISK.stat(place) and not (rules and rules.omits_path(file.path))
+        ]
     if not download and not system.to_long_path_form(path).exists():
         raise StoreError("this path is not there; check its spelling, and that its disk is connected")
     if accept:
@@ -126,7 +133,6 @@ def load_expected_collection(
     manifest = _extended(stored, new_files) if download or (baseline and not accept) else stored
     if accept or not baseline or manifest is not stored:
         _save_baseline(record, manifest)
-    saved = download_saved_at_path(path)
     downloaded = {file.path for file in saved.manifest.files} if saved else set()
     is_settled = accept or (baseline and not notes)
     new_notes = _Notes(
@@ -147,6 +153,16 @@ def load_expected_collection(
     if not any(LOCAL_DISK.stat(collection.path_of(file)) for file in collection.files):
         raise StoreError("none of the collection's files is there; check that its disk is connected")
     return collection
+
+
+def _download_since_baseline(path: Path, record: Path) -> LocalCollection | None:
+    """Returns the download at a path, unless it was last saved before the baseline was recorded.
+
+    The baseline's notes say which download it was made from, so a wrong clock cannot hide another one.
+    """
+    baseline, notes, saved = LOCAL_DISK.stat(record), _load_notes(record), download_saved_at_path(path)
+    is_another = notes and saved and notes.download != staging_folder_name(saved.manifest.uri)
+    return find_download_at_path(path, since=baseline.modified if baseline and not is_another else 0)
 
 
 def _accepted_baseline(
@@ -300,7 +316,7 @@ def _expected_before_accepting(
     baseline, old, suspects = LOCAL_DISK.stat(record), None, []
     # Ignore a damaged record, because `--accept` is how the user replaces one.
     with contextlib.suppress(StoreError):
-        old = find_download_at_path(path, since=baseline.modified if baseline else 0)
+        old = _download_since_baseline(path, record)
         if old and not (
             (notes := _load_notes(record)) and notes.download == staging_folder_name(old.manifest.uri)
         ):

@@ -215,7 +215,7 @@ def locked_for_change(path: Path) -> Iterator[None]:
         try:
             if LOCAL_DISK.stat(folder):
                 stack.enter_context(
-                    Place(LOCAL_DISK, folder.with_name(LOCAL_DISK.resolve(path).name)).locked()
+                    Place(LOCAL_DISK, folder.with_name(LOCAL_DISK.resolve(path).name or "top")).locked()
                 )
         except OSError as error:
             if error.errno == errno.EBUSY:

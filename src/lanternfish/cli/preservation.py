@@ -231,9 +231,11 @@ def bag(common: CommonOptions, path: Path, to: Path | None) -> None:
     from lanternfish.archive import bags
     from lanternfish.archive.downloads import as_spelled_on_disk, find_download_at_path
     from lanternfish.store import StoreError
+    from lanternfish.store.place import settle_places_in
 
     path = as_spelled_on_disk(path.resolve())
     target = to.resolve() if to else Path(f"{path}.bag")
+    settle_places_in(path.parent)
     try:
         holding = find_download_at_path(path)
     except StoreError as error:

@@ -241,7 +241,9 @@ class Client:
     async def wait_for_ledgers(self) -> None:
         """Waits, just after a start, until each stored download has read its progress from its own disk."""
         if self._unread and (left := self._unread_until - self.host.now) > 0:
-            await self.news.wait_until(lambda: all(task.has_read_ledger for task in self._unread), left)
+            await self.news.wait_until(
+                lambda: all(task.has_looked_at_destination for task in self._unread), left
+            )
         self._unread = []
 
     async def save_resume_data(self) -> None:

@@ -103,9 +103,16 @@ class DownloadTask(TransferTask):
                 self.update_resume_data(**figures)
             self.client.news.notify()
 
-        if not self.success_event:
+        self.check_saved_files(self.host.now)
+        # A saved part may have grown since the home was written, but a whole collection cannot have.
+        if not self.success_event or self.resume_data.part:
             self.has_read_ledger = False
-            self.host.run(self._queue, partial(stored_progress, self.request), found, found)
+            read = partial(stored_progress, self.request, was_saved=bool(self.success_event))
+            self.host.run(self._queue, read, found, found)
+
+    @property
+    def has_looked_at_destination(self) -> bool:
+        return self.has_read_ledger and self._next_check_at < math.inf
 
     async def run(self) -> None:
         with await self.client.lock_seeding_roles(*seeding_roles_of(self.request)):
@@ -317,7 +324,10 @@ class DownloadTask(TransferTask):
 
         def look() -> tuple[bool, list[str]]:
             missing = bool(saved) and not (
-                LOCAL_DISK.stat(self.staging / "saved") and LOCAL_DISK.stat(Path(saved))
+                (marks := LOCAL_DISK.stat(self.staging / "saved"))
+                and LOCAL_DISK.stat(Path(saved))
+                # Another command may since have saved only some files of the same link there.
+                and not (is_whole and 0 in LOCAL_DISK.read(self.staging / "saved", 0, marks.size))
             )
             return missing, list(
                 dict.fromkeys([*first, *(str(LOCAL_DISK.resolve(Path(one))) for one in first)])
@@ -328,12 +338,14 @@ class DownloadTask(TransferTask):
             self._next_check_at = (
                 now + SAVED_FILE_CHECK_INTERVAL_S + CHECK_DELAY_PER_TRANSFER_S * len(self.client.transfers)
             )
+            self.client.news.notify()
             if result[1][1:] and result[1] != self._real_paths:
                 self._real_paths, self._excluded = result[1], (0, None)
                 self.client.schedule_reconcile()
 
         if (self.goal_reached or (self.request.seed and self._real_paths)) and now >= self._next_check_at:
             saved = (self.goal_reached and self.resume_data.saved) or ""
+            is_whole = self.request.files is None
             first, self._next_check_at = self._real_paths[:1], math.inf
             self.host.run(
                 f"file checks {self.resume_data.mount}", look, found, lambda _, now: found((True, []), now)

@@ -16,13 +16,14 @@ from lanternfish.store import (
     PieceStore,
     StoreError,
     download_saved_at_path,
+    join_manifest_path,
     partial_copy_size,
     staging_folder_name,
 )
 from lanternfish.store.update import edition_named_by_marker
 
 
-def stored_progress(request: DownloadRequest) -> dict[str, Any] | None:
+def stored_progress(request: DownloadRequest, *, was_saved: bool) -> dict[str, Any] | None:
     """Returns the fields of `ResumeData` that the destination's ledger gives, if the download has begun."""
     destination = DownloadDestination(ShareUri.parse(request.link), Path(request.to), begin=False)
     with contextlib.closing(destination):
@@ -32,7 +33,13 @@ def stored_progress(request: DownloadRequest) -> dict[str, Any] | None:
         if (files := None if request.files is None else [*request.files, *matches]) == []:
             return None
         verified, total = destination.stored_and_total_bytes(manifest, files)
-    return {"name": manifest.name, "verified_bytes": verified, "total_bytes": total}
+    figures = {"name": manifest.name, "verified_bytes": verified, "total_bytes": total}
+    if not was_saved:
+        return figures
+    saved = download_saved_at_path(join_manifest_path(destination.directory, manifest.name))
+    if not (saved and saved.manifest.uri == manifest.uri and verified == total):
+        return None  # The download's own checks report saved files that are missing.
+    return figures | {"part": partial_copy_size(manifest, saved.files)}
 
 
 class PlaybackStore:

@@ -182,7 +182,7 @@ class FixityCheck:
         self._sources: list[LocalCollection] = []
         self._attempts: list[CollectionRepair] = []
         self._repaired: set[ManifestFile] = set()
-        # What the decision to repair rests on: the baseline, the latest link, and each file's size and date.
+        # What the decision to repair rests on: the baseline, the path's links, and each file's size and date.
         self._premise: object = None
         self._as_checked: dict[tuple[str, ...], FileStat | None] = {}
         self._label = datetime.now(UTC).strftime("%Y-%m-%dT%H.%M.%S.%fZ")
@@ -197,7 +197,7 @@ class FixityCheck:
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
-        saved = download_saved_at_path(as_spelled_on_disk(path)) or download_saved_at_path(root)
+        saved = self._saved_download()
         issued = self._library.database.choices.issued_links_of_path(str(root))
         is_current = not (saved and issued) or issued[0].download == _link_of(saved)
         # Accepting takes the lock, so that a repair either sees the new baseline or has already finished.
@@ -213,7 +213,7 @@ class FixityCheck:
                 rules=rules,
                 before_accepting=self._before_accepting,
             )
-        self._premise = baseline_version(path, baselines), shared and shared.uri
+        self._premise = baseline_version(path, baselines), shared and shared.uri, _link_of(saved)
         # Record which download was checked, so that the result is not shown for another edition at the same
         # path.
         if self.holding.downloaded:
@@ -221,7 +221,7 @@ class FixityCheck:
         findings = check_fixity(self.holding)
         if shared and is_current and not self.holding.downloaded:
             self._uncovered = damaged_files_outside_baseline(self.holding, shared)
-        if saved and _link_of(download_saved_at_path(saved.path)) != _link_of(saved):
+        if _link_of(self._saved_download()) != _link_of(saved):
             raise StoreError("the collection was updated or removed during the check; verify again")
         if not is_current and issued[0].download is not None:
             shared = None  # The link was issued before an update, so it says nothing about the present files.
@@ -250,6 +250,10 @@ class FixityCheck:
             left_out=len(findings.added) - len(own),
             part=self._part(),
         )
+
+    def _saved_download(self) -> LocalCollection | None:
+        paths = dict.fromkeys([as_spelled_on_disk(self._path), LOCAL_DISK.resolve(self._path)])
+        return next(filter(None, map(download_saved_at_path, paths)), None)
 
     def _before_accepting(self, changed: list[str]) -> None:
         self._refuse_unseen_changes(changed)
@@ -320,13 +324,12 @@ class FixityCheck:
         self._repaired.update(source.manifest.files[index] for index in source.files)
 
     def _refuse_if_owner_has_decided(self) -> None:
-        """Stops a repair if the owner has accepted or shared the folder's contents since the check."""
+        """Stops a repair if the owner has accepted, shared or updated the folder since the check."""
         shared, _ = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(self._path))
         baseline = baseline_version(self._path, self._library.home.ensure_folder("fixity"))
-        if (baseline, shared and shared.uri) != self._premise:
+        if (baseline, shared and shared.uri, _link_of(self._saved_download())) != self._premise:
             raise StoreError(
-                "the folder's contents were accepted or shared meanwhile, so nothing was repaired; verify"
-                " again"
+                "the folder was accepted, shared or updated meanwhile, so nothing was repaired; verify again"
             )
 
     def log_repair(self) -> FixityLogEntry | None:
