@@ -18,7 +18,8 @@ must do. It votes to add only relays that have just answered it.
 **Test.** `tests/directory/test_catching_up.py`, and
 `test_a_replacement_never_founds_a_network_and_says_what_it_needs`.
 
-**Cost.** Each authority sends four small requests a minute. Somebody who falsely claims a newer list delays a restarted
+**Cost.** Founding waits half a period, so that the relays of an existing network can knock.
+Each authority sends four small requests a minute. Somebody who falsely claims a newer list delays a restarted
 authority by up to three minutes. With one authority down and no relay alive, a restarted authority does not vote. A
 hostile founder can prevent the founding. A wiped authority must be started once with the earlier network file before it
 can take part in a replacement.

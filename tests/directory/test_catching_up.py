@@ -69,6 +69,17 @@ def test_two_restored_authorities_catch_up_from_the_relays(disk):
     assert all(listing(relay, live[0]) for relay in live)
 
 
+def test_authorities_that_all_lose_their_disks_hear_from_the_relays_before_founding_anew():
+    federation = production_federation(relays=4)
+    run_to_second(federation.sim, 590)
+    for authority in federation.a, federation.b, federation.c:
+        authority.wipe()
+        authority.restart()
+    sizes = sizes_of_next_lists(federation.a)
+    federation.periods(3)
+    assert len(sizes) >= 3 and set(sizes) == {4}
+
+
 def test_a_liar_who_always_claims_a_newer_list_delays_a_restarted_authority_only_briefly():
     federation = production_federation(relays=4)
     for liar in federation.c, *federation.relays[:3]:

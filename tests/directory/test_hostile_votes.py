@@ -1,10 +1,11 @@
-"""With the production periods, one hostile authority cannot split the other two by how it sends its vote."""
+"""With the production periods, a hostile minority cannot stop the lists by how it sends its votes."""
 
 import hashlib
 
 import pytest
 
-from lab.rigs.directory import directory_client, production_federation, run_to_second
+from lab import MBIT, Weather
+from lab.rigs.directory import Federation, directory_client, production_federation, run_to_second
 from lanternfish.directory.authority import gossip
 from lanternfish.directory.authority.gossip import SignedMessage
 from lanternfish.directory.authority.votes import Vote
@@ -58,3 +59,28 @@ def test_a_vote_that_comes_early_counts_for_everybody_or_nobody(second):
             sim.run(0.4 if second > 30 else 30)
             slow.restart()
     assert directory_client(a).status(sim.now)["age_s"] < 700
+
+
+def test_two_hostile_authorities_of_five_cannot_stop_the_lists():
+    federation = Federation(1, Weather(rtt=0.1), relays=0, testing=False)
+    federation.machines["e"] = federation.sim.machine("e", up=100 * MBIT, down=100 * MBIT)
+    federation.network = federation.network_of("abcde", testing=False)
+    for name in "abcde":
+        federation.machines[name].wipe()
+        federation.start(name, federation.network)
+    federation.relay()
+    federation.settled(HOUR)
+    author, accomplice = federation.c, federation.d
+    seat = federation.network.authority_index(author.node.authority.voting._secret.public)
+
+    def pass_on_at_the_last_moment(message, now):
+        if (message.author, message.subject) == (seat, SignatureSubject.VOTE):
+            accomplice.host.timer(lambda now: only_to(accomplice, federation.a, message, now), now + 59.92)
+
+    run_to_second(federation.sim, 300)
+    author.node.authority.gossip.broadcast = pass_on_at_the_last_moment
+    accomplice.node.authority.gossip.broadcast = lambda *_: None
+    for cheat in author, accomplice:
+        cheat.node.authority.voting._count_signatures = lambda *_: None
+    # Every other period has a leader, and three leaders in five are honest.
+    assert lists_signed(federation, 20) >= 4

@@ -256,6 +256,8 @@ def authority(script: Script) -> None:
     siege = Siege(
         script, lambda host: AuthorityNode(host, NETWORK, secret("a"), 0), ours.address, ours.key.link
     )
+    # No other node answers the victim's polls here, and it must vote for its merge to be tried.
+    siege.victim.authority.voting._catch_up.may_vote = lambda now: True
 
     def enrol() -> None:
         relay = script.pick((THEIRS, UNLISTED))

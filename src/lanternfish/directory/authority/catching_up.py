@@ -25,6 +25,8 @@ RELAY_ANSWER_WAIT_RETRIES = 2
 MAX_UNANSWERED_POLLS = 64  # When more sources than this have not answered, the oldest is forgotten.
 # A new network waits this many periods for all its authorities, and then starts with a majority of them.
 FOUNDING_TIMEOUT_PERIODS = 12
+# An empty authority first waits this long for the relays of an existing network to miss its probes and knock.
+FOUNDING_DELAY_PERIODS = 0.5
 
 
 class CatchUp:
@@ -48,6 +50,7 @@ class CatchUp:
         self._periods = directory_client.periods
         self._lifetime = ANSWER_LIFETIME_PROBES * self._periods.probe
         self._unanswered: dict[Link, AddressAndKey] = {}
+        self._found_at = now + FOUNDING_DELAY_PERIODS * self._periods.consensus
         self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
         # Whether one of this network's authorities has signed a list as a member of another set.
         self._has_predecessor = False
@@ -92,7 +95,7 @@ class CatchUp:
         )
 
     def _may_found(self, now: float) -> bool:
-        if self._has_predecessor or not self._is_confirmed(now):
+        if now < self._found_at or self._has_predecessor or not self._is_confirmed(now):
             return False
         return (
             self._confirming_colleagues(now) == len(self._colleagues()) or now >= self._found_without_all_at

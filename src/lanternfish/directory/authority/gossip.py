@@ -42,7 +42,8 @@ CLOCK_MEMORY_PERIODS = 2  # What was seen of a clock counts for this many period
 class SignedMessage:
     """An authority's signed vote, or its signature of a consensus.
 
-    A consensus signature has an empty body, because each authority computes the consensus itself.
+    Each authority computes the consensus itself, so a signature's body is empty, or names only the seats
+    whose votes a period's leader merged.
     """
 
     subject: SignatureSubject
@@ -232,7 +233,7 @@ def _parse_and_verify(label: bytes, body: bytes, network: Network) -> SignedMess
     whole = (
         hashlib.sha256(body).digest() == signed_message.digest
         if subject is SignatureSubject.VOTE
-        else not body
+        else len(body) <= len(network.authorities)
     )
     if not whole or not network.authorities[author].key.verify_signature(
         signed_message.bytes_to_sign(network), signed_message.signature

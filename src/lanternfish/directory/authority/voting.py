@@ -10,6 +10,10 @@
 This is the Dolev-Strong broadcast for one faulty member: the honest authorities end with the same votes, so
 they sign the same consensus. Lost messages, wrong clocks or further dishonest authorities can only cause a
 period to pass without a consensus.
+
+Five or more authorities must tolerate two dishonest ones, who could split the others in every period. While a
+consensus is overdue there, every other period has a leader, and the others sign the merge of whichever votes
+the leader merged. The leaders take turns, so an honest one soon comes.
 """
 
 import hashlib
@@ -44,6 +48,7 @@ LEGACY_SAVED_SERIAL_KEY = "last-vote"
 # forgotten.
 MAX_REMEMBERED_VOTES = 1024
 FAILED_PERIODS_BEFORE_WARNING = 3
+MIN_AUTHORITIES_FOR_LEADERS = 5  # With fewer, a minority is one authority.
 # The authority waits this fraction of a voting step for the others' signatures, and then fetches the
 # consensus instead.
 SIGNATURE_WAIT_STEP_FRACTION = 0.5
@@ -70,6 +75,11 @@ class VotingRound:
         # equivocated.
         self.heard: dict[tuple[SignatureSubject, int], list[SignedMessage]] = {}
         self.outcome: tuple[ConsensusHeader, EncodedRelayRecords] | None = None
+        self.leader: int | None = None  # The seat of the authority to follow, if this period has one.
+        # The first vote of each author that the leader sent us, however late, and the leader's signature,
+        # whose body names the seats that it merged.
+        self.leaders_votes: dict[int, SignedMessage] = {}
+        self.leaders_signature: SignedMessage | None = None
 
     def unequivocal_messages(self, subject: SignatureSubject) -> dict[int, SignedMessage]:
         return {
@@ -156,7 +166,8 @@ class Voting:
             voting_round.step = 2
         if voting_round.step == 2 and elapsed >= 2 * step:
             voting_round.step = 3
-            self._sign(voting_round, now)
+            if voting_round.leader in (None, voting_round.network.authority_index(self._secret.public)):
+                self._sign(voting_round, voting_round.unequivocal_messages(SignatureSubject.VOTE), now)
             self._host.timer(
                 lambda now: self._fetch_missed_consensus(voting_round.serial, now),
                 now + step * SIGNATURE_WAIT_STEP_FRACTION,
@@ -176,7 +187,7 @@ class Voting:
         opinion = self._opinion(now)
         if not self._is_due(voting_round.serial) and not _needs_early_consensus(base.records, opinion):
             return
-        voting_round.base = base
+        voting_round.base, voting_round.leader = base, self._leader(voting_round)
         self._voted = [*self._voted, voting_round.serial][-MAX_REMEMBERED_VOTES:]
         self._host.save_value(SAVED_SERIALS_KEY, b"".join(serial.to_bytes(8) for serial in self._voted))
         reveal = self._randomness(base.serial)
@@ -198,24 +209,56 @@ class Voting:
         periods_since = serial // self._periods.consensus - consensus.serial // self._periods.consensus
         return not 0 <= periods_since < int(self._periods.slowdown_factor(len(consensus.records)))
 
+    def _leader(self, voting_round: VotingRound) -> int | None:
+        period, seats = self._periods.consensus, len(voting_round.network.authorities)
+        number, is_overdue = voting_round.serial // period, self._is_due(voting_round.serial - period)
+        return (
+            number // 2 % seats
+            if seats >= MIN_AUTHORITIES_FOR_LEADERS and is_overdue and number % 2
+            else None
+        )
+
+    def _follow_leader(self, voting_round: VotingRound, signed_message: SignedMessage, now: float) -> None:
+        """Takes a message from the leader, and signs as soon as the leader's consensus can be reproduced."""
+        if signed_message.subject is SignatureSubject.VOTE:
+            if (
+                voting_round.leaders_votes.setdefault(signed_message.author, signed_message)
+                is not signed_message
+            ):
+                return
+        elif signed_message.author == voting_round.leader and voting_round.leaders_signature is None:
+            voting_round.leaders_signature = signed_message
+        else:
+            return
+        known = voting_round.unequivocal_messages(SignatureSubject.VOTE) | voting_round.leaders_votes
+        lead = voting_round.leaders_signature
+        if lead and voting_round.outcome is None and all(seat in known for seat in lead.body):
+            self._sign(voting_round, {seat: known[seat] for seat in lead.body}, now, lead.digest)
+
     def _randomness(self, serial: int) -> bytes:
         return self._secret.derive(b"draw" + serial.to_bytes(8))[:RANDOM_COMMITMENT_SIZE]
 
-    def _sign(self, voting_round: VotingRound, now: float) -> None:
+    def _sign(
+        self, voting_round: VotingRound, counted: dict[int, SignedMessage], now: float, expected: bytes = b""
+    ) -> None:
+        """Merges the votes and signs the result, unless it differs from the digest that is `expected`."""
         base = voting_round.base
         if base is None or base.header != self._directory_client.consensus.header:
             return
         votes = {}
-        for seat, signed_message in voting_round.unequivocal_messages(SignatureSubject.VOTE).items():
+        for seat, signed_message in counted.items():
             try:
                 votes[seat] = Vote.decode(signed_message.body, base)
             except Malformed:
                 self._host.drops["unusable vote"] += 1
-        if len(votes) >= base.next_signers.majority_size:
-            voting_round.outcome = merge_votes(base, votes, voting_round.serial)
-            self._sign_and_broadcast(
-                voting_round, SignatureSubject.LIST, voting_round.outcome[0].digest, b"", now
-            )
+        if len(votes) < base.next_signers.majority_size:
+            return
+        header, records = merge_votes(base, votes, voting_round.serial)
+        if expected in (b"", header.digest):
+            voting_round.outcome = header, records
+            is_leading = voting_round.leader is not None and not expected
+            seats = bytes(votes.keys()) if is_leading else b""
+            self._sign_and_broadcast(voting_round, SignatureSubject.LIST, header.digest, seats, now)
 
     def _fetch_missed_consensus(self, serial: int, now: float) -> None:
         """Fetches the consensus if the other authorities signed one without this authority.
@@ -253,9 +296,12 @@ class Voting:
             if len(early) < 2:
                 early.append((network, signed_message))
             return
-        is_late = is_vote and voting_round.step > (1 if sender == signed_message.author else 2)
-        if (network, signed_message.serial) == (voting_round.network, voting_round.serial) and not is_late:
+        if (network, signed_message.serial) != (voting_round.network, voting_round.serial):
+            return
+        if not is_vote or voting_round.step <= (1 if sender == signed_message.author else 2):
             self._record(voting_round, signed_message, now)
+        if sender == voting_round.leader:
+            self._follow_leader(voting_round, signed_message, now)
 
     def _record(self, voting_round: VotingRound, signed_message: SignedMessage, now: float) -> None:
         heard = voting_round.heard.setdefault((signed_message.subject, signed_message.author), [])
