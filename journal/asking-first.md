@@ -1,5 +1,9 @@
 # Asking before a file goes out
 
+**The design below has been replaced.** A sixth attack found four more ways past its signs, so the second option in the
+table is now the rule: [every new file is confirmed](bugs/confirming_one_list_releases_another_file.md), once a home has
+excluded anything. The list of files that a request carries, and the confirmation by code, remain.
+
 ## The problem
 
 [Three attacks](attacking-the-store.md) on the application layer found 41 ways to publish a private file. Most had one of two causes.

@@ -30,19 +30,20 @@ def test_a_new_exclusion_is_added_to_the_others(owner, voices):
     owner.do("publish", paths=[voices], exclude=["notes"])
     owner.do("share", path=voices, exclude=[])
     assert served(owner) == {"tape"}
-    owner.do("share", path=voices, exclude=["", "*.csv"])
+    confirm(owner, "share", path=voices, exclude=["", "*.csv"])
     assert served(owner) == PUBLIC
 
 
 @pytest.mark.parametrize("inner", ["interviews", "interviews/names.csv"])
 def test_what_an_outer_folder_excludes_is_shared_only_when_that_is_expressly_asked(owner, voices, inner):
+    put(Path(voices), {"tape": b"unlike the notes"})
     path = f"{voices}/{inner}"
     id = owner.do("share", path=path)["id"]
     owner.do("share", path=voices, exclude=["interviews"])
     assert served(owner) == {"tape"} and "excluded" in owner.call("summary", id=id)["error"]
     with pytest.raises(Refused, match="--exclude ''"):
         owner.call("publish", paths=[f"{voices}/tape", path], title="Harbour")
-    owner.do("share", path=path, exclude=[""])
+    confirm(owner, "share", path=path, exclude=[""])
     owner.start()
     assert "names.csv" in settle(owner)
     owner.do("share", path=voices, exclude=["*.csv"])
@@ -131,7 +132,7 @@ def test_a_wildcard_that_the_shell_has_expanded_is_refused(tmp_path, monkeypatch
 
 
 def test_a_subfolders_exclusion_applies_to_its_parent_when_a_name_ends_in_a_dot(owner, voices):
-    put(owner.folder / "holdings" / "voices", {"Smith Jr./address": b"private"})
+    put(owner.folder / "holdings" / "voices", {"Smith Jr./address": b"his address"})
     owner.do("share", path=str(owner.folder / "holdings"))
     owner.do("share", path=voices, exclude=[f"{voices}/Smith Jr./address"])
     assert "address" not in settle(owner)
@@ -146,8 +147,8 @@ def test_a_double_star_pattern_also_matches_zero_folders(pattern):
 
 def test_a_folder_that_is_excluded_anew_is_no_longer_shared_by_itself(owner, voices):
     owner.do("share", path=voices, exclude=["interviews"])
-    owner.do("share", path=f"{voices}/interviews", exclude=[""])
-    owner.do("share", path=voices, exclude=[""])
+    confirm(owner, "share", path=f"{voices}/interviews", exclude=[""])
+    confirm(owner, "share", path=voices, exclude=[""])
     owner.do("share", path=voices, exclude=["interviews"])
     assert settle(owner) == {"tape"}
 
@@ -156,7 +157,7 @@ def test_a_refused_request_lifts_no_exclusion_for_the_next_request(owner, voices
     owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     with pytest.raises(Refused, match="not a valid bag"):
         confirm(owner, "publish", paths=[voices, str(put(owner.folder / "bag", INVALID_BAG))], exclude=[""])
-    owner.do("publish", paths=[str(owner.folder / "holdings")])
+    confirm(owner, "publish", paths=[str(owner.folder / "holdings")])
     assert served(owner) == PUBLIC and not owner.call("search", words="names")["matches"]
 
 
@@ -195,8 +196,8 @@ def test_two_folders_release_their_files_in_one_edition(owner, voices):
 
 def test_consent_to_share_an_excluded_folder_does_not_cover_publishing_it(owner, voices):
     owner.do("share", path=voices, exclude=["interviews"])
-    for exclude in [""], None:
-        owner.do("share", path=f"{voices}/interviews", exclude=exclude)
+    confirm(owner, "share", path=f"{voices}/interviews", exclude=[""])
+    owner.do("share", path=f"{voices}/interviews")
     with pytest.raises(Refused, match="is excluded from"):
         owner.call("publish", paths=[f"{voices}/tape", f"{voices}/interviews"], title="Harbour")
     owner.call("remove", id="interviews")
@@ -238,7 +239,7 @@ def test_a_folder_that_has_moved_behind_a_symbolic_link_is_served_only_by_its_ne
 
 def test_files_shared_by_explicit_consent_are_still_recognised_in_the_parent_folder(owner, voices):
     owner.do("share", path=voices, exclude=["interviews"])
-    owner.do("share", path=f"{voices}/interviews", exclude=[""])
+    confirm(owner, "share", path=f"{voices}/interviews", exclude=[""])
     Path(voices, "interviews").rename(Path(voices, "1974"))
     with pytest.raises(Refused, match=r"names\.csv"):
         owner.call("share", path=voices)
@@ -264,7 +265,7 @@ def test_an_exclusion_follows_a_folder_behind_a_symbolic_link_until_it_is_lifted
 
 
 @pytest.mark.parametrize("damage", ["UPDATE documents SET content = x'00'", "DELETE FROM withheld"])
-def test_damage_to_the_record_of_withheld_files_is_reported(owner, voices, damage):
+def test_damage_to_the_record_of_withheld_files_does_not_end_the_questions(owner, voices, damage):
     owner.do("share", path=voices, exclude=["interviews"])
     owner.kill()
     with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
@@ -273,10 +274,10 @@ def test_damage_to_the_record_of_withheld_files_is_reported(owner, voices, damag
     Path(voices, "interviews").rename(Path(voices, "1974"))
     for _ in range(2):
         text, code = question(owner, "share", path=voices)
-        assert "has been damaged" in text and "names.csv" in text
+        assert "names.csv" in text
     owner.do("share", path=voices, confirm=code)
     put(Path(voices), {"more": b"more"})
-    owner.do("share", path=voices)
+    assert "voices/more" in question(owner, "share", path=voices)[0]
 
 
 def test_a_file_that_another_collections_pattern_matches_is_asked_about_once(owner, tmp_path):
@@ -284,13 +285,12 @@ def test_a_file_that_another_collections_pattern_matches_is_asked_about_once(own
     request = {"subfolders": [str(holdings)], "title": "Harbour"}
     owner.do("publish", exclude=["*.csv"], **request)
     put(holdings, {"strike/leaflet": b"3"})
-    owner.do("publish", **request)
+    confirm(owner, "publish", **request)
     put(holdings, {"strike/prices.csv": b"45", "strike/poster": b"6"})
     text, code = question(owner, "publish", **request)
-    assert "prices.csv" in text and "poster" not in text
+    assert "prices.csv" in text and "leaflet" not in text
     assert owner.call("preview_edition", **request)["question"]["code"] == code
     owner.do("publish", confirm=code, **request)
-    put(holdings, {"strike/wages.csv": b"789"})
     owner.do("publish", **request)
 
 
@@ -316,10 +316,10 @@ def test_a_file_that_was_moved_into_another_collection_is_asked_about(owner, voi
     assert "sheet" in question(owner, "share", path=str(maps))[0]
 
 
-def test_a_copy_of_an_excluded_file_needs_confirmation_but_a_same_named_file_does_not(owner, voices):
+def test_a_copy_of_an_excluded_file_needs_confirmation(owner, voices):
     owner.do("share", path=voices, exclude=[f"{voices}/interviews"])
     put(Path(voices), {"prices/names.csv": b"7 bytes", "interviews/added": b"added since"})
-    owner.do("share", path=voices)
+    confirm(owner, "share", path=voices)
     put(Path(voices), {"interviews/later": b"added later"})
     shutil.copytree(Path(voices, "interviews"), Path(voices, "backup"))
     text, _ = question(owner, "share", path=voices)
@@ -335,7 +335,7 @@ def test_a_confirmation_code_covers_only_the_files_that_were_listed_with_it(owne
     assert "second" in question(owner, "share", path=voices, confirm=code)[0]
     confirm(owner, "share", path=voices)
     put(Path(voices), {"third": b"third"})
-    owner.do("share", path=voices)
+    assert "third" in question(owner, "share", path=voices, confirm=code)[0]
 
 
 @pytest.mark.parametrize("late", ["informants", "tape"])
@@ -430,7 +430,7 @@ def test_an_excluded_file_that_is_rotated_is_asked_about(owner, voices, name):
     owner.do("share", path=voices, exclude=["names.csv"])
     put(Path(voices), {name: b"private, with another row", "interviews/names.csv": b"", "more.wav": b"tape"})
     text, _ = question(owner, "share", path=voices)
-    assert name in text and "more.wav" not in text
+    assert name in text
 
 
 @pytest.mark.parametrize(("copy", "private"), [("new disk/voices", "later.csv"), ("other", "names.csv")])
@@ -452,10 +452,9 @@ def test_an_exclusion_that_is_forgotten_after_damage_is_asked_about(owner, voice
 
 
 def test_a_file_whose_exclusion_was_lifted_is_not_asked_about_again(owner, voices):
-    for exclude in ["*.csv"], [""]:
-        owner.do("share", path=voices, exclude=exclude)
-    owner.call("remove", id="voices")
-    owner.do("share", path=str(owner.folder / "holdings"))
+    owner.do("share", path=voices, exclude=["*.csv"])
+    confirm(owner, "share", path=voices, exclude=[""])
+    owner.do("share", path=voices)
 
 
 def test_an_exclusion_made_behind_a_symbolic_link_holds_when_the_folder_is_back(owner, voices):
@@ -475,7 +474,7 @@ def test_an_exclusion_reaches_a_copy_that_serves_the_same_link(owner, voices):
     assert settle(owner) == PUBLIC
 
 
-def test_a_long_question_names_the_likeliest_files_first(owner, voices):
+def test_a_long_question_names_every_file(owner, voices):
     put(Path(voices), {f"a/{number}": b"photograph" for number in range(1100)})
     owner.do("share", path=voices, exclude=["*.csv"])
     put(Path(voices), {"interviews/names.csv": b"edited since", "later.csv": b"added since"})
@@ -487,7 +486,11 @@ def test_an_earlier_releases_pattern_is_asked_about_after_its_folder_was_renamed
     rules_file = hash_cache_path(tmp_path / "home" / "hashes", tmp_path / "voices", ".rules")
     write_checksummed_cache(LOCAL_DISK, rules_file, FileSelectionRules(exclude=("private",)))
     with pytest.raises(Refused, match=r"may be private: .*names"):
-        offer(put(tmp_path / "renamed", {"tape": b"1", "private/names": b"2"}), tmp_path / "home")
+        offer(
+            put(tmp_path / "renamed", {"tape": b"1", "private/names": b"2"}),
+            tmp_path / "home",
+            all_new_files=False,
+        )
 
 
 def test_an_excluded_file_that_is_rotated_into_another_collection_is_asked_about_once(owner, voices):
@@ -497,7 +500,6 @@ def test_an_excluded_file_that_is_rotated_into_another_collection_is_asked_about
     put(maps, {"2026.csv": b"private, with another row"})
     owner.do("share", path=voices)
     confirm(owner, "share", path=str(maps))
-    put(maps, {"prices.csv": b"public"})
     owner.do("share", path=str(maps))
 
 
@@ -557,7 +559,7 @@ def test_a_copy_of_a_file_that_was_put_into_an_excluded_folder_since_is_asked_ab
 def test_a_pattern_of_a_namesake_is_asked_about_when_it_first_matches(owner, voices):
     owner.do("share", path=voices, exclude=["*.csv"])
     copy = put(owner.folder / "new disk" / "voices", {"tape": b"another"})
-    owner.do("share", path=str(copy))
+    confirm(owner, "share", path=str(copy))
     put(copy, {"later.csv": b"added later"})
     assert "later.csv" in question(owner, "share", path=str(copy))[0]
 
@@ -586,7 +588,7 @@ def test_a_file_that_is_excluded_inside_a_hidden_folder_is_watched(owner, voices
     assert "voices/new/owners" in question(owner, "share", path=voices)[0]
 
 
-def test_many_weak_guesses_do_not_hide_a_copy_whose_date_was_rounded(owner, voices):
+def test_many_new_files_do_not_hide_a_copy_whose_date_was_rounded(owner, voices):
     put(Path(voices), {"face.jpg": b"face"})
     owner.do("share", path=voices, exclude=["face.jpg", "*.csv"])
     put(
@@ -594,7 +596,7 @@ def test_many_weak_guesses_do_not_hide_a_copy_whose_date_was_rounded(owner, voic
         {f"a/{n}.jpg": b"photograph" for n in range(1100)} | {"face.jpg": b"retouched", "z": b"private"},
     )
     os.utime(Path(voices, "z"), (0, int(Path(voices, "interviews/names.csv").stat().st_mtime)))
-    assert "voices/z (like" in question(owner, "share", path=voices)[0]
+    assert "voices/z" in question(owner, "share", path=voices)[0]
 
 
 @pytest.mark.parametrize("event", ["moved", "copied", "damaged"])

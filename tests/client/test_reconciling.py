@@ -12,7 +12,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules
-from tests.library.rig import share
+from tests.library.rig import share, with_whole_paths
 from tests.store.rig import put
 
 VOICES = {"tape": b"public", "interviews/names.csv": b"private", "interviews/notes": b"public"}
@@ -40,7 +40,7 @@ def question(owner, method, **params):
     """The text and the code of the question with which a request is refused."""
     with pytest.raises(Refused, match="may be private") as refusal:
         owner.call(method, **params)
-    return str(refusal.value), str(refusal.value).split()[-1]
+    return with_whole_paths(str(refusal.value)), str(refusal.value).split()[-1]
 
 
 def confirm(owner, method, **params):
@@ -80,7 +80,7 @@ def test_an_exclusion_applies_to_parent_and_child_folders(owner, voices):
     owner.do("share", path=voices, exclude=["*.csv"])
     assert settle(owner) == {"tape", "notes"}
     assert "names.csv, which you have excluded" in owner.call("summary", id="interviews")["error"]
-    assert "Excluded from holdings" in owner.do("share", path=str(owner.folder / "holdings"))["notice"]
+    assert "Excluded from holdings" in confirm(owner, "share", path=str(owner.folder / "holdings"))["notice"]
     assert owner.do("share", path=f"{voices}/interviews")["state"] == "seeding"
     assert settle(owner) == {"tape", "notes"}
 
@@ -177,7 +177,7 @@ def test_a_daemon_whose_library_is_deleted_keeps_its_transfers_and_serves_nothin
     owner.start()
     assert settle(owner) == set()
     assert "exclusions has been lost" in owner.call("summary", id="voices")["error"]
-    owner.do("share", path=voices, exclude=["*.csv"])
+    confirm(owner, "share", path=voices, exclude=["*.csv"])
     assert served(owner) == {"tape", "notes"}
 
 
@@ -294,7 +294,9 @@ def test_an_abandoned_request_is_not_signed_over_a_later_edition(owner, voices, 
     assert settle(owner) == {"map"} and "another edition" in owner.call("summary", id="Harbour")["notice"]
 
 
-def test_a_hidden_edition_is_not_served_by_a_public_publication(owner, voices):
+def test_a_hidden_edition_is_not_served_by_a_public_publication(owner, voices, monkeypatch):
+    # An earlier release allowed a hidden command in a home whose daemon had public transfers.
+    monkeypatch.setattr(Library, "_refuse_to_unmask_daemon", lambda *_: None)
     owner.do("publish", paths=[voices], title="Harbour", public=True)
     publish_without_the_daemon(owner, str(put(owner.folder / "maps", {"map": b"map"})))
     owner.sim.run(20)

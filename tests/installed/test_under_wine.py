@@ -165,6 +165,21 @@ def test_a_download_is_killed_resumed_verified_mended_and_shared_on(user, archiv
     assert reader.has("out/Tapes: 1984") == FILES
 
 
+def test_a_wildcard_reaches_its_option_whole(user, reader, network_file, monkeypatch):
+    names = ["open-1.txt", "open-2.txt", "other.txt", "private-1.txt", "private-2.txt"]
+    put(user.drive / "Letters", {name: name.encode() for name in names})
+    monkeypatch.chdir(user.drive / "Letters")
+    network = "--network", windows_path(network_file)
+    sharing = user.start("share", r"C:\Lett*", "--exclude", r"C:\Letters\private*", "--public", *network)
+    link = sharing.wait_for("sharing")["link"]
+    reader.ask("get", link, "--to", "out")
+    assert sorted(reader.has("out/Letters")) == names[:3]
+    reader.start("share", "out/Letters", "--public").wait_for("sharing")
+    user.terminate(sharing)
+    user.run("get", link, "--only", "open*", "--to", r"C:\out", *network)
+    assert sorted(user.has(user.drive / "out/Letters")) == names[:2]
+
+
 def test_a_busy_daemon_is_killed_again_and_again_while_a_scanner_holds_its_files(
     user, archivist, network_file
 ):

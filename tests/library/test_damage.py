@@ -13,7 +13,14 @@ from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.library.choices import Transfer
 from lanternfish.library.database import DATABASE_FILE, EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.library import Library
-from lanternfish.library.requests import DownloadRequest, ShareRequest, SubscribeToCatalogue
+from lanternfish.library.requests import (
+    ChangeSettings,
+    DownloadRequest,
+    ExcludeFiles,
+    ShareRequest,
+    SubscribeToCatalogue,
+)
+from lanternfish.library.settings import apply_settings_change
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, Refused, SavedState
@@ -169,3 +176,31 @@ def quick_disk(monkeypatch):
     """Turns off syncing for speed. The tests salvage thousands of damaged files, and cut no power."""
     monkeypatch.setattr("lanternfish.system.fsync_path", lambda path: None)
     monkeypatch.setattr("lanternfish.library.database.SQLITE_SYNC_MODE", "OFF")
+
+
+@pytest.mark.parametrize("at", range(16, 100))
+def test_no_flipped_bit_in_the_header_blocks_an_exclusion(tmp_path, at):
+    folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
+    offer(folder, home)
+    content = bytearray((home / DATABASE_FILE).read_bytes())
+    content[at] ^= 2
+    (home / DATABASE_FILE).write_bytes(content)
+    Library(Home(home)).exclude_files(ExcludeFiles(str(folder), ("names",)))
+    assert Database(Home(home)).read_snapshot().own_exclusion_patterns(str(folder)) == {"names"}
+
+
+def test_an_exclusion_is_not_confirmed_into_a_file_that_a_salvage_is_about_to_replace(tmp_path, monkeypatch):
+    folder, home = put(tmp_path / "voices", {"tape": b"public", "names": b"private"}), tmp_path / "home"
+    daemon, confirmed = Library(Home(home), for_daemon=True), []
+    apply_settings_change(daemon, ChangeSettings(monthly_limit=10**12))
+    (path := home / DATABASE_FILE).write_bytes(path.read_bytes().replace(b"monthly_limit", b"MONTHLY_LIMIT"))
+
+    def exclude_during_the_salvage(*_, **__):
+        with contextlib.suppress(Refused):
+            confirmed.append(daemon.exclude_files(ExcludeFiles(str(folder), ("names",))))
+
+    monkeypatch.setattr("lanternfish.library.database.BUSY_TIMEOUT_S", 0)
+    monkeypatch.setattr("lanternfish.library.database.quarantine_damaged_file", exclude_during_the_salvage)
+    assert bool(Database(Home(home)).read_snapshot().own_exclusion_patterns(str(folder))) == bool(confirmed)
+    daemon.exclude_files(ExcludeFiles(str(folder), ("names",)))
+    assert Database(Home(home)).read_snapshot().own_exclusion_patterns(str(folder)) == {"names"}

@@ -8,6 +8,7 @@ import bagit
 import msgspec
 import pytest
 
+from lanternfish.library import choices
 from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.library import Library
 from lanternfish.library.links import MAX_LINKS_PER_PATH, share_health
@@ -81,12 +82,14 @@ def test_a_link_outlives_an_addition_that_cannot_be_shared(folder, home):
     assert links(sharing.resume(folder, home)) == before
 
 
-def test_an_exclusion_that_would_break_a_bag_is_refused_and_changes_nothing(folder, home):
+def test_an_exclusion_that_would_break_a_bag_issues_no_link_but_withdraws_the_file(folder, home):
     bagit.make_bag(str(folder))
     before = links(sharing.offer(folder, home))
-    with pytest.raises(Refused, match="is a bag"):
+    with pytest.raises(Refused, match=r"no longer served.*is a bag"):
         sharing.offer(folder, home, rules=FileSelectionRules(exclude=("tape",)))
-    assert links(sharing.offer(folder, home)) == before
+    with pytest.raises(Refused, match="which you have excluded"):
+        sharing.resume(folder, home)
+    assert links(sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)))) == before
 
 
 def test_a_hidden_link_is_not_served_beside_a_public_one_and_a_withdrawn_one_stays_away(folder, home):
@@ -139,19 +142,14 @@ def test_files_of_one_size_and_date_that_swap_names_make_a_new_link(folder, home
     assert SharedPath.open(folder, home / "hashes").manifest.uri == SharedPath.open(folder).manifest.uri
 
 
-def test_a_file_replaced_by_one_of_its_size_and_date_is_taken_for_a_bad_copy_until_it_is_touched(
-    folder, home, tmp_path
-):
-    before = SharedPath.open(folder, home / "hashes").manifest.uri
+def test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link(folder, home, tmp_path):
+    SharedPath.open(folder, home / "hashes")
     (other := tmp_path / "other").write_bytes(b"FIRST")
     shutil.copystat(folder / "a", other)
     # File timestamps are coarse, so repeat until the two files' change times differ.
     while LOCAL_DISK.inode_and_ctime(other)[1] == LOCAL_DISK.inode_and_ctime(folder / "a")[1]:
         shutil.copystat(folder / "a", other)
     other.replace(folder / "a")
-    found = SharedPath.open(folder, home / "hashes")
-    assert (found.manifest.uri, found.corrupted) == (before, [("a",)])
-    os.utime(folder / "a", (1, 1))
     assert SharedPath.open(folder, home / "hashes").manifest.uri == SharedPath.open(folder).manifest.uri
 
 
@@ -185,3 +183,17 @@ def test_rot_in_a_file_that_was_excluded_for_a_while_is_noticed(folder, home):
     rot(folder / "reel/tape")
     offering = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)))
     assert links(offering)[:1] == before and "cannot finish: reel/tape" in offering.notice
+
+
+def test_finding_related_paths_does_not_scan_the_others(monkeypatch):
+    rules, looks = FileSelectionRules(exclude=("*.tmp",)), []
+    roots = [os.path.abspath(f"/holdings/box{number}") for number in range(300)]
+    snapshot = choices.LibrarySnapshot(
+        paths={hashed_record_key(root): choices.SharedPathRecord(root, rules) for root in roots}
+    )
+    monkeypatch.setattr(
+        choices, "_folded", lambda root, real=choices._folded: looks.append(root) or real(root)
+    )
+    assert not any(snapshot.effective_rules(root, rules).others for root in roots)
+    assert len(looks) < 10 * len(roots)
+    assert len(snapshot.effective_rules(os.path.dirname(roots[0]), rules).others) == len(roots)

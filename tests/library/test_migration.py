@@ -118,6 +118,6 @@ def test_an_old_exclusion_holds_however_it_was_typed(tmp_path, typed, in_daemon)
         contents(home)
         (folder / "private").rename(folder / "restricted")
         with pytest.raises(Refused, match="names"):
-            offer(folder, home)
+            offer(folder, home, all_new_files=False)
     else:
         assert [file.path for file in offer(folder, home).shared_path.manifest.files] == [("tape",)]

@@ -19,6 +19,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
 from lanternfish.runtime import Refused
 from lanternfish.store import STAGING_FOLDER, LocalDisk
+from tests.library.rig import files_in_question
 from tests.model.files import Files, read_tree
 
 # The daemon tries a failed transfer again after two minutes, so it is given a little longer than that.
@@ -206,12 +207,12 @@ class Scene(RuleBasedStateMachine):
             return self.owner.call(method, **params)
         except Refused as refusal:
             question, _, code = str(refusal).rpartition(" --confirm ")
-            if not (question and self.would_confirm(question.partition("may be private:")[2])):
+            if not (question and self.would_confirm(files_in_question(question))):
                 raise
             tally["questions confirmed"] += 1
             return self.owner.call(method, confirm=code, **params)
 
-    def would_confirm(self, listed_files: str) -> bool:
+    def would_confirm(self, listed_files: list[str]) -> bool:
         """Whether the owner agrees to give out the files that the daemon has asked about."""
         return False
 

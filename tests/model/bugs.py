@@ -14,7 +14,7 @@ from lanternfish.archive.copies import MirrorFolder
 from lanternfish.archive.fixity import has_fixity_record
 from lanternfish.client.tasks import verify
 from lanternfish.client.tasks.download import DownloadTask
-from lanternfish.library import library, withheld
+from lanternfish.library import library
 from lanternfish.library.choices import hashed_record_key
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
@@ -245,7 +245,7 @@ def exclusion_forgotten_silently():
     """A damaged record of exclusions is treated as no record."""
     return [
         patch.object(Database, "were_exclusions_lost", False),
-        patch.object(withheld, "load_excluded_files", lambda *_: {}),
+        patch.object(library.LibrarySnapshot, "has_excluded", False),
     ]
 
 

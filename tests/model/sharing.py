@@ -226,7 +226,7 @@ class Sharing(Scene):
         signed = {one.links[PUBLICATION][-1].uri for one in self.folders.values() if PUBLICATION in one.links}
         require(listed == signed, "a link is dead: readers are offered another edition than was published")
 
-    def would_confirm(self, listed_files: str) -> bool:
+    def would_confirm(self, listed_files: list[str]) -> bool:
         """This owner moves no files. But one who has never excluded anything must not be asked."""
         return self.has_excluded
 

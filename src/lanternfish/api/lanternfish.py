@@ -87,15 +87,22 @@ class Lanternfish:
         self._driver.call_soon_threadsafe(stop)
         self._thread.join()
 
-    def share(self, path: StrPath, *, public: bool = False, confirm: str | None = None) -> str:
+    def share(
+        self, path: StrPath, *, public: bool = False, confirm: str | None = None, all_new_files: bool = False
+    ) -> str:
         """Seeds a file or folder in place until `close`. Returns its link, once others can find it.
 
-        `confirm` is the code from a refusal that listed files which an exclusion may have missed. What the
-        command would remark on, such as files that are damaged or left out, is issued as a `UserWarning`.
+        `confirm` is the code from a refusal that listed new files, and `all_new_files` waives that question.
+        What the command would remark on, such as damaged or omitted files, is issued as a `UserWarning`.
         """
         if not os.fspath(path):
             raise Refused("The path to share is empty. To share the working folder, give '.'.")
-        sharing = self._perform(ShareRequest(os.path.abspath(path), bool(public), confirm=confirm), None)
+        sharing = self._perform(
+            ShareRequest(
+                os.path.abspath(path), bool(public), confirm=confirm, all_new_files=bool(all_new_files)
+            ),
+            None,
+        )
         assert isinstance(sharing, ShareAnnounced)
         return sharing.link
 

@@ -43,6 +43,7 @@ from lanternfish.store import (
 )
 from lanternfish.store.hashes import (
     HashesByPath,
+    is_unmodified_since_hashing,
     load_cached_hashes,
     read_checksummed_cache,
     write_checksummed_cache,
@@ -340,13 +341,24 @@ def _expected_before_accepting(
 
 
 def _unchanged_but_unknown(old: LocalCollection, known: HashesByPath, made_at: int) -> Iterator[int]:
-    """Yields the baseline's files that look unedited, but are missing from the hash cache."""
+    """Yields the baseline's files that look unedited, but that the hash cache cannot vouch for.
+
+    Such a file is missing from the cache, or has been replaced by another with the same date.
+    """
     for index, file in enumerate(old.manifest.files):
         entry, key = (
             LOCAL_DISK.stat(old.path_of(index)),
             "/".join(file.path) if old.manifest.is_folder else "",
         )
-        if entry and entry.size == file.size and entry.modified < made_at and key not in known:
+        if not entry or entry.size != file.size:
+            continue
+        if (hashed := known.get(key)) is None:
+            if entry.modified < made_at:
+                yield index
+        elif (hashed.modified, MerkleTree(hashed.piece_hashes).root) == (
+            entry.modified,
+            file.root,
+        ) and not is_unmodified_since_hashing(LOCAL_DISK, old.path_of(index), hashed):
             yield index
 
 

@@ -26,6 +26,7 @@ from lanternfish.cli import (
     status,
     transfers,
 )
+from lanternfish.cli.options import expand_wildcards
 from lanternfish.cli.output import replace_control_characters
 from lanternfish.runtime import Refused, describe_os_error
 
@@ -71,8 +72,10 @@ def main() -> NoReturn:
     # collector on again.
     gc.disable()
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S", level=logging.INFO)
+    if not system.SHELL_EXPANDS_WILDCARDS:
+        sys.argv[1:] = expand_wildcards(sys.argv[1:])
     try:
-        sys.exit(lanternfish.main(prog_name="lanternfish", standalone_mode=False))
+        sys.exit(lanternfish.main(prog_name="lanternfish", standalone_mode=False, windows_expand_args=False))
     except click.exceptions.NoArgsIsHelpError as error:
         error.show()
         sys.exit(EXIT_USAGE)

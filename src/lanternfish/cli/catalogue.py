@@ -108,6 +108,7 @@ def publish(
     preview: bool,
     rules: "FileSelectionRules",
     confirm: str | None,
+    all_new_files: bool,
     limits: "Limits",
 ) -> None:
     """Share each PATH, and list them all in your catalogue. Run it again to publish a new edition."""
@@ -147,6 +148,7 @@ def publish(
         descriptions=_descriptions([*((path, "description", text) for path, text in describe), *elements]),
         public=public,
         confirm=confirm,
+        all_new_files=all_new_files,
         keep=keep,
         subfolders=[*map(os.path.abspath, subfolders)],
         without=[*map(os.path.abspath, without)],

@@ -6,6 +6,7 @@ A setting is an option that can also be given in the environment or in the home'
 
 import contextlib
 import functools
+import glob
 import os
 import sys
 import tomllib
@@ -186,7 +187,7 @@ def limits(function: CommandFunction) -> CommandFunction:
 
 
 def rules(function: CommandFunction) -> CommandFunction:
-    """Adds the options that leave files out of a collection, and passes them as `rules` and `confirm`."""
+    """Adds the options that choose a collection's files, as `rules`, `confirm` and `all_new_files`."""
 
     @click.option("--hidden/--no-hidden", default=None, help="Include hidden and system files. Remembered.")
     @click.option(
@@ -206,6 +207,7 @@ def rules(function: CommandFunction) -> CommandFunction:
     @click.option(
         "--confirm", metavar="CODE", help="Give out the files that a refusal has listed with this code."
     )
+    @click.option("--all-new-files", is_flag=True, help="Give out new files without asking, this time only.")
     @functools.wraps(function)
     def command(
         *first: Any, hidden: bool | None, exclude: tuple[str, ...], skip_bad_names: bool | None, **rest: Any
@@ -215,6 +217,22 @@ def rules(function: CommandFunction) -> CommandFunction:
         return function(*first, rules=FileSelectionRules(hidden, exclude or None, skip_bad_names), **rest)
 
     return command
+
+
+def expand_wildcards(arguments: Sequence[str]) -> list[str]:
+    """Does the work of a Unix shell, for systems whose shells leave wildcards to the program.
+
+    Quotation marks are gone by now, so the value of an option that takes a pattern is never expanded.
+    Otherwise the option would get only the first match, and the other matches would become paths to share.
+    """
+    expanded = []
+    for before, argument in zip(["", *arguments], arguments, strict=False):
+        if before in ("--exclude", "--only", "--without"):
+            expanded.append(os.path.expanduser(argument) if before == "--without" else argument)
+        else:
+            path = os.path.expandvars(os.path.expanduser(argument))
+            expanded += [path] if os.path.lexists(path) else sorted(glob.glob(path, recursive=True)) or [path]
+    return expanded
 
 
 def refuse_expanded_wildcards(paths: Sequence[str | Path], others: Sequence[str] = ()) -> None:

@@ -103,6 +103,7 @@ def share(
     public: bool,
     rules: "FileSelectionRules",
     confirm: str | None,
+    all_new_files: bool,
     limits: "Limits",
 ) -> None:
     """Seed files or folders in place, and print their links.
@@ -115,7 +116,14 @@ def share(
     refuse_expanded_wildcards(paths)
     each = Library(common.home).resolve_exclusion_patterns([*map(os.path.abspath, paths)], rules, Path.cwd())
     wanted = [
-        ShareRequest(path, public, exclude_as_is=True, confirm=confirm, **asdict(its_rules))
+        ShareRequest(
+            path,
+            public,
+            exclude_as_is=True,
+            confirm=confirm,
+            all_new_files=all_new_files,
+            **asdict(its_rules),
+        )
         for path, its_rules in each.items()
     ]
     perform_transfers(common, "share", wanted, limits, print_event_json if common.json else EventPrinter())

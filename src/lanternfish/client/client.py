@@ -170,9 +170,14 @@ class Client:
                 queue = f"validating {request.path}"
             case _:
                 queue = f"validating {type(request).__name__}"
-        return self._retry_transfers(
-            *await self.host.await_blocking_job(queue, partial(self.library.add_transfers, request, *more))
-        )
+        try:
+            ids = await self.host.await_blocking_job(
+                queue, partial(self.library.add_transfers, request, *more)
+            )
+        except Refused:
+            self.reconcile_tasks(self.host.now)  # Even a refused request may have withdrawn a file.
+            raise
+        return self._retry_transfers(*ids)
 
     async def change_transfer(self, request: requests.TransferChange) -> TransferTask:
         if (task := self.transfers.get(request.id)) is None:

@@ -11,6 +11,8 @@ from typing import TYPE_CHECKING
 from lanternfish.client.task import close_on_exit, user_message_for_error
 from lanternfish.host import ConditionVariable
 from lanternfish.library.choices import ServableLink
+from lanternfish.manifest import shown
+from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
 from lanternfish.swarm.upload import Seeding
 
@@ -68,6 +70,8 @@ class Seed:
         shared_path = await host.await_blocking_job(
             "links", partial(links.open_servable_link, database, self.offer)
         )
+        if name := self._client.choices.find_withdrawn_file(shared_path.manifest):
+            raise Refused(f"its link would give out {shown(name)}, the same as a file that you have excluded")
         with close_on_exit(
             host, self._client.user_node.start_seeding(shared_path, host.now, public=self.offer.public)
         ) as seeding:
@@ -98,6 +102,7 @@ class SeedManager:
         self._roots: dict[str, list[str]] = {}  # The shared paths from which each link is served.
         self._links: dict[str, list[str]] = {}  # The links that are served from each shared path.
         self._offers: Mapping[tuple[str, str], ServableLink] = {}
+        self._withdrawn: frozenset[bytes] = frozenset()  # The withdrawn content at the last reconciliation.
         # For each shared path, the signals to notify when one of its seeds changes.
         self.watchers: dict[str, list[ConditionVariable]] = {}
 
@@ -120,7 +125,22 @@ class SeedManager:
         if offers is self._offers:
             return
         self._offers = offers
-        for key in [key for key, seed in self._seeds.items() if offers.get(key) != seed.offer]:
+        choices = self._client.choices
+        is_changed, self._withdrawn = (
+            choices.withdrawn_contents != self._withdrawn,
+            choices.withdrawn_contents,
+        )
+
+        def must_restart(seed: Seed) -> bool:
+            return bool(
+                seed.refusal or (seed.shared_path and choices.find_withdrawn_file(seed.shared_path.manifest))
+            )
+
+        for key in [
+            key
+            for key, seed in self._seeds.items()
+            if offers.get(key) != seed.offer or (is_changed and must_restart(seed))
+        ]:
             self._seeds.pop(key).coroutine.cancel(now)
             self.notify_path_watchers(key[0])
         self._roots = {}

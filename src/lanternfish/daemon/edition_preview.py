@@ -106,7 +106,6 @@ def _row(
 
 def _listed_files(library: Library, listing: PublishedCollection | None) -> dict[str, tuple[int, int]]:
     """Returns the size and modification time of each file that the last edition listed for a collection."""
-    issued = library.database.choices.issued_links_of_path(listing.root) if listing else ()
-    document = next((one.document for one in issued if listing and one.link == listing.link), None)
+    document = listing and library.database.choices.document_of_listing(listing)
     hashes = library.file_hashes_of_link(document) if document else {}
     return {name: (hashed.size, hashed.modified) for name, hashed in hashes.items()}

@@ -6,7 +6,8 @@ serves.
 
 import hashlib
 import os
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field, fields
 from functools import cached_property, lru_cache
 from pathlib import Path, PurePath
@@ -16,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import EditionChanges
+from lanternfish.library.contents import ContentId, content_id, split_ids
 from lanternfish.library.requests import (
     CollectionDescription,
     FixityCheckOptions,
@@ -60,6 +62,7 @@ class Transfer(StoredRecord, frozen=True):
     # For each real path, fingerprints of the files that existed when the pending request was made. Only those
     # may be shared (see review.py).
     approvals: dict[str, bytes] = {}
+    released: bytes = b""  # The ids of the withdrawn content that the pending request may give out again.
     # The number of the last request that finished, with new links or a refusal. It is 0 until links have been
     # issued.
     answered: int = 0
@@ -121,7 +124,13 @@ class SharedPathRecord(StoredRecord, frozen=True):
     links: tuple[IssuedLink, ...] = ()  # The links that have been issued for this path, most recent first.
     # The hashes of all links ever issued for this path, including links that are no longer served.
     past_links: tuple[str, ...] = ()
-    withdrawn_links: tuple[str, ...] = ()  # Those of them that contain a file which has been excluded since.
+    # Those of them in which an earlier release found a file that had been excluded since.
+    withdrawn_links: tuple[str, ...] = ()
+    # The document that names every file that this path has given out, and the ids of the content that has
+    # been excluded since. See `withdrawals.py`.
+    given_out: str | None = None
+    withdrawn: bytes = b""
+    agreed: str | None = None  # A hash of the new files of an approved request that has not issued its link.
     # Whether the first release left a link for this path in the hash cache. See `links.early_link`.
     has_early_link: bool = False
     # The new target of a redirected symbolic link, once the exclusions have been copied to that target.
@@ -152,6 +161,7 @@ class PublishedCollection(StoredRecord, frozen=True):
     cover: str | None = None  # The file in the collection from which the cover image was made.
     # The files in the collection from which the catalogue's cover image or metadata were taken.
     quoted: tuple[str, ...] = ()
+    document: str | None = None  # The hashes of the link's files. Earlier releases did not record it here.
 
 
 class PublishedEdition(StoredRecord, frozen=True):
@@ -168,10 +178,10 @@ class PublishedEdition(StoredRecord, frozen=True):
 
 
 class ExcludedFilesRecord(StoredRecord, frozen=True):
-    """Refers to the stored list of files that exclusions have kept private. See `withheld.py`."""
+    """Marks a home in which something has been excluded or left out. It is never removed."""
 
+    # Earlier releases kept a list of the excluded files here. They take a missing one for damage, and ask.
     document: str
-    left_out: tuple[str, ...] = ()  # The real paths of the collections that were left out of the catalogue.
 
 
 class SubscriptionRecord(StoredRecord, frozen=True):
@@ -248,6 +258,46 @@ class ServableLink(NamedTuple):
     exclusions: EffectiveExclusionRules
 
 
+class _PathTable(dict[str, SharedPathRecord]):
+    """The records of shared paths, with indexes that spare a catalogue's every path a scan of the others."""
+
+    def __init__(self, records: dict[str, SharedPathRecord]) -> None:
+        super().__init__(records)
+        self._is_indexed = False
+        self._keys_at: dict[PathComponents, dict[str, None]] = defaultdict(dict)
+        self._keys_within: dict[PathComponents, dict[str, None]] = defaultdict(dict)
+        self._keys_with_overrides: dict[str, None] = {}
+
+    def __setitem__(self, key: str, path: SharedPathRecord) -> None:
+        super().__setitem__(key, path)
+        if self._is_indexed:
+            self._index(key, path)
+
+    def above_or_within(self, top: PathComponents) -> Iterator[SharedPathRecord]:
+        self._build_indexes()
+        above = (key for depth in range(len(top)) for key in self._keys_at.get(top[:depth], ()))
+        return (self[key] for key in (*above, *self._keys_within.get(top, ())) if key in self)
+
+    def with_overrides(self) -> dict[str, SharedPathRecord]:
+        self._build_indexes()
+        return {key: self[key] for key in self._keys_with_overrides if key in self}
+
+    def _build_indexes(self) -> None:
+        # Two threads may do this at once, which is harmless, because both add the same keys.
+        if not self._is_indexed:
+            for key, path in self.items():
+                self._index(key, path)
+            self._is_indexed = True
+
+    def _index(self, key: str, path: SharedPathRecord) -> None:
+        if (path.proposal or path).waived:
+            self._keys_with_overrides[key] = None
+        if path.root:
+            self._keys_at[top := _folded(path.root)][key] = None
+            for depth in range(len(top)):
+                self._keys_within[top[: depth + 1]][key] = None
+
+
 @dataclass(frozen=True)
 class LibrarySnapshot:
     """A snapshot of the database, with one field per table. Only a transaction may modify its own copy."""
@@ -262,6 +312,13 @@ class LibrarySnapshot:
     catalogues: dict[str, SubscriptionRecord] = field(default_factory=dict)  # By the catalogue's link.
     settings: dict[str, Settings] = field(default_factory=dict)
 
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "paths", self._path_table)
+
+    @property
+    def _path_table(self) -> _PathTable:
+        return self.paths if isinstance(self.paths, _PathTable) else _PathTable(self.paths)
+
     def copy(self) -> Self:
         return type(self)(*(dict(getattr(self, table.name)) for table in fields(self)))
 
@@ -275,13 +332,30 @@ class LibrarySnapshot:
 
     def referenced_document_digests(self) -> set[str]:
         """Returns the digests of the stored documents that some record still refers to."""
-        holders: list[IssuedLink | PublishedEdition | SubscriptionRecord | ExcludedFilesRecord] = [
+        holders: list[IssuedLink | PublishedEdition | PublishedCollection | SubscriptionRecord] = [
             *self.editions.values(),
             *self.catalogues.values(),
         ]
-        holders += self.withheld.values()
+        holders += [listing for edition in self.editions.values() for listing in edition.listings]
         holders += [link for path in self.paths.values() for link in path.links]
-        return {holder.document for holder in holders if holder.document}
+        digests = [holder.document for holder in holders] + [path.given_out for path in self.paths.values()]
+        return {*filter(None, digests), *(mark.document for mark in self.withheld.values())}
+
+    @property
+    def has_excluded(self) -> bool:
+        """Whether anything has ever been excluded or left out in this home, or may have been."""
+        return bool(self.withheld) or any(
+            path.doubted or not path.rules or any(path.rules.exclude or ()) for path in self.paths.values()
+        )
+
+    def mark_as_having_excluded(self) -> None:
+        """Makes `has_excluded` permanent. Call this inside a transaction."""
+        self.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord("none")
+
+    def document_of_listing(self, listing: PublishedCollection) -> str | None:
+        """Returns the digest of the document with the hashes of a listed link's files, if it is known."""
+        issued = (one.document for one in self.issued_links_of_path(listing.root) if one.link == listing.link)
+        return listing.document or next(issued, None)
 
     def drop_pending_rules(self, transfer: str) -> None:
         """Discards the rule changes that a transfer requested. Call this inside a transaction."""
@@ -294,7 +368,7 @@ class LibrarySnapshot:
 
         Call this inside a transaction.
         """
-        for key, path in self.paths.items():
+        for key, path in self._path_table.with_overrides().items():
             if any(bar in ended for _, bar in (path.proposal or path).waived):
                 waived = tuple(one for one in (path.proposal or path).waived if one[1] not in ended)
                 proposal = path.proposal and replace(path.proposal, waived=waived)
@@ -327,7 +401,7 @@ class LibrarySnapshot:
             self.paths.get(hashed_record_key(root), SharedPathRecord()).with_pending_rules_of(proposer).waived
         )
         waived = [bar for holder, bar in waivers if holder in holders]
-        for other_root, path in self._related_to(root).items():
+        for other_root, path in self.related_paths(root).items():
             rules, other, patterns = path.with_pending_rules_of(proposer).rules, _folded(other_root), []
             # If a path's rules were lost, assume that they excluded everything.
             for pattern in filter(None, rules.exclude or ()) if rules else ["*"]:
@@ -352,15 +426,30 @@ class LibrarySnapshot:
         """The hashes of the user's own links that contain a file which has since been excluded."""
         return frozenset(link for path in self.paths.values() for link in path.withdrawn_links)
 
-    def find_excluded_file_in_download(self, root: str, manifest: Manifest) -> str | None:
-        """Returns a file of a download that the user has excluded, or None if there is none.
+    @cached_property
+    def withdrawn_contents(self) -> frozenset[ContentId]:
+        """The content that this home gave out and has since excluded."""
+        return frozenset(one for path in self.paths.values() for one in split_ids(path.withdrawn))
 
-        If the download is a copy of one of the user's own links, the original folder's exclusions apply too.
-        An exclusion of the whole download is ignored, since it only keeps that folder out of a share.
+    @cached_property
+    def exclusions_version(self) -> int:
+        """A number that changes whenever `find_withdrawn_file` may give another answer."""
+        return hash((self.exclusion_rules_by_path, self.withdrawn_contents, self.withdrawn_links))
+
+    def find_withdrawn_file(self, manifest: Manifest, copies: Collection[str] | None = None) -> str | None:
+        """Returns a file that forbids seeding a manifest, or None. Shares, downloads and mirrors all ask.
+
+        No manifest is seeded if it has withdrawn content. One that was fetched, and has its `copies` at these
+        real paths, is also subject to their exclusions, and to those of the folders that issued its link.
         """
-        link = hashed_record_key(str(manifest.uri))
-        originals = [path.root for path in self.paths.values() if path.root and link in path.past_links]
-        for place in (root, *originals) if manifest.is_folder else ():
+        for file in manifest.files if self.withdrawn_contents else ():
+            if content_id(file.size, file.root) in self.withdrawn_contents:
+                return "/".join(file.path)
+        if copies is None or not self.exclusion_rules_by_path:
+            return None
+        originals = self._roots_by_past_link.get(hashed_record_key(str(manifest.uri)), ())
+        # An exclusion of a whole copy is ignored, since it only keeps that folder out of a share.
+        for place in (*copies, *originals) if manifest.is_folder else ():
             rules = self.effective_rules(
                 place, FileSelectionRules(exclude=tuple(self.own_exclusion_patterns(place)))
             )
@@ -369,7 +458,15 @@ class LibrarySnapshot:
                     return "/".join(file.path)
         return None
 
-    def _related_to(self, root: str) -> dict[str, SharedPathRecord]:
+    @cached_property
+    def _roots_by_past_link(self) -> dict[str, list[str]]:
+        roots: dict[str, list[str]] = {}
+        for path in self.paths.values():
+            for link in path.past_links:
+                roots.setdefault(link, []).extend(filter(None, [path.root]))
+        return roots
+
+    def related_paths(self, root: str) -> dict[str, SharedPathRecord]:
         """Returns the records of the other shared paths that contain this path or lie inside it."""
         top, above = _folded(root), map(str, PurePath(root).parents)
         related = {
@@ -377,11 +474,9 @@ class LibrarySnapshot:
             for parent in above
             if (key := hashed_record_key(parent)) in self.paths
         }
-        for path in self.paths.values():
-            if path.root and path.root != root and not (path.rules and not path.rules.exclude):
-                other = _folded(path.root)
-                if top[: len(other)] == other[: len(top)]:
-                    related[path.root] = path
+        for path in self._path_table.above_or_within(top):
+            if path.root and path.root != root:
+                related[path.root] = path
         return related
 
     def current_paths_and_links(self, transfer: Transfer) -> list[tuple[str, str]]:

@@ -27,7 +27,7 @@ from typing import Any, get_args
 import msgspec
 
 from lanternfish import system
-from lanternfish.library.choices import SINGLE_ROW_KEY, ExcludedFilesRecord, LibrarySnapshot
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.home import HOME_FORMAT_VERSION, Home
 
@@ -70,6 +70,7 @@ class Database:
         # read.
         self._checksums: dict[str, dict[str, int]] | None = None
         self._was_read = False
+        self._is_writer = False  # Whether this object holds the lock of `_as_only_writer`.
         self._documents: dict[str, bytes] = {}  # The documents added by the current transaction, by digest.
 
     @property
@@ -98,7 +99,7 @@ class Database:
                 return
             self._prepare(create=True)
             self._documents = {}
-            with self._begin("IMMEDIATE") as connection:
+            with self._as_only_writer(), self._begin("IMMEDIATE") as connection:
                 assert self._checksums is not None
                 yield (draft := self.choices.copy())
                 checksums = {table: dict(sums) for table, sums in self._checksums.items()}
@@ -157,26 +158,62 @@ class Database:
         return True
 
     @contextlib.contextmanager
+    def _as_only_writer(self) -> Iterator[None]:
+        """Holds the lock under which every commit and every salvage takes place.
+
+        SQLite's own lock belongs to the file, which a salvage replaces, so it cannot keep the two apart.
+        """
+        if self._is_writer:
+            yield
+            return
+        try:
+            unlock = system.wait_for_file_lock(
+                self.home.ensure_folder("run") / "library.lock", BUSY_TIMEOUT_S
+            )
+        except BlockingIOError:
+            raise self._failure("database is locked", is_busy=True) from None
+        self._is_writer = True
+        try:
+            yield
+        finally:
+            self._is_writer = False
+            unlock()
+
+    @contextlib.contextmanager
     def _begin(self, mode: str) -> Iterator[sqlite3.Connection]:
         """Begins a transaction and refreshes `choices`, first salvaging the database if it is damaged."""
-        for salvaged in False, True:
-            with contextlib.ExitStack() as stack:
-                try:
-                    connection = stack.enter_context(self._connect(self.path))
-                    connection.execute(f"BEGIN {mode}")
-                    self._refresh(connection)
-                except DATABASE_ERRORS as error:
-                    if salvaged or not self._is_damage(error):
-                        raise self._as_os_error(error) from None
-                else:
-                    try:
-                        yield connection
-                    except DATABASE_ERRORS as error:
-                        # Make the next transaction check the integrity of the whole file.
-                        self._checksums = None
-                        raise self._as_os_error(error) from None
-                    return
-            self._salvage()
+        with contextlib.ExitStack() as stack:
+            connection = self._begin_if_sound(mode, stack)
+            if connection is None:
+                with self._as_only_writer():
+                    # Another command may have salvaged the database while this one waited for the lock.
+                    if (connection := self._begin_if_sound(mode, stack)) is None:
+                        self._salvage()
+                        connection = self._begin_if_sound(mode, stack)
+            if connection is None:
+                raise self._failure("the database is damaged again", is_busy=False)
+            try:
+                yield connection
+            except DATABASE_ERRORS as error:
+                # Make the next transaction check the integrity of the whole file.
+                self._checksums = None
+                raise self._as_os_error(error) from None
+
+    def _begin_if_sound(self, mode: str, closing: contextlib.ExitStack) -> sqlite3.Connection | None:
+        with contextlib.ExitStack() as stack:
+            try:
+                connection = stack.enter_context(self._connect(self.path))
+                connection.execute(f"BEGIN {mode}")
+                if mode == "IMMEDIATE":
+                    # A damaged header can make the file read-only, which SQLite says only at the first write.
+                    connection.execute("DELETE FROM seals WHERE 0")
+                self._refresh(connection)
+            except DATABASE_ERRORS as error:
+                if self._is_damage(error):
+                    return None
+                raise self._as_os_error(error) from None
+            closing.push(stack.pop_all())
+            return connection
 
     def _refresh(self, connection: sqlite3.Connection) -> None:
         if self._checksums is None and not _is_well_formed(connection):
@@ -215,8 +252,11 @@ class Database:
 
     def _as_os_error(self, error: Exception) -> OSError:
         busy = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
-        advice = "Try again when the other command has finished" if busy else "See that its disk has room"
-        return OSError(errno.EIO, f"{error}, so nothing was changed. {advice}", str(self.path))
+        return self._failure(str(error), is_busy=busy)
+
+    def _failure(self, cause: str, *, is_busy: bool) -> OSError:
+        advice = "Try again when the other command has finished" if is_busy else "See that its disk has room"
+        return OSError(errno.EIO, f"{cause}, so nothing was changed. {advice}", str(self.path))
 
     @contextlib.contextmanager
     def _new_file(self, choices: LibrarySnapshot, documents: dict[str, bytes]) -> Iterator[Path]:
@@ -262,37 +302,34 @@ class Database:
     def _salvage(self) -> None:
         """Replaces a damaged database with one that holds its intact records.
 
-        Safe to repeat after a crash.
+        The caller is the only writer. Safe to repeat after a crash.
         """
-        with self.home.lock_role("salvage"):
-            choices, documents, whole = self._read_intact_records()
-            # Search the raw file for records that SQLite can no longer reach. Such a record may be out of
-            # date, which is harmless only in the daemon's tables.
-            for table in (table for table in DAEMON_TABLES if table not in whole and self.path.exists()):
-                for key, record in _scavenge(self.path.read_bytes(), table):
-                    getattr(choices, table).setdefault(key, record)
-            # Only the daemon writes these tables, so its in-memory copies are the latest.
-            if self.for_daemon and self._was_read:
-                choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
-            # Refer to a document that does not exist, so that the loss of the excluded files' record is
-            # reported later.
-            if "withheld" not in whole and (choices.exclusion_rules_by_path or choices.published_edition):
-                choices.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord("lost")
-            if "paths" not in whole:
-                for key, path in choices.paths.items():
-                    choices.paths[key] = msgspec.structs.replace(path, doubted=True)
-                self.home.write_file_atomically(
-                    EXCLUSIONS_LOST_MARKER_FILE, "Delete this once you have stated your exclusions again.\n"
-                )
-            with self._new_file(choices, documents) as draft:
-                advice = (
-                    "Add again any transfer or catalogue that `list` and `catalogue list` no longer"
-                    " show. No collection was touched."
-                )
-                quarantine_damaged_file(self.path, advice, in_place=True)
-                self.path.with_name(f"{DATABASE_FILE}-journal").unlink(missing_ok=True)
-                system.rename_replacing(draft, self.path)
-            system.fsync_path(self.home.path.resolve())
+        choices, documents, whole = self._read_intact_records()
+        # Search the raw file for records that SQLite can no longer reach. Such a record may be out of
+        # date, which is harmless only in the daemon's tables.
+        for table in (table for table in DAEMON_TABLES if table not in whole and self.path.exists()):
+            for key, record in _scavenge(self.path.read_bytes(), table):
+                getattr(choices, table).setdefault(key, record)
+        # Only the daemon writes these tables, so its in-memory copies are the latest.
+        if self.for_daemon and self._was_read:
+            choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
+        if not whole >= {"withheld", "paths"}:
+            choices.mark_as_having_excluded()
+        if "paths" not in whole:
+            for key, path in choices.paths.items():
+                choices.paths[key] = msgspec.structs.replace(path, doubted=True)
+            self.home.write_file_atomically(
+                EXCLUSIONS_LOST_MARKER_FILE, "Delete this once you have stated your exclusions again.\n"
+            )
+        with self._new_file(choices, documents) as draft:
+            advice = (
+                "Add again any transfer or catalogue that `list` and `catalogue list` no longer"
+                " show. No collection was touched."
+            )
+            quarantine_damaged_file(self.path, advice, in_place=True)
+            self.path.with_name(f"{DATABASE_FILE}-journal").unlink(missing_ok=True)
+            system.rename_replacing(draft, self.path)
+        system.fsync_path(self.home.path.resolve())
         self.warning = f"{self.path} was damaged, and what was sound in it has been kept. {advice}"
         self._checksums = None
 

@@ -114,8 +114,9 @@ def commit_published_edition(
             link, entry = links.issue_share_link(library, draft, id, reading), edition.entries[path]
             key = hashed_record_key(reading.root)
             draft.paths[key] = replace(draft.paths[key], typed=entry.typed)
+            files = draft.paths[key].links[0].document
             listings.append(
-                PublishedCollection(path, reading.root, link, entry.typed, entry.cover, entry.quoted)
+                PublishedCollection(path, reading.root, link, entry.typed, entry.cover, entry.quoted, files)
             )
         document = library.database.add_document(content)
         size = sum(item.bytes for item in catalogue.collections)

@@ -8,7 +8,7 @@ nothing.
 import contextlib
 import dataclasses
 import os
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -154,20 +154,28 @@ class Library:
                 for one in validated
             ]
             with self.database.transaction(transfers_only=review is None) as draft:
+                ids = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
                 if review:
-                    validated = review.record_approval(self.database, draft, validated)
-                return [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
+                    review.record_approval(self, draft, ids)
+                return ids
 
     def exclude_files(self, request: ExcludeFiles) -> None:
         """Stores more exclusions for a path. It removes none, and gives out nothing."""
         with errors_as_refusals():
             share = self._validated(ShareRequest(request.path, exclude=tuple(filter(None, request.exclude))))
             assert isinstance(share.request, ShareRequest)
-            review = self.review_files_to_share(share.request, only_excluding=True)
-            with self.database.transaction() as draft:
-                review.record_approval(self.database, draft, [])
-                self._propose_all(draft, "", share)
-                draft.drop_pending_rules("")
+            self._commit_exclusions([share], self.review_files_to_share(share.request, only_excluding=True))
+
+    def _commit_exclusions(self, transfers: Sequence[Transfer], review: "SharingReview") -> None:
+        """Commits the exclusions that some requests add, and nothing else of theirs."""
+        with self.database.transaction() as draft:
+            for transfer in transfers:
+                assert isinstance(transfer.request, ShareRequest | PublishCatalogueRequest)
+                for path, asked in sorted(exclusion_rules_by_path(transfer.request).items()):
+                    if patterns := tuple(filter(None, asked.exclude or ())):
+                        self._propose(draft, "", transfer.roots[path], FileSelectionRules(exclude=patterns))
+            draft.drop_pending_rules("")
+            review.record_exclusions(self, draft)
 
     def review_files_to_share(
         self, *requests: ShareRequest | PublishCatalogueRequest, only_excluding: bool = False
@@ -177,9 +185,9 @@ class Library:
         from lanternfish.library.review import review_files_to_share
 
         transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
-        self._follow_moves({Path(path).name for transfer in transfers for path in transfer.roots})
-        for root in (root for transfer in transfers for root in transfer.roots.values()):
-            self._locate_inner_paths(root)
+        roots = {path: root for transfer in transfers for path, root in transfer.roots.items()}
+        self._follow_moves(roots)
+        self._locate_inner_paths(roots.values())
         before = self.database.read_snapshot()
         draft = before.copy()
         ids: dict[str, str] = {}
@@ -351,13 +359,20 @@ class Library:
             root, (path and path.with_pending_rules_of(id).rules) or own, id, as_proposed=True
         )
 
-    def _follow_moves(self, names: Collection[str]) -> None:
+    def _follow_moves(self, roots: Mapping[str, str]) -> None:
         """Copies a shared path's exclusions and links to its new target, if a symbolic link now redirects it.
 
-        Accessing a disk may hang, so a path without exclusions is examined only if its name is among `names`.
+        `roots` has the real path of each path in a request. Accessing a disk may hang, so only the recorded
+        paths above, at or inside these are examined, and those to which one of them used to lead.
         """
-        for key, path in self.database.read_snapshot().paths.items():
-            if not (path.root and path.rules and (path.rules.exclude or Path(path.root).name in names)):
+        choices = self.database.read_snapshot()
+        listings = choices.published_edition.listings if choices.published_edition else ()
+        earlier = [(one.path, one.root) for one in listings]
+        earlier += [pair for transfer in choices.transfers.values() for pair in transfer.roots.items()]
+        named = {*roots, *(root for path, root in earlier if path in roots)}
+        redirected = [path for path, root in roots.items() if path != root]
+        for old in sorted(named.union(*map(choices.related_paths, redirected))):
+            if not ((path := choices.paths.get(key := hashed_record_key(old))) and path.root and path.rules):
                 continue
             if (place := str(LOCAL_DISK.resolve(Path(path.root)))) not in (path.root, path.moved_to):
                 with self.database.transaction() as draft:
@@ -370,16 +385,16 @@ class Library:
                     )
                     draft.paths[key] = replace(draft.paths[key], moved_to=place)
 
-    def _locate_inner_paths(self, root: str) -> None:
-        """Finds which folders inside `root` have exclusions stored by an earlier release.
+    def _locate_inner_paths(self, roots: Collection[str]) -> None:
+        """Finds which folders inside `roots` have exclusions stored by an earlier release.
 
-        Earlier releases recorded only a hash of each path, so this walks the folder and compares hashes.
+        Earlier releases recorded only a hash of each path, so this walks the folders and compares hashes.
         """
         known = self.database.read_snapshot().paths
         if keys := {
             key for key, one in known.items() if not (one.root or (one.rules and not one.rules.exclude))
         }:
-            folders = (folder for folder, _, _ in os.walk(root))
+            folders = (folder for root in roots for folder, _, _ in os.walk(root))
             if found := [folder for folder in folders if hashed_record_key(folder) in keys]:
                 with self.database.transaction() as draft:
                     for folder in found:
@@ -476,7 +491,10 @@ class Library:
         return replace(request, choices=choices, **dataclasses.asdict(KEEP_STORED_RULES))
 
     def _require_shareable(self, transfers: Sequence[Transfer]) -> "SharingReview":
-        """Raises Refused if any path cannot be shared, or if possibly private files need confirmation."""
+        """Raises Refused if any path cannot be shared, or if possibly private files need confirmation.
+
+        A refusal never holds up a withdrawal: exclusions that stop a file from being served are committed.
+        """
         requests = [
             one.request
             for one in transfers
@@ -484,22 +502,25 @@ class Library:
         ]
         review = self.review_files_to_share(*requests)
         if faults := [selected.fault for selected in review.selections.values() if selected.fault]:
-            raise Refused(". ".join(fault.removesuffix(".") for fault in faults))
-        if review.question and all(request.confirm != review.question.code for request in requests):
-            raise review.question.to_refusal_error()
-        return review
+            refusal = ". ".join(fault.removesuffix(".") for fault in faults)
+        elif review.question and all(request.confirm != review.question.code for request in requests):
+            refusal = str(review.question.to_refusal_error())
+        else:
+            return review
+        if review.withdrawn:
+            self._commit_exclusions([one for one in transfers if one.roots], review)
+            refusal = f"What you excluded is no longer served, but there is no new link yet. {refusal}"
+        raise Refused(refusal)
 
     def _refuse_to_unmask_daemon(self, requests: Sequence[TransferRequest]) -> None:
-        """Refuses to seed publicly while the daemon has anonymous shares stored, even if it is stopped.
+        """Refuses to seed publicly in a home whose daemon has hidden transfers stored, and the reverse.
 
-        A stopped daemon holds no role lock, but a public seeder here could still expose its anonymous links.
+        A stopped daemon holds no role lock, but what it has stored is served again at its next start.
         """
-        if not self.database.for_daemon and "public" in map(seeder_visibility_of, requests):
+        if not self.database.for_daemon and any(map(seeder_visibility_of, requests)):
             stored = self.snapshot_with_daemon_transfers()
-            if any(
-                seeder_visibility_of(transfer.request) == "hidden" for transfer in stored.transfers.values()
-            ):
-                raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format("hidden"))
+            for request in requests:
+                _refuse_to_mix_visibility(request, stored)
 
     # Methods that apply a validated request inside the transaction.
 
@@ -507,12 +528,7 @@ class Library:
         request = new.request
         if isinstance(request, PublishCatalogueRequest) and draft.published_edition:
             new = replace(new, follows=draft.published_edition.number)
-        for other in draft.transfers.values():
-            if {seeder_visibility_of(request), theirs := seeder_visibility_of(other.request)} == {
-                "public",
-                "hidden",
-            }:
-                raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(theirs))
+        _refuse_to_mix_visibility(request, draft)
         if (id := _same_as(draft, request)) is None:
             id = new_transfer_id(draft.transfers)
             if isinstance(request, DownloadRequest):
@@ -613,8 +629,12 @@ class Library:
             if (path := draft.paths.get(hashed_record_key(root))) and all(
                 root not in one.roots.values() for one in sharers
             ):
+                from lanternfish.library.withdrawals import with_files_given_out
+
+                # An earlier release has recorded what the path gave out only in the links themselves.
+                path = path if path.given_out else with_files_given_out(self, path, {})
                 draft.paths[hashed_record_key(root)] = replace(
-                    path, links=tuple(one for one in path.links if one.listed)
+                    path, links=tuple(one for one in path.links if one.listed), agreed=None
                 )
 
     @contextlib.contextmanager
@@ -636,6 +656,13 @@ class Library:
 
     def _is_saved(self, id: str) -> bool:
         return bool((resume_data := self.resume_data.get(id)) and resume_data.saved)
+
+
+def _refuse_to_mix_visibility(request: TransferRequest, choices: LibrarySnapshot) -> None:
+    ours = seeder_visibility_of(request)
+    for other in choices.transfers.values() if ours else ():
+        if (theirs := seeder_visibility_of(other.request)) not in (None, ours):
+            raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(theirs))
 
 
 def _roots_of(request: ShareRequest | PublishCatalogueRequest) -> dict[str, str]:

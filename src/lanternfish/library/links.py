@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from lanternfish.archive.bags import open_shared_path_validating_bag
 from lanternfish.archive.downloads import refuse_to_share_corrupt_download
-from lanternfish.library import withheld
+from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
     EffectiveExclusionRules,
     IssuedLink,
@@ -26,6 +26,7 @@ from lanternfish.library.choices import (
     Transfer,
     hashed_record_key,
 )
+from lanternfish.library.contents import content_id, split_ids
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library, refuse_if_excluded_by_parent
 from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest, ShareRequest
@@ -41,7 +42,6 @@ from lanternfish.store import (
     SharedPath,
     StoreError,
     download_saved_at_path,
-    join_manifest_path,
     to_manifest_names,
 )
 from lanternfish.store.hashes import (
@@ -131,6 +131,7 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     request = draft.transfers[id].request
     assert not isinstance(request, DownloadRequest | MirrorCatalogueRequest)
     path = draft.paths.get(hashed_record_key(reading.root)) or SharedPathRecord(reading.root)
+    path = withdrawals.with_files_given_out(library, path, reading.shared_path.file_hashes())
     new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
     new, earlier = replace(new, download=reading.download), path.links
     was_listed = any(one.listed for one in path.links if one.link == new.link)
@@ -139,11 +140,9 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         for one in path.links
         if one.link != new.link and one.link not in reading.excluded
     ]
-    signed = (
-        {listing.link for listing in draft.published_edition.listings} if draft.published_edition else set()
-    )
     best = sorted(others, key=lambda one: not one.whole)[: MAX_LINKS_PER_PATH - 1]
-    kept = [one for one in others if one in best or one.link in signed]
+    listings = draft.published_edition.listings if draft.published_edition else ()
+    kept = [one for one in others if one in best or any(one.link == listing.link for listing in listings)]
     path = replace(
         path, links=(replace(new, listed=was_listed or not isinstance(request, ShareRequest)), *kept)
     )
@@ -152,16 +151,7 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
         one for one in path.withdrawn_links if one in past and one != hashed_record_key(new.link)
     )
     path = replace(path, withdrawn_links=withdrawn, past_links=tuple(past)[:MAX_PAST_LINKS])
-    draft.paths[hashed_record_key(reading.root)] = settled = path.with_pending_rules_of(id)
-    # If the user shared this path despite a parent folder's exclusion, its files stay in the record of
-    # excluded files, because the parent folder still excludes them.
-    if settled.rules != path.rules and not settled.waived:
-        names = reading.shared_path.file_hashes()
-        withheld.forget_excluded_files(
-            library.database,
-            draft,
-            {join_manifest_path(Path(reading.root), *name.split("/")) for name in names},
-        )
+    draft.paths[hashed_record_key(reading.root)] = replace(path.with_pending_rules_of(id), agreed=None)
     return new.link
 
 
@@ -180,7 +170,18 @@ def request_completion_transaction(
             raise ScanSupersededError
         if any(library.rules_including_pending(draft, id, one.root) != one.rules for one in readings):
             raise ScanSupersededError
-        draft.transfers[id] = replace(latest, answered=latest.round, approvals={})
+        # A file may have been withdrawn through another path since the request was reviewed.
+        released, withdrawn = {*split_ids(latest.released)}, library.database.choices.withdrawn_contents
+        for reading in readings if withdrawn else ():
+            files = reading.shared_path.manifest.files
+            contents = {content_id(file.size, file.root): file.path for file in files}
+            if late := [path for one, path in contents.items() if one in withdrawn and one not in released]:
+                raise Refused(
+                    f"{shown(reading.root)} has the same content as a file that you have withdrawn, so it was"
+                    f" not given out: {_some(late)}. Share or publish it again"
+                )
+        withdrawals.release(draft, released if readings else ())
+        draft.transfers[id] = replace(latest, answered=latest.round, approvals={}, released=b"")
         yield draft
 
 

@@ -27,10 +27,9 @@ from msgspec.structs import replace
 from lanternfish import system
 from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
-from lanternfish.library import links, withheld
+from lanternfish.library import links
 from lanternfish.library.choices import (
     SINGLE_ROW_KEY,
-    ExcludedFilesRecord,
     FixityCheckSchedule,
     LibrarySnapshot,
     PendingExclusionRules,
@@ -64,10 +63,8 @@ from lanternfish.store import (
     FileSelectionRules,
     PartialCopySize,
     SharedPath,
-    StoreError,
 )
 from lanternfish.store.hashes import read_checksummed_cache
-from lanternfish.store.selection import select_files_to_share
 from lanternfish.wire import Malformed
 
 # The home folder may also contain the user's own files, so an old file is deleted only if its first bytes
@@ -132,7 +129,6 @@ def read_legacy_state(home: Home) -> tuple[LibrarySnapshot, dict[str, bytes]]:
     reader.import_catalogues()
     reader.import_transfers()
     reader.import_check_schedules()
-    reader.record_excluded_files()
     return reader.choices, reader.documents
 
 
@@ -255,17 +251,6 @@ class _LegacyImporter:
             quarantine_damaged_file(
                 file, "Schedule your checks again, with `lanternfish verify --every`.", in_place=True
             )
-
-    def record_excluded_files(self) -> None:
-        entries = []
-        for path in self.choices.paths.values():
-            if path.root and path.rules and path.rules.exclude:
-                with contextlib.suppress(OSError, StoreError):
-                    selection = select_files_to_share(LOCAL_DISK, Path(path.root), path.rules)
-                    entries += withheld.excluded_entries(Path(path.root), path.rules, selection)
-        if entries:
-            record = withheld.encode(dict.fromkeys(entries, True))
-            self.choices.withheld[SINGLE_ROW_KEY] = ExcludedFilesRecord(self._add_document(record))
 
     def _with_links(self, old: _OldTransfer, transfer: Transfer) -> Transfer:
         """Connects a migrated share or catalogue to the links that were issued for its paths.

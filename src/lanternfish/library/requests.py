@@ -95,6 +95,7 @@ class ShareRequest(RequestWithExclusionRules, tag="share", frozen=True):
     exclude_as_is: bool = False  # True if the caller has already resolved and checked the exclusion patterns.
     # The confirmation code from an earlier refusal that listed possibly private files.
     confirm: str | None = None
+    all_new_files: bool = False  # Waives that confirmation. It is cleared before the request is stored.
 
 
 class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=True):
@@ -111,7 +112,8 @@ class PublishCatalogueRequest(RequestWithExclusionRules, tag="publish", frozen=T
     public: bool = False
     exclude_as_is: bool = False
     confirm: str | None = None
-    left_out: list[str] = []  # What `without` has named. Listing one of these later needs a confirmation.
+    all_new_files: bool = False
+    left_out: list[str] = []  # What `without` has named. From then on, new files need a confirmation.
     # The remaining fields are expanded into `paths` and `descriptions` before the request is stored.
     keep: bool = False  # Whether to also list every collection of the last edition.
     subfolders: list[str] = []  # Folders whose subfolders are each listed as a collection.

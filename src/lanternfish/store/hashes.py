@@ -46,8 +46,8 @@ def hash_files(
     """Hashes the files that are new, edited or replaced, and updates the cache.
 
     Returns the hashes of all files, and the paths of files found to be corrupted. A file counts as corrupted
-    if its contents have changed while its size and date have not, as after a bad copy to another disk, unless
-    it has merely swapped names with another. A corrupted file keeps its earlier hashes.
+    if its contents have changed while its size and date have not, unless another file has taken its place.
+    A corrupted file keeps its earlier hashes.
     """
     known = load_cached_hashes(disk, cache, root) if cache else {}
     familiar = {old.piece_hashes for old in known.values()}
@@ -61,7 +61,7 @@ def hash_files(
             hashes[key] = old
             continue
         hashes[key] = new = HashedFile(entry.size, entry.modified, _hash(disk, path, entry), identity)
-        if old and looks_alike and new.piece_hashes not in familiar:
+        if old and looks_alike and new.piece_hashes not in familiar and not _is_another_file(old, identity):
             hashes[key] = old
             corrupted.append(parts)
     # Keep the hashes of files that are now excluded. If such a file is shared again, only its old hashes can

@@ -10,6 +10,8 @@ win32.py                the calls of Windows that Python does not offer
 import contextlib
 import sqlite3
 import sys
+import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -40,12 +42,25 @@ restrict_to_owner = _this.restrict_to_owner
 is_owner_only = _this.is_owner_only
 command_to_restrict_to_owner = _this.command_to_restrict_to_owner
 
+SHELL_EXPANDS_WILDCARDS = sys.platform != "win32"
 STOP_SIGNALS = _this.STOP_SIGNALS
 DETACHED_PROCESS_OPTIONS = _this.DETACHED_PROCESS_OPTIONS
 show_error_dialog = _this.show_error_dialog
 configure_encoding_and_limits = _this.configure_encoding_and_limits
 resident_memory_bytes = _this.resident_memory_bytes
 major_page_faults = _this.major_page_faults
+
+LOCK_POLL_INTERVAL_S = 0.005
+
+
+def wait_for_file_lock(path: Path, timeout: float) -> Callable[[], None]:
+    """Like `lock_file`, but waits up to `timeout` seconds for another process to release the lock."""
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline:
+        with contextlib.suppress(BlockingIOError):
+            return lock_file(path)
+        time.sleep(LOCK_POLL_INTERVAL_S)
+    return lock_file(path)
 
 
 def ensure_owner_only_file(path: Path) -> None:

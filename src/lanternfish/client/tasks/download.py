@@ -454,17 +454,15 @@ class DownloadTask(TransferTask):
     def find_excluded_file(self) -> str | None:
         """Returns the name of a file that this download would seed although the user excluded it, or None."""
         choices = self.client.choices
-        if not (self.request.seed and self._manifest and choices.exclusion_rules_by_path):
+        if not (self.request.seed and self._manifest):
             return None
-        if self._excluded[0] != hash(choices.exclusion_rules_by_path):
+        if self._excluded[0] != choices.exclusions_version:
             # Check the location again now, because the files may have just been moved.
-            if self._next_check_at < math.inf:
+            if choices.exclusion_rules_by_path and self._next_check_at < math.inf:
                 self._next_check_at = 0
                 self.check_saved_files(self.host.now)
-            names = (
-                choices.find_excluded_file_in_download(place, self._manifest) for place in self._real_paths
-            )
-            self._excluded = hash(choices.exclusion_rules_by_path), next(filter(None, names), None)
+            name = choices.find_withdrawn_file(self._manifest, self._real_paths)
+            self._excluded = choices.exclusions_version, name
         return self._excluded[1]
 
     def may_write_to_collection(self, link: str) -> bool:

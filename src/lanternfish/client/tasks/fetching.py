@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from lanternfish.host import ConditionVariable, Host
-from lanternfish.manifest import ShareUri
+from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.store import DownloadDestination, StoreError
 from lanternfish.swarm.download import Download, disk_job_queue_name
@@ -50,23 +50,31 @@ class AwaitableDownload:
         return self._host.now - self.download.active_at
 
     async def wait_until_saved(
-        self, give_up: Callable[[], object] = bool, interval: float = 1.0, max_bytes: float = math.inf
+        self,
+        give_up: Callable[[], object] = bool,
+        interval: float = 1.0,
+        max_bytes: float = math.inf,
+        is_unwanted: Callable[[Manifest], bool] = lambda manifest: False,
     ) -> Path | None:
         """Waits for the download, and returns the saved path, or None if it failed or was given up.
 
         A failed download reports its own error. `give_up` is called every `interval` seconds, and ends the
         wait by returning a true value. Raises `StoreError` if the collection is larger than `max_bytes`.
+        The download is also given up as soon as its manifest `is_unwanted`.
         """
 
         def is_too_large() -> bool:
             return download.manifest is not None and download.manifest.total_bytes > max_bytes
 
+        def is_refused() -> bool:
+            return download.manifest is not None and is_unwanted(download.manifest)
+
         download = self.download
         while not await self.news.wait_until(
-            lambda: download.saved or download.closed or is_too_large(), interval
+            lambda: download.saved or download.closed or is_too_large() or is_refused(), interval
         ):
             if give_up():
                 break
         if download.manifest and is_too_large():
             raise StoreError(f"{download.manifest.name} is larger than the size allowed for it")
-        return download.saved
+        return None if is_refused() else download.saved

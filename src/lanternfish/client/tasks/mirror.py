@@ -11,6 +11,7 @@ from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
+from weakref import WeakValueDictionary
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.copies import MirrorFolder
@@ -34,7 +35,7 @@ from lanternfish.library import requests
 from lanternfish.library.choices import ResumeData, Transfer, hashed_record_key
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable
-from lanternfish.manifest import ShareUri, shown
+from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_mount_point
 from lanternfish.store import Disk, DownloadDestination, StoreError, downloads_saved_in_folder
@@ -67,10 +68,15 @@ class CatalogueMirror:
         public: bool = False,
         limit: int | None = None,
         is_private: Callable[[str], bool] = lambda link: False,
+        has_private_file: Callable[[Manifest], bool] = lambda manifest: False,
     ) -> None:
-        """Collections whose links `is_private` accepts are neither downloaded nor seeded."""
+        """Collections whose links `is_private` accepts are neither downloaded nor seeded.
+
+        Each manifest is shown to `has_private_file` before any of its pieces is seeded.
+        """
         self.skipped: dict[str, str] = {}  # The names of those collections, by link.
         self._is_private = is_private
+        self._has_private_file = has_private_file
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
         self.title: str | None = None
         self.public = public
@@ -227,7 +233,9 @@ class CatalogueMirror:
                 if held:
                     self.places[uri] = held[0]
                 turn = DownloadTimeSlice(uri.manifest_size, host.now)
-                path = await fetching.wait_until_saved(must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest)
+                path = await fetching.wait_until_saved(
+                    must_yield_slot, MIRROR_REVIEW_INTERVAL_S, largest, self._has_private_file
+                )
             download = fetching.download
             # If seeding finds damaged pieces, the download fetches them again and the loop repeats.
             while path and not download.closed:
@@ -264,6 +272,10 @@ class MirrorTask(TransferTask):
         self._outcome: MirrorUpToDate | None = None
         self._places: dict[ShareUri, Path] = {}  # The copies' paths when the summary was last refreshed.
         self._holdings: str | None = None
+        # The manifests that are in use, and those that were refused, so that the mirror can skip their links.
+        self._manifests: WeakValueDictionary[str, Manifest] = WeakValueDictionary()
+        self._refused: dict[str, Manifest] = {}
+        self._verdicts: dict[str, tuple[int, bool]] = {}  # By link, with the version of the exclusions.
 
     async def run(self) -> None:
         client, request, home = self.client, self.request, self.client.library.home
@@ -287,6 +299,7 @@ class MirrorTask(TransferTask):
                 public=request.public,
                 limit=request.disk,
                 is_private=self._is_private,
+                has_private_file=self._has_private_file,
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
@@ -310,6 +323,9 @@ class MirrorTask(TransferTask):
         super().handle_event(event)
         if isinstance(event, MirrorFollowsNewEdition | MirrorUpToDate):
             self._outcome = event if isinstance(event, MirrorUpToDate) else None
+            links = self._mirror.links if self._mirror else ()
+            self._verdicts = {link: one for link, one in self._verdicts.items() if link in links}
+            self._refused = {link: one for link, one in self._refused.items() if link in links}
             self.client.schedule_reconcile()
         elif isinstance(event, MirrorHoldingsReport):
             self._holdings = event.message
@@ -371,7 +387,26 @@ class MirrorTask(TransferTask):
         return [*map(str, self._places)] if self._outcome else []
 
     def _is_private(self, link: str) -> bool:
-        return hashed_record_key(link) in self.client.choices.withdrawn_links
+        choices = self.client.choices
+        if (manifest := self._manifests.get(link)) is None:
+            return hashed_record_key(link) in choices.withdrawn_links
+        if self._verdicts.get(link, [None])[0] != choices.exclusions_version:
+            is_private = choices.find_withdrawn_file(manifest, ()) is not None
+            self._verdicts[link] = choices.exclusions_version, is_private
+            self._refused.pop(link, None)
+            self._refused |= {link: manifest} if is_private else {}
+        return self._verdicts[link][1] or hashed_record_key(link) in choices.withdrawn_links
+
+    def _has_private_file(self, manifest: Manifest) -> bool:
+        self._manifests[link := str(manifest.uri)] = manifest
+        if is_private := self._is_private(link):
+            self.host.timer(self._restart_if_outdated, self.host.now)
+        return is_private
+
+    def _restart_if_outdated(self, now: float) -> None:
+        if self.is_outdated_by_exclusions():
+            self.stop(now)
+            self.client.schedule_reconcile()
 
     def is_outdated_by_exclusions(self) -> bool:
         mirror = self._mirror

@@ -63,7 +63,7 @@ function Key({ link, fingerprint, backup, needs_backup }) {
       <//>`}`;
 }
 
-// Asks the user to confirm files that an exclusion may have missed. A confirmation is valid only for that list.
+// Asks the user to confirm the new files. A confirmation is valid only for that list.
 function useQuestion(asked) {
   const [answered, setAnswered] = useState(null);
   const confirm = asked && asked.code === answered ? answered : null;

@@ -1,0 +1,15 @@
+# With a large catalogue, every commit froze the daemon
+
+**How it showed.** In `large_catalogue_freezes_daemon`, one change of a setting silenced a daemon with 8,000 collections
+for 20 to 60 s.
+
+**Cause.** Working out one path's exclusions scanned every other path, and that was done for each path on the event
+loop.
+
+**Fix.** The table of paths has an index of the paths above and inside each one.
+
+**Test.** `test_finding_related_paths_does_not_scan_the_others` in `tests/library/test_links.py`.
+
+**Cost.** The index takes a little memory for each path.
+
+**Failed attempts.** None.

@@ -1,0 +1,150 @@
+"""Records the content that this home gave out and has since excluded. Every function here blocks.
+
+An exclusion matches paths, but the same bytes may also lie in another share, a download or a mirror. So each
+shared path remembers what it has given out, even after its share is removed, and an exclusion withdraws that
+content from the whole home. `LibrarySnapshot.find_withdrawn_file` then stops every link that has it.
+
+Only the request's own paths are read, so that no other disk can hold up a withdrawal.
+"""
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
+from pathlib import Path, PurePath
+
+import msgspec
+from msgspec.structs import replace
+
+from lanternfish.library.choices import LibrarySnapshot, SharedPathRecord, hashed_record_key
+from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of, split_ids
+from lanternfish.library.library import Library
+from lanternfish.store import (
+    LOCAL_DISK,
+    EntryKind,
+    FileSelectionRules,
+    join_manifest_path,
+    to_manifest_names,
+    walk_folder_tree,
+)
+from lanternfish.store.disk import FileStat
+from lanternfish.store.hashes import HashesByPath
+from lanternfish.store.selection import FileSelection, PathComponents
+
+GivenOut = set[tuple[str, ContentId]]  # The name and content of each file that a path's links have had.
+
+
+def find_withdrawals(
+    library: Library,
+    before: LibrarySnapshot,
+    draft: LibrarySnapshot,
+    selections: Mapping[str, tuple[FileSelectionRules, FileSelection]],
+) -> dict[str, set[ContentId]]:
+    """Returns the content that a request's exclusions withdraw, by the real path that records it.
+
+    A path is listed, even with no content, if a file that it gave out is newly excluded.
+
+    Content that the request goes on giving out under its old name is not withdrawn. Somebody who excludes a
+    folder of drafts does not mean to exclude the final copies.
+    """
+    if not draft.exclusion_rules_by_path:
+        return {}
+    found: dict[str, set[ContentId]] = defaultdict(set)
+    kept = {
+        content_of_hashed(file)
+        for root, (_, selection) in selections.items()
+        for issued in before.issued_links_of_path(root)[:1]
+        for name, file in library.file_hashes_of_link(issued.document).items()
+        if (stat := selection.files.get(_parts(name))) and stat.size == file.size
+    }
+    added = {
+        root: FileSelectionRules(exclude=tuple(patterns))
+        for root in selections
+        if (patterns := draft.own_exclusion_patterns(root) - before.own_exclusion_patterns(root))
+    }
+    elsewhere: dict[str, set[ContentId]] = defaultdict(set)  # What any path has given out, by name.
+    for path in before.paths.values() if added else ():
+        for name, content in _load_given_out(library, path):
+            elsewhere[name].add(content)
+    for root, rules in added.items():
+        top = to_manifest_names(PurePath(root).parts)
+        for other, path in before.related_paths(root).items():
+            other_top = to_manifest_names(PurePath(other).parts)
+            for name, content in _load_given_out(library, path):
+                parts = other_top + _parts(name)
+                if parts[: len(top)] == top and rules.excludes(parts[len(top) :]):
+                    found[other].add(content)
+    for root, (rules, selection) in selections.items():
+        own = _load_given_out(library, before.paths.get(hashed_record_key(root), SharedPathRecord()))
+        found[root] |= {content for name, content in own if name and rules.excludes(_parts(name))}
+        # An excluded file may have been given out under another name, or from the folder's earlier place.
+        gone = {content for _, content in own} - kept - found[root]
+        sizes = {*map(size_of, gone)}
+        for name, file, stat in _excluded_files(Path(root), selection) if gone or root in added else ():
+            namesakes = elsewhere.get(name, set()) - found[root] if root in added else set()
+            if stat.size in sizes or stat.size in map(size_of, namesakes):
+                found[root] |= {
+                    one for one in [read_content(file, stat)] if one and (one in gone or one in namesakes)
+                }
+    return {
+        root: {one for one in contents - kept if size_of(one)}
+        for root, contents in found.items()
+        if any(map(size_of, contents - kept)) or (contents and added)
+    }
+
+
+def record_withdrawals(
+    library: Library, draft: LibrarySnapshot, withdrawals: Mapping[str, set[ContentId]]
+) -> None:
+    """Moves content from a path's record of what it gave out to its withdrawn content, in a transaction."""
+    for root, contents in withdrawals.items():
+        if path := draft.paths.get(hashed_record_key(root)):
+            rest = {entry for entry in _load_given_out(library, path) if entry[1] not in contents}
+            draft.paths[hashed_record_key(root)] = replace(
+                path,
+                given_out=_store_given_out(library, rest),
+                withdrawn=b"".join(sorted({*split_ids(path.withdrawn), *contents})),
+            )
+
+
+def release(draft: LibrarySnapshot, contents: Collection[ContentId]) -> None:
+    """Ends the withdrawal of content that its owner has decided to give out again, in a transaction."""
+    for key, path in draft.paths.items() if contents else ():
+        if (
+            rest := b"".join(one for one in split_ids(path.withdrawn) if one not in contents)
+        ) != path.withdrawn:
+            draft.paths[key] = replace(path, withdrawn=rest)
+
+
+def with_files_given_out(library: Library, path: SharedPathRecord, files: HashesByPath) -> SharedPathRecord:
+    """Returns a path's record with these files added to what it has given out, in a transaction."""
+    return replace(
+        path, given_out=_store_given_out(library, _load_given_out(library, path) | _entries(files))
+    )
+
+
+def _load_given_out(library: Library, path: SharedPathRecord) -> GivenOut:
+    if content := path.given_out and library.database.load_document(path.given_out):
+        return msgspec.msgpack.decode(content, type=GivenOut)
+    # The record is damaged, or is from an earlier release, so only the links that remain can tell.
+    return {entry for one in path.links for entry in _entries(library.file_hashes_of_link(one.document))}
+
+
+def _store_given_out(library: Library, entries: GivenOut) -> str:
+    return library.database.add_document(msgspec.msgpack.encode(sorted(entries)))
+
+
+def _entries(files: HashesByPath) -> GivenOut:
+    return {(name, content_of_hashed(file)) for name, file in files.items()}
+
+
+def _excluded_files(root: Path, selection: FileSelection) -> Iterator[tuple[str, Path, FileStat]]:
+    for top_parts in selection.excluded:
+        top = join_manifest_path(root, *top_parts)
+        with contextlib.suppress(OSError):  # An excluded folder may be unreadable, which is not an error.
+            for parts, stat in walk_folder_tree(LOCAL_DISK, top):
+                if stat.kind is EntryKind.FILE:
+                    yield "/".join(top_parts + to_manifest_names(parts)), top.joinpath(*parts), stat
+
+
+def _parts(name: str) -> PathComponents:
+    return tuple(name.split("/")) if name else ()

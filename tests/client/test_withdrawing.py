@@ -1,0 +1,86 @@
+"""Content that a home gave out and has since excluded is served by none of its transfers."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.runtime import Refused
+from lanternfish.store import LocalDisk
+from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
+from tests.store.rig import link, put
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize("holder", ["mirror", "later mirror", "download", "share"])
+@pytest.mark.parametrize("change", ["removed", "renamed"])
+def test_withdrawn_content_is_not_served_from_another_collection(
+    world, owner, voices, tmp_path, holder, change
+):
+    owner.do("share", path=voices)
+    partner = SimulatedDaemon(world, tmp_path / "partner")
+    copy = str(put(partner.folder / "reprints", {"list": b"private", "preface": b"preface"}))
+
+    def hold():
+        if holder == "share":
+            owner.do("share", path=str(shutil.copytree(copy, owner.folder / "reprints")))
+        elif holder == "download":
+            owner.do(
+                "get", link=partner.do("share", path=copy)["link"], to=str(owner.folder / "room"), seed=True
+            )
+        else:
+            catalogue = partner.do("publish", paths=[copy], title="Union")["link"]
+            owner.do("mirror", link=catalogue, to=str(owner.folder / "mirror"))
+
+    if holder != "later mirror":
+        hold()
+        assert "list" in served(owner)
+    if change == "removed":
+        owner.call("remove", id="voices")
+    else:
+        Path(voices, "interviews/names.csv").rename(Path(voices, "private.csv"))
+    owner.call("share", path=voices, exclude=["*.csv"])
+    assert "list" not in served(owner)
+    if holder == "later mirror":
+        hold()
+    assert settle(owner) == {"tape", "notes"}
+    owner.start()
+    assert settle(owner) == {"tape", "notes"}
+    confirm(owner, "share", path=voices, exclude=[""])
+    assert "list" in settle(owner)
+
+
+def test_the_waiver_does_not_give_out_withdrawn_content_but_a_confirmation_does(owner, voices):
+    owner.do("share", path=voices)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    maps = str(put(owner.folder / "maps", {"list": b"private"}))
+    assert "withdrawn" in question(owner, "share", path=maps, all_new_files=True)[0]
+    confirm(owner, "share", path=maps)
+    owner.do("share", path=voices)
+    assert settle(owner) == {"tape", "notes", "list"}
+
+
+@pytest.mark.parametrize("obstacle", ["question", "fault"])
+def test_a_refused_request_still_withdraws_its_file(owner, voices, obstacle):
+    owner.do("share", path=voices, exclude=["tape"])
+    put(Path(voices), {"new": b"new"}) if obstacle == "question" else link(Path(voices, "link"), owner.folder)
+    with pytest.raises(Refused, match="no longer served"):
+        owner.call("share", path=voices, exclude=["*.csv"])
+    assert served(owner) == set()
+
+
+def test_an_exclusion_touches_no_other_path(owner, voices, monkeypatch):
+    owner.do("share", path=voices)
+    away = put(owner.folder / "nas" / "voices", {"sheet": b"sheet", "notes.tmp": b"notes"})
+    owner.do("share", path=str(away), exclude=["*.tmp"])
+    owner.call("remove", id=owner.call("list")["transfers"][-1]["id"])
+    touched = []
+    for name in "stat", "resolve", "list_folder":
+        real = getattr(LocalDisk, name)
+        monkeypatch.setattr(
+            LocalDisk, name, lambda disk, path, real=real: touched.append(path) or real(disk, path)
+        )
+    owner.do("share", path=voices, exclude=["*.csv"])
+    assert touched and not any(path.is_relative_to(away.parent) for path in touched)
