@@ -20,6 +20,7 @@ knows only what the daemon's owner knows: which files they made, and which reque
 | `mirroring` | mirror two catalogues into one folder, shrink the disk, subscribe, work in the mirror, publishers that lose files or leave |
 | `everything` | all of these in one daemon |
 | `competing` | a second process that gets and updates in the daemon's destination and is killed, a home that is restored from an earlier step, rotten proofs. It checks that the folder is one edition that was asked for, and that progress never falls |
+| `confirming` | share, publish, exclude, confirm, decline or waive, rename, copy, redirect a symbolic link, mirror a partner's copy, restore the home. It checks that every path and content served was confirmed or needed no confirmation, and that withdrawn content is not served |
 | `nesting` | share and publish folders that lie inside one another, add and lift exclusions, rename. It checks only for losses and leaks |
 
 Every scene can also pause, resume, remove, wait, kill the daemon and damage its cache. Three requests in eight carry a

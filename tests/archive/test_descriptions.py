@@ -62,7 +62,8 @@ def owner(world, tmp_path):
 
 
 def publish(owner, **params):
-    return owner.do("publish", **{"title": "Harbour", "keep": True} | params)["link"]
+    keep = bool(owner.client.library.database.read_snapshot().published_edition)
+    return owner.do("publish", **{"title": "Harbour", "keep": keep} | params)["link"]
 
 
 def listed(daemon, **params):
@@ -220,7 +221,9 @@ def test_the_key_is_backed_up_only_where_nothing_would_give_it_out(owner):
             owner.call("back_up_key", folder=str(folder))
     key = owner.call("back_up_key", folder=owner.maps)
     assert not key["needs_backup"] and key == owner.call("back_up_key", folder=owner.maps)
-    assert Path(key["backup"]).read_text() == (owner.home / "catalogue.key").read_text()
+    secret = (owner.home / "catalogue.key").read_text()
+    assert Path(key["backup"]).read_text() == f"{secret}{key['fingerprint']}\n"
+    shutil.copy(key["backup"], owner.home / "catalogue.key")
     renamed = Path(key["backup"]).rename(Path(owner.maps, "notes.txt"))
     owner.call("back_up_key", folder=str(owner.folder))
     for method, params in ("share", {"path": str(owner.holdings)}), ("publish", {"paths": [owner.maps]}):
@@ -342,7 +345,12 @@ def test_a_new_computer_takes_the_key_from_its_backup_and_the_descriptions_from_
         reader.client.host.unix_time(reader.sim.now),
     )
     assert (
-        publish(reader, subfolders=[str(shutil.copytree(owner.holdings, reader.folder / "restored"))]) == link
+        publish(
+            reader,
+            subfolders=[str(shutil.copytree(owner.holdings, reader.folder / "restored"))],
+            all_new_files=True,
+        )
+        == link
     )
     assert {name: one["about"] for name, one in listed(reader).items()} == before
 
@@ -418,8 +426,10 @@ def test_a_new_computer_does_not_take_over_a_field_that_may_have_been_redacted(o
     shutil.copy(owner.home / "catalogue.key", reader.home)
     put(Path(owner.voices), {"bag-info.txt": b"Title: Voices\n"})
     with pytest.raises(Refused, match="these fields: contributor"):
-        publish(reader, paths=[owner.voices])
-    publish(reader, keep=False, paths=[owner.voices], descriptions={owner.voices: {"contributor": ""}})
+        publish(reader, all_new_files=True, paths=[owner.voices])
+    publish(
+        reader, all_new_files=True, paths=[owner.voices], descriptions={owner.voices: {"contributor": ""}}
+    )
     assert listed(reader)["voices"]["about"] == {"title": "Voices"}
 
 

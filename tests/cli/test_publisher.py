@@ -11,9 +11,9 @@ pytestmark = pytest.mark.slow
 def test_a_restored_home_never_calls_published_what_readers_would_ignore(archivist, reader, rekeyed, capfd):
     tape, backup, stick = (archivist.folder / name for name in ("tape", "backup", "lasting.key"))
 
-    def publish(content):
+    def publish(content, *flags):
         tape.write_bytes(content)
-        running = archivist.start("catalogue", "publish", tape, "--title", content.decode())
+        running = archivist.start("catalogue", "publish", tape, "--title", content.decode(), *flags)
         return running, running.wait_for("published")["link"]
 
     assert publish(b"first")[0].terminate() == 0
@@ -33,7 +33,8 @@ def test_a_restored_home_never_calls_published_what_readers_would_ignore(archivi
     assert restored.process.returncode and "did not know" in capfd.readouterr().err
 
     if rekeyed:
-        assert "rekey" in archivist.refusal("catalogue", "publish", tape)
+        assert "cannot sign" in archivist.refusal("catalogue", "publish", tape, "--all-new-files")
         archivist.ask("catalogue", "rekey", stick)
-    publish(b"first")
+    question = archivist.refusal("catalogue", "publish", tape)
+    publish(b"first", "--confirm", question.split()[-1].rstrip("."))
     assert reader.ask("catalogue", "update")["title"] == "first"

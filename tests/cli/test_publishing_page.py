@@ -48,6 +48,8 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     click(page, "Leave out 1974/names, [all].csv")
     expect(page.locator("[data-part=files] bdi")).to_have_text([*files])
     click(page, "Save")
+    expect(page.get_by_role("dialog")).to_have_count(0)
+    page.get_by_label("None of these files is private").check()
     expect(page.locator("#go")).to_be_enabled()
     click(page, "Describe harbour-voices")
     typed = {"Title": "Harbour voices", "Description": "Dockers remember the strike", "Date": "1974"}
@@ -99,6 +101,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     put(folder, added := {"1975/tape.wav": b"more", "notes.txt": b"side B"})
     click(page, "Update…")
     expect(page.locator("#altered")).to_contain_text("1 file added \xb7 1 file edited")
+    page.get_by_label("None of these files is private").check()
     click(page, "Publish the new edition")
     archivist.transfer(state="seeding", total_bytes=sum(map(len, (files | added).values())))
     expect(page.get_by_text("Nothing has changed since the last edition")).to_be_visible()
@@ -185,6 +188,8 @@ def test_changes_that_overlap_while_previews_are_slow_are_all_kept(page, archivi
     click(page, "Leave out wills")
     click(page, "Leave out payroll")
     page.unroute_all()  # Removing the route releases the requests that were being held.
+    expect(page.locator("#altered h3 bdi")).to_have_text(["letters"])
+    page.get_by_label("None of these files is private").check()
     expect(page.locator("#go")).to_be_enabled()
     assert page.locator("#altered h3 bdi").all_text_contents() == ["letters"]
     click(page, "Publish 1 collection")
@@ -217,6 +222,7 @@ def test_a_saved_exclusion_outlasts_the_draft_and_can_be_lifted(page, archivist)
     click(page, "Save")
     expect(page.get_by_role("dialog")).to_have_count(0)
     click(page, "Discard changes")
+    page.get_by_label("None of these files is private").check()
     click(page, "Publish the new edition")
     archivist.transfer(state="seeding", total_bytes=len("public") + len("new"))
     page.get_by_text("1 unchanged collection").click()

@@ -41,7 +41,7 @@ def test_a_restart_does_not_bring_back_a_shares_older_exclusions(archivist, read
     archivist.settled("voices")
     archivist.settled("Harbour")
     archivist.write("voices", {"tape2.wav": 1000})
-    assert publish() == ["tape.wav", "tape2.wav"]
+    assert publish("--all-new-files") == ["tape.wav", "tape2.wav"]
 
 
 def test_a_confirmed_exclusion_survives_a_kill_while_another_folder_is_hashed(archivist, reader, voices):

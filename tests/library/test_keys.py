@@ -1,9 +1,17 @@
+import errno
 from pathlib import Path
 
 import pytest
 
 from lanternfish.library.database import Database
-from lanternfish.library.keys import WORKING_KEY_FILE, load_or_create_signer, rotate_working_key
+from lanternfish.library.keys import (
+    WORKING_KEY_FILE,
+    back_up_master_key,
+    load_or_create_signer,
+    rotate_working_key,
+)
+from lanternfish.library.library import Library
+from lanternfish.library.requests import BackUpCatalogueKey
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK
@@ -104,3 +112,42 @@ def test_a_key_that_has_been_through_an_editor_is_not_shared(tmp_path, name, for
     text = form.format((tmp_path / "home" / "catalogue.key").read_text().strip())
     with pytest.raises(Refused, match="your secret key"):
         offer(put(tmp_path / "voices", {name: text.encode()}), tmp_path / "home")
+
+
+@pytest.mark.parametrize("kind", ["backup", "earlier release's backup", "moved key"])
+def test_a_rotten_key_does_not_begin_another_catalogue(tmp_path, kind):
+    uri = load_or_create_signer(home := Home(tmp_path / "home")).uri
+    if kind == "moved key":
+        rekey(home, path := tmp_path / "safe")
+    else:
+        path = Path(back_up_master_key(Library(home), BackUpCatalogueKey(str(tmp_path)))["backup"])
+    sound = path.read_text()[:65] if "earlier" in kind else path.read_text()
+    path.write_text(("1" if sound[0] == "0" else "0") + sound[1:])
+    with pytest.raises(Refused, match="damaged"):
+        rekey(Home(tmp_path / "new"), path)
+    path.write_text(sound)
+    assert rekey(Home(tmp_path / "new"), path) == uri
+    with pytest.raises(Refused, match="your secret key"):
+        offer(put(tmp_path / "notes", {"note": sound.encode()}), tmp_path / "new")
+
+
+def test_a_first_rekey_that_found_the_disk_full_can_be_repeated(tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    uri = load_or_create_signer(home := Home(tmp_path / "home")).uri
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
+        patch.setattr(Path, "write_text", fail)
+        rekey(home, tmp_path / "safe")
+    assert rekey(home, tmp_path / "safe") == uri
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["home", "safe"]
+
+
+def test_a_looping_symbolic_link_is_refused(tmp_path):
+    load_or_create_signer(home := Home(tmp_path / "home"))
+    (loop := tmp_path / "loop").symlink_to(loop)
+    for path in loop, loop / "safe":
+        with pytest.raises((Refused, OSError)):
+            rekey(home, path)
+    with pytest.raises(Refused):
+        back_up_master_key(Library(home), BackUpCatalogueKey(str(loop)))

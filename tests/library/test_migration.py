@@ -1,5 +1,6 @@
 """Tests that an interrupted migration loses nothing. tests/upgrade checks what a complete one keeps."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -13,9 +14,10 @@ from lanternfish import system
 from lanternfish.library import migration
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
+from lanternfish.library.links import scan_path
 from lanternfish.runtime import Home, Refused
 from lanternfish.runtime.home import HOME_FORMAT_VERSION
-from lanternfish.store import LOCAL_DISK, FileSelectionRules
+from lanternfish.store import LOCAL_DISK, FileSelectionRules, SharedPath
 from lanternfish.store.hashes import hash_cache_path, write_checksummed_cache
 from tests.library.rig import offer
 from tests.store.rig import put
@@ -121,3 +123,14 @@ def test_an_old_exclusion_holds_however_it_was_typed(tmp_path, typed, in_daemon)
             offer(folder, home, all_new_files=False)
     else:
         assert [file.path for file in offer(folder, home).shared_path.manifest.files] == [("tape",)]
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_an_old_share_whose_link_must_be_made_again_gives_out_nothing_new(tmp_path, is_changed):
+    folder, home = put(tmp_path / "voices", {"tape": b"public"}), tmp_path / "home"
+    old = {"kind": "share", "path": str(folder), "id": "a", "link": str(SharedPath.open(folder).manifest.uri)}
+    put(home, {"library.json": json.dumps([old]).encode()})
+    put(folder, {"added since": b"private"} if is_changed else {})
+    library = Library(Home(home), for_daemon=True)
+    with pytest.raises(Refused, match="added since") if is_changed else contextlib.nullcontext():
+        scan_path(library, "a", library.database.choices.transfers["a"], str(folder))

@@ -249,6 +249,30 @@ def exclusion_forgotten_silently():
     ]
 
 
+@bug(
+    "confirming",
+    "leaked unconfirmed",
+    call.share_a_folder("voices", pattern="*.csv", answer="confirm", fault=None),
+    call.put_a_file(which=4, how="rename", folder="voices", name="2027.txt"),
+    call.share_a_folder("voices", pattern=None, answer="decline", fault=None),
+)
+def renamed_file_goes_out_unasked():
+    """Nobody is asked about new files."""
+    return [patch.object(library.LibrarySnapshot, "has_excluded", False)]
+
+
+@bug(
+    "confirming",
+    "withdrawn content is leaked",
+    call.share_a_folder("voices", pattern=None, answer="confirm", fault=None),
+    call.mirror_a_partner_who_has_a_copy(),
+    call.share_a_folder("voices", pattern="*.csv", answer="confirm", fault=None),
+)
+def own_mirror_serves_excluded_file():
+    """Withdrawn content is not looked for."""
+    return [patch.object(library.LibrarySnapshot, "withdrawn_contents", frozenset())]
+
+
 # Published links die.
 
 

@@ -4,6 +4,7 @@ from hypothesis import HealthCheck, Phase, seed, settings
 from hypothesis.stateful import run_state_machine_as_test
 
 from tests.model.competing import Competing
+from tests.model.confirming import Confirming
 from tests.model.mirroring import Mirroring
 from tests.model.nesting import Nesting
 from tests.model.reading import Reading
@@ -17,7 +18,8 @@ class Everything(Sharing, Reading, Mirroring):
 
 
 SCENES = {
-    scene.__name__.lower(): scene for scene in (Sharing, Reading, Mirroring, Everything, Nesting, Competing)
+    scene.__name__.lower(): scene
+    for scene in (Sharing, Reading, Mirroring, Everything, Nesting, Competing, Confirming)
 }
 
 

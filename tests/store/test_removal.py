@@ -49,6 +49,7 @@ MAY_OVERWRITE = MAY_DELETE | {
     "store/locations.py": "drafts, which have never been in view",
     "store/hashes.py": "the cache in the home",
     "archive/copies.py": "a mirror's marks",
+    "archive/edition_cache.py": "the pointer beside a mirror's copy of an edition",
     "archive/editions.py": "a mirror's notes",
     "cli/desktop.py": "the daemon's log",
 }

@@ -85,14 +85,17 @@ def test_homes_of_c5145e2_keep_their_links_exclusions_selections_and_catalogues(
     assert list(reader.has("room/voices")) == ["tape2.wav"]
 
     # Exclusions hold without being repeated, even for a folder that was shared without the daemon.
-    voices = archivist.ask("share", archivist.folder / "voices")["link"]
+    voices = archivist.ask("share", archivist.folder / "voices", "--all-new-files")["link"]
     assert stranger.files_behind(voices) == ["new.txt", "tape1.wav", "tape2.wav"]
-    letters = archivist.ask("share", archivist.folder / "letters")["link"]
+    letters = archivist.ask("share", archivist.folder / "letters", "--all-new-files")["link"]
     assert stranger.files_behind(letters) == ["1901.txt", "1902.txt", "new.txt"]
     assert stranger.can_fetch(links["letters, earlier"])
 
     # The next edition has the same link, title and descriptions, and the reader accepts it.
-    published = archivist.ask("catalogue", "publish", archivist.folder / "maps", archivist.folder / "photos")
+    publish = "catalogue", "publish", archivist.folder / "maps", archivist.folder / "photos"
+    question = archivist.refusal(*publish)
+    assert "new.txt" in question and "harbour.tif" not in question
+    published = archivist.ask(*publish, "--confirm", question.split()[-1].rstrip("."))
     assert published["link"] == links["catalogue"]
     assert reader.ask("catalogue", "update")["publisher"] == "The Harbour Trust"
     maps, _ = [event for event in reader.events("catalogue", "browse") if event["event"] == "collection"]

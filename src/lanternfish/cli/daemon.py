@@ -171,7 +171,7 @@ which = click.argument("which", metavar="ID_OR_NAME", shell_complete=_complete)
 
 
 def _act(common: CommonOptions, method: str, done: str, **params: Any) -> None:
-    transfer = DaemonClient(common.home).call(method, **params)
+    transfer = DaemonClient(common.home).change(method, **params)
     print_json(transfer) if common.json else print_result(done.format(transfer["name"] or transfer["id"]))
 
 

@@ -3,8 +3,9 @@
 import contextlib
 import itertools
 import signal
+import time
 from collections.abc import Callable, Iterable, Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 from click.core import ParameterSource
@@ -30,6 +31,7 @@ EventHandler = Callable[[Report, float], object]
 # These commands count their traffic only if there is a monthly limit, because counting costs a disk write at
 # start-up.
 COMMANDS_WITHOUT_TRAFFIC_METER = ("get", "share", "files", "ping")
+FULL_HOME_RETRY_S = 5
 
 
 def connect_to_running_daemon(common: CommonOptions, *, needs_network: bool = True) -> DaemonClient | None:
@@ -77,13 +79,32 @@ def perform_transfers(
 
     shares = [request for request in requests if isinstance(request, ShareRequest)]
     added = (
-        daemon.send_request(SharePathsRequest(shares)) if shares[1:] else map(daemon.send_request, requests)
+        daemon.send_request(SharePathsRequest(shares))
+        if shares[1:]
+        else [_send(daemon, request, show) for request in requests]
     )
-    ids = [summary["id"] for summary in added]
+    ids, rounds = [summary["id"] for summary in added], [summary.get("round") for summary in added]
     for id in [] if common.json else ids:
         print_notice(f"Lanternfish does this in the background. To end it, run: lanternfish remove {id}")
-    if not _show_all(itertools.chain.from_iterable(map(daemon.stream_transfer_events, ids)), show):
+    if not _show_all(itertools.chain.from_iterable(map(daemon.stream_transfer_events, ids, rounds)), show):
         raise Refused("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
+
+
+def _send(daemon: DaemonClient, request: "TransferRequest", show: EventHandler) -> Any:
+    """Sends a request. A download waits for room on the home's disk, as it would once it had begun."""
+    from lanternfish.client.events import WaitingEvent, event_to_json
+    from lanternfish.library.database import DISK_FULL_MESSAGE
+    from lanternfish.library.requests import DownloadRequest
+
+    while True:
+        try:
+            return daemon.send_request(request)
+        except Refused as refusal:
+            if not (isinstance(request, DownloadRequest) and DISK_FULL_MESSAGE in str(refusal)):
+                raise
+            wait = WaitingEvent("disk", "the disk that holds the home is full", FULL_HOME_RETRY_S)
+            show(event_to_json(wait), monotonic())
+            time.sleep(FULL_HOME_RETRY_S)
 
 
 def run_one_shot_request(

@@ -63,6 +63,8 @@ class ShowTransfer(SummariseTransfer, tag="show", frozen=True):
 class FollowTransfer(SummariseTransfer, tag="follow", frozen=True):
     """An API request for a stream of one transfer's events."""
 
+    round: NonNegativeCount | None = None  # From the summary with which the request was answered.
+
 
 class ListTransferFiles(SummariseTransfer, tag="files", frozen=True):
     """An API request for one page of a collection's file list."""
@@ -254,7 +256,7 @@ class Api:
         client = self._client
         match request := _decoded(_STREAMS_BY_METHOD[method], params):
             case FollowTransfer():
-                return EventStream(client, self._find(request.id), self._host.now)
+                return EventStream(client, self._find(request.id), self._host.now, request.round)
             case requests.CheckFixityNow():
                 one_shot = self._checks.start_check(
                     absolute_path(request.path), with_absolute_log_path(request.to_fixity_options)

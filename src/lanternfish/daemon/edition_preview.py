@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from lanternfish.library.choices import PublishedCollection
 from lanternfish.library.descriptions import MetadataResolver, expand_publish_request
-from lanternfish.library.editions import last_published_catalogue
 from lanternfish.library.library import Library
+from lanternfish.library.lineage import last_published_catalogue
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.library.review import FilesSelectedFromPath
 from lanternfish.library.validation import absolute_path, errors_as_refusals

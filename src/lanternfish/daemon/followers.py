@@ -6,7 +6,7 @@ from typing import Any
 
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Progress, event_to_json
-from lanternfish.client.task import OneShotTask, Task
+from lanternfish.client.task import OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.publish import PublishTask
 
 # The most events buffered for a client that is not reading. Beyond this, the oldest are dropped.
@@ -19,12 +19,12 @@ HEARTBEAT_INTERVAL_S = 1.0
 class EventStream:
     """Buffers the events of one task for one API client. Closing the stream cancels a one-shot task."""
 
-    def __init__(self, client: Client, task: Task, now: float) -> None:
+    def __init__(self, client: Client, task: Task, now: float, round: int | None = None) -> None:
+        """`round` identifies the request that the client made, and is by default the transfer's latest."""
         self._client = client
         self._task = task
         self._backlog = deque(client.latest_events(task, now), MAX_BUFFERED_EVENTS)
-        self._asked = task.transfer if isinstance(task, PublishTask) else None
-        self._is_superseded = False
+        self._round = round or (task.transfer.round if isinstance(task, TransferTask) else 0)
         client.listeners.append(self._on_event)
 
     def close(self, now: float) -> None:
@@ -53,11 +53,12 @@ class EventStream:
         task = self._task
         if task.id not in self._client.one_shot_tasks and self._client.transfers.get(task.id) is not task:
             return {"error": "The transfer has been removed from the daemon."}
-        if isinstance(task, PublishTask) and self._asked and task.request != self._asked.request:
-            self._is_superseded = task.transfer.answered < self._asked.round
-            self._asked = None
-        if self._is_superseded:
-            return {"error": "A later `publish` has taken this one's place, so this list was not signed."}
+        if isinstance(task, TransferTask) and task.transfer.replaced_in > self._round:
+            if isinstance(task, PublishTask) and task.transfer.answered < self._round:
+                return {"error": "A later `publish` has taken this one's place, so this list was not signed."}
+            return {
+                "error": "A later request has taken this one's place. See `lanternfish list` for the result."
+            }
         if task.refusal_reason:
             return {"error": task.refusal_reason}
         return {"over": True} if task.goal_reached else None

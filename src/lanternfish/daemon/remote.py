@@ -16,6 +16,9 @@ if TYPE_CHECKING:
 # Seconds before reopening an event stream. A command whose stream is cut because the daemon has too many
 # still shows progress twice a second.
 RECONNECT_DELAY_S = 0.4
+# How long to wait for the answer to a change. The daemon may be listing a slow disk, and would still commit
+# the change after the command had given up, so in effect there is no limit.
+CHANGE_TIMEOUT_S = 30 * 24 * 3600
 NO_DAEMON_ERRORS = (FileNotFoundError, NotADirectoryError, ConnectionError)
 
 
@@ -44,10 +47,21 @@ class DaemonClient:
         except TimeoutError:
             raise Refused("The daemon does not answer. See whether it is suspended, or restart it.") from None
 
+    def change(self, method: str, **params: Any) -> Any:
+        """Calls a method that changes something, and never reports a failure while it may still succeed."""
+        self.call("network")  # Give up on a daemon that does not answer now, while nothing has been sent.
+        unknown = "so the request may take effect all the same. See `lanternfish list`."
+        try:
+            return call_api_method(self._path, method, params, CHANGE_TIMEOUT_S)
+        except KeyboardInterrupt:
+            raise Refused(f"Stopped waiting, while the daemon carries on, {unknown}") from None
+        except (*NO_DAEMON_ERRORS, TimeoutError):
+            raise Refused(f"The daemon stopped before it answered, {unknown}") from None
+
     def send_request(self, request: "Request") -> Any:
         method, params = _encoded(request)
         try:
-            return self.call(method, **params)
+            return self.change(method, **params)
         except Refused as refusal:
             # A daemon of this release updates the home's format version, so an old version means that the
             # daemon is older.
@@ -58,9 +72,9 @@ class DaemonClient:
                 " `lanternfish stop` and `lanternfish open`, and try again."
             ) from None
 
-    def stream_transfer_events(self, id: str) -> Iterator["Event"]:
+    def stream_transfer_events(self, id: str, round: int | None = None) -> Iterator["Event"]:
         """Yields a transfer's events until it has done what was requested. Raises Refused if it fails."""
-        return self._events("follow", {"id": id})
+        return self._events("follow", {"id": id} | ({"round": round} if round else {}))
 
     def run_one_shot(self, request: "Request") -> Iterator["Event"]:
         """Runs a one-shot request in the daemon and yields its events.

@@ -152,6 +152,7 @@ class TransferStatusViews:
         return {
             "id": transfer.id,
             "kind": request.__struct_config__.tag,
+            "round": transfer.transfer.round,
             "name": known.name,
             "link": transfer.link,
             "path": transfer.path,

@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import EditionChanges
+from lanternfish.archive.pointer import EDITION_VERSION_BYTES
 from lanternfish.library.contents import ContentId, content_id, split_ids
 from lanternfish.library.requests import (
     CollectionDescription,
@@ -68,6 +69,9 @@ class Transfer(StoredRecord, frozen=True):
     answered: int = 0
     # The `number` of the catalogue's latest edition at the time when this publication was requested.
     follows: int = 0
+    # The version of the newest edition from elsewhere that the user has agreed to sign over.
+    supersedes: int = 0
+    replaced_in: int = 0  # The last round in which a different request took the place of the one before.
 
     @property
     def has_pending_request(self) -> bool:
@@ -327,6 +331,15 @@ class LibrarySnapshot:
         return self.editions.get(SINGLE_ROW_KEY)
 
     @property
+    def is_edition_outdated(self) -> bool:
+        """Whether a newer edition of the user's catalogue is known than the last that this home signed."""
+        edition = self.published_edition
+        followed = edition and self.catalogues.get(edition.link)
+        if not (edition and followed and followed.newest):
+            return False
+        return followed.newest[:EDITION_VERSION_BYTES] > edition.pointer[:EDITION_VERSION_BYTES]
+
+    @property
     def current_settings(self) -> Settings:
         return self.settings.get(SINGLE_ROW_KEY) or Settings()
 
@@ -539,6 +552,8 @@ class LibrarySnapshot:
                 request := transfer.request, ShareRequest | PublishCatalogueRequest
             ):
                 continue
+            if isinstance(request, PublishCatalogueRequest) and self.is_edition_outdated:
+                continue  # The newer edition may have withdrawn files that these links have.
             for root, link in self.current_paths_and_links(transfer):
                 path = self.paths.get(hashed_record_key(root))
                 if path is None or path.rules is None or path.doubted:

@@ -39,6 +39,7 @@ SQLITE_SYNC_MODE = "EXTRA"
 # Seconds to wait for another process's lock on the database. This is shorter than a command's wait for the
 # daemon's reply.
 BUSY_TIMEOUT_S = 20
+DISK_FULL_MESSAGE = "database or disk is full"  # How SQLite, and so a refusal, describes a full disk.
 
 TABLES: dict[str, type] = {table.name: get_args(table.type)[1] for table in fields(LibrarySnapshot)}
 # Only the daemon stores these tables. Other commands keep their own versions in memory.

@@ -62,6 +62,11 @@ def expand_publish_request(
         [listing.path for listing in choices.published_edition.listings] if choices.published_edition else []
     )
     unsigned = _unsigned_request(request, choices)
+    if request.keep and not choices.published_edition:
+        raise Refused(
+            "This home has no record of the folders in a last edition, so --keep would keep none of them."
+            " Name every folder to list instead."
+        )
     # A collection that the last request left out stays out, even if that request failed.
     kept = [path for path in listed if request.keep and (not unsigned or path in unsigned.paths)]
     inner = [
@@ -125,7 +130,7 @@ def _unsigned_request(
     number = choices.published_edition.number if choices.published_edition else 0
     for transfer in choices.transfers.values():
         if isinstance(transfer.request, PublishCatalogueRequest) and transfer.follows == number:
-            if request.keep and transfer.has_pending_request:
+            if request.keep and transfer.has_pending_request and not choices.is_edition_outdated:
                 raise Refused(
                     "The edition that you asked for last has not been signed yet. Let the daemon finish it,"
                     " or remove it."

@@ -18,6 +18,7 @@ from lanternfish.archive.covers import (
     MAX_TOTAL_COVER_BYTES,
     make_cover_thumbnail,
 )
+from lanternfish.archive.pointer import SignedEditionPointer
 from lanternfish.archive.publisher import InMemoryEditionSource, sign_edition
 from lanternfish.library import links
 from lanternfish.library.choices import (
@@ -28,8 +29,13 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.descriptions import CollectionMetadata, MetadataResolver
-from lanternfish.library.keys import has_catalogue_key, load_or_create_signer
+from lanternfish.library.keys import load_or_create_signer
 from lanternfish.library.library import Library
+from lanternfish.library.lineage import (
+    find_newer_edition,
+    last_published_catalogue,
+    refusal_for_newer_edition,
+)
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import shown
@@ -44,17 +50,12 @@ class UnsignedEdition(NamedTuple):
     entries: dict[str, CollectionMetadata]  # The metadata of each listed collection, by path.
 
 
-def last_published_catalogue(library: Library) -> Catalogue | None:
-    known = has_catalogue_key(library.home) and SubscriptionTable(library.database).get(
-        load_or_create_signer(library.home).uri
-    )
-    return known.catalogue if known else None
-
-
 def require_previous_edition(library: Library) -> Catalogue:
     """Returns the previous edition, whose title a new one inherits. Raises Refused if there is none."""
     if not (last := last_published_catalogue(library)):
-        raise Refused("A new catalogue needs a title. Give one with --title.")
+        raise Refused(
+            "A new catalogue needs a title, and so does one that is new to this home. Give one with --title."
+        )
     return last
 
 
@@ -105,10 +106,17 @@ def commit_published_edition(
         SubscriptionTable(library.database),
         edition.catalogue,
     )
-    known = subscriptions.get(signer.uri)
     content = catalogue.encode()
-    pointer = sign_edition(signer, content, known.newest if known else None, unix_time)
     with links.request_completion_transaction(library, id, transfer, *readings.values()) as draft:
+        if newer := find_newer_edition(library, draft):
+            if newer.version > transfer.supersedes:
+                raise refusal_for_newer_edition(newer)
+            draft.mark_as_having_excluded()
+        followed = draft.catalogues.get(str(signer.uri))
+        newest = (
+            SignedEditionPointer.decode(signer.uri, followed.newest) if followed and followed.newest else None
+        )
+        pointer = sign_edition(signer, content, newest, unix_time)
         listings = []
         for path, reading in readings.items():
             link, entry = links.issue_share_link(library, draft, id, reading), edition.entries[path]

@@ -5,6 +5,7 @@ The master key is deleted from the home only after it has been durably written s
 
 import contextlib
 import os
+import re
 from pathlib import Path
 from typing import Any
 
@@ -29,15 +30,25 @@ from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME
 
 CATALOGUE_KEY_NAME = "catalogue"
 WORKING_KEY_FILE = "catalogue-working.key"
-# The possible sizes in bytes of a key file: a hexadecimal key, and a few more that an editor may have added.
-_KEY_FILE_SIZES = {2 * size + extra for size in (SECRET_BYTES, ENCODED_SIGNER_BYTES) for extra in range(9)}
-
+_FINGERPRINT = re.compile(r"[a-z2-7]{4}(-[a-z2-7]{4}){5}")
+_BACKUP_NAME = re.compile(r"lanternfish-[a-z2-7]{4}-[a-z2-7]{4}\.key")
+# The possible sizes in bytes of a key file: a hexadecimal key, perhaps a line with its fingerprint, and a few
+# more that an editor may have added.
+_KEY_FILE_SIZES = {
+    size + extra
+    for size in (2 * SECRET_BYTES, 2 * SECRET_BYTES + 30, 2 * ENCODED_SIGNER_BYTES)
+    for extra in range(9)
+}
 
 _HOME_FILES = {(name,) for name in ("library.db", "user.db", "relay.key", "directory.key")}
 
 
 def has_catalogue_key(home: Home) -> bool:
     return any((home.path / name).exists() for name in (WORKING_KEY_FILE, f"{CATALOGUE_KEY_NAME}.key"))
+
+
+def catalogue_uri_if_any(home: Home) -> CatalogueUri | None:
+    return load_or_create_signer(home).uri if has_catalogue_key(home) else None
 
 
 def load_or_create_signer(home: Home) -> CatalogueSigner:
@@ -109,7 +120,7 @@ def describe_catalogue_key(library: Library) -> dict[str, Any] | None:
 
 def back_up_master_key(library: Library, request: BackUpCatalogueKey) -> dict[str, Any] | None:
     """Copies the master key into a folder that is not shared, and records the backup's location."""
-    home, folder = library.home, Path(absolute_path(request.folder)).resolve()
+    home, folder = library.home, Path(os.path.realpath(absolute_path(request.folder)))
     if not (home.path / f"{CATALOGUE_KEY_NAME}.key").exists():
         why = (
             "was moved out of it by `catalogue rekey`"
@@ -132,7 +143,7 @@ def back_up_master_key(library: Library, request: BackUpCatalogueKey) -> dict[st
             system.create_owner_only_file(backup)
         # The file is empty if it was just created, or if an earlier backup was interrupted.
         if backup.stat().st_size == 0:
-            backup.write_text(secret.hex() + "\n")
+            backup.write_text(_key_file_text(secret))
         LOCAL_DISK.sync(backup)
         LOCAL_DISK.sync(folder)
         if _read_hex(backup) != secret:
@@ -152,11 +163,12 @@ def rotate_working_key(
 
     The first time, the master key is moved from the home to that file. An interrupted call can be repeated.
     """
+    real, choices = Path(os.path.realpath(path)), Database(home).read_snapshot()
     # Folders are compared by identity, because a bind mount or a disk that ignores case gives them two paths.
-    if any(folder.exists() and folder.samefile(home.ensure_folder()) for folder in path.resolve().parents):
+    if any(folder.exists() and folder.samefile(home.ensure_folder()) for folder in real.parents):
         raise Refused("The master key must be kept outside the home. Name a file on another disk.")
-    for root in (one.root for one in Database(home).read_snapshot().paths.values() if one.links):
-        if root and path.resolve().is_relative_to(root):
+    for root in (one.root for one in choices.paths.values() if one.links):
+        if root and real.is_relative_to(root):
             raise Refused(f"You have shared {shown(root)}, so a key in it may be fetched. Keep it elsewhere.")
     at_home = home.path / f"{CATALOGUE_KEY_NAME}.key"
     current = _working(home) or (
@@ -167,12 +179,11 @@ def rotate_working_key(
     if not path.exists():
         if not at_home.exists():
             raise Refused(f"{path} does not exist, and this home has no master key to move there.")
-        system.create_owner_only_file(path)
-        path.write_text(home.load_or_create_secret(CATALOGUE_KEY_NAME).hex() + "\n")
-    master_key = _read_hex(path)
-    if len(master_key) != SECRET_BYTES or (
-        current and current.uri != CatalogueUri.from_secret_key(master_key)
-    ):
+        require_key_of_edition(home, choices.published_edition)
+        _write_new_key_file(path, home.load_or_create_secret(CATALOGUE_KEY_NAME))
+    master_key = _read_master_key(path)
+    links = [current and str(current.uri), choices.published_edition and choices.published_edition.link]
+    if not master_key or {*filter(None, links)} - {str(CatalogueUri.from_secret_key(master_key))}:
         raise Refused(f"{path} is not the master key of this home's catalogue. Name the file that is.")
     known = subscriptions.get(CatalogueUri.from_secret_key(master_key))
     last = max(
@@ -193,6 +204,40 @@ def rotate_working_key(
     return signer.uri
 
 
+def _key_file_text(secret: bytes) -> str:
+    return f"{secret.hex()}\n{CatalogueUri.from_secret_key(secret).fingerprint}\n"
+
+
+def _write_new_key_file(path: Path, secret: bytes) -> None:
+    """Creates a key file under another name and renames it, so that a failure leaves no partial key there."""
+    if os.path.lexists(path):
+        raise Refused(f"{path} is a symbolic link that leads nowhere. Name another file.")
+    draft = path.with_name(f"lanternfish-draft-{os.urandom(4).hex()}.key")
+    try:
+        system.create_owner_only_file(draft)
+        draft.write_text(_key_file_text(secret))
+        system.fsync_path(draft)
+        system.rename_without_replacing(draft, path)
+    except OSError as error:
+        raise OSError(error.errno, error.strerror, str(path)) from None
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def _read_master_key(path: Path) -> bytes | None:
+    """Reads a master key, and checks it against the fingerprint in the file and the one in a backup's name.
+
+    Any 32 bytes are a valid key, so a damaged one would otherwise begin another catalogue.
+    """
+    if len(secret := _read_hex(path)) != SECRET_BYTES:
+        return None
+    uri, stated = CatalogueUri.from_secret_key(secret), _FINGERPRINT.search(_read_text(path))
+    is_misnamed = _BACKUP_NAME.fullmatch(path.name) and path.name != _backup_name(uri)
+    if (stated[0] != uri.fingerprint) if stated else is_misnamed:
+        raise Refused(f"{path} is damaged, since its key does not match its fingerprint. Use another copy.")
+    return secret
+
+
 def _working(home: Home) -> CatalogueSigner | None:
     with contextlib.suppress(FileNotFoundError, Malformed):
         return CatalogueSigner.decode(_read_hex(home.path / WORKING_KEY_FILE))
@@ -200,6 +245,11 @@ def _working(home: Home) -> CatalogueSigner | None:
 
 
 def _read_hex(path: Path) -> bytes:
-    with contextlib.suppress(ValueError), open(path, encoding="utf-8-sig") as file:
-        return bytes.fromhex(file.read(1024))
+    with contextlib.suppress(ValueError):
+        return bytes.fromhex(_FINGERPRINT.sub("", _read_text(path)))
     return b""
+
+
+def _read_text(path: Path) -> str:
+    with open(path, encoding="utf-8-sig", errors="replace") as file:
+        return file.read(1024)

@@ -545,7 +545,9 @@ class Library:
     def _asked_again(self, id: str, old: Transfer, new: Transfer, staged: bool) -> Transfer:
         match old.request, new.request:
             case (ShareRequest(), ShareRequest()) | (PublishCatalogueRequest(), PublishCatalogueRequest()):
-                return replace(new, round=old.round + 1, answered=old.answered)
+                is_repeated = _without_consent(old.request) == _without_consent(new.request)
+                replaced_in = old.replaced_in if is_repeated else old.round + 1
+                return replace(new, round=old.round + 1, answered=old.answered, replaced_in=replaced_in)
             case MirrorCatalogueRequest() as before, MirrorCatalogueRequest() as again if (
                 before.to == again.to
             ):
@@ -663,6 +665,10 @@ def _refuse_to_mix_visibility(request: TransferRequest, choices: LibrarySnapshot
     for other in choices.transfers.values() if ours else ():
         if (theirs := seeder_visibility_of(other.request)) not in (None, ours):
             raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(theirs))
+
+
+def _without_consent(request: TransferRequest) -> TransferRequest:
+    return replace(request, confirm=None, all_new_files=False)
 
 
 def _roots_of(request: ShareRequest | PublishCatalogueRequest) -> dict[str, str]:

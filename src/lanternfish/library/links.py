@@ -6,7 +6,7 @@ transaction, with the hashes needed to serve it. Nothing is served until that tr
 
 import contextlib
 import errno
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -29,7 +29,12 @@ from lanternfish.library.choices import (
 from lanternfish.library.contents import content_id, split_ids
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library, refuse_if_excluded_by_parent
-from lanternfish.library.requests import DownloadRequest, MirrorCatalogueRequest, ShareRequest
+from lanternfish.library.requests import (
+    DownloadRequest,
+    MirrorCatalogueRequest,
+    ShareRequest,
+    exclusion_rules_by_path,
+)
 from lanternfish.library.review import require_files_unchanged_since_review
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import file_name_collision_key
@@ -89,14 +94,17 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     choices = library.database.read_snapshot()
     rules = library.rules_including_pending(choices, id, root)
     refuse_if_excluded_by_parent(root, rules)
+    _refuse_if_overtaken(path, exclusion_rules_by_path(transfer.request).get(path, KEEP_STORED_RULES), rules)
     links = choices.issued_links_of_path(root)
     earlier = {one.link: found for one in links if (found := _load(library.database, root, one.document))}
     excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))
     if str(LOCAL_DISK.resolve(Path(path))) != root:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
     shared_path = open_shared_path_validating_bag(Path(path), library.home.ensure_folder("hashes"), rules)
-    if root in transfer.approvals:  # Requests stored by earlier releases have no list of approved files.
+    if root in transfer.approvals:
         require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
+    else:
+        _require_nothing_new(choices.paths.get(hashed_record_key(root)), earlier.values(), shared_path)
     if download := download_saved_at_path(Path(root)):
         refuse_to_share_corrupt_download(download, shared_path.manifest)
     remarks = _omissions(shared_path)
@@ -124,6 +132,34 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
         remarks.append("An earlier link still gives out hidden files. To end it, add --exclude '.*'.")
     saved = str(download.manifest.uri) if download else None
     return ScannedPath(root, shared_path, rules, whole, excluded, saved, " ".join(remarks) or None)
+
+
+def _refuse_if_overtaken(path: str, asked: FileSelectionRules, rules: FileSelectionRules) -> None:
+    """Raises Refused if a later request for the same path has cancelled rules that this one asked for."""
+    is_not_lifted = asked.clears_exclusions and {*filter(None, rules.exclude or ())} - {
+        *(asked.exclude or ())
+    }
+    if is_not_lifted or (asked.hidden and not rules.hidden):
+        raise Refused(
+            f"A later request has changed what is left out of {shown(path)}. Share or publish it again"
+        )
+
+
+def _require_nothing_new(
+    path: SharedPathRecord | None, earlier: Iterable[SharedPath], found: SharedPath
+) -> None:
+    """Holds an earlier release's request, which has no list of approved files, to what it had given out."""
+    if (
+        path
+        and (path.links or path.past_links)
+        and hashed_record_key(str(found.manifest.uri)) not in path.past_links
+    ):
+        known = {file for one in earlier for file in one.manifest.files}
+        if new := [file.path for file in found.manifest.files if file not in known]:
+            raise Refused(
+                f"{shown(found.path)} has changed since an earlier release shared it, so these files were not"
+                f" given out: {_some(new)}. Share or publish it again"
+            )
 
 
 def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading: ScannedPath) -> str:
@@ -181,7 +217,7 @@ def request_completion_transaction(
                     f" not given out: {_some(late)}. Share or publish it again"
                 )
         withdrawals.release(draft, released if readings else ())
-        draft.transfers[id] = replace(latest, answered=latest.round, approvals={}, released=b"")
+        draft.transfers[id] = replace(latest, answered=latest.round, approvals={}, released=b"", supersedes=0)
         yield draft
 
 

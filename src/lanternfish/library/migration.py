@@ -294,6 +294,8 @@ class _LegacyImporter:
             known = replace(
                 known, rules=rules, proposal=None if link else PendingExclusionRules(old.id, wanted)
             )
+        if link:
+            known = replace(known, past_links=(*known.past_links, hashed_record_key(link)))
         self.choices.paths[hashed_record_key(root)] = known
         document = next((one.document for one in known.links if one.link == link), None)
         if not (document and known.rules):

@@ -21,7 +21,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lanternfish.archive.bags import require_complete_bag
-from lanternfish.library import withdrawals
+from lanternfish.archive.pointer import MAX_EDITION_VERSION
+from lanternfish.library import lineage, withdrawals
 from lanternfish.library.choices import (
     LibrarySnapshot,
     PublishedCollection,
@@ -98,6 +99,7 @@ class SharingReview(NamedTuple):
     comparisons: dict[str, _Comparison]
     withdrawn: dict[str, set[ContentId]]  # The content that the requests' exclusions withdraw, by real path.
     has_excluded: bool  # Whether the home has excluded anything, counting these requests.
+    supersedes: int = 0  # The version of the newer edition that the question warns of, if any.
 
     def record_exclusions(self, library: Library, draft: LibrarySnapshot) -> None:
         """Records what the requests withdraw. Call this inside a transaction, once their rules are in it."""
@@ -121,6 +123,7 @@ class SharingReview(NamedTuple):
             draft.transfers[id] = replace(
                 transfer,
                 request=replace(request, all_new_files=False),
+                supersedes=MAX_EDITION_VERSION if request.all_new_files else self.supersedes,
                 approvals={root: one.approval for root, one in found.items()},
                 released=b"".join(content for one in found.values() for content in one.released),
             )
@@ -151,20 +154,24 @@ def review_files_to_share(
     )
     requests = [draft.transfers[id].request for id in {*transfers.values()}]
     publication = next((one for one in requests if isinstance(one, PublishCatalogueRequest)), None)
-    is_strict = before.has_excluded or library.database.were_exclusions_lost
+    newer = lineage.find_newer_edition(library, before)
+    is_strict = before.has_excluded or library.database.were_exclusions_lost or newer is not None
     has_excluded = is_strict or draft.has_excluded or bool(publication and publication.left_out)
     if only_excluding:
         return SharingReview(selections, None, {}, withdrawn, has_excluded)
     listings = _listings_by_root(before, [draft.transfers[id] for id in {*transfers.values()}])
-    comparer = _Comparer(library, draft, before.withdrawn_contents.union(*withdrawn.values()))
+    # The newer edition may have withdrawn any file, so none counts as having been given out already.
+    warning = f"{lineage.describe_newer_edition(newer)} " if newer and publication else ""
+    comparer = _Comparer(library, draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
     comparisons, unconfirmed = {}, []
     for root, selected in selections.items():
         request = draft.transfers[transfers[root]].request
         assert isinstance(request, ShareRequest | PublishCatalogueRequest)
-        if isinstance(request, ShareRequest):
+        # A first edition has no link that was last listed, so it is compared with the shares.
+        if isinstance(request, ShareRequest) or not (before.published_edition or newer):
             document = next((one.document for one in before.issued_links_of_path(root)), None)
         else:
-            document = before.document_of_listing(listings[root]) if root in listings else None
+            document = before.document_of_listing(listings[root]) if root in listings and not newer else None
         previous = library.file_hashes_of_link(document) if document else {}
         comparisons[root] = found = comparer.compare(transfers[root], root, selected.selection, previous)
         if found.digest != before.paths.get(hashed_record_key(root), SharedPathRecord()).agreed:
@@ -174,8 +181,10 @@ def review_files_to_share(
                 # The waiver is for new files. It neither undoes a withdrawal nor accepts a bad copy.
                 if file.remark in (_WAS_WITHDRAWN, _WAS_REPLACED) or (is_strict and not request.all_new_files)
             ]
-    question = _question("", unconfirmed) if unconfirmed else None
-    return SharingReview(selections, question, comparisons, withdrawn, has_excluded)
+    question = _question(warning, unconfirmed) if unconfirmed else None
+    return SharingReview(
+        selections, question, comparisons, withdrawn, has_excluded, newer.version if newer else 0
+    )
 
 
 def _listings_by_root(
@@ -192,7 +201,10 @@ def _listings_by_root(
 class _Comparer:
     """Compares selected files with a previous link, reading only those whose size and date leave a doubt."""
 
-    def __init__(self, library: Library, draft: LibrarySnapshot, withdrawn: frozenset[ContentId]) -> None:
+    def __init__(
+        self, library: Library, draft: LibrarySnapshot, withdrawn: frozenset[ContentId], warning: str
+    ) -> None:
+        self._warning = warning
         self._cache = library.home.path / "hashes"
         self._draft = draft
         self._withdrawn = withdrawn
@@ -227,7 +239,7 @@ class _Comparer:
             stamps.append(_stamp(name, stat.size, stat.modified))
             new_files.append(_NewFile(path, stat, remark))
         kind = type(draft.transfers[id].request).__name__
-        digest = _digest(kind, new_files) if new_files else None
+        digest = _digest(kind + self._warning, new_files) if new_files else None
         return _Comparison(b"".join(stamps), new_files, released, digest)
 
 

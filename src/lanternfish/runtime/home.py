@@ -126,7 +126,8 @@ class Home:
             if not system.is_owner_only(path):
                 system.restrict_to_owner(path)
         with contextlib.suppress(ValueError):
-            secret = bytes.fromhex(path.read_text())
+            # A backup of a catalogue's key has the fingerprint on a second line.
+            secret = bytes.fromhex(path.read_text().strip().partition("\n")[0])
             if len(secret) == SECRET_BYTES:
                 return secret
         raise Refused(f"{path} is damaged. Restore it from a backup, or delete it to become a new {role}.")

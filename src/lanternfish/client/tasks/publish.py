@@ -8,7 +8,6 @@ from lanternfish.archive.catalogue import Catalogue
 from lanternfish.archive.pointer import (
     CatalogueUri,
     SignedEditionPointer,
-    format_version_date,
     unix_time_of_version,
 )
 from lanternfish.client.events import EditionPublished, Event
@@ -21,7 +20,7 @@ from lanternfish.client.tasks.announcing import (
 from lanternfish.client.tasks.share import SeedingTask
 from lanternfish.directory import Side
 from lanternfish.host import TaskGroup
-from lanternfish.library import editions, links, requests
+from lanternfish.library import editions, keys, lineage, links, requests
 from lanternfish.library.choices import PublishedEdition, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -44,9 +43,10 @@ class PublishTask(SeedingTask):
         super().__init__(client, id, transfer)
         self._announced: tuple[SignedEditionPointer, CataloguePointerAnnouncer, Seeding] | None = None
         self._opened: tuple[PublishedEdition, Catalogue] | None = None
+        self._has_looked_up = False  # Whether this run has asked the ring for a newer edition before signing.
 
     async def run(self) -> None:
-        client = self.client
+        client, self._has_looked_up = self.client, False
         with (
             await client.lock_seeding_roles(*seeding_roles_of(self.request)),
             self._watching_seeds(),
@@ -64,21 +64,29 @@ class PublishTask(SeedingTask):
             group.cancel("announcing")
             group.spawn("narrating", self._report_seed_changes())
             newer = await self._announce(edition)
-            # Record the newer pointer, so that the next edition published here will supersede it. Whether to
-            # publish one is left to the user.
-            await self.host.await_blocking_job(
-                "catalogues", partial(SubscriptionTable(client.library.database).store_if_newer, newer)
-            )
-            raise Refused(
-                f"Readers are offered a newer edition, of {format_version_date(newer.version)}, that this"
-                " home did not know. If you made it, publish again. If not, first run"
-                " `lanternfish catalogue rekey`."
-            )
+            await self._remember_pointer(newer)
+            raise lineage.refusal_for_newer_edition(newer)
+
+    async def _look_up_newest_pointer(self, uri: CatalogueUri) -> SignedEditionPointer | None:
+        host, heard = self.host, list[SignedEditionPointer]()
+        lookup = look_up_catalogue_pointer(
+            self.client.user_node, uri, Side.SEED, lambda pointer, _: heard.append(pointer)
+        )
+        with close_on_exit(host, lookup):
+            while not lookup.answered:
+                await host.sleep(PUBLISH_POLL_INTERVAL_S)
+            await host.sleep(POINTER_LOOKUP_GRACE_S)
+        return max(heard, key=lambda pointer: pointer.version, default=None)
+
+    async def _remember_pointer(self, pointer: SignedEditionPointer) -> None:
+        """Records a pointer from the ring, so that no edition is signed over it without consent."""
+        store = partial(SubscriptionTable(self.client.library.database).store_if_newer, pointer)
+        await self.client.run_library_transaction(store, "catalogues")
 
     async def _announce_previous_edition(self, edition: PublishedEdition) -> None:
         # Errors are ignored, because the edition that is being prepared may fix them.
         with contextlib.suppress(Refused, OSError):
-            await self._announce(edition)
+            await self._remember_pointer(await self._announce(edition))
 
     async def _announce(self, edition: PublishedEdition) -> SignedEditionPointer:
         """Seeds an edition and announces its pointer indefinitely, or returns a newer pointer if one exists.
@@ -104,13 +112,8 @@ class PublishTask(SeedingTask):
         with close_on_exit(
             host, user.start_seeding(document, host.now, public=self.request.public)
         ) as seeding:
-            with close_on_exit(
-                host,
-                look_up_catalogue_pointer(user, uri, Side.SEED, lambda pointer, _: heard.append(pointer)),
-            ) as lookup:
-                while not lookup.answered:
-                    await host.sleep(PUBLISH_POLL_INTERVAL_S)
-                await host.sleep(POINTER_LOOKUP_GRACE_S)
+            if not self._has_looked_up:
+                heard += filter(None, [await self._look_up_newest_pointer(uri)])
             if (newest := max(heard, key=lambda pointer: pointer.version)) is not own:
                 return newest
             try:
@@ -130,6 +133,11 @@ class PublishTask(SeedingTask):
         before = edition.listings if (edition := self.client.choices.published_edition) else ()
         roots = {*transfer.roots, *transfer.roots.values()}
         dropped = [shown(one.path) for one in before if roots.isdisjoint((one.path, one.root))]
+        # A home without a key begins a new catalogue, of which nobody can have an edition.
+        if uri := await host.await_blocking_job("covers", partial(keys.catalogue_uri_if_any, library.home)):
+            if newest := await self._look_up_newest_pointer(uri):
+                await self._remember_pointer(newest)
+            self._has_looked_up = True
         draft = await host.await_blocking_job(
             "covers", partial(editions.draft_edition, library, self.request, readings)
         )

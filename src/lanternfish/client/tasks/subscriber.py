@@ -116,15 +116,29 @@ class CatalogueSubscriber:
         unsaved_pointers: list[SignedEditionPointer] = []
         lookup = look_up_catalogue_pointer(self._user, self.uri, Side.DOWNLOAD, on_pointer)
         with close_on_exit(self._host, lookup), TaskGroup(self._host) as editions:
+            if self._seed:
+                await self._resume_stored_edition(editions)
             while True:
                 unsaved_pointers.clear()
                 known = await self._remember(self.newest_on_ring)
                 if known and known.newest != self._requested and (self._seed or not known.has_newest_edition):
                     self._requested, self.refusal = known.newest, None
                     # The current edition continues to be seeded until the next one has been downloaded.
+                    if self._seeded and self._seeded.edition == known.newest.edition:
+                        self._seeded = None  # Only the pointer is new, and the folder cannot be opened twice.
                     editions.cancel_all_except([self._seeded])
                     editions.spawn(known.newest, self._fetch(known.newest, editions))
                 await self.news.wait_until(lambda: unsaved_pointers)
+
+    async def _resume_stored_edition(self, editions: TaskGroup) -> None:
+        """Seeds the newest edition in the folder, even if the home knows only of an older or a newer one."""
+        with contextlib.suppress(OSError, StoreError):
+            if held := await self._host.await_blocking_job(
+                CATALOGUE_JOB_QUEUE, self._cache.load_newest_edition
+            ):
+                await self._remember(*held)
+                self._requested = self._seeded = held[0]
+                editions.spawn(held[0], self._fetch(held[0], editions))
 
     async def prune_editions(self) -> None:
         """Periodically deletes all stored editions except those being seeded or downloaded."""
@@ -146,6 +160,12 @@ class CatalogueSubscriber:
                     self._user, uri, claim, CATALOGUE_JOB_QUEUE, seed=self._seed, public=self._public
                 ) as fetching:
                     if path := await fetching.wait_until_saved(max_bytes=MAX_CATALOGUE_BYTES):
+                        if self._seed:
+                            # On a full disk the edition is still seeded, and the next start tries again.
+                            with contextlib.suppress(OSError):
+                                await host.await_blocking_job(
+                                    CATALOGUE_JOB_QUEUE, partial(self._cache.store_pointer, pointer)
+                                )
                         await self._remember(
                             pointer,
                             await host.await_blocking_job(CATALOGUE_JOB_QUEUE, partial(self._decode, path)),
@@ -153,7 +173,7 @@ class CatalogueSubscriber:
                         if not self._seed:
                             return
                         self._seeded = pointer
-                        editions.cancel_all_except([pointer])
+                        editions.cancel_all_except([pointer, self._requested])
                         with close_on_exit(
                             host, CataloguePointerAnnouncer(self._user, pointer, host.now, no_op_callback)
                         ):

@@ -1,0 +1,16 @@
+# A damaged backup of the key began another catalogue
+
+**How it showed.** In `damaged_backup_starts_another_catalogue`, `rekey` accepted a key with one wrong digit, and then
+refused the sound copy.
+
+**Cause.** Any 32 bytes are a valid key, and nothing checked them.
+
+**Fix.** A backup, and the file that `rekey` writes, have the key's fingerprint on a second line. `rekey` checks the key
+against that line, or else against the fingerprint in a backup's name, and also against the home's own edition.
+
+**Test.** `test_a_rotten_key_does_not_begin_another_catalogue` in `tests/library/test_keys.py`.
+
+**Cost.** An earlier release reads a new key file only once its second line is deleted. An old key file under another
+name has nothing to be checked against on a new computer.
+
+**Failed attempts.** None.

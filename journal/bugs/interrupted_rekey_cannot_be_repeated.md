@@ -1,0 +1,15 @@
+# A `rekey` that failed could not be repeated
+
+**How it showed.** In `interrupted_rekey_cannot_be_repeated`, a full disk left an empty key file, which was then
+refused. Separately, a looping symbolic link as the file gave a traceback.
+
+**Cause.** The file was created under its final name before it was written, and `Path.resolve` raises RuntimeError on a
+loop.
+
+**Fix.** The key is written and synced under another name, and then renamed. Paths are resolved with `os.path.realpath`.
+
+**Test.** The last two tests in `tests/library/test_keys.py`.
+
+**Cost.** A crash can leave a private draft of the key beside the file.
+
+**Failed attempts.** None.

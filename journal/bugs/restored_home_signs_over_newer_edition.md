@@ -1,0 +1,20 @@
+# A restored home signed over a newer edition, and published a file that had been excluded since
+
+**How it showed.** In `restored_home_signs_over_newer_edition`, the folder had changed since the backup, so the new
+edition was the newest and nothing stopped it. A restored daemon also went on serving its old links after it had noticed
+a newer edition.
+
+**Cause.** The publisher asked the ring only after it had signed.
+
+**Fix.** A home that has a key asks the ring before it signs, and records what it hears. While a newer edition than its
+own is known, the publication's links are not served, and a new edition is signed only if its request was confirmed with
+a list of all its files, or waived the question. From then on the home counts as having excluded something.
+
+**Test.** The first two tests in `tests/client/test_other_editions.py`.
+
+**Cost.** An edition is no longer signed while the network is unreachable. The lookup replaces the one after signing, so
+it adds no time. A thief's edition stops the owner's own seeding of the catalogue's collections until the owner
+publishes again. A restored daemon still serves its old links for the seconds that the lookup takes, and its plain
+shares are not stopped.
+
+**Failed attempts.** None.

@@ -1,0 +1,121 @@
+"""Publishers and mirrors whose homes do not know of the newest edition, or know of one that is not theirs."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.library.keys import WORKING_KEY_FILE, rotate_working_key
+from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.runtime import Refused
+from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
+from tests.store.rig import put
+
+# ruff: noqa: F811
+
+
+def back_up(daemon):
+    return shutil.copytree(daemon.home, daemon.folder / "backup", ignore=shutil.ignore_patterns("run"))
+
+
+def restore(daemon, backup):
+    daemon.kill()
+    shutil.rmtree(daemon.home)
+    shutil.copytree(backup, daemon.home)
+    daemon.start()
+
+
+def rekey(daemon, path):
+    library = daemon.client.library
+    rotate_working_key(
+        library.home, path, SubscriptionTable(library.database), daemon.client.host.unix_time(daemon.sim.now)
+    )
+
+
+def newest_known(daemon, link):
+    return SignedEditionPointer.decode(
+        CatalogueUri.parse(link), daemon.client.library.database.choices.catalogues[link].newest
+    )
+
+
+@pytest.mark.parametrize("consent", ["confirm", "waive"])
+def test_a_restored_home_signs_over_a_newer_edition_only_with_consent(owner, voices, consent):
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    owner.call("remove", id=id)
+    backup = back_up(owner)
+    put(Path(voices), {"informants": b"secret", "more": b"more"})
+    link = owner.do("publish", keep=True, exclude=["informants", "*.csv"])["link"]
+    newer = newest_known(owner, link)
+    restore(owner, backup)
+    if consent == "confirm":
+        with pytest.raises(Refused, match="newer edition"):
+            owner.do("publish", keep=True)
+        assert settle(owner) == set() and newest_known(owner, link) == newer
+        text, _ = question(owner, "publish", keep=True)
+        assert all(words in text for words in ("newer edition", "informants", "names.csv"))
+        confirm(owner, "publish", keep=True, exclude=["informants"])
+    else:
+        owner.do("publish", keep=True, exclude=["informants"], all_new_files=True)
+    assert newest_known(owner, link).version > newer.version and "more" in served(owner)
+    owner.do("publish", keep=True)
+
+
+def test_a_restored_daemon_stops_serving_its_editions_links_once_it_notices(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    backup = back_up(owner)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    restore(owner, backup)
+    assert settle(owner) == set() and "newer edition" in owner.call("summary", id="Harbour")["error"]
+
+
+@pytest.mark.parametrize("computer", ["same", "new"])
+def test_nothing_is_inherited_from_a_thiefs_edition(world, owner, reader, voices, tmp_path, computer):
+    link = owner.do("publish", paths=[voices], title="Harbour", publisher="The Trust")["link"]
+    rekey(owner, master := tmp_path / "master.key")
+    thief = SimulatedDaemon(world, tmp_path / "thief")
+    shutil.copy(owner.home / WORKING_KEY_FILE, thief.home)
+    forgery = str(put(thief.folder / "voices", {"a": b"forged"}))
+    lies = {"title": "Lie", "publisher": "Lie", "descriptions": {forgery: "Lie"}}
+    thief.do("publish", paths=[forgery], all_new_files=True, **lies)
+    home = owner if computer == "same" else reader
+    home.stream("update_catalogues", links=[link])
+    thief.kill()
+    rekey(home, master)
+    title = {} if computer == "same" else {"title": "Harbour"}
+    confirm(home, "publish", paths=[voices], **title)
+    assert b"Lie" not in home.client.library.database.load_document(
+        home.client.choices.published_edition.document
+    )
+
+
+def test_keep_is_refused_in_a_home_without_an_edition_of_its_own(owner, voices):
+    with pytest.raises(Refused, match="would keep none"):
+        owner.call("publish", paths=[voices], title="Harbour", keep=True)
+
+
+@pytest.mark.parametrize("trouble", ["missed an edition", "restored"])
+def test_a_mirror_offers_the_newest_edition_in_its_folder(world, owner, reader, voices, tmp_path, trouble):
+    link = owner.do("publish", paths=[voices], title="First")["link"]
+    mirror = SimulatedDaemon(world, tmp_path / "mirror")
+    mirror.do("mirror", link=link, to=str(mirror.folder / "copies"))
+    backup = back_up(mirror)
+    mirror.kill()
+    owner.do("publish", keep=True, title="Second")
+    if trouble == "restored":
+        mirror.start()
+        world.sim.run_until(lambda: mirror.call("list")["transfers"][0]["name"] == "Second", 120, step=5)
+    second = newest_known(owner, link)
+    owner.kill()
+    if trouble == "missed an edition":
+        SubscriptionTable(mirror.client.library.database).store_if_newer(second)
+        backup = shutil.copytree(mirror.home, tmp_path / "later backup")
+    # The ring forgets both editions.
+    for relay in world.relays:
+        relay.kill()
+        relay.restart()
+    restore(mirror, backup)
+    world.sim.run(60)
+    reader.stream("update_catalogues", links=[link])
+    assert reader.call("catalogues")[0]["title"] == ("Second" if trouble == "restored" else "First")

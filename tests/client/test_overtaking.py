@@ -1,0 +1,32 @@
+"""A request whose place another has taken is never reported as a success."""
+
+from pathlib import Path
+
+import pytest
+
+from lanternfish.client.client import WAITING_FOR_NETWORK
+from lanternfish.runtime import Refused
+from tests.client.test_reconciling import served, voices  # noqa: F401
+from tests.store.rig import put
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize("flag", [{"hidden": True}, {"exclude": [""]}])
+def test_a_request_fails_if_another_for_its_folder_has_cancelled_its_rules(owner, voices, flag):
+    owner.do("share", path=str(put(Path(voices), {".htaccess": b"rules"})), exclude=["*.csv"])
+    owner.client.set_network_suspended(WAITING_FOR_NETWORK, owner.sim.now)  # This holds up both requests.
+    id = owner.call("share", path=voices, all_new_files=True, **flag)["id"]
+    owner.call("publish", paths=[voices], title="Harbour", all_new_files=True)
+    owner.client.set_network_suspended(None, owner.sim.now)
+    with pytest.raises(Refused, match="later request"):
+        owner.follow(id)
+
+
+def test_a_follower_is_not_given_the_result_of_a_different_later_request(owner, voices):
+    first = owner.call("share", path=voices, hidden=True)
+    owner.do("share", path=voices, hidden=True, all_new_files=True)
+    owner.stream("follow", id=first["id"], round=first["round"])
+    owner.do("share", path=voices, hidden=False)
+    with pytest.raises(Refused, match="later request"):
+        owner.stream("follow", id=first["id"], round=first["round"])

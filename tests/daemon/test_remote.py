@@ -1,0 +1,57 @@
+"""What a command reports when the daemon is slow, stops, or has a full disk."""
+
+import pytest
+
+from lanternfish.cli import work
+from lanternfish.daemon import remote
+from lanternfish.library.database import DISK_FULL_MESSAGE
+from lanternfish.library.requests import DownloadRequest, ShareRequest
+from lanternfish.runtime import Home, Refused
+from lanternfish.runtime.control_socket import REQUEST_TIMEOUT_S
+
+
+@pytest.fixture
+def daemon_that(tmp_path, monkeypatch):
+    """Makes a client whose daemon answers `network` at once, and any other method with `answer(timeout)`."""
+
+    def make(answer):
+        def call(path, method, params=None, timeout=REQUEST_TIMEOUT_S):
+            return "" if method == "network" else answer(timeout)
+
+        monkeypatch.setattr(remote, "call_api_method", call)
+        (home := Home(tmp_path)).upgrade_format_for_library()
+        return remote.DaemonClient(home)
+
+    return make
+
+
+def test_a_change_that_takes_hours_is_waited_for(daemon_that):
+    def answer(timeout):
+        if timeout < 10 * 3600:
+            raise TimeoutError
+        return {"id": "a"}
+
+    assert daemon_that(answer).send_request(ShareRequest("/scans")) == {"id": "a"}
+
+
+@pytest.mark.parametrize("ending", [KeyboardInterrupt, ConnectionResetError])
+def test_a_change_that_was_not_answered_is_not_called_a_failure(daemon_that, ending):
+    def answer(timeout):
+        raise ending
+
+    with pytest.raises(Refused, match="may take effect all the same"):
+        daemon_that(answer).send_request(ShareRequest("/scans"))
+
+
+def test_a_download_waits_for_room_on_the_homes_disk(daemon_that, monkeypatch):
+    def answer(timeout):
+        if not shown:
+            raise Refused(f"library.db: {DISK_FULL_MESSAGE}, so nothing was changed")
+        return {"id": "a"}
+
+    shown = []
+    monkeypatch.setattr(work, "FULL_HOME_RETRY_S", 0)
+    added = work._send(
+        daemon_that(answer), DownloadRequest("link", "/to"), lambda event, _: shown.append(event)
+    )
+    assert added == {"id": "a"} and [event["stage"] for event in shown] == ["disk"]
