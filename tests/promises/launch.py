@@ -3,14 +3,16 @@
     python -m tests.promises.launch FOLDER ARGUMENT...
 
 FOLDER/part.json says who this is. It is cut off while FOLDER/cut exists, and does not finish a download while
-FOLDER/hold exists. It notes in FOLDER/sent each new address and size that it sends to, in FOLDER/ports each
-fresh port that it opens, and in FOLDER/writes each write and sync, for staging a power cut.
+FOLDER/hold exists. It notes in FOLDER/sent each new address and size that it sends to, in FOLDER/sent_many
+how much it sends there, in FOLDER/ports each fresh port that it opens, and in FOLDER/writes each write and
+sync, for staging a power cut.
 """
 
 import json
 import os
 import sys
 import time
+from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -24,6 +26,7 @@ from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.udp import UdpSockets
 from lanternfish.swarm.download import Download
 from tests.promises import bugs, flood
+from tests.promises.record import MANY_DATAGRAMS
 from tests.promises.storm import LAST_HARM_FRACTION
 
 WEATHER = Weather(rtt=(0.08, 0.2), loss=(0.01, 0.03))
@@ -39,11 +42,16 @@ def notebook(path: Path):
 def watch_datagrams(folder: Path):
     note, seen = notebook(folder / "sent"), set()
     note_port = notebook(folder / "ports")
+    note_many, counts = notebook(folder / "sent_many"), Counter()
 
     def send(real, udp, outbox, *rest):
         for new in {(*address, len(datagram)) for datagram, address in outbox} - seen:
             seen.add(new)
             note(*new)
+        for _, address in outbox:
+            counts[address] += 1
+            if counts[address] % MANY_DATAGRAMS == 0:
+                note_many(*address)
         real(udp, outbox, *rest)
 
     def open_ports(real, udp):

@@ -121,6 +121,8 @@ class Command:
                 look(self._stage, name)
         for host, port, size in self._new_lines("sent"):
             self._record.add(name, "sent", to=self._stage.name_of((host, port)), size=size)
+        for host, port in self._new_lines("sent_many"):
+            self._record.add(name, "sent_many", to=self._stage.name_of((host, port)))
         stamps = [(path, path.stat().st_size, path.stat().st_mtime_ns) for path in self._files()]
         if stamps != self._stamps:
             self._stamps = stamps

@@ -5,11 +5,12 @@ A check yields one trial for each time that it could have failed, so a storm tha
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+MANY_DATAGRAMS = 20  # A node is recorded as `sent_many` each time that it has sent another node so many.
 RELAY_MIB = 128  # under one attacker; brimming.py tries thousands
 ENTRIES_IN_USE, GUARD_RELAYS = 3, 6  # the others stand in
 
@@ -52,6 +53,19 @@ class Record:
 
     def neighbours(self, name: str) -> set[str]:
         return {line["to"] for line in self.find("sent", node=name)}
+
+    def data_flows(self) -> set[tuple[str, str]]:
+        """The senders and receivers of data, which draws far fewer datagrams in reply than handshakes do.
+
+        Handshakes go unanswered while either end is harmed, so those times do not count.
+        """
+        steps, away = Counter(), set()
+        for line in self.find("sent_many", "harmed", "mended"):
+            if line["event"] != "sent_many":
+                (away.add if line["event"] == "harmed" else away.discard)(line["node"])
+            elif not away & {line["node"], line["to"]}:
+                steps[line["node"], line["to"]] += 1
+        return {pair for pair, count in steps.items() if count > 2 * (steps[pair[::-1]] + 2)}
 
     def broken(self) -> dict[tuple[str, str], str]:
         """The first complaint of each check about each node."""
@@ -148,11 +162,14 @@ def relay_memory_is_bounded(record: Record) -> Trials:
 
 
 def no_relay_is_next_to_both_ends(record: Record) -> Trials:
-    """Datagrams do not show in which role a downloader with --seed sent them: tests/attackers has those."""
+    """A downloader with --seed has both roles, so the direction of its data tells its relays apart."""
     relays = {part.name for part in record.cast("relay")}
     seeding = relays & set().union(*(record.neighbours(part.name) for part in record.cast("seeder", "liar")))
+    flows, stayers = record.data_flows(), {part.name for part in record.cast("downloader") if part.stays}
+    seeding |= relays & {to for sender, to in flows if sender in stayers}
     for part in record.cast("downloader", "waiter", "pinger"):
-        if not part.stays and seeding and (used := record.neighbours(part.name) & relays):
+        feeding = {sender for sender, to in flows if to == part.name}
+        if seeding and (used := relays & (feeding if part.stays else record.neighbours(part.name))):
             yield part.name, not used & seeding, f"shares {sorted(used & seeding)} with a seeder"
 
 

@@ -7,6 +7,7 @@ import copy
 import json
 import sqlite3
 import sys
+from collections import Counter
 from dataclasses import replace
 from random import Random
 
@@ -18,7 +19,7 @@ from lanternfish.host import Event
 from lanternfish.store import STAGING_FOLDER
 from lanternfish.wire import Address
 from tests.promises import bugs
-from tests.promises.record import Part, Record
+from tests.promises.record import MANY_DATAGRAMS, Part, Record
 from tests.promises.storm import Storm, figures, head_start, look, usual_cast
 
 TIMEOUT = 150  # after the last outage has ended; a whole download takes about 10
@@ -100,6 +101,7 @@ class Simulated:
         self._by_machine: dict[Machine, Node] = {}
         self._names: dict[str, str] = {}  # by IP address
         self._seen: set[tuple[Machine, str, int]] = set()
+        self._counts: Counter[tuple[Machine, str]] = Counter()
         self.sim.listeners[:] = [self._hear]  # the world's own checks are not the ones on trial
         self.sim.taps.append(self._tap)
         for part, machine in zip(self.record.cast("directory"), self.world.authorities, strict=True):
@@ -144,10 +146,13 @@ class Simulated:
         )
 
     def _tap(self, machine: Machine, address: Address, datagram: bytes, now: float) -> None:
+        name, to = self._by_machine[machine].part.name, self._names.get(address[0], "a stranger")
         if (key := (machine, address[0], len(datagram))) not in self._seen:
             self._seen.add(key)
-            to = self._names.get(address[0], "a stranger")
-            self.record.add(self._by_machine[machine].part.name, "sent", to=to, size=len(datagram))
+            self.record.add(name, "sent", to=to, size=len(datagram))
+        self._counts[machine, to] += 1
+        if self._counts[machine, to] % MANY_DATAGRAMS == 0:
+            self.record.add(name, "sent_many", to=to)
 
     def _hear(self, machine: Machine, event: Event) -> None:
         part = self._by_machine[machine].part

@@ -7,7 +7,7 @@ import pytest
 
 from lab import Weather
 from tests.promises import bugs, crowding
-from tests.promises.record import Part
+from tests.promises.record import Part, no_relay_is_next_to_both_ends
 from tests.promises.simulated import TIMEOUT, Simulated, weather_a_storm
 from tests.promises.storm import usual_cast
 
@@ -71,6 +71,18 @@ def test_a_planted_bug_is_caught_by_its_check_alone(check):
         stage.nodes["seeder"].start()
         stage.wait(TIMEOUT)
     assert {name for name, _ in stage.record.broken()} == {check} - {None}
+
+
+@pytest.mark.parametrize("bug", [nullcontext, bugs.enters_on_the_wrong_side])
+def test_a_downloader_who_also_seeds_is_caught_on_the_wrong_side(bug):
+    cast = [part for part in usual_cast(12, 0, Random(1)) if part.role in ("directory", "relay")]
+    cast += [Part("seeder", "seeder"), Part("downloader", "downloader", stays=True)]
+    stage = Simulated(cast, Weather(), [2_000_000], seed=1)
+    with bug():
+        stage.nodes["downloader"].start()
+        stage.sim.run_until(lambda: stage.record.find("saved"), TIMEOUT)
+    held = [held for _, held, _ in no_relay_is_next_to_both_ends(stage.record)]
+    assert held == [bug is nullcontext]
 
 
 def test_a_crowd_in_trouble_stalls_nobody_else():
