@@ -1,0 +1,106 @@
+"""The promises about links, exclusions and catalogues."""
+
+import itertools
+from pathlib import Path
+
+from tests.promises.machines.record import at, check, last
+
+
+@check(
+    "P37", lambda r: last(r.events("sharing"), lambda e: r.role(e) == "seeder")["event"].update(link="forged")
+)
+def same_bytes_same_link(r):
+    links, contents = {}, {}
+    for e in r.all("original"):
+        if e["link"]:
+            content = e["name"], sorted(e["files"].items())
+            same = (
+                links.setdefault(str(content), e["link"]) == e["link"]
+                and contents.setdefault(e["link"], content) == content
+            )
+            yield not same and f"{e['t']:.1f} s: links and contents of {e['name']} do not correspond"
+    for e in r.events("sharing"):
+        if r.role(e) == "seeder":
+            yield (
+                e["event"]["link"] not in contents
+                and f"{at(e)}: {e['event']['name']} has another link after a restart"
+            )
+
+
+@check("P39 P40 P43 P49", lambda r: r.all("look")[-1]["files"].update(forged=r.all("private")[0]["digest"]))
+def excluded_never_arrives(r):
+    private = {e["digest"]: e["name"] for e in r.all("private")}
+    for look in r.all("look"):
+        leaked = [private[digest] for digest in look["files"].values() if digest in private]
+        if leaked or (
+            look["files"] and Path(look["folder"]).name not in ("atlas", "photos", "recording.wav")
+        ):
+            yield leaked and f"{at(look)}: {leaked} arrived in {look['folder']}"
+    for e in r.events("collection"):
+        leaked = set(e["event"].get("names", [])) & set(private.values())
+        yield leaked and f"{at(e)}: the catalogue names {leaked}"
+
+
+@check("P40 P43", lambda r: r.all("moved")[0]["received"].update(forged=r.all("private")[0]["digest"]))
+def moved_secret_never_arrives(r):
+    """An excluded file was moved or copied, and an edition was then requested, with nothing confirmed."""
+    private = {e["digest"] for e in r.all("private")}
+    for e in r.all("moved"):
+        leaked = [path for path, digest in e["received"].items() if digest in private]
+        yield leaked and f"{at(e)}: after a {e['how']}, a reader received {leaked}"
+
+
+def probes(r):
+    """The attempts to fetch a withdrawn link, unless its owner's home had lost the withdrawal."""
+    for run in r.runs.values():
+        if run.get("probe") and run["exit"]:
+            e = r.all("withdrawn", link=run["probe"])[0]
+            if not r.forgot(e["node"], e["began"], e["t"], run["exit"]["t"]):
+                yield run, e
+
+
+@check("P41", lambda r: next(probes(r))[0]["events"].append({"event": {"event": "manifest"}}))
+def withdrawn_is_not_served(r):
+    for run, e in probes(r):
+        served = any(event["event"].get("event") in ("manifest", "saved") for event in run["events"])
+        yield served and f"{at(run)}: a link was served although {e['by']} had withdrawn it at {e['t']:.1f} s"
+
+
+def editions_seen(r):
+    seen = [e for kind in ("catalogue", "edition") for e in r.events(kind) if e["event"].get("edition")]
+    seen = [e for e in seen if r.role(e) != "editor"]
+    return sorted(seen, key=lambda e: e["t"])
+
+
+def forge_old_edition(r):
+    editions_seen(r)[-1]["event"]["edition"] = 1
+
+
+@check("P47", forge_old_edition)
+def catalogue_never_goes_back(r):
+    before = {}
+    for e in editions_seen(r):
+        earlier, before[e["node"]] = before.get(e["node"]), e
+        if earlier and not r.forgot(e["node"], earlier["t"], earlier["t"], e["t"]):
+            back = e["event"]["edition"] < earlier["event"]["edition"]
+            yield back and f"{at(e)}: went back from the edition that it had at {earlier['t']:.1f} s"
+
+
+def forge_stale_subscription(r):
+    last(editions_seen(r), lambda e: r.runs[e["run"]]["argv"][1] == "subscribe")["event"]["edition"] = 1
+
+
+@check("P12 P46", forge_stale_subscription)
+def catalogue_is_newest(r):
+    """A `subscribe` that begins after `published`, and succeeds, has to bring that edition or a later one."""
+    for e in editions_seen(r):
+        run = r.runs[e["run"]]
+        published = [p for p in r.published() if p["t"] < run["t"]]
+        if published and run["argv"][1] == "subscribe" and run["exit"] and run["exit"]["status"] == 0:
+            newer = [p["t"] for p in published if p["event"]["edition"] > e["event"]["edition"]]
+            yield newer and f"{at(e)}: subscribe brought an edition that was superseded at {newer[0]:.1f} s"
+    for earlier, e in itertools.pairwise(r.published()):
+        yield (
+            e["event"]["edition"] < earlier["event"]["edition"]
+            and f"{at(e)}: an older edition was called published"
+        )

@@ -1,0 +1,73 @@
+"""A stranger who lies to relays about their queues, or who floods them.
+
+    python -m tests.promises.machines.strangers lies|flood VICTIMS
+
+VICTIMS is a file with the IP addresses of the relays to attack, which the storm rewrites as it goes on. A
+relay that is named twice is flooded twice as hard.
+"""
+
+import os
+import socket
+import sys
+from functools import partial
+from pathlib import Path
+
+from lanternfish.directory import Network
+from lanternfish.link.cell import CELL_KIND_SHIFT, LOSS_MASK, LOSS_SHIFT, TIMESTAMP_FLAG, CellKind
+from lanternfish.runtime.driver import EventLoopDriver
+from lanternfish.runtime.saved_state import SavedState
+from lanternfish.runtime.udp import UdpSockets
+from tests.promises.flood import Flooder
+
+FLOOD_TURN_S, EMPTY_DATAGRAMS = 0.1, 150  # Each turn also has the cells, circuits and junk of `flood.py`.
+FALSE_QUEUE_MS = 300
+ANSWER_AFTER_S = 0.015  # A little more than the round trip to each relay.
+
+
+class Stranger(Flooder):
+    def begin(self, attack, victims, now):
+        self._victims, self._carriers, self._cells, self._lied_on = victims, [], 0, {}
+        self._plain = socket.socket(type=socket.SOCK_DGRAM)
+        self._timer = self.host.timer(self._lie if attack == "lies" else self._flood_all, now)
+
+    def _relays(self):
+        """The listed relays that are under attack, and the others."""
+        listed, victims = self.directory_client.current, self._victims.read_text().split()
+        relays = list(listed.relays) if listed else []
+        others = [relay for relay in relays if relay.address[0] not in victims]
+        return [relay for address in victims for relay in relays if relay.address[0] == address], others
+
+    def _flood_all(self, now):
+        self._timer.set(now + FLOOD_TURN_S)
+        victims, others = self._relays()
+        for victim in victims if len(others) > 1 else ():
+            self._flood(victim, self._build([victim, *self.host.random.sample(others, 2)], now), now)
+            for _ in range(EMPTY_DATAGRAMS):
+                self._plain.sendto(b"", victim.address)
+
+    def _lie(self, now):
+        """One report starts a relay's wait for its other neighbours, and two more end it a second later."""
+        self._timer.set(now + self.host.random.uniform(2.2, 2.4))
+        for victim in self._relays()[0]:
+            link = self.links.connect(victim.address, victim.key, now)
+            if link.is_open and link.meter._zero is not None and self._lied_on.get(victim.key) is not link:
+                link.meter._zero += FALSE_QUEUE_MS
+                self._lied_on[victim.key] = link
+            # A ping draws a timestamp from the relay, and the next cell echoes it with a report of heavy
+            # loss.
+            report = CellKind.PONG << CELL_KIND_SHIFT | TIMESTAMP_FLAG | LOSS_MASK << LOSS_SHIFT
+            for at in now, now + 1.1, now + 1.202:
+                self.host.timer(partial(self._send, link, CellKind.PING << CELL_KIND_SHIFT), at)
+                self.host.timer(partial(self._send, link, report), at + ANSWER_AFTER_S)
+
+    def _send(self, link, head, now):
+        if link.is_open:
+            self.host.outbox.append((link._seal(head, b""), link.address))
+
+
+if __name__ == "__main__":
+    network = Network.parse(Path(os.environ["LANTERNFISH_NETWORK"]).read_text())
+    driver = EventLoopDriver(UdpSockets(("0.0.0.0", 0)), SavedState(Path("state.db").absolute()))
+    stranger = Stranger(driver.host, network, driver.now())
+    stranger.begin(sys.argv[1], Path(sys.argv[2]), driver.now())
+    driver.run(stranger)
