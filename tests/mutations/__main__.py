@@ -68,11 +68,12 @@ def load() -> list[Mutation]:
 
 
 def first_failure(module: Path, text: str, tests: list[str]) -> str | None:
-    """Runs fast tests with one module replaced. Returns the first failure's summary, or None if all pass."""
+    """Runs tests with one module replaced. Returns the first failure's summary, or None if all pass."""
     with tempfile.TemporaryDirectory() as folder:
         source = shutil.copytree(SOURCE, Path(folder, "src"))
         (source / module).write_text(text)
-        options = ["-qx", "--tb=no", "-m", "not slow", "-p", "no:cacheprovider", f"--basetemp={folder}/tmp"]
+        chosen = "" if "::" in tests[0] else "not slow"  # A slow test runs only if it is named.
+        options = ["-qx", "--tb=no", "-m", chosen, "-p", "no:cacheprovider", f"--basetemp={folder}/tmp"]
         run = subprocess.run(
             [sys.executable, "-m", "pytest", *options, "-o", f"pythonpath={source} .", *tests],
             cwd=ROOT,
