@@ -123,9 +123,12 @@ def enters_on_the_wrong_side() -> Patch:
 
 
 def keeps_no_guards() -> Patch:
+    def in_use(guards, now, barred=()):
+        return [relay for relay in guards._members if relay.id not in barred]
+
     stack = contextlib.ExitStack()
     stack.enter_context(patch.object(guard_sample, "GUARD_SAMPLE_SIZE", 99))
-    stack.enter_context(patch.object(Guards, "in_use", lambda guards, now: guards._members))
+    stack.enter_context(patch.object(Guards, "in_use", in_use))
     return stack
 
 
