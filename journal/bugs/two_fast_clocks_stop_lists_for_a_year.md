@@ -21,6 +21,7 @@ upgraded or the date passes. After its clock has jumped forwards, an authority m
 any other disagrees.
 
 **Failed attempts.** At first an authority did not announce a jump, so two periods were lost even when all the clocks
-jumped together, which two existing tests showed. Keeping the serial as the order, and adding one to it while clocks are behind it,
+jumped together, which two existing tests showed. Periods were at first repeated only if a list had been signed in
+them, and seed 18 of the random test then lost an hour to periods that two authorities had only voted in. Keeping the serial as the order, and adding one to it while clocks are behind it,
 would have spared earlier releases. But a hostile authority could then withhold a list from the future, and later use it
 to freeze chosen users for a year.

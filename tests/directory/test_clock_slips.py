@@ -78,6 +78,21 @@ def test_correcting_two_wrong_clocks_is_enough_and_costs_no_later_period(error):
         assert directory_client(relay).consensus.serial % 600 == 0  # Earlier releases can vote again.
 
 
+def test_periods_that_two_authorities_only_voted_in_are_not_lost():
+    federation = production_federation(relays=4)
+    wrong = federation.a, federation.b
+    for machine in wrong:
+        machine.node.authority.gossip.broadcast = lambda *_: None
+        machine.node.authority.gossip.is_clock_outvoted = lambda now: False
+    set_clocks(wrong, HOUR)
+    federation.sim.run(2 * HOUR)
+    set_clocks(wrong, 0)
+    for machine in wrong:
+        machine.restart()
+    federation.periods(2)
+    assert 0 < directory_client(federation.c).status(federation.sim.now)["age_s"] < 700
+
+
 def test_a_brief_jump_of_two_clocks_dates_no_list():
     federation = production_federation(relays=4)
     ages = []

@@ -146,7 +146,11 @@ class Voting:
 
     def _new_round(self, began: int) -> VotingRound:
         base = self._directory_client.consensus
-        return VotingRound(began, next_serial(base, began, self._periods.consensus), base.next_signers)
+        serial = next_serial(base, began, self._periods.consensus)
+        # Authorities that voted in this period before, under clocks that were ahead, meet one second later.
+        while serial in self._voted and serial + 1 < began + self._periods.consensus:
+            serial += 1
+        return VotingRound(began, serial, base.next_signers)
 
     def _on_time(self, now: float) -> None:
         began, step = self._period_start(now), self._periods.step
@@ -179,7 +183,8 @@ class Voting:
 
     def _vote(self, voting_round: VotingRound, now: float) -> None:
         base = self._directory_client.consensus
-        if voting_round.began == self._started_in or voting_round.serial in (base.serial, *self._voted):
+        has_list = 0 <= base.serial - voting_round.began < self._periods.consensus
+        if has_list or voting_round.began == self._started_in or voting_round.serial in self._voted:
             return
         # A vote under a clock that is known to be wrong would be useless, and would use up a future serial.
         if not self._catch_up.may_vote(now) or self._gossip.is_clock_outvoted(now):
