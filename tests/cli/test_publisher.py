@@ -11,9 +11,9 @@ pytestmark = pytest.mark.slow
 def test_a_restored_home_never_calls_published_what_readers_would_ignore(archivist, reader, rekeyed, capfd):
     tape, backup, stick = (archivist.folder / name for name in ("tape", "backup", "lasting.key"))
 
-    def publish(content, *flags):
+    def publish(content):
         tape.write_bytes(content)
-        running = archivist.start("catalogue", "publish", tape, "--title", content.decode(), *flags)
+        running = archivist.start("catalogue", "publish", tape, "--title", content.decode())
         return running, running.wait_for("published")["link"]
 
     assert publish(b"first")[0].terminate() == 0
@@ -36,5 +36,7 @@ def test_a_restored_home_never_calls_published_what_readers_would_ignore(archivi
         assert "cannot sign" in archivist.refusal("catalogue", "publish", tape, "--all-new-files")
         archivist.ask("catalogue", "rekey", stick)
     question = archivist.refusal("catalogue", "publish", tape)
-    publish(b"first", "--confirm", question.split()[-1].rstrip("."))
+    archivist.start("catalogue", "publish", tape, "--confirm", question.split()[-1].rstrip(".")).wait_for(
+        "published"
+    )
     assert reader.ask("catalogue", "update")["title"] == "first"
