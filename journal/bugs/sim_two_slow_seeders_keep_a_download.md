@@ -24,3 +24,5 @@ peer sent of it is discarded.
 **Failed attempts.** With a trial of 2.5 s, starting from the slow peers' rate, the fast seeder was dropped before it
 had sped up. Counting an abandoned turn as twice the successor's time let two liars earn unbounded turns. Liars that
 resend discarded chunks look fast, and got the honest seeder dropped until a peer was protected during its turn.
+Turns that ignored overloaded relays made a crowd of 80 readers cost the relays 45% more, so turns are now up to three
+minutes apart while relays refuse the user's circuits.

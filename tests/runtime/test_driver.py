@@ -1,11 +1,13 @@
 """The driver on real loopback sockets, with a node that only echoes."""
 
 import contextlib
+import gc
 import select
 import socket
 import sys
 import threading
 import time
+import weakref
 
 import pytest
 
@@ -198,3 +200,18 @@ def test_a_port_in_use_is_refused_with_advice():
         holder.bind(("127.0.0.1", 0))
         with pytest.raises(Refused, match="choose another port"):
             UdpSockets(holder.getsockname())
+
+
+def test_garbage_that_has_grown_old_is_collected_without_waiting_for_more_objects(driver, monkeypatch):
+    monkeypatch.setattr("lanternfish.runtime.driver.FULL_GC_INTERVAL_S", 0.01, raising=False)
+    freed = threading.Event()
+
+    def make_old_garbage(now):
+        cycle = Echo(None)
+        cycle.host = cycle
+        weakref.finalize(cycle, freed.set)
+        gc.collect(1)
+
+    with running(driver):
+        driver.call_soon_threadsafe(make_old_garbage)
+        assert freed.wait(TIMEOUT)

@@ -49,6 +49,9 @@ GIL_SWITCH_INTERVAL_S = 0.0002
 # With these thresholds, the garbage collector's two young generations are collected after about 8,000 new
 # objects, and all generations after about 250,000. Relays adjust them in operator/memory_usage.py.
 GC_THRESHOLDS = (2000, 2, 30)
+# A closed connection or a finished download is few objects but much memory, so a count of objects alone would
+# leave a hundred megabytes of them waiting for a full collection. One is also made at this interval.
+FULL_GC_INTERVAL_S = 60.0
 
 
 class EventLoopDriver:
@@ -69,6 +72,7 @@ class EventLoopDriver:
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
         self._wakeup_writer.setblocking(False)
         self._stop_timer = self.host.timer(self._halt)
+        self._gc_timer = self.host.timer(self._collect_garbage)
         self._halted = False
         if trace_path := os.environ.get("LANTERNFISH_TRACE"):
             self.host.trace = partial(self._trace, trace_path)
@@ -116,6 +120,7 @@ class EventLoopDriver:
             gc.freeze()
             gc.set_threshold(*GC_THRESHOLDS)
             gc.enable()
+            self._gc_timer.set(self.now() + FULL_GC_INTERVAL_S)
         try:
             with self.pauses:
                 self._loop(node)
@@ -234,6 +239,13 @@ class EventLoopDriver:
         self._saving = False
         if self._saved_state.has_unsaved:
             self._save_timer.set(now if worked else now + SAVE_RETRY_AFTER_S)
+
+    def _collect_garbage(self, now: float) -> None:
+        self._gc_timer.set(now + FULL_GC_INTERVAL_S)
+        # Relays set other thresholds, to avoid the pause. A node that has been nearly idle has little to
+        # free.
+        if gc.get_threshold() == GC_THRESHOLDS and gc.get_count()[2]:
+            gc.collect()
 
     def _halt(self, now: float) -> None:
         self._halted = True

@@ -18,7 +18,7 @@ LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 def test_peers_are_invited_at_a_fixed_interval_in_the_order_of_their_waiting(monkeypatch):
     monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
     invited = []
-    circuits = Mock(**{"build_delay_s.return_value": 0})
+    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": False})
     turns = PeerTurns(
         Mock(), circuits, 0, invite=lambda _, peer, __: invited.append(peer), on_unanswered=None
     )
@@ -31,6 +31,16 @@ def test_peers_are_invited_at_a_fixed_interval_in_the_order_of_their_waiting(mon
             built.call_args.kwargs["on_ready"](Mock(), second)
             built.reset_mock()
     assert invited == first[: int(60 / PEER_TURN_INTERVAL_S)]
+
+
+def test_turns_are_put_off_while_relays_refuse_circuits_but_not_for_ever(monkeypatch):
+    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
+    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
+    turns, peers = PeerTurns(Mock(), circuits, 0, invite=None, on_unanswered=None), [PeerState(Mock())]
+    turns.give_turn_if_due(peers, 100)
+    assert not built.called
+    turns.give_turn_if_due(peers, 200)
+    assert built.called
 
 
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in (2, 3))])

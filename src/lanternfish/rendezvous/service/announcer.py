@@ -232,7 +232,7 @@ class PublishedDescriptor:
                 self._placements[key] = _Placement(self, key[0], relay, now)
 
     def close(self, now: float) -> None:
-        self._timer.cancel()
+        self._timer.close()
         self.announcer.forget(self)
         self._topics = {}
         self.reassign_ring_relays(now)
@@ -329,8 +329,8 @@ class _Placement:
     def close(self, now: float) -> None:
         self._closed = True
         self._announcer.placement_count -= 1
-        self._timer.cancel()
-        self._expiry_timer.cancel()
+        self._timer.close()
+        self._expiry_timer.close()
         if self._search is not None:
             self._search.cancel()
         self._close_circuit(now)

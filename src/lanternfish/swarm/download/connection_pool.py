@@ -485,7 +485,7 @@ class ConnectionPool:
             on_message=self._on_message,
             on_close=self.drop_connection,
             downlink=self._downlink,
-            slow_start=not self.multipath.has_measured,
+            slow_start=is_turn or not self.multipath.has_measured,
         )
         connection.probation_until += PROBATION_S * is_turn
         peer.on_connected(connection, has, now)

@@ -16,6 +16,9 @@ from lanternfish.swarm.download.connection import PeerState
 PEER_TURN_INTERVAL_S = 8.0
 # A peer gets no turn for this long after any invitation, so a small swarm needs few extra circuits.
 PEER_REST_S = 40.0
+# While relays are refusing this user's circuits, turns would add to their overload, so the next turn is put
+# off until this long after the last refusal, but for no longer than the second time.
+CALM_BEFORE_TURN_S, MAX_TURN_DELAY_S = 120.0, 180.0
 # A turn whose circuit could not be built is not the peer's failure, and is repeated after this pause.
 TURN_RETRY_S = 1.0
 # The connection that a peer gets in its turn is extra for this long, which lets it reach its own rate before
@@ -42,10 +45,13 @@ class PeerTurns:
         self._invite = invite
         self._on_unanswered = on_unanswered
         self._building: RendezvousCircuit | None = None
-        self._due_at = now + PEER_TURN_INTERVAL_S
+        self._due_at = self._calm_at = now + PEER_TURN_INTERVAL_S
 
     def give_turn_if_due(self, peers: Iterable[PeerState], now: float) -> None:
-        if now < self._due_at or self._building or self._circuits.build_delay_s(now):
+        if self._circuits.budget.is_backing_off(now):
+            self._calm_at = now + CALM_BEFORE_TURN_S
+        due_at = min(max(self._due_at, self._calm_at), self._due_at + MAX_TURN_DELAY_S)
+        if now < due_at or self._building or self._circuits.build_delay_s(now):
             return
         waiting = (
             peer
