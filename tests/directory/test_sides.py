@@ -16,7 +16,7 @@ def opposite(side):
     return Side.SEED if side is Side.DOWNLOAD else Side.DOWNLOAD
 
 
-@pytest.mark.parametrize("authorities", ["running", "restarted", "wiped in turn"])
+@pytest.mark.parametrize("authorities", ["running", "restarted", "wiped in turn", "wiped together"])
 @pytest.mark.parametrize("key", ["new", "old"])
 def test_a_relay_that_returns_at_its_address_is_refused_on_the_other_side(authorities, key):
     federation = Federation().settled()
@@ -25,10 +25,11 @@ def test_a_relay_that_returns_at_its_address_is_refused_on_the_other_side(author
     relay.kill()
     sim.run_until(lambda: not listing(relay, federation.a), 60)
     for authority in (federation.a, federation.b, federation.c) if authorities != "running" else ():
-        if authorities == "wiped in turn":
+        if authorities.startswith("wiped"):
             authority.wipe()
         authority.restart()
-        federation.periods(4)
+        federation.periods(0 if authorities == "wiped together" else 4)
+    sim.run_until(lambda: listing(federation.relays[1], federation.c), 60)
     if key == "new":
         relay.wipe()
     federation.run_relay(relay, opposite(side))
@@ -38,6 +39,18 @@ def test_a_relay_that_returns_at_its_address_is_refused_on_the_other_side(author
 
     federation.run_relay(relay, side)
     sim.run_until(lambda: listing(relay, federation.a), 60)
+
+
+def test_a_new_relay_that_was_given_no_side_takes_that_of_its_subnet():
+    federation = Federation().settled()
+    relay = federation.relay()
+    kept = opposite(side_of_subnet(provider_subnet(relay.address, testing=True)))
+    for side in kept, None:
+        relay.wipe()
+        relay.events.clear()
+        federation.run_relay(relay, side)
+        federation.settled()
+        assert listing(relay, federation.a).side is kept
 
 
 def test_a_key_keeps_its_side_at_a_new_address_after_the_authorities_restart():
@@ -93,6 +106,13 @@ def test_three_thousand_subnets_keep_their_sides_with_no_disk_and_no_listed_rela
     assert all(register.allows(as_outbound_only(fake_relay(4000, side))) for side in Side)
     second = ("2600:1::1", 7)
     assert all(register.allows(replace(relay, address6=second)) for relay in volunteers[:10])
+
+
+def test_the_consensus_overrules_what_an_authority_remembers():
+    relay, node = fake_relay(0, Side.SEED), OfflineDirectoryClient([fake_relay(0, Side.DOWNLOAD)])
+    SideRegister(node.host, node.directory_client)
+    register = SideRegister(node.host, register_after_wipe([relay])._directory_client)
+    assert [side for side in Side if register.allows(successor(relay, side))] == [Side.SEED]
 
 
 def test_a_large_network_from_before_the_tables_keeps_every_relay_on_its_side():

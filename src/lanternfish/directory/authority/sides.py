@@ -15,7 +15,11 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 
 from lanternfish.directory.addresses import provider_subnet
-from lanternfish.directory.authority.votes import ownership_groups
+from lanternfish.directory.authority.votes import (
+    family_ownership_group,
+    ownership_groups,
+    subnet_ownership_group,
+)
 from lanternfish.directory.client import DirectoryClient
 from lanternfish.directory.relays import Relay, Side, side_of_subnet
 from lanternfish.host import Host, evict_oldest_entries
@@ -72,15 +76,16 @@ class SideRegister:
         directory_client.listeners.append(lambda now: self._learn_from_list())
 
     def allows(self, relay: Relay) -> bool:
-        known = [self._listed_on.get(name) for name in self._names(relay)]
         tables = self._tables()
-        for subnet in self._subnets(relay):
-            known += [side for side, table in tables.items() if subnet in table.subnets]
-        if not relay.outbound_only and any(table.has_overflowed for table in tables.values()):
-            subnet = self._subnets(relay)[0]
-            is_placed = any(subnet in table.subnets for table in tables.values())
-            if not is_placed and ownership_groups(relay, self._testing)[0] not in self._listed_on:
-                known.append(self._derived_side(subnet))
+        known = [self._listed_on.get(relay.id), self._listed_on.get(family_ownership_group(relay))]
+        for address in () if relay.outbound_only else relay.addresses:
+            subnet = provider_subnet(address, self._testing)
+            # The consensus overrules this authority's memory, which may stem from a list that was abandoned.
+            side = next((side for side, table in tables.items() if subnet in table.subnets), None)
+            side = side or self._listed_on.get(subnet_ownership_group(address, self._testing))
+            if side is None and address == relay.address and any(t.has_overflowed for t in tables.values()):
+                side = self._derived_side(subnet)
+            known.append(side)
         return all(side in (None, relay.side) for side in known)
 
     def proposed_tables(self) -> Extensions:
@@ -121,13 +126,10 @@ class SideRegister:
         """Returns the subnets at which users can reach a relay. An outbound-only relay sees no user."""
         return [] if relay.outbound_only else [provider_subnet(at, self._testing) for at in relay.addresses]
 
-    def _names(self, relay: Relay) -> list[bytes]:
-        return [relay.id, *ownership_groups(relay, self._testing)]
-
     def _learn_from_list(self) -> None:
         listed, changed = self._directory_client.current, False
         for relay in listed.relays + listed.outbound if listed else ():
-            for name in self._names(relay):
+            for name in relay.id, *ownership_groups(relay, self._testing):
                 changed |= self._listed_on.pop(name, None) is not relay.side
                 self._listed_on[name] = relay.side
         evict_oldest_entries(self._listed_on, MAX_REMEMBERED_SIDES)

@@ -110,6 +110,10 @@ def subnet_ownership_group(address: Address, testing: bool) -> bytes:
     return b"subnet" + provider_subnet(address, testing)
 
 
+def family_ownership_group(relay: Relay) -> bytes:
+    return b"family" + relay.family
+
+
 def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
     """Returns identifiers for a relay's subnets and family.
 
@@ -117,7 +121,7 @@ def ownership_groups(relay: Relay, testing: bool) -> list[bytes]:
     network.
     """
     subnets = [subnet_ownership_group(address, testing) for address in relay.addresses]
-    return [*subnets, b"family" + relay.family] if relay.family else subnets
+    return [*subnets, family_ownership_group(relay)] if relay.family else subnets
 
 
 def merge_votes(

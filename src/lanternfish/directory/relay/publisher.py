@@ -142,6 +142,8 @@ class RelayPublisher:
         self._periods = directory_client.periods
         self._identity = identity
         self._family = family
+        # Whether the relay is free to take the other side, if the authorities refuse its first choice.
+        self._may_switch_side = side is None
         if side:
             host.save_value(SAVED_SIDE_KEY, side.value.encode())
         if ip_address(address[0]).is_unspecified:
@@ -273,10 +275,25 @@ class RelayPublisher:
             return
         listed = self._listing()
         self._timer.set(now + (self._periods.probe if listed and self._ready else INITIAL_KNOCK_BACKOFF_S))
+        self._follow_side_of_subnet(now)
         self._choose_role(listed, now)
         for member in self._authorities():
             self._knock(member, listed, now)
         self._report(listed, now)
+
+    def _follow_side_of_subnet(self, now: float) -> None:
+        """Switches a relay that picked its own side, and has never served, if its subnet is on the other."""
+        if (
+            self._may_switch_side
+            and len(self._refusals({ListingRuling.OTHER_SIDE}))
+            >= self._directory_client.network.majority_size
+            and self._host.load_saved_value(SAVED_SERVED_SIDE_KEY) is None
+        ):
+            self._may_switch_side = False
+            other = next(side for side in Side if side is not self._relay.side)
+            self._set_own_record(replace(self._relay, side=other))
+            self._remember_side(SAVED_SIDE_KEY)
+            self.request_relisting(now)
 
     def _choose_role(self, listed: Relay | None, now: float) -> None:
         self._host.is_reachable = listed is not None and not listed.outbound_only
