@@ -154,6 +154,15 @@ def test_an_idle_daemon_contacts_nobody_and_then_only_the_side_that_it_uses(worl
     assert owner.client.user_node.directory_client.current.serial > listed.serial + 100
 
 
+def test_a_daemon_whose_only_share_is_paused_contacts_nobody(world, owner):
+    owner.call("pause", id=owner.share("tape").id)
+    world.sim.run(30)
+    contacted = set()
+    world.sim.taps.append(lambda sender, to, *_: contacted.add(to) if sender is owner.machine else None)
+    world.sim.run(60)
+    assert not contacted
+
+
 def test_a_seeder_contacts_download_side_relays_only_during_and_soon_after_downloads(world, owner, reader):
     def sides_spoken_to():
         sides = {

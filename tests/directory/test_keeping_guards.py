@@ -79,6 +79,26 @@ def test_a_user_who_wakes_after_two_days_asks_only_its_guards():
     assert seen and seen <= {relay.address for relay in federation.relays}
 
 
+@pytest.mark.parametrize("trouble", ["its own line", "its first three guards"])
+def test_a_user_who_has_heard_nothing_asks_no_authority_once_some_guard_answers(trouble):
+    federation = Federation(1, Weather(rtt=0.1), relays=12).settled()
+    sim, user = federation.sim, federation.user(Side.SEED)
+    sim.run(10)
+    client, seen = directory_client(user), set()
+    if trouble == "its own line":
+        user.cut()
+        # The line returns in the pause before a round in which the authorities are due to be asked.
+        sim.run_until(lambda: client._silent_rounds == 2, MINUTE)
+        user.heal()
+    else:
+        dead = {guard.address for guard in user.node.circuit_manager(Side.SEED).paths.refresh_guards(sim.now)}
+        sim.taps.append(lambda sender, to, *_: not (sender is user and to in dead))
+    sim.taps.append(lambda sender, to, *_: seen.add(to) if sender is user else None)
+    sim.run(MINUTE)
+    assert seen <= {relay.address for relay in federation.relays}
+    assert client.status(sim.now)["age_s"] < 30
+
+
 def test_authorities_that_are_offline_do_not_blame_the_relays_for_their_bandwidth_tests():
     federation = Federation(1, Weather(rtt=0.1)).settled()
     federation.sim.run(MINUTE)

@@ -136,6 +136,18 @@ def test_a_download_waits_and_says_why_while_the_home_seeds_through_every_seed_r
     scene.sim.run_until(lambda: reader.saved_at, 120)
 
 
+@pytest.mark.parametrize(("seed_relays", "is_sharing"), [(1, False), (3, True)])
+def test_a_node_that_may_download_at_any_time_keeps_a_relay_for_that(scene_with, seed_relays, is_sharing):
+    scene = scene_with(seed_relays)
+    mirror = scene.share() if is_sharing else scene.command(scene.world.seeder())
+    mirror.machine.node.keep_guards_only_for(list(Side), scene.sim.now)
+    scene.world.settle()
+    scene.sim.run(10)
+    reader = scene.get()
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+    assert not scene.next_to_both()
+
+
 def test_a_home_that_seeds_publicly_neither_waits_nor_makes_its_downloads_wait(scene_with):
     scene = scene_with(3)
     reader = scene.get()

@@ -513,14 +513,13 @@ class Client:
         self._downloading = downloading
         standing_by = now < self._circuits_ready_until and not self._suspension
         self.user_node.keep_circuits_ready(standing_by, now)
-        seeds = [
-            requests.seeder_visibility_of(transfer.request) for transfer in self.choices.transfers.values()
-        ]
+        active = [transfer for transfer in self.choices.transfers.values() if not transfer.paused]
+        seeds = [requests.seeder_visibility_of(transfer.request) for transfer in active]
         tasks = *self.transfers.values(), *self.one_shot_tasks.values()
         fetches = standing_by or any(task.is_running and task.needs_download_guards for task in tasks)
         sides = [Side.DOWNLOAD] * fetches + [Side.SEED] * any(seeds)
         public = "public" in seeds and "hidden" not in seeds
-        self.user_node.keep_guards_only_for(sides, now, public=public, downloading=downloading)
+        self.user_node.keep_guards_only_for(sides, now, public=public)
 
     def _periodic_reconcile(self, now: float) -> None:
         self._timer.set(now + RECONCILE_INTERVAL_S)

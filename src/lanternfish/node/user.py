@@ -49,7 +49,6 @@ class UserNode:
         self._circuits: dict[Side, CircuitManager] = {}
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
         self._seed_guards = SeedGuards(host, self.links, self.directory_client, self._is_downloading)
-        self._expects_download = False
         # The seeder's listeners, keyed by whether the listener is public and by its key slot.
         self._listeners: dict[tuple[bool, int], SeederListener] = {}
         self._sides: list[Side] | None = None
@@ -74,22 +73,20 @@ class UserNode:
             )
             self._circuits[side] = CircuitManager(self.host, self.links, paths, self._seed_guards)
             self._seed_guards.is_seeding |= seeding
+            self.directory_client.on_silence.append(paths.on_guards_silent)
         return self._circuits[side]
 
-    def keep_guards_only_for(
-        self, sides: list[Side], now: float, *, public: bool = False, downloading: bool = False
-    ) -> None:
+    def keep_guards_only_for(self, sides: list[Side], now: float, *, public: bool = False) -> None:
         """Fetches the consensus only from the guards of `sides`, and closes idle links to the other guards.
 
         Without this, an unused guard could keep its link to the user open for ever by pinging it. With no
-        sides, the node contacts nobody once it has a consensus. `public` says that the node seeds publicly,
-        and `downloading` that a download is running or about to start.
+        sides, the node contacts nobody once it has a consensus. `public` says that the node seeds publicly.
         """
         if sides and not self._sides:
             self.directory_client.note_path_selection(now)
         for side in self._sides or ():
             self._circuits[side].paths.used_at = -math.inf
-        self._sides, self._expects_download = sides, downloading
+        self._sides = sides
         in_use = self._sides_in_use(now)
         for side in Side:
             if side in in_use:
@@ -98,6 +95,7 @@ class UserNode:
                 for guard in self._circuits[side].paths.sampled_guards(now):
                     self.links.close_if_unused(guard.address, guard.key, now)
         self._seed_guards.is_seeding = Side.SEED in in_use
+        self._seed_guards.may_download = Side.DOWNLOAD in in_use
         self._hide_unless(public)
 
     def start_seeding(self, source: PieceSource, now: float, *, public: bool = False) -> Seeding:
@@ -219,12 +217,15 @@ class UserNode:
 
     def _guards(self, now: float) -> list[Relay] | None:
         """Returns the guards to ask for the consensus, or None if the node should contact nobody."""
-        selectors = [self._circuits[side].paths for side in self._sides_in_use(now)]
-        guards = [relay for paths in selectors for relay in paths.refresh_guards(now)]
-        is_idle = self._sides is not None and not selectors
-        if is_idle or (not guards and any(paths.are_all_guards_refused for paths in selectors)):
-            return None
-        return guards
+        sides = self._sides_in_use(now)
+        guards = self._circuits[Side.DOWNLOAD].paths.refresh_guards(now) if Side.DOWNLOAD in sides else []
+        if Side.SEED in sides:
+            own = self._seed_guards
+            # A request for the consensus must not be what takes a relay away from a download.
+            guards += own.claimed_guards if guards and own.is_hidden else own.paths.refresh_guards(now)
+            if not guards and own.paths.are_all_guards_refused:
+                return None
+        return guards if sides or self._sides is None else None
 
     def _hide_unless(self, public: bool) -> None:
         """Records whether the node seeds publicly. It does not, as long as any hidden seeding is open."""
@@ -233,8 +234,6 @@ class UserNode:
         )
 
     def _is_downloading(self, uri: Hashable | None) -> bool:
-        if uri is None and self._expects_download:
-            return True
         return any(download.fetch and uri in (None, download.uri) for download in self._downloads)
 
     def _seeder_secret(self, slot: int) -> bytes:

@@ -57,6 +57,7 @@ class SeedGuards:
         # contacts `seed` relays of other people's choosing, so it has nothing to keep from them.
         self.is_seeding = False
         self.is_hidden = True
+        self.may_download = False  # Whether a download could begin at any time, as in a mirror.
         self.download_waits = False  # Whether the latest search for a rendezvous point found all claimed.
         self._host = host
         self._links = links
@@ -76,6 +77,10 @@ class SeedGuards:
         paths.claim_guard = self._claim_guard
         return paths
 
+    @property
+    def claimed_guards(self) -> list[Relay]:
+        return [guard for guard, _ in self._guards.values()]
+
     def choose_rendezvous_point(self, downloading: PathSelector, now: float) -> Relay | None:
         """Chooses a relay at which to meet a public seeder, or returns None if there is none for now."""
         if self.is_seeding:
@@ -92,7 +97,7 @@ class SeedGuards:
 
     def is_in_use(self, relay: Relay) -> bool:
         """Whether this command seeds through a relay, or through a related one."""
-        return self.paths.is_related(relay, (guard for guard, _ in self._guards.values()))
+        return self.paths.is_related(relay, self.claimed_guards)
 
     def claim_rendezvous_point(self, circuit: Circuit, collection: Hashable, now: float) -> bool:
         """Keeps the home from seeding through a circuit's last hop until the collection has been fetched.
@@ -130,8 +135,9 @@ class SeedGuards:
 
     def _is_needed_by_download(self, guard: Relay) -> bool:
         """Whether seeding through this guard would leave a download of ours without any rendezvous point."""
-        listed, taken = self._directory_client.current, [guard, *(each for each, _ in self._guards.values())]
-        return self._is_downloading(None) and all(
+        listed, taken = self._directory_client.current, [guard, *self.claimed_guards]
+        # A download that has not begun yet never costs the node its only guard.
+        return (self._is_downloading(None) or (self.may_download and bool(self._guards))) and all(
             relay.side is not Side.SEED or self.paths.is_related(relay, taken)
             for relay in (listed.relays if listed else ())
         )

@@ -44,6 +44,8 @@ RELAY_POLL_SLOWDOWN_FACTOR = 3
 IDLE_POLL_SLOWDOWN_FACTOR = 2
 MIN_BUSY_BACKOFF_S, MAX_BUSY_BACKOFF_S = 4.0, 2 * MINUTE
 SILENT_ROUNDS_BEFORE_AUTHORITIES = 2
+# Even then the guards have this long to answer first, because the user's own line may have come back.
+GUARDS_HEAD_START_S = 2.0
 # A user who is on IPv6, where it has no guards, tries IPv4 again this often.
 RETRY_IPV4_WITHOUT_GUARDS_S = MINUTE
 # When an authority is too busy to serve the consensus, a relay asks this many other relays instead.
@@ -95,6 +97,9 @@ class DirectoryClient:
         self.on_part: list[Callable[[Link, ConsensusPart, float], None]] = []
         # Callbacks for each document that cannot be verified. They may raise `Malformed`.
         self.on_unusable_document: list[Callable[[bytes], None]] = []
+        # Callbacks for a round in which nobody answered. They receive the keys of the guards that were asked.
+        self.on_silence: list[Callable[[list[bytes], float], None]] = []
+        self._guards_asked: list[bytes] = []
         self.periods = timings_for_network(network)
         self.clock = NetworkClock(host)
         self._host = host
@@ -115,6 +120,8 @@ class DirectoryClient:
         # The requests that are fetching a large document, in the order of their first answers.
         self._large_requests: list[DirectoryRequest] = []
         self._sources_to_try: list[AddressAndKey] = []
+        # The authorities that a user will ask in the current round, if no guard has answered by then.
+        self._last_resorts: list[AddressAndKey] = []
         # The requests that a user has sent to authorities in the current round.
         self._at_authorities: list[DirectoryRequest] = []
         # The addresses of the sources that have answered in the current round.
@@ -308,6 +315,13 @@ class DirectoryClient:
         ]:
             self._was_refused_as_busy |= request.is_neighbour_busy
             self._finish(request, answered=False)
+        if self._last_resorts and (
+            now >= self._began + GUARDS_HEAD_START_S or not (self._requests or self._sources_to_try)
+        ):
+            if not self._answered_by:
+                self._sources_to_try += self._last_resorts
+                self._source_count += len(self._last_resorts)
+            self._last_resorts = []
         while self._sources_to_try and (
             self._asks_all_sources or not self._requests or now >= self._next_source_at
         ):
@@ -347,6 +361,7 @@ class DirectoryClient:
 
     def _begin_round(self, now: float) -> None:
         self._answered_by, self._tries_both_families = [], False
+        self._guards_asked, self._last_resorts = [], []
         self._sources_to_try = self._with_ipv4_addresses(self._sources(now))
         self._host.random.shuffle(self._sources_to_try)
         self._sources_to_try.sort(key=lambda source: source[0] == self._preferred)
@@ -355,8 +370,8 @@ class DirectoryClient:
             # an authority.
             del self._sources_to_try[1:]
         self._in_round, self._began, self._preferred = True, now, None
-        self._asks_all_sources = self._tries_both_families or not (self.caught_up and self.current)
-        self._asks_all_sources, self._has_rested = self._asks_all_sources or self._has_rested, False
+        is_returning, self._has_rested = self._has_rested or not (self.caught_up and self.current), False
+        self._asks_all_sources = is_returning or self._tries_both_families or bool(self._last_resorts)
         self._other_relays_asked, self._queue_length = False, math.inf
         self._answers, self._source_count = 0, len(self._sources_to_try)
 
@@ -366,10 +381,12 @@ class DirectoryClient:
         if self.current is None:
             return self._authorities_for_user()
         caches = [(relay.address, relay.key) for relay in self._caches(now) or ()]
-        # The guards are asked first even if the consensus is very old, because they may still be running.
-        stranded = self._silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES
-        if not caches or (stranded and now >= self._authorities_at):
-            return caches + self._authorities_for_user()
+        if not caches:
+            return self._authorities_for_user()
+        self._guards_asked = [key for _, key in caches]
+        if self._silent_rounds >= SILENT_ROUNDS_BEFORE_AUTHORITIES and now >= self._authorities_at:
+            self._last_resorts = self._with_ipv4_addresses(self._authorities_for_user())
+            self._host.random.shuffle(self._last_resorts)
         return caches
 
     def _authorities_for_user(self) -> list[AddressAndKey]:
@@ -496,6 +513,8 @@ class DirectoryClient:
         self._in_round, self._ended = False, now
         if self._answers and self.current:
             self.clock.note_nothing_newer(now)
+        for listener in self.on_silence if not self._answered_by else ():
+            listener(self._guards_asked, now)
         self._silent_rounds = 0 if self._answers else self._silent_rounds + 1
         self._was_refused_as_busy &= not self._answers
         self._busy_rounds = self._busy_rounds + 1 if self._was_refused_as_busy else 0

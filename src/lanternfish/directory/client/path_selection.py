@@ -220,6 +220,12 @@ class PathSelector:
         # guard is at fault.
         self._directory_client.refresh_soon(now)
 
+    def on_guards_silent(self, keys: list[bytes], now: float) -> None:
+        """Records that no guard answered a request for the consensus, so that the reserves get their turn."""
+        for guard in self._guard_sample.members:
+            if guard.key in keys:
+                self._guards.on_guard_failed(guard, now)
+
     def on_lane_failed(self, guard: Relay, now: float) -> None:
         """Takes a lane out of use after the seeder's own test found its middle relay dead or flooded.
 
