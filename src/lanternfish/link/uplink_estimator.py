@@ -320,9 +320,7 @@ class UplinkEstimator:
         return len(onsets) > 1 or not self._at_relay
 
     def _cut(self, evidence: list[DelaySample], now: float) -> None:
-        # A modem with a full buffer drops the excess, so its delay stops rising and it appears to carry
-        # everything that is sent. The capacity is therefore also capped by the fraction of cells that arrive.
-        capacity = min(self.rate * _arriving(evidence), _delivery_rate(evidence))
+        capacity = min(self.rate, _delivery_rate(evidence))
         queued_s = median(sample.queued_s for sample in evidence[-3:])
         # If the queue survived the previous drain, the rate at which cells left the modem during that drain
         # is a better estimate of the capacity.
@@ -332,6 +330,11 @@ class UplinkEstimator:
         queued = [sample for sample in draining if sample.queued_s > MIN_QUEUE_DELAY_S]
         if outlived and queued and queued[-1].sent_at - queued[0].sent_at > MIN_MEASURABLE_DRAIN_S / 2:
             capacity = min(capacity, _delivery_rate(queued))
+        # A modem with a full buffer drops the excess, so its delay stops rising and it appears to carry
+        # everything that is sent. The capacity is therefore also capped by the fraction of cells that arrive,
+        # unless the queue shrank during the last drain. The losses then date from before that drain.
+        if not (outlived and queued and queued[0].queued_s - queued[-1].queued_s > DEEP_QUEUE_DELAY_S):
+            capacity = min(capacity, self.rate * _arriving(evidence))
         if self._pressure < 0.5:
             # A saved rate may have been measured on a different uplink, so it does not limit the depth of the
             # first cut.
