@@ -53,3 +53,20 @@ A quiet circuit then used up its own credit, and waited in turn with the crowd.
 
 An attacker who opens circuits quickly can use up that allowance, and other new circuits then start with half the
 credit. Nobody has yet examined whether the allowance can be used to detect another user's new circuit.
+
+## Strict priority for quiet circuits
+
+That allowance is gone, because [credit alone failed in six ways](bugs/sim_one_users_bursts_delay_quiet_circuits.md).
+Every flow queue now starts with 8 cells of credit, and `link/quiet.py` puts quiet circuits ahead of the fair queue.
+
+- **Quiet** means under about three cells a second in both directions, and no burst of four. A circuit that exceeds that
+  is busy for ten seconds, or for as long as it keeps exceeding two cells a second. Both directions count, because the
+  acknowledgements of 2,000 downloads are each quieter than a ping a second.
+- **The order** is first in, first out up to about one cell a second. Circuits in their first five seconds come next,
+  then the rest by their rate, and then cells that carry no data.
+- **A quiet cell also waits in the fair queue,** and leaves by whichever turn comes first, so none starves.
+- **The bounds.** After a lead of 128 cells, quiet cells alternate with the others. At its guard, a user has at most
+  four cells in the first two ranks. Later relays make no such distinction between their neighbours, because the delay
+  would show from which relay a circuit comes.
+
+Many quiet circuits that send in the same instant still delay each other, by the time that it takes to send their cells.

@@ -82,7 +82,6 @@ def test_a_quiet_flow_queue_goes_ahead_of_flow_queues_that_never_use_up_their_cr
     assert max(delays(quiet, other)) < 0.095 + 0.02
 
 
-@pytest.mark.xfail(strict=True, reason="the first 32 new flow queues of each second outrank a quiet one")
 def test_a_quiet_flow_queue_goes_ahead_of_a_crowd_that_is_still_arriving_at_a_slow_relay():
     rig, relay, other = pair()
     quiet = rig.steady(relay, other, 1.5)

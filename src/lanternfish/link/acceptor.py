@@ -35,6 +35,12 @@ COOKIE_UPLINK_FRACTION = 0.2
 RESET_UPLINK_FRACTION = 0.02
 IDLE_PONG_UPLINK_FRACTION = 0.05
 
+# The answers to pings that all the links of one netblock may have sent ahead of the circuits. That is as many
+# as two links need when both suspect that this node is dead.
+PONGS_PER_NETBLOCK_PER_S = 24
+PONG_BURST_PER_NETBLOCK = 48
+MAX_PINGING_NETBLOCKS = 512  # Beyond this many, the netblock that has not pinged for longest is forgotten.
+
 COOKIE_ROTATION_PERIOD_S = 120
 
 # Stateless-reset tokens change at this interval, because anybody can collect them. Until it next rekeys, a
@@ -99,6 +105,7 @@ class LinkAcceptor:
         self._cookies_by_source = SharedRation(16)
         self._resets = TokenBucket(32)
         self._idle_pongs = TokenBucket(128)
+        self._pongs: dict[str, TokenBucket] = {}
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
         index = datagram[:SESSION_INDEX_SIZE]
@@ -154,6 +161,13 @@ class LinkAcceptor:
         """Sends a path challenge to an address that a link's neighbour may have moved to from `old`."""
         if self._proven_replies.try_take(self.source_at(old), self._cells_per_s(REPLY_UPLINK_FRACTION), now):
             self._uplink.send_handshake(cell, address, now)
+
+    def charge_ping(self, netblock: str, now: float) -> bool:
+        """Charges a ping to its netblock, and returns whether the answer may go ahead of the circuits."""
+        bucket = self._pongs.pop(netblock, None) or TokenBucket(PONG_BURST_PER_NETBLOCK)
+        self._pongs[netblock] = bucket
+        evict_oldest_entries(self._pongs, MAX_PINGING_NETBLOCKS)
+        return bucket.try_take(PONGS_PER_NETBLOCK_PER_S, now)
 
     def may_answer_idle_ping(self, address: Address, now: float) -> bool:
         """Whether the rate limit allows answering a ping on a link that carries no circuits."""

@@ -166,7 +166,8 @@ class SealedLink(Link):
         elif kind <= CellKind.MESSAGE:
             self._deliver(head, cell[_BODY_AT:], now)
         elif kind == CellKind.PING:
-            self._answer_ping(now)
+            if self._pongs.try_take(MAX_PONGS_PER_S, now):
+                self._answer_ping(now)
         elif kind == CellKind.CLOSE:
             self._end(now)
         elif kind != CellKind.PONG:
@@ -208,8 +209,7 @@ class SealedLink(Link):
         self._ping_timeout = MIN_PING_TIMEOUT_S
 
     def _answer_ping(self, now: float) -> None:
-        if self._pongs.try_take(MAX_PONGS_PER_S, now):
-            self._control.push(CellKind.PONG, b"", now)
+        self._control.push(CellKind.PONG, b"", now)
 
     def _seal(self, head: int, body: bytes) -> bytes:
         session = self._session

@@ -4,18 +4,20 @@ The shaper sends just below the uplink's real capacity, so that cells queue here
 scheduler is start-time fair queueing: each flow queue has a tag in virtual time, the flow queue with the
 lowest tag is served next, and sending a cell advances that tag by the inverse of the flow queue's weight. A
 flow queue that was idle rejoins slightly behind the current virtual time, so its first cells go ahead of all
-bulk traffic, however much there is.
+bulk traffic, however much there is. Virtual time stands still while many flow queues spend such credit, so
+the cells of quiet circuits do not rely on it: `link/quiet.py` sends them ahead of the fair queue.
 """
 
 import heapq
 import itertools
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Protocol
 
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, CellKind
+from lanternfish.link.quiet import LAST_RANK, MAX_QUIET_LEAD_CELLS, Activity, QuietQueue
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
@@ -24,13 +26,13 @@ from lanternfish.wire import Address
 # rate. If all had equal credit, bulk flows just below the fair rate would get the same priority as sparse
 # flows, and would delay them.
 MIN_CREDIT_CELLS, MAX_CREDIT_CELLS = 8, 16
-# Between two updates of the rate statistics, only this many new flow queues start with full credit. The rest
-# start with the least, and may gain CREDIT_GROWTH_CELLS at each update. Otherwise thousands of bulk circuits
-# that start together would all rank with the established sparse flows, and delay them by seconds.
-NEW_FLOWS_WITH_FULL_CREDIT = 32
+# A flow queue starts with the least credit, and gains at most this much at each update of the rate
+# statistics. Otherwise bulk circuits that start together would rank with the established sparse flows.
 CREDIT_GROWTH_CELLS = 1
 # A flow queue that rejoins with more credit than this is served without waiting for the next batch.
 SPARSE_FLOW_CREDIT_CELLS = 10
+# Quiet cells count towards a flow queue's fair share, but leave it at most this far behind the others.
+MAX_QUIET_DEBT_CELLS = 2
 # A flow queue's average rate is smoothed over about this many updates of the rate statistics.
 FLOW_RATE_AVERAGING_UPDATES = 4
 
@@ -110,14 +112,16 @@ class FlowQueue:
         "_cells",
         "_circuit",
         "_credit",
-        "_credit_limit",
         "_link",
         "_recent",
         "_scheduled",
         "_tag",
         "_uplink",
+        "activity",
         "head_start",
+        "reverse_activity",
         "source",
+        "user",
         "weight",
     )
 
@@ -126,6 +130,11 @@ class FlowQueue:
         self.weight = 1.0
         # Additional credit, in cells, that does not depend on how much this flow queue sends.
         self.head_start = 0
+        # The user whose cells these are, if that user is our neighbour. Circuits that come from other relays
+        # have none, because delays would otherwise show which circuits come from the same relay.
+        self.user: Hashable = None
+        # A relay replaces `reverse_activity` with that of the same circuit's other direction.
+        self.activity = self.reverse_activity = Activity()
         self._uplink = uplink
         self._link = link
         self._circuit = circuit_id
@@ -138,7 +147,7 @@ class FlowQueue:
         # A decaying count of the cells sent, which is halved at each update of the rate statistics.
         self._recent = 0.0
         self._average_rate = 0.0  # The smoothed sending rate, in cells per second.
-        self._credit = self._credit_limit = uplink._grant_initial_credit()
+        self._credit: float = MIN_CREDIT_CELLS
 
     def push(self, kind: CellKind, body: bytes, now: float, circuit_id: int = 0) -> None:
         """Sends or queues a cell.
@@ -149,7 +158,9 @@ class FlowQueue:
         head = kind << CELL_KIND_SHIFT | self._circuit | circuit_id
         if not self._link.is_open:
             self._link.hold_until_open(self, (kind, body, circuit_id))
-        elif uplink._idle and uplink._free_at <= now:
+            return
+        self.activity.count_cell(now)
+        if uplink._idle and uplink._free_at <= now:
             uplink._send(self, head, body, now)
         else:
             uplink._enqueue(self, head, body, now)
@@ -158,6 +169,10 @@ class FlowQueue:
     def queued_cell_count(self) -> int:
         """The number of pushed cells that are still in this queue."""
         return len(self._cells)
+
+    def pair_with(self, reverse: "FlowQueue") -> None:
+        """Makes this the other direction of the circuit that `reverse` belongs to."""
+        self.reverse_activity, reverse.reverse_activity = reverse.activity, self.activity
 
     def wake(self, now: float) -> None:
         if not self._link.is_open:
@@ -189,13 +204,14 @@ class Uplink:
         self._most_queued: float = MAX_QUEUED_CELLS
         self._heap: list[tuple[float, int, FlowQueue]] = []
         self._order = itertools.count()
+        self._quiet: QuietQueue[FlowQueue] = QuietQueue()
+        self._quiet_lead = 0  # How many more quiet cells than other cells were sent while both were waiting.
         self._virtual = 0.0
         self._handshakes: deque[tuple[bytes, Address]] = deque()
         self._idle = True  # Whether nothing is queued, in which case a new cell may bypass the scheduler.
         self._free_at = -math.inf  # The earliest time at which the shaper allows the next cell to be sent.
         self._timer = host.timer(self._serve)
         self._active: list[FlowQueue] = []
-        self._new_flow_count = 0  # The number of flow queues created since the last update of the statistics.
         # The recent rates of the active flow queues, in cells per second and in ascending order.
         self._flow_queue_rates: list[float] = []
         # Measured rates near one cell per second are mostly noise. While the uplink stays busy, however,
@@ -243,7 +259,7 @@ class Uplink:
         return self.fair_rate(now) < CROWDED_BELOW_FAIR_CELLS_PER_S
 
     def send_handshake(self, datagram: bytes, address: Address, now: float) -> None:
-        """Sends a handshake datagram ahead of all flow queues.
+        """Sends a handshake datagram ahead of the fair queue.
 
         Because of that priority, callers must limit how many such datagrams an untrusted peer can trigger.
         """
@@ -259,10 +275,6 @@ class Uplink:
         while self.queued > self._most_queued:
             self._shed()
 
-    def _grant_initial_credit(self) -> float:
-        self._new_flow_count += 1
-        return MAX_CREDIT_CELLS if self._new_flow_count <= NEW_FLOWS_WITH_FULL_CREDIT else MIN_CREDIT_CELLS
-
     def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         cells = flow_queue._cells
         while len(cells) > NEWEST_CELLS_NEVER_DROPPED and cells[0][0] < now - MAX_QUEUE_DELAY_S:
@@ -273,6 +285,12 @@ class Uplink:
         self.queued += 1
         if not flow_queue._scheduled:
             self._schedule(flow_queue, now)
+        rank = flow_queue.activity.rank(flow_queue.reverse_activity, now)
+        # Thousands of DESTROY cells are sent at once when a neighbour is lost, and nobody waits for them.
+        # Other cells that carry no data rank last, because every download begins with dozens of them.
+        if rank is not None and (kind := head >> CELL_KIND_SHIFT) != CellKind.DESTROY:
+            self._quiet.add(flow_queue, rank if kind == CellKind.DATA else LAST_RANK, flow_queue.user)
+            self._timer.set_no_later_than(max(now, self._free_at))
         if self.queued > self._most_queued:
             self._shed()
 
@@ -307,10 +325,10 @@ class Uplink:
             self._timer.set(max(now, self._free_at))
 
     def _serve(self, now: float) -> None:
-        heap = self._heap
+        heap, quiet = self._heap, self._quiet.turns
         for _ in range(CELLS_PER_TURN):
-            if not heap and not self._handshakes:
-                self._idle = True
+            if not heap and not quiet and not self._handshakes:
+                self._idle, self._quiet_lead = True, 0
                 # Nothing is queued, so advance virtual time to give every flow queue its full credit again.
                 self._virtual += MAX_CREDIT_CELLS + 1
                 return
@@ -322,13 +340,31 @@ class Uplink:
                 self._timer.set(max(self._free_at, now + (0 if turn else MIN_SEND_BATCH_INTERVAL_S)))
                 self.estimator.on_shaper_delay(max(self._timer.due - now, turn) + self._host.lag, now)
                 return
+            if quiet and (self._quiet_lead < MAX_QUIET_LEAD_CELLS or not (heap or self._handshakes)):
+                self._serve_quiet(self._quiet.pop(), now)
+                continue
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())
                 self._free_at = max(self._free_at, now - self.estimator.burst_s) + self.estimator.spacing
                 self.sent_cells += 1
+                self._quiet_lead = max(0, self._quiet_lead - 1)
+                continue
+            tag, _, flow_queue = heapq.heappop(heap)
+            if flow_queue._tag > tag and flow_queue._cells:  # A quiet turn has taken the place of this one.
+                heapq.heappush(heap, (flow_queue._tag, next(self._order), flow_queue))
             else:
-                self._serve_flow_queue(heapq.heappop(heap)[2], now)
+                self._serve_flow_queue(flow_queue, now)
         self._timer.set(now + 1e-6)
+
+    def _serve_quiet(self, flow_queue: FlowQueue, now: float) -> None:
+        # A quiet cell also waits in the fair queue, which may have sent it already.
+        if flow_queue._cells and flow_queue._link.is_open:
+            _, head, body = flow_queue._cells.pop(0)
+            self.queued -= 1
+            self._quiet_lead = min(self._quiet_lead + 1, MAX_QUIET_LEAD_CELLS)
+            self._send(flow_queue, head, body, now)
+            if flow_queue._tag < self._virtual + MAX_QUIET_DEBT_CELLS:
+                flow_queue._tag += 1 / flow_queue.weight
 
     def _serve_flow_queue(self, flow_queue: FlowQueue, now: float) -> None:
         if not flow_queue._link.is_open:
@@ -345,6 +381,8 @@ class Uplink:
         elif not flow_queue._cells:  # The source may have pushed a cell instead of returning one.
             flow_queue._scheduled = False
             return
+        if self._quiet_lead:
+            self._quiet_lead -= 1
         if flow_queue._tag > self._virtual:
             self._virtual = flow_queue._tag
         flow_queue._tag += 1 / flow_queue.weight
@@ -367,7 +405,6 @@ class Uplink:
 
     def _update_stats(self, now: float) -> None:
         self.estimator.on_tick(now)
-        self._new_flow_count = 0
         for flow_queue in self._active:
             flow_queue._recent = flow_queue._recent / 2 if flow_queue._recent > MIN_ACTIVE_FLOW_CELLS else 0
         self._active = [flow_queue for flow_queue in self._active if flow_queue._recent]
@@ -392,8 +429,7 @@ class Uplink:
             ) / FLOW_RATE_AVERAGING_UPDATES
             used_fraction = min(1, flow_queue._average_rate / fair_rate / flow_queue.weight)
             deserved = MAX_CREDIT_CELLS - (MAX_CREDIT_CELLS - MIN_CREDIT_CELLS) * used_fraction
-            flow_queue._credit_limit = min(MAX_CREDIT_CELLS, flow_queue._credit_limit + CREDIT_GROWTH_CELLS)
-            flow_queue._credit = min(deserved, flow_queue._credit_limit)
+            flow_queue._credit = min(deserved, flow_queue._credit + CREDIT_GROWTH_CELLS)
         if self._active:
             self._stats_timer.set(now + FLOW_STATS_INTERVAL_S)
         self._save_rate()

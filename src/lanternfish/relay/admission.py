@@ -195,6 +195,8 @@ class AdmissionControl:
         source.hops[hop] = None
         if source.limits is PER_RELAY_CIRCUIT_LIMITS:
             self._relayed[hop] = None
+        else:
+            hop.charge_to(source)
         if len(source.hops) > len(self._largest[source.limits].hops):
             self._largest[source.limits] = source
 

@@ -45,6 +45,8 @@ class ForwardingHop(Hop):
         outbound = OutboundCircuit(self._backward, self._lose_next)
         self._next_id = outbound.attach_to_link(next_link, self._table.host.random, silent=is_guard)
         self._next_flow_queue = next_link.create_flow_queue(self._next_id)
+        self._next_flow_queue.user = self._flow_queue.user
+        self._next_flow_queue.pair_with(self._flow_queue)
         if handshake.rtt is None:
             handshake.waiting += (self._proceed,)
         else:

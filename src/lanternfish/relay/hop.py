@@ -4,6 +4,7 @@ A hop has no timer. It retransmits only in response to the originator's retransm
 periodically removes abandoned hops.
 """
 
+from collections.abc import Hashable
 from typing import Protocol
 
 from lanternfish.crypto import CellDecryptor, CellEncryptor
@@ -83,6 +84,10 @@ class Hop:
         self._opener: CellDecryptor | None = None
         self._sealer: CellEncryptor | None = None
         link.circuits[circuit_id] = self
+
+    def charge_to(self, user: Hashable) -> None:
+        """Names the user whose circuit this is, so that the uplink can rank that user's bursts last."""
+        self._flow_queue.user = user
 
     def on_cell(self, kind: CellKind, body: bytes, now: float) -> None:
         if kind is DATA_CELL_KIND:

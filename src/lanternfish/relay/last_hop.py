@@ -43,6 +43,10 @@ class LastHop(Hop):
         if self._sealer is not None:
             self._flow_queue.push(DATA_CELL_KIND, self._sealer.seal(inner), now)
 
+    def splice(self, other: "LastHop") -> None:
+        self.partner, other.partner = other, self
+        self._flow_queue.pair_with(other._flow_queue)
+
     def hang_up(self, now: float) -> None:
         self.end = None
         if self._proposed is None:
@@ -90,7 +94,7 @@ class ServiceEnd:
 
     def splice(self, other: CircuitEnd) -> None:
         assert isinstance(other, ServiceEnd)
-        self._hop.partner, other._hop.partner = other._hop, self._hop
+        self._hop.splice(other._hop)
 
     def close(self, now: float) -> None:
         self.forget_service()
