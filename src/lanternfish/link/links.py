@@ -10,6 +10,7 @@ from lanternfish.host import Host, TokenBucket, budget, no_op_callback
 from lanternfish.link import handshake
 from lanternfish.link.acceptor import LinkAcceptor
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE, CellKind
+from lanternfish.link.downlink_meter import DownlinkMeter
 from lanternfish.link.incoming import IncomingLink
 from lanternfish.link.link import Link, LoopbackLink
 from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR
@@ -67,6 +68,7 @@ class Links:
         self.uplink = Uplink(
             host, UplinkEstimator(ceiling, self._ping_other_neighbours, at_relay=at_relay), at_relay=at_relay
         )
+        self.downlink = DownlinkMeter(self.uplink)
         self.on_unknown_circuit: Callable[[Link, CellKind, int, bytes, float], None] = (
             self._drop_unknown_circuit
         )
@@ -112,6 +114,7 @@ class Links:
         )
 
     def receive(self, datagram: bytes, source: Address, now: float) -> None:
+        self.downlink.arrived_bytes += len(datagram)
         if len(datagram) != sizes.CELL_SIZE:
             if not (self._acceptor and self._acceptor.answer_probe(datagram, source, now)):
                 self.host.drops["wrong size"] += 1

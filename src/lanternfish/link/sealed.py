@@ -21,6 +21,7 @@ from lanternfish.link.cell import (
     TIMESTAMP_FLAG,
     CellKind,
 )
+from lanternfish.link.downlink_meter import DownlinkMeter
 from lanternfish.link.link import Link, LinkDispatcher
 from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR, DelayMeter, LossMeter
 from lanternfish.link.session import Session
@@ -79,6 +80,8 @@ class LinkTable(LinkDispatcher, Protocol):
     """The parts of a node's link table that an encrypted link uses."""
 
     uplink: Uplink
+    downlink: DownlinkMeter
+    is_user: bool
     by_index: dict[bytes, tuple["SealedLink", Session]]
     testing: bool
 
@@ -250,7 +253,11 @@ class SealedLink(Link):
         if stamped := head >= TIMESTAMP_FLAG:
             self._losses.outward = head >> LOSS_SHIFT & LOSS_MASK
             self._losses.update_inbound_loss(self._session.opener.number, self._heard)
-        if echo := self.meter.read(report, stamped, now):
+        echo = self.meter.read(report, stamped, now)
+        if stamped and not self._table.is_user:
+            inward_s = self.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag
+            self._table.downlink.on_delay(self.netblock, inward_s, now)
+        if echo:
             sent_at, sent_cells, queued_s = echo
             # The echoed timestamp had to wait for a cell to carry it, so the sample is only an upper bound on
             # the round-trip time.

@@ -22,10 +22,14 @@ from typing import NamedTuple
 
 from lanternfish.host import TokenBucket, evict_oldest_entries
 from lanternfish.link.cell import CELL_WIRE_BYTES
+from lanternfish.link.creep import Creep, creep_fraction
 
 USABLE_FRACTION_OF_RATE_LIMIT = (
     0.98  # The rate never exceeds this fraction of the configured bandwidth ceiling.
 )
+# A relay sends at most this fraction of its downlink's capacity. The downlink is taken to be at least as fast
+# as the uplink, so a false measurement cannot cost more than the remaining fraction.
+USABLE_FRACTION_OF_DOWNLINK = 0.6
 # The initial rate when no ceiling is configured and no rate was saved by an earlier run.
 INITIAL_UPLINK_BYTES_PER_S = 500_000.0
 MIN_UPLINK_BYTES_PER_S = 32_000.0
@@ -156,12 +160,19 @@ class UplinkEstimator:
         self._best = ceiling or INITIAL_UPLINK_BYTES_PER_S
         self._growth_s = 0.0  # The seconds of growth since the last cut.
         self._first_rate = self._best
+        self._downlink = math.inf
+        self._creep = Creep(0.0)
         self._set(self._best)
 
     def set_ceiling(self, ceiling: float | None) -> None:
         self.ceiling = ceiling
         self._best = ceiling or self._best
         self._set(self.rate)
+
+    def set_downlink_capacity(self, capacity: float) -> None:
+        if capacity != self._downlink:
+            self._downlink = capacity
+            self._set(self.rate)
 
     @property
     def proven_rate(self) -> float | None:
@@ -223,7 +234,9 @@ class UplinkEstimator:
 
     def _set(self, rate: float) -> None:
         self.rate = min(
-            max(rate, MIN_UPLINK_BYTES_PER_S / 2), USABLE_FRACTION_OF_RATE_LIMIT * (self.ceiling or math.inf)
+            max(rate, MIN_UPLINK_BYTES_PER_S / 2),
+            USABLE_FRACTION_OF_RATE_LIMIT * (self.ceiling or math.inf),
+            USABLE_FRACTION_OF_DOWNLINK * max(self._downlink, self._best),
         )
         self.spacing = CELL_WIRE_BYTES / self.rate  # The interval between cells, in seconds.
         self.burst_s = min(max(SHAPER_BURST_CELLS * self.spacing, MIN_BURST_S), MAX_BURST_S)
@@ -257,9 +270,19 @@ class UplinkEstimator:
             return
         if now - self._reported_at > DELAY_REPORT_TIMEOUT_S:
             return
-        self._growth_s += seconds * (2 if self._growth_s > FAST_GROWTH_AFTER_S else 1)
-        climbed_s = min(self._growth_s, max(GROWTH_PLATEAU_START_S, self._growth_s - GROWTH_PLATEAU_LENGTH_S))
-        fraction = RATE_FRACTION_AFTER_CUT + LINEAR_GROWTH * climbed_s + QUARTIC_GROWTH * climbed_s**4
+        if self._at_relay:
+            self._growth_s += seconds
+            delays = ((sample.sent_at, sample.neighbour, sample.queued_s) for sample in self._samples)
+            if self._pressure >= 0.5 and self._creep.turns_back(delays, self._growth_s):
+                self._capacity = self._creep.capacity_at_turn(self._capacity, self._growth_s)
+                self._growth_s = 0.0
+            fraction = creep_fraction(self._growth_s)
+        else:
+            self._growth_s += seconds * (2 if self._growth_s > FAST_GROWTH_AFTER_S else 1)
+            climbed_s = min(
+                self._growth_s, max(GROWTH_PLATEAU_START_S, self._growth_s - GROWTH_PLATEAU_LENGTH_S)
+            )
+            fraction = RATE_FRACTION_AFTER_CUT + LINEAR_GROWTH * climbed_s + QUARTIC_GROWTH * climbed_s**4
         self._set(self._capacity * fraction)
         if fraction > RESTART_SEARCH_CAPACITY_FACTOR:
             self._capacity = None
@@ -358,6 +381,7 @@ class UplinkEstimator:
         self._best = self.ceiling or max(BEST_RATE_DECAY * self._best, capacity)
         self._growth_s = 0.0
         self._doubt = None
+        self._creep = Creep(capacity)
         self._samples.clear()
         self._drain_samples.clear()
         self.cuts += 1

@@ -1,0 +1,18 @@
+# The first seconds of fast downloads can fill a relay's downlink
+
+**How it showed.** On relays with 50 Mbit/s in each direction, a fast download kept up to 250 ms of queue in the relays'
+downlinks for its first two or three seconds.
+
+**Cause.** A relay [learns its downlink's capacity](sim_one_download_fills_a_symmetric_line.md) only by seeing it full,
+and a sender hears of a queue only a round trip later. By reasoning, the same happens when a measurement expires, when
+many established users start downloads in the same second, and for longer on a downlink that is much slower than
+`--upload`.
+
+**Fix.** Open.
+
+**Test.** `test_the_start_of_a_download_on_symmetric_lines` in `tests/promises/test_provoked_crowds.py`.
+
+**Cost.** None.
+
+**Failed attempts.** Limiting the relay in advance left a peak of 98 ms at 80% of the downlink, and 51 ms at 60%. With
+lower pacing gains as well, 80% left 81 ms. A limit in advance would also slow every relay whose downlink is ample.

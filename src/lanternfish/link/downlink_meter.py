@@ -1,0 +1,70 @@
+"""Measures a relay's downlink, so that the relay can keep its queue out of that downlink.
+
+A relay receives about as much as it sends. Senders probe for more in bursts, and a burst that exceeds the
+downlink waits there, first in, first out, where the fair queue cannot help quiet circuits. A relay whose
+downlink is hardly faster than its uplink therefore sends less, which leaves the downlink room for the bursts.
+
+A queue in the downlink delays the cells of every neighbour, and while that queue stands, datagrams arrive at
+exactly the downlink's capacity.
+"""
+
+import math
+from statistics import median_high
+
+from lanternfish.link.cell import CELL_WIRE_BYTES
+from lanternfish.link.uplink import Uplink
+from lanternfish.link.uplink_estimator import MIN_QUEUE_DELAY_S, REPORTS_OUTVOTED_BY_A_DENIAL
+from lanternfish.wire.sizes import CELL_SIZE
+
+# The arrival rate is measured over at least this many seconds. A queue counts only if it stands throughout.
+DOWNLINK_WINDOW_S = 0.2
+# Delays in the first part of a window are no evidence of a queue, because a pause of the relay's own process
+# ends a window, and the cells that waited for the process then arrive at once.
+CATCH_UP_S = 0.05
+MIN_WITNESSES = 3  # The delay on fewer neighbours' links may come from their own uplinks, or be a lie.
+MAX_WITNESSES = 64  # Further neighbours are left out until the next window.
+# A measurement is forgotten after this many seconds, because the household may have been using the line.
+DOWNLINK_MEMORY_S = 300.0
+# A queue counts only while the relay both receives and sends this fraction of its uplink's rate. Otherwise
+# the downlink is full of something that the relay does not forward, and sending less would not help.
+BUSY_UPLINK_FRACTION = 0.75
+
+
+class DownlinkMeter:
+    """Derives the capacity of the downlink from the delays of arriving cells, and limits the uplink."""
+
+    def __init__(self, uplink: Uplink) -> None:
+        self.arrived_bytes = 0  # The payload of the datagrams received in this window, which `Links` counts.
+        self._uplink = uplink
+        self._sent_before = 0  # The uplink's total of bytes sent when this window began.
+        self._capacity = math.inf  # In bytes per second. It is infinite until the downlink has been full.
+        self._began_at = self._measured_at = -math.inf
+        self._began_late = False  # Whether delayed cells arrived in the first CATCH_UP_S of this window.
+        self._delays: dict[str, tuple[float, float]] = {}  # Each neighbour's least and greatest delay.
+
+    def on_delay(self, neighbour: str, queued_s: float, now: float) -> None:
+        """Records how long a cell was queued on its way from a neighbour."""
+        if now < self._began_at + CATCH_UP_S:
+            self._began_late |= queued_s > MIN_QUEUE_DELAY_S
+        elif known := self._delays.get(neighbour):
+            self._delays[neighbour] = min(known[0], queued_s), max(known[1], queued_s)
+        elif len(self._delays) < MAX_WITNESSES:
+            self._delays[neighbour] = queued_s, queued_s
+        if now >= self._began_at + DOWNLINK_WINDOW_S:
+            self._conclude(now - self._began_at, now)
+            self._uplink.estimator.set_downlink_capacity(self._capacity)
+            self.arrived_bytes, self._sent_before = 0, self._uplink.sent_bytes
+            self._began_at, self._began_late, self._delays = now, False, {}
+
+    def _conclude(self, seconds: float, now: float) -> None:
+        rate = self.arrived_bytes * CELL_WIRE_BYTES / CELL_SIZE / seconds
+        if now > self._measured_at + DOWNLINK_MEMORY_S:
+            self._capacity = math.inf
+        delays = self._delays.values()
+        delayed = sum(least > MIN_QUEUE_DELAY_S for least, _ in delays)
+        if delayed >= MIN_WITNESSES and delayed > REPORTS_OUTVOTED_BY_A_DENIAL * (len(delays) - delayed):
+            sent = self._uplink.sent_bytes - self._sent_before
+            if min(sent / seconds, rate) > BUSY_UPLINK_FRACTION * self._uplink.rate:
+                self._capacity, self._measured_at = rate, now
+        elif not self._began_late and median_high(greatest for _, greatest in delays) <= MIN_QUEUE_DELAY_S:
+            self._capacity = max(self._capacity, rate)

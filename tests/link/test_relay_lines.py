@@ -1,0 +1,93 @@
+"""A relay keeps the queue out of its modem, in both directions, without taking one party's word."""
+
+import math
+
+import pytest
+
+from lab import MBIT
+from lab.rigs.link import LinkTestbed, cells_per_second, neighbours
+from lanternfish.link.downlink_meter import DOWNLINK_MEMORY_S
+from lanternfish.link.uplink_estimator import USABLE_FRACTION_OF_DOWNLINK
+
+LOSSY = {"rtt": (0.08, 0.3), "loss": 0.03, "jitter": 0.005}
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_relay_on_a_slower_line_probes_it_without_filling_its_modem(seed):
+    rig = LinkTestbed(seed, **LOSSY)
+    relay = rig.relay(5, up=4.5 * MBIT)
+    for other in neighbours(rig, relay, 10):
+        rig.bulk(relay, other)
+    rig.run(20)
+    rates, queues = zip(
+        *((rig.mbit_sent(relay, 0.1), relay.up.delay(rig.now)) for _ in range(400)), strict=True
+    )
+    assert max(queues) < 0.025  # An echo waits there twice.
+    assert sum(rates) / len(rates) > 0.97 * 4.5
+
+
+def relay_with_senders(down_mbit, busy=True):
+    """Returns a relay of 5 Mbit/s, and five neighbours that each send it a little."""
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(5, up=5 * MBIT, down=down_mbit * MBIT)
+    senders = [rig.relay(100) for _ in range(5)]
+    for sender in senders:
+        rig.steady(sender, relay, 20)
+    if busy:
+        rig.bulk(relay, rig.relay(100))
+    rig.run(3)
+    return rig, relay, senders
+
+
+def send_for_a_second(rig, sender, relay, mbit):
+    end = rig.steady(sender, relay, cells_per_second(mbit))
+    rig.run(1)
+    end.timer.cancel()
+    rig.run(1)
+
+
+def test_a_relay_whose_downlink_was_full_leaves_it_room_for_a_while():
+    rig, relay, _ = relay_with_senders(6)
+    sender = rig.relay(100)
+    rig.steady(sender, relay, 1)
+    rig.run(1)
+    send_for_a_second(rig, sender, relay, 10)
+    assert relay.node.links.uplink.rate == pytest.approx(USABLE_FRACTION_OF_DOWNLINK * 6 * MBIT, rel=0.1)
+    relay.node.links.downlink._measured_at -= DOWNLINK_MEMORY_S
+    rig.run(3)
+    assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
+
+
+@pytest.mark.parametrize(
+    "trouble", ["flood of an ample line", "flood of an idle relay", "two liars", "pauses"]
+)
+def test_other_delays_on_the_way_in_do_not_slow_a_relay(trouble):
+    idle = trouble == "flood of an idle relay"
+    rig, relay, senders = relay_with_senders(10 if trouble == "flood of an ample line" else 5, not idle)
+    if trouble == "two liars":
+        for liar in senders[:2]:
+            liar.node.links.connect(relay.address, relay.key.public, rig.now).meter._zero -= 200
+        rig.run(2)
+    elif trouble == "pauses":
+        for _ in range(10):
+            relay.pause()
+            rig.after(0.25, relay.resume)
+            rig.run(0.93)
+    else:
+        send_for_a_second(rig, senders[0], relay, 20)
+    assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
+
+
+def test_a_pause_of_every_process_is_not_taken_for_a_full_downlink():
+    rig = LinkTestbed(rtt=0.45)
+    relay = rig.relay(5, up=5 * MBIT)
+    rig.bulk(relay, rig.relay(100))
+    for _ in range(5):
+        rig.steady(rig.relay(100), relay, cells_per_second(1))
+    rig.run(3)
+    for _ in range(10):
+        for machine in rig.machines.values():
+            machine.pause()
+            rig.after(0.3, machine.resume)
+        rig.run(1.93)
+    assert relay.node.links.downlink._capacity == math.inf
