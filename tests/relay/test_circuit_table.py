@@ -418,3 +418,13 @@ def test_a_user_who_came_during_a_flood_from_many_addresses_is_served_soon_after
         table.forget_idle_sources(now)
         answers.append(table.admit_or_refuse(reader, now))
     assert all(isinstance(answer, admission.CircuitSource) for answer in answers[15:])
+
+
+def test_new_users_share_a_limit_that_spares_their_first_circuits_and_established_users(monkeypatch):
+    monkeypatch.setattr(admission, "NEW_USERS_HANDSHAKES_PER_CELL", 1e-9)
+    monkeypatch.setattr(admission, "NEW_USERS_HANDSHAKE_BURST", 1)
+    bed = CircuitTestbed()
+    assert still_open(many(bed, 20)) == admission.UNPACED_CIRCUITS_PER_USER + 1
+    assert still_open(many(bed, 20, bed.add_user("other"))) == admission.UNPACED_CIRCUITS_PER_USER
+    bed.sim.run(admission.NEW_USER_S)
+    assert still_open(many(bed, 20)) == 20

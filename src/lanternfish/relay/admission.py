@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from enum import Enum
 
 from lanternfish.host import Host, TokenBucket, budget
-from lanternfish.link import CELL_WIRE_BYTES, Link, Links, Source
+from lanternfish.link import CELL_WIRE_BYTES, Link, Links, SharedRation, Source
 from lanternfish.relay.hop import Hop
 
 # The most circuits that one relay carries. lab/benchmarks/circuit_flood.py measures the memory that they use.
@@ -65,6 +65,16 @@ PER_RELAY_CIRCUIT_LIMITS = SourceLimits(
 ALL_RELAYS_HANDSHAKES_PER_CELL = 0.09
 ALL_RELAYS_HANDSHAKE_BURST = 500
 
+# All new users together may likewise make this many handshakes per cell of uplink capacity. A connection's
+# first round trip is sent blind, so a crowd that was admitted at once would fill the next relays' downlinks.
+NEW_USERS_HANDSHAKES_PER_CELL = 0.03
+NEW_USERS_HANDSHAKE_BURST = 256
+# A user is new for this long. Anybody can watch a shared limit, so if it covered a hidden seeder, a peer
+# could make that seeder build circuits and see at which guard the limit tightened.
+NEW_USER_S = 30.0
+# A user's first few circuits are exempt, so that other users cannot take them away.
+UNPACED_CIRCUITS_PER_USER = 4
+
 # A full circuit table treats all other relays alike, unless one relay holds more than this fraction of the
 # table. Otherwise an attacker could fill the table of a seeder's middle relay, and identify the seeder's
 # guard by which circuits are refused.
@@ -104,6 +114,7 @@ class CircuitRefusal(Enum):
     SOURCE_HOPS = "too many from one source"
     SOURCE_RATE = "too fast from one source"
     RELAYS_RATE = "too fast from all relays"
+    USERS_RATE = "too fast from new users"
 
 
 OrderedHopSet = dict[Hop, None]  # An ordered set of a relay's circuits, oldest first.
@@ -116,6 +127,15 @@ class CircuitSource:
     limits: SourceLimits
     refilled_at: float  # The time at which this source's handshake allowance will be full again.
     hops: OrderedHopSet = field(default_factory=dict)
+    arrived_at: float = -math.inf
+
+    def is_paced(self, now: float) -> bool:
+        """Whether this source's next circuit counts towards the limit for all new users."""
+        return (
+            self.limits is PER_USER_CIRCUIT_LIMITS
+            and now < self.arrived_at + NEW_USER_S
+            and len(self.hops) >= UNPACED_CIRCUITS_PER_USER
+        )
 
 
 class AdmissionControl:
@@ -129,6 +149,7 @@ class AdmissionControl:
         self._sources: dict[Source, CircuitSource] = {}
         self._repeats_refilled_at = -math.inf
         self._from_relays = TokenBucket(ALL_RELAYS_HANDSHAKE_BURST)
+        self._from_users = SharedRation(NEW_USERS_HANDSHAKE_BURST)
         # The active sources of each kind: those that had made recent handshakes at the last sweep, or have
         # made many since.
         self._active_sources: dict[SourceLimits, set[CircuitSource]] = {
@@ -169,6 +190,10 @@ class AdmissionControl:
             ALL_RELAYS_HANDSHAKES_PER_CELL * self._uplink_cells_per_s, now
         ):
             return CircuitRefusal.RELAYS_RATE
+        if source.is_paced(now) and not self._from_users.try_take(
+            self._links.source_of(link), NEW_USERS_HANDSHAKES_PER_CELL * self._uplink_cells_per_s, now
+        ):
+            return CircuitRefusal.USERS_RATE
         parts = min(max(1, len(active)), limits.max_sharing_sources)
         rate = min(
             limits.handshakes_per_second, limits.handshakes_per_cell * self._uplink_cells_per_s / parts
@@ -266,5 +291,5 @@ class AdmissionControl:
         key = self._links.source_of(link)
         limits = PER_USER_CIRCUIT_LIMITS if isinstance(key, str) else PER_RELAY_CIRCUIT_LIMITS
         if key not in self._sources and len(self._sources) < MAX_TRACKED_CIRCUIT_SOURCES:
-            self._sources[key] = CircuitSource(limits, now)
+            self._sources[key] = CircuitSource(limits, now, arrived_at=now)
         return self._sources.get(key)
