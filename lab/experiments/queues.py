@@ -1,4 +1,4 @@
-"""Four ways to order a relay's uplink, under the same traffic, in the simulator.
+"""Five ways to order a relay's uplink, under the same traffic, in the simulator.
 
     python -m lab.experiments.queues
 
@@ -18,7 +18,14 @@ WARM_TIME, MEASURED_TIME = 30, 30
 ONE_WAY_DELAY = 0.095
 
 
-class RoundRobin(Uplink):
+class WithoutPriority(Uplink):
+    """The production fair queue alone, in which a quiet circuit has only its credit."""
+
+    def _serve_quiet(self, flow_queue, now):
+        pass
+
+
+class RoundRobin(WithoutPriority):
     """A round-robin scheduler, in which a newly active flow queue joins at the back of the round."""
 
     def _schedule(self, flow_queue, now):
@@ -26,7 +33,7 @@ class RoundRobin(Uplink):
         super()._schedule(flow_queue, now)
 
 
-class SparseFirst(Uplink):
+class SparseFirst(WithoutPriority):
     """A scheduler like FQ-CoDel, in which a flow queue goes first if it was empty for a whole round."""
 
     def _schedule(self, flow_queue, now):
@@ -94,6 +101,7 @@ if __name__ == "__main__":
         "FIFO": Fifo,
         "round robin": RoundRobin,
         "sparse first": SparseFirst,
-        "credit": Uplink,
+        "credit": WithoutPriority,
+        "credit and priority": Uplink,
     }.items():
         print(f"| {name} |", " | ".join(measure(discipline, *case) for case in cases), "|", flush=True)
