@@ -22,6 +22,8 @@ any other disagrees.
 
 **Failed attempts.** At first an authority did not announce a jump, so two periods were lost even when all the clocks
 jumped together, which two existing tests showed. Periods were at first repeated only if a list had been signed in
-them, and seed 18 of the random test then lost an hour to periods that two authorities had only voted in. Keeping the serial as the order, and adding one to it while clocks are behind it,
+them, and seed 18 of the random test then lost an hour to periods that two authorities had only voted in. Seed 5 lost
+periods that one of the only two had used, so the others now follow it to the later second, and an authority does not vote
+while the only clock that it hears disagrees. Keeping the serial as the order, and adding one to it while clocks are behind it,
 would have spared earlier releases. But a hostile authority could then withhold a list from the future, and later use it
 to freeze chosen users for a year.

@@ -7,6 +7,7 @@ from lanternfish.directory.authority.gossip import Gossip
 from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.directory.periods import DAY, HOUR, MINUTE
 from lanternfish.directory.shared_random import MIN_SHARED_RANDOM_LEAD_TIME_S
+from tests.directory.test_attackers import lists_signed
 
 YEAR = 365 * 86400
 
@@ -91,6 +92,19 @@ def test_periods_that_two_authorities_only_voted_in_are_not_lost():
         machine.restart()
     federation.periods(2)
     assert 0 < directory_client(federation.c).status(federation.sim.now)["age_s"] < 700
+
+
+@pytest.mark.parametrize("has_voted", [False, True])
+def test_periods_that_one_of_the_only_two_authorities_has_passed_are_not_lost(has_voted):
+    federation = production_federation(relays=4)
+    federation.c.kill()
+    if has_voted:
+        federation.a.node.authority.gossip.is_clock_outvoted = lambda now: False
+    set_clocks([federation.a], 2 * HOUR)
+    federation.sim.run(3 * HOUR)
+    set_clocks([federation.a], 0)
+    federation.periods(1)
+    assert lists_signed(federation, 6) >= (3 if has_voted else 5)
 
 
 def test_a_brief_jump_of_two_clocks_dates_no_list():

@@ -129,16 +129,23 @@ class Gossip:
             )
 
     def is_clock_outvoted(self, now: float) -> bool:
-        """Whether so many authorities' clocks disagree with ours that no majority can share our period.
+        """Whether some authority's clock disagrees with ours, and no majority is known to agree with it.
 
-        Just after our clock has jumped forwards, one is enough. A list from the future would stop the nodes
-        of earlier releases, which order lists by their dates.
+        Just after our clock has jumped forwards, none may disagree. A list from the future would stop the
+        nodes of earlier releases, which order lists by their dates.
         """
         network, periods = self._directory_client.network, self._directory_client.periods
-        disagreeing = sum(abs(lead) >= periods.step + CLOCK_SLACK_S for lead in self._recent_leads(now))
-        if now - self._leapt_at < CLOCK_MEMORY_PERIODS * periods.consensus:
-            return disagreeing > 0
-        return len(network.authorities) - disagreeing < network.majority_size
+        agrees = [abs(lead) < periods.step + CLOCK_SLACK_S for lead in self._recent_leads(now)]
+        has_leapt = now - self._leapt_at < CLOCK_MEMORY_PERIODS * periods.consensus
+        return not all(agrees) and (has_leapt or 1 + sum(agrees) < network.majority_size)
+
+    def announce_clock(self, now: float) -> None:
+        """Shows the others our time, which every message carries. One for serial 0 has no other effect."""
+        network = self._directory_client.network
+        if (seat := network.authority_index(self._secret.public)) is not None:
+            subject, digest = SignatureSubject.LIST, bytes(DIGEST_SIZE)
+            signature = self._secret.sign(statement_to_sign(subject, network, 0, digest))
+            self.broadcast(SignedMessage(subject, 0, seat, digest, signature, b""), now)
 
     def _recent_leads(self, now: float) -> list[float]:
         self._follow_own_clock(now)
@@ -153,14 +160,9 @@ class Gossip:
         """Corrects the offsets for any change to our clock, and shows the others our time after a jump."""
         jump, self._unix_offset = self._host.unix_offset - self._unix_offset, self._host.unix_offset
         self._clock_offsets = {seat: (lead + jump, at) for seat, (lead, at) in self._clock_offsets.items()}
-        network = self._directory_client.network
-        seat = network.authority_index(self._secret.public)
-        if abs(jump) > self._directory_client.periods.step and seat is not None:
+        if abs(jump) > self._directory_client.periods.step:
             self._leapt_at = now if jump > 0 else -math.inf
-            # Every message carries the sender's time, and one for serial 0 has no other effect.
-            subject, digest = SignatureSubject.LIST, bytes(DIGEST_SIZE)
-            signature = self._secret.sign(statement_to_sign(subject, network, 0, digest))
-            self.broadcast(SignedMessage(subject, 0, seat, digest, signature, b""), now)
+            self.announce_clock(now)
 
     def clock_skew_warning(self, now: float) -> str | None:
         """Returns a rate-limited warning if most other authorities' clocks disagree with ours."""

@@ -70,6 +70,7 @@ class VotingRound:
         self.serial = serial
         self.network = network
         self.step = 0
+        self.has_moved = False  # Whether the serial was changed for another authority's sake.
         self.base: Consensus | None = None
         # Signed messages by subject and author. Two different messages under one key prove that the author
         # equivocated.
@@ -163,9 +164,11 @@ class Voting:
             if elapsed < step / 2:
                 self._vote(voting_round, now)
             early, self._early = self._early, {}
-            for network, signed_message in (entry for entries in early.values() for entry in entries):
-                if (network, signed_message.serial) == (voting_round.network, voting_round.serial):
-                    self._record(voting_round, signed_message, now)
+            for (sender, _, _), entries in early.items():
+                for network, signed_message in entries:
+                    if network == voting_round.network:
+                        self._on_message_of_period(signed_message, sender, now)
+            voting_round = self._round
         if voting_round.step == 1 and elapsed >= step:
             voting_round.step = 2
         if voting_round.step == 2 and elapsed >= 2 * step:
@@ -184,10 +187,12 @@ class Voting:
     def _vote(self, voting_round: VotingRound, now: float) -> None:
         base = self._directory_client.consensus
         has_list = 0 <= base.serial - voting_round.began < self._periods.consensus
-        if has_list or voting_round.began == self._started_in or voting_round.serial in self._voted:
+        if has_list or voting_round.serial in self._voted:
             return
-        # A vote under a clock that is known to be wrong would be useless, and would use up a future serial.
-        if not self._catch_up.may_vote(now) or self._gossip.is_clock_outvoted(now):
+        # A vote under a clock that may be wrong would be useless, and would use up a future serial.
+        is_outvoted = self._gossip.is_clock_outvoted(now)
+        if is_outvoted or voting_round.began == self._started_in or not self._catch_up.may_vote(now):
+            self._gossip.announce_clock(now)
             return
         opinion = self._opinion(now)
         if not self._is_due(voting_round.serial) and not _needs_early_consensus(base.records, opinion):
@@ -290,8 +295,7 @@ class Voting:
 
     def _on_signed_message(self, signed_message: SignedMessage, sender: int, now: float) -> None:
         voting_round, network = self._round, self._directory_client.network
-        is_vote = signed_message.subject is SignatureSubject.VOTE
-        if is_vote:
+        if signed_message.subject is SignatureSubject.VOTE:
             reader, held = Reader(signed_message.body), self._directory_client.consensus
             serial, digest = reader.uint(8), reader.take(DIGEST_SIZE)
             if serial >= held.serial and digest != held.header.digest:
@@ -301,7 +305,28 @@ class Voting:
             if len(early) < 2:
                 early.append((network, signed_message))
             return
-        if (network, signed_message.serial) != (voting_round.network, voting_round.serial):
+        if network == voting_round.network:
+            self._on_message_of_period(signed_message, sender, now)
+
+    def _move_to_later_second(self, serial: int, now: float) -> None:
+        """Votes again under the serial of an authority that used up this period's under a wrong clock.
+
+        A hostile authority can spoil a period in this way, so that is done only in every other period, and
+        only while a consensus is overdue.
+        """
+        old, period = self._round, self._periods.consensus
+        is_spare = self._is_due(old.serial - period) and not old.serial // period % 2
+        if is_spare and old.step == 1 and not old.has_moved and old.serial < serial < old.began + period:
+            self._round = VotingRound(old.began, serial, old.network)
+            self._round.step, self._round.has_moved = 1, True
+            self._vote(self._round, now)
+
+    def _on_message_of_period(self, signed_message: SignedMessage, sender: int, now: float) -> None:
+        is_vote = signed_message.subject is SignatureSubject.VOTE
+        if is_vote and self._round.base:
+            self._move_to_later_second(signed_message.serial, now)
+        voting_round = self._round
+        if signed_message.serial != voting_round.serial:
             return
         if not is_vote or voting_round.step <= (1 if sender == signed_message.author else 2):
             self._record(voting_round, signed_message, now)
