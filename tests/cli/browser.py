@@ -4,13 +4,18 @@
 SCREENSHOTS to a folder to save a picture of each state that is checked.
 """
 
+import asyncio
 import contextlib
 import io
+import json
 import os
+import re
 import shutil
 import wave
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import aiohttp
 import pytest
 from axe_playwright_python.sync_playwright import Axe
 from PIL import Image
@@ -40,11 +45,11 @@ def watched_tab():
         page = browser.new_context().new_page()
         page.set_default_timeout(TIMEOUT_MS)
         expect.set_options(TIMEOUT_MS)
-        own = "http://127.0.0.1:", "data:", "blob:", "file:"
+        own = re.compile(r"http://127\.[\d.]+:|http://\w+\.localhost:|data:|blob:|file:")
         page.on("pageerror", lambda error: surprises.append(error))
         page.on("dialog", lambda dialog: (surprises.append(dialog.message), dialog.dismiss()))
         page.on("console", lambda line: "Content Security" in line.text and surprises.append(line.text))
-        page.on("request", lambda request: request.url.startswith(own) or surprises.append(request.url))
+        page.on("request", lambda request: own.match(request.url) or surprises.append(request.url))
         page.surprises = surprises
         yield page
     assert not surprises
@@ -54,6 +59,61 @@ def watched_tab():
 def page():
     with watched_tab() as page:
         yield page
+
+
+class Calls:
+    """Stands between a tab and its daemon, to record, hold back or alter calls. Make it before loading."""
+
+    def __init__(self, page):
+        self.methods = set()
+        self.alter = lambda method, result: result
+        self._holding, self._held = None, []
+        page.route_web_socket("**/tab", self._connect)
+
+    def hold(self, method):
+        self._holding = method
+
+    def release(self):
+        self._holding = None
+        while self._held:
+            daemon, text = self._held.pop(0)
+            daemon.send(text)
+
+    def _connect(self, tab):
+        daemon, asked = tab.connect_to_server(), {}
+
+        def from_tab(text):
+            if method := (message := json.loads(text)).get("method"):
+                asked[message["id"]] = method
+                self.methods.add(method)
+            self._held.append((daemon, text)) if method and method == self._holding else daemon.send(text)
+
+        def from_daemon(text):
+            if "result" in (message := json.loads(text)):
+                message["result"] = self.alter(asked.pop(message["id"]), message["result"])
+            tab.send(json.dumps(message))
+
+        tab.on_message(from_tab)
+        daemon.on_message(from_daemon)
+
+
+def origin_of(url):
+    return url.partition("#")[0]
+
+
+def link_behind(url):
+    """Connects as a tab would, which spends the address, and returns the link that it would ask about."""
+
+    async def greeting():
+        origin, _, token = url.partition("#")
+        async with (
+            aiohttp.ClientSession() as session,
+            session.ws_connect(f"{origin}tab", protocols=["lanternfish", token]) as socket,
+        ):
+            return await socket.receive_json()
+
+    with ThreadPoolExecutor(1) as other:  # Playwright may be running an event loop on this thread.
+        return other.submit(asyncio.run, greeting()).result()["link"]
 
 
 def look(page, name):

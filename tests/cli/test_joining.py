@@ -9,6 +9,7 @@ from lanternfish.api import Lanternfish, Refused
 from lanternfish.archive.invitation import Invitation
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Home
+from tests.cli.browser import link_behind, origin_of
 from tests.store.rig import put
 
 pytestmark = pytest.mark.slow
@@ -48,7 +49,7 @@ def test_open_starts_without_a_network_and_leaves_the_question_to_the_page(newco
     assert first.returncode == 0 and "network" not in first.stderr
     for invitation in invited["link"], archivist.folder / "driftwood.lanternfish":
         url = newcomer.ask("open", "--no-browser", invitation)["url"]
-        assert url == f"{first.stdout.strip()}&{invited['link']}"
+        assert (origin_of(url), link_behind(url)) == (origin_of(first.stdout), invited["link"])
     assert newcomer.ask("list")["network"] is None and newcomer.ask("status")["command"] == "daemon"
     assert "No network" in newcomer.refusal("share", put(newcomer.folder / "notes", {"a": b"a"}))
     newcomer.ask("verify", "notes")  # `verify` works without a network.

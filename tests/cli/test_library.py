@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 
 import pytest
 from playwright.sync_api import expect
@@ -14,6 +13,7 @@ from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home
 from lanternfish.store import STAGING_FOLDER, staging_folder_name
 from tests.cli.browser import (
+    Calls,
     button,
     click,
     look,
@@ -288,19 +288,21 @@ def test_warnings_and_each_kind_of_wait_are_put_plainly(page, reader):
     changes = {}
     notices = {"blocked": "no relay answers", "upgrade": "please upgrade", "warnings": ["a guard fails"]}
 
-    def alter(route):
-        result = route.fetch().json()["result"]
+    def alter(method, result):
+        if method not in ("list", "show"):
+            return result
         for transfer in result.get("transfers", [result]):
             transfer.update(changes)
-        route.fulfill(json={"result": result | notices})
+        return result | notices
 
+    calls = Calls(page)
     visit(page, reader)
     open_link(page, str(ShareUri(bytes(32), 100)))
     expect(page.get_by_text("Looking for somebody who has this collection")).to_be_visible()
     look(page, "looking")
     click(page, "Download all")
     expect(page.locator("#why")).to_contain_text("Looking for somebody who has this collection")
-    page.route(re.compile("/api/(list|show)"), alter)
+    calls.alter = alter
     expect(page.locator("#warnings > *")).to_have_text(
         ["No relay answers.", "Please upgrade.", "A guard fails."]
     )

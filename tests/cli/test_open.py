@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from playwright.sync_api import expect
 
-from tests.cli.browser import click, look, page  # noqa: F401
+from tests.cli.browser import Calls, click, link_behind, look, origin_of, page  # noqa: F401
 
 pytestmark = pytest.mark.slow
 
@@ -22,8 +22,8 @@ def reader(reader):
 
 def test_it_starts_one_daemon_however_often_it_is_clicked_and_stop_ends_it(reader):
     with ThreadPoolExecutor(3) as clicks:
-        urls = set(clicks.map(lambda _: reader.ask("open", "--no-browser")["url"], range(3)))
-    assert urls == {reader.ask("page")["url"]}
+        urls = list(clicks.map(lambda _: reader.ask("open", "--no-browser")["url"], range(3)))
+    assert {*map(origin_of, urls)} == {origin_of(reader.ask("page")["url"])}
     assert [reader.ask("stop"), reader.ask("stop")] == [{"stopped": True}, {"stopped": False}]
     assert "No daemon" in reader.refusal("list")
 
@@ -36,13 +36,12 @@ def test_what_keeps_the_daemon_from_starting_is_told(reader, newcomer):
 def test_a_clicked_link_fetches_nothing_until_the_reader_agrees(reader, archivist, page):  # noqa: F811
     link = archivist.offer("letters", {"first.txt": b"Dear"})
     reader.environment["LANTERNFISH_DOWNLOADS"] = str(reader.folder)
-    methods = set()
-    page.on("request", lambda request: methods.update(request.url.split("/api/")[1:]))
+    calls = Calls(page)
     for answer in "Cancel", "Open":
         page.goto(reader.ask("open", link, "--no-browser")["url"])
         expect(page.get_by_text(link)).to_be_visible()
         look(page, "clicked-link")
-        assert methods <= {"list", "catalogues"}
+        assert {"list"} <= calls.methods <= {"list", "catalogues"}
         assert "#" not in page.url
         click(page, answer)
     expect(page.get_by_text("first.txt")).to_be_visible()
@@ -61,7 +60,7 @@ def test_the_registered_commands_work_and_a_link_cannot_smuggle_an_option_in(rea
     entries = [tmp_path / folder / "lanternfish.desktop" for folder in ("applications", "autostart")]
     click, login = (shlex.split(one.read_text().partition("Exec=")[2].splitlines()[0]) for one in entries)
     assert "x-scheme-handler/lanternfish" in (tmp_path / "xdg-mime.said").read_text()
-    assert reader.run(*login[4:]).stdout.strip() == url
+    assert origin_of(reader.run(*login[4:]).stdout) == origin_of(url)
 
     link, network = archivist.offer("letters", {"a": b"x"}), (reader.home / "network.toml").read_bytes()
     assert click[-2:] == ["--", "%u"]
@@ -71,7 +70,9 @@ def test_the_registered_commands_work_and_a_link_cannot_smuggle_an_option_in(rea
     assert (reader.home / "network.toml").read_bytes() == network
     # The token must not be in the browser's arguments, which other users of the machine can read.
     assert (tmp_path / "browser.said").read_text().strip() == (reader.home / "run/open.html").as_uri()
-    assert f"{url}&amp;{link}" in (reader.home / "run/open.html").read_text()
+    redirect = (reader.home / "run/open.html").read_text()
+    assert link_behind(redirect.partition("url=")[2].partition('"')[0]) == link
+    assert link.partition(":")[2] not in redirect
 
     assert reader.run("open", "--no-handle-links", "--no-at-login").returncode == 0
     assert not any(entry.exists() for entry in entries)

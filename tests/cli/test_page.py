@@ -51,10 +51,11 @@ def test_only_the_page_itself_with_its_token_gets_in(reader):
     visitor = Visitor(reader.ask("page")["url"])
     key = {"Authorization": f"Bearer {visitor.token}"}
     port = visitor.host.partition(":")[2]
-    assert visitor.host.startswith("127.0.0.1:")
+    assert visitor.host.startswith("127.")
     for status, headers in [
         (200, key),
         (200, key | {"Origin": f"http://{visitor.host}"}),
+        (200, key | {"Host": f"127.0.0.1:{port}"}),
         (401, {}),
         (401, {"Authorization": "Bearer \xe9"}),
         (401, {"Cookie": f"token={visitor.token}"}),

@@ -5,7 +5,7 @@ import os
 import pytest
 from playwright.sync_api import expect
 
-from tests.cli.browser import PHONE_WIDTH, button, click, look, page, pick, picture, visit  # noqa: F401
+from tests.cli.browser import PHONE_WIDTH, Calls, button, click, look, page, pick, picture, visit  # noqa: F401
 from tests.store.rig import put
 
 # ruff: noqa: F811
@@ -130,6 +130,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
 
 def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_changed(page, archivist):
     holdings = put(archivist.folder / "holdings", {f"box {n}/list.txt": b"%d" % n for n in range(200)})
+    calls = Calls(page)
     visit(page, archivist)
     click(page, "Publish")
     click(page, "Add all subfolders…")
@@ -150,12 +151,11 @@ def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_cha
     expect(page.locator("#altered li")).to_have_count(0)
     look(page, "bad-csv")
     put(holdings, {"box 7/more.txt": b"more"})
-    held = []
-    page.route("**/api/preview_edition", lambda route: held.append(route))
+    calls.hold("preview_edition")
     import_csv(rows)
     expect(page.get_by_text("Looking through the files")).to_be_visible()
     expect(page.locator("#go")).to_be_disabled()
-    page.unroute_all()  # Removing the route releases the requests that were being held.
+    calls.release()
     expect(page.locator("#altered h3")).to_have_text(["Caf\xe9 menus Updated", "box 7 Updated"])
     page.get_by_text("198 unchanged collections").click()
     click(page, "Leave out box 0")
@@ -170,14 +170,14 @@ def test_two_hundred_folders_are_added_at_once_and_an_update_shows_only_what_cha
 def test_changes_that_overlap_while_previews_are_slow_are_all_kept(page, archivist):
     files = {f"{name}/list.txt": name.encode() for name in ("letters", "payroll", "wills")}
     holdings = put(archivist.folder / "holdings", files | {"letters/names.csv": b"me"})
+    calls = Calls(page)
     visit(page, archivist)
     click(page, "Publish")
     click(page, "Add all subfolders…")
     pick(page, holdings)
     expect(page.locator("#go")).to_be_enabled()
     page.get_by_label("The catalogue\u2019s title").fill("Boxes")
-    held = []
-    page.route("**/api/preview_edition", lambda route: held.append(route))
+    calls.hold("preview_edition")
     click(page, "Files of letters")
     click(page, "Leave out names.csv")
     expect(page.locator("[data-part=files] bdi")).to_have_text(["list.txt"])
@@ -187,7 +187,7 @@ def test_changes_that_overlap_while_previews_are_slow_are_all_kept(page, archivi
     assert page.locator("#go").is_disabled()
     click(page, "Leave out wills")
     click(page, "Leave out payroll")
-    page.unroute_all()  # Removing the route releases the requests that were being held.
+    calls.release()
     expect(page.locator("#altered h3 bdi")).to_have_text(["letters"])
     page.get_by_label("None of these files is private").check()
     expect(page.locator("#go")).to_be_enabled()

@@ -151,7 +151,7 @@ def test_viewing_saves_nothing_and_keeps_the_selection_while_back_and_forward_wo
 
     assert reader.ask("list")["transfers"] == []
     assert not (reader.folder / "downloads").exists()
-    assert re.fullmatch(r"http://127\.0\.0\.1:\d+/", page.url) and page.title() == "Lanternfish"
+    assert re.fullmatch(r"http://127(\.\d+){3}:\d+/", page.url) and page.title() == "Lanternfish"
     click(page, "Download 1 file, 9 B")
     expect(page.locator("#state")).to_have_text("Partly downloaded")
     click(page, "View pier.png")

@@ -14,7 +14,7 @@ import pytest
 
 from lab import sample_archive
 from lanternfish.system.names import escape_windows_file_name
-from tests.cli.browser import click, wait_until_played, watched_tab
+from tests.cli.browser import click, link_behind, origin_of, wait_until_played, watched_tab
 from tests.cli.conftest import TIMEOUT, Person, Running
 from tests.store.rig import put, rot
 
@@ -241,11 +241,11 @@ def test_a_double_click_on_a_federations_bundle_opens_a_page_that_needs_only_a_l
 
         link = archivist.offer("tapes", FILES)
         user.wine("cmd", "/c", "Open links with Lanternfish.cmd")
-        assert opened() == f"{page}#{token}"
+        assert origin_of(opened()) == page
         # Windows merges a user's classes with the machine's by itself, and Wine 8 does not.
         user.wine("reg", "copy", r"HKCU\Software\Classes\lanternfish", r"HKCR\lanternfish", "/s", "/f")
         user.wine("start", link)
-        assert opened() == f"{page}#{token}&{link}"
+        assert origin_of(url := opened()) == page and link_behind(url) == link
         assert not call("list")["transfers"]
 
         call("get", link=link, to=r"C:\out")
@@ -294,22 +294,24 @@ def test_the_installer_leads_from_an_invitation_to_a_recording_and_removes_only_
             "pythonw.exe".encode("utf-16-le") in (menu / "Lanternfish.lnk").read_bytes()
         )  # it has no console
         double_click(menu / "Lanternfish.lnk")
-        page.goto(first := opened())
+        page.goto(opened())
         page.get_by_label("Paste your invitation").fill(invitation["link"])
         for name in "Open", "Join", "Bells and tunes of the harbour", "Play 02 Music box.wav":
             click(page, name)
         wait_until_played(page, 0.2)
         page.close()
+        double_click(menu / "Lanternfish.lnk")
+        first = opened()  # No browser spends this address, so its token serves for the calls below.
 
         # Windows merges a user's classes with the machine's by itself, and Wine 8 does not.
         for name in "lanternfish", ".lanternfish", "Lanternfish.Invitation":
             user.wine("reg", "copy", rf"HKCU\Software\Classes\{name}", rf"HKCR\{name}", "/s", "/f")
         user.wine("start", invitation["link"], cwd=user.drive)
-        assert opened() == f"{first}&{invitation['link']}"
+        assert origin_of(url := opened()) == origin_of(first) and link_behind(url) == invitation["link"]
         double_click(
             shutil.copy(archivist.folder / "a.lanternfish", user.drive / "Zoë's invitation.lanternfish")
         )
-        assert opened() == f"{first}&{invitation['link']}"
+        assert origin_of(url := opened()) == origin_of(first) and link_behind(url) == invitation["link"]
 
         assert {"C:\\", "Z:\\"} <= {*call("browse")["drives"]}
         call("configure", at_login=True)

@@ -83,7 +83,7 @@ def open_(
         _start_daemon(common, remote, subcommand_argv("daemon", common.home))
     elif common.network_file:
         ensure_daemon_uses_same_network(common, remote, network)
-    url = remote.call("page")["url"] + (f"&{link}" if link else "")
+    url = remote.call("page", **({"link": str(link)} if link else {}))["url"]
     if common.json:
         print_json({"url": url})
     # The address contains a secret token. Desktop launchers may log standard output, so print it only to a

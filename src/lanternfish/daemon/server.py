@@ -4,14 +4,20 @@ import contextlib
 import threading
 import time
 from collections.abc import Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Annotated, Any
 
+import msgspec
+
+from lanternfish.archive.invitation import MAX_INVITATION_TEXT_CHARACTERS
 from lanternfish.client.client import Client
 from lanternfish.daemon import bookmark
 from lanternfish.daemon.api import Api, is_stream
 from lanternfish.library.requests import Request
 from lanternfish.runtime import EventLoopDriver, Home, Refused
 from lanternfish.runtime.bridge import ThreadBridge
+
+if TYPE_CHECKING:
+    from lanternfish.daemon.page import WebPageServer
 
 # The shortest time between batches of streamed events. Each batch costs a disk sync, to store the progress
 # that it reports.
@@ -20,6 +26,9 @@ MIN_BATCH_INTERVAL_S = 0.1
 
 class GetPageUrl(Request, tag="page", frozen=True):
     """An API request for the web page's address, which starts the page's server if necessary."""
+
+    # A link or invitation about which the page asks the user. The daemon keeps it out of the address.
+    link: Annotated[str, msgspec.Meta(max_length=MAX_INVITATION_TEXT_CHARACTERS)] | None = None
 
 
 class GetBookmark(Request, tag="bookmark", frozen=True):
@@ -41,11 +50,15 @@ class ApiServer:
         self._bridge = ThreadBridge(driver, "The daemon has stopped.")
         self._home = home
         self._page_port = page_port
-        self._page_url: str | None = None
+        self._page: WebPageServer | None = None
         self._starting_page = threading.Lock()
+        self._writing_bookmark = threading.Lock()
+        self._stopping = False
         api.register_handler(network_file, GetNetworkFile)
         api.register_handler(
-            lambda _: driver.host.await_blocking_job("page", lambda: {"url": self.start_page_and_get_url()}),
+            lambda asked: driver.host.await_blocking_job(
+                "page", lambda: {"url": self.start_page_and_get_url(asked.link)}
+            ),
             GetPageUrl,
         )
         api.register_handler(lambda _: driver.host.await_blocking_job("page", self._bookmark), GetBookmark)
@@ -56,32 +69,38 @@ class ApiServer:
             return self._stream(method, params)
         return self._bridge.run(self._api.handle_request(method, params))
 
-    def start_page_and_get_url(self) -> str:
-        """Returns the web page's address. The HTTP server is imported and started on the first call."""
-        from lanternfish.daemon.page import start_web_page_server
+    def start_page_and_get_url(self, link: str | None = None) -> str:
+        """Returns a new address of the page. The HTTP server is imported and started on the first call."""
+        from lanternfish.daemon.page import WebPageServer
 
         with self._starting_page:
-            self._page_url = self._page_url or start_web_page_server(self._api, self._bridge, self._page_port)
-            return self._page_url
+            if not self._page:
+                self._page = WebPageServer(self._api, self._bridge, self._page_port, self._renew_bookmark)
+            return self._page.new_address(link)
 
     @contextlib.contextmanager
     def maintain_bookmark_file(self) -> Iterator[None]:
-        """Keeps the bookmark file pointing at the web page while the daemon runs.
+        """Keeps the bookmark file pointing at the web page while the daemon runs."""
+        self._renew_bookmark()
+        try:
+            yield
+        finally:
+            self._stopping = True
+            self._renew_bookmark()
+
+    def _renew_bookmark(self) -> None:
+        """Gives the bookmark file, if there is one, an address that no tab has spent.
 
         Errors, such as a port in use or a full disk, are ignored so that they do not stop the daemon.
         """
         with contextlib.suppress(Refused, OSError):
             if bookmark.bookmark_file_exists(self._home):
                 self._bookmark()
-        try:
-            yield
-        finally:
-            with contextlib.suppress(Refused, OSError):
-                if bookmark.bookmark_file_exists(self._home):
-                    bookmark.write_bookmark_redirect(self._home, None)
 
     def _bookmark(self) -> dict[str, str]:
-        return {"url": bookmark.write_bookmark_redirect(self._home, self.start_page_and_get_url()).as_uri()}
+        with self._writing_bookmark:
+            url = None if self._stopping else self.start_page_and_get_url()
+            return {"url": bookmark.write_bookmark_redirect(self._home, url).as_uri()}
 
     def _stream(self, method: str, params: dict[str, Any]) -> Iterator[dict[str, Any] | None]:
         """Yields events, with None as a heartbeat."""

@@ -24,6 +24,11 @@ class ConnectionLimiter:
         if transport in self._authenticated:
             self._authenticated[transport] = True
 
+    def exempt(self, transport: asyncio.BaseTransport | None) -> None:
+        """Stops counting a tab's lasting connection. Tabs have a limit of their own."""
+        if transport:
+            self._authenticated.pop(transport, None)
+
     async def accept_forever(
         self, listener: socket.socket, new_protocol: Callable[[], asyncio.Protocol]
     ) -> NoReturn:

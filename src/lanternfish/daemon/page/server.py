@@ -1,7 +1,8 @@
 """The web page's HTTP server, and the rules that keep out other websites and other users of this machine.
 
 - The server listens only on loopback, and checks the Host header, which defeats DNS rebinding.
-- API calls need a token in a header. A cookie would also be sent to every other port of this machine.
+- The page has a new origin at each start (`origin.py`), and a tab ends with its daemon (`tabs.py`).
+- API calls need a token in a header (`tokens.py`). A cookie would also be sent to every other port.
 - A media player cannot send headers, so a file's URL contains a ticket that is valid for one collection.
 - A collection's files are never served with a content type that a browser would execute.
 """
@@ -9,26 +10,31 @@
 import asyncio
 import base64
 import hashlib
-import hmac
 import logging
-import secrets
-import socket
 import threading
 from collections.abc import Awaitable, Callable, Iterator
 from importlib import resources
 from importlib.resources.abc import Traversable
+from typing import Any
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from lanternfish.daemon.api import Api
 from lanternfish.daemon.page.connection_limiter import ConnectionLimiter
+from lanternfish.daemon.page.origin import HOSTS_FOR_PROGRAMS, listen_at_new_origin
 from lanternfish.daemon.page.playback import MediaRequestHandler
+from lanternfish.daemon.page.tabs import Tabs
+from lanternfish.daemon.page.tokens import Tokens, is_same_secret
+from lanternfish.host.bounds import evict_oldest_entries
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.control_socket import MAX_REQUEST_BYTES
-from lanternfish.runtime.errors import Refused, describe_os_error
+from lanternfish.runtime.errors import Refused
 
 HttpHandler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+# The most collections that tabs can be viewing. A tab that shows one renews its entry every second.
+MAX_VIEWED_COLLECTIONS = 1000
 
 STATIC_FILE_MIME_TYPES = {
     "html": "text/html",
@@ -66,34 +72,32 @@ _QUIET = logging.getLogger(__name__)
 _QUIET.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
-def start_web_page_server(api: Api, bridge: ThreadBridge, port: int) -> str:
-    """Serves the web page on a background thread until the process ends. Returns its URL, with the token."""
-    try:
-        listener = socket.create_server(("127.0.0.1", port))
-    except OSError as error:
-        raise Refused(
-            f"Cannot serve the page on port {port}: {describe_os_error(error)}. Change --page-port."
-        ) from None
-    site = WebPageServer(api, bridge, listener.getsockname()[1])
-    threading.Thread(target=asyncio.run, args=(site.run(listener),), daemon=True).start()
-    return f"http://127.0.0.1:{site.port}/#{site.token}"
-
-
 class WebPageServer:
     """Routes and authenticates the web page's HTTP requests: static files, API calls and file content."""
 
-    def __init__(self, api: Api, bridge: ThreadBridge, port: int) -> None:
-        self.port = port
-        # The token changes at every start, because another program could have used the port in between and
-        # captured the old one.
-        self.token = secrets.token_urlsafe(24)
+    def __init__(self, api: Api, bridge: ThreadBridge, port: int, on_tab: Callable[[], object]) -> None:
+        """Serves the page on a background thread until the process ends.
+
+        `on_tab` is called on another thread whenever a tab has connected, and so may have spent an address.
+        """
+        self._origin = listen_at_new_origin(port)
+        self._on_tab = on_tab
+        self._tokens = Tokens()
+        self._tabs = Tabs(self._call_from_tab)
+        # The links of the collections that tabs have shown, by the code that stands for each in its URLs.
+        self._viewed: dict[str, str] = {}
         self._daemon = api
         self._bridge = bridge
         self._limiter = ConnectionLimiter()
         self._playback = MediaRequestHandler(bridge, api.player)
         self._static = dict(_read_static(resources.files(__package__) / "static"))
+        threading.Thread(target=asyncio.run, args=(self._run(),), daemon=True).start()
 
-    async def run(self, listener: socket.socket) -> None:
+    def new_address(self, link: str | None = None) -> str:
+        """Returns a URL with a new token. The tab that opens it asks the user about `link`, if given."""
+        return f"http://{self._origin.authority}/#{self._tokens.issue_for_address(link)}"
+
+    async def _run(self) -> None:
         @web.middleware
         async def guard(request: web.Request, handler: HttpHandler) -> web.StreamResponse:
             return self._refusal(request) or await handler(request)
@@ -102,15 +106,22 @@ class WebPageServer:
         app.on_response_prepare.append(_add_headers)
         app.router.add_post("/api/{method}", self._api)
         app.router.add_get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False)
+        app.router.add_get(r"/content/{code}/{file:\d{1,9}}", self._viewed_content, allow_head=False)
+        app.router.add_get("/tab", self._tab, allow_head=False)
         app.router.add_get("/{name:[a-z0-9./]*}", self._file)
         runner = web.AppRunner(app, access_log=None, logger=_QUIET, handler_cancellation=True)
         await runner.setup()
         assert runner.server
-        await self._limiter.accept_forever(listener, runner.server)
+        await asyncio.gather(
+            *(self._limiter.accept_forever(listener, runner.server) for listener in self._origin.listeners)
+        )
 
     def _refusal(self, request: web.Request) -> web.Response | None:
         host = request.headers.get("Host")
-        if host not in (f"127.0.0.1:{self.port}", f"localhost:{self.port}"):
+        is_from_program = request.path.startswith(("/api/", "/content/")) and host in [
+            f"{name}:{self._origin.port}" for name in HOSTS_FOR_PROGRAMS
+        ]
+        if host != self._origin.authority and not is_from_program:
             return _error(403, "This page answers only at the address that `lanternfish page` prints.")
         if request.headers.get("Origin", f"http://{host}") != f"http://{host}":
             return _error(403, "Other sites may not use this page.")
@@ -126,22 +137,28 @@ class WebPageServer:
             body=body, content_type=STATIC_FILE_MIME_TYPES[name.rpartition(".")[2]], headers=headers
         )
 
-    async def _api(self, request: web.Request) -> web.Response:
-        if not _same(request.headers.get("Authorization", ""), f"Bearer {self.token}"):
+    async def _tab(self, request: web.Request) -> web.StreamResponse:
+        offered = request.headers.get("Sec-WebSocket-Protocol", "").split(",")
+        if not (admission := self._tokens.admit_tab([token.strip() for token in offered])):
             return _error(401, "This page needs its key. Open the whole address printed by: lanternfish page")
+        self._limiter.exempt(request.transport)
+        await asyncio.to_thread(self._on_tab)
+        return await self._tabs.serve(request, admission)
+
+    async def _api(self, request: web.Request) -> web.Response:
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        if not (scheme == "Bearer" and self._tokens.admits_program(token)):
+            return _error(
+                401, "That token is wrong, or a browser has used it. Get one with: lanternfish page"
+            )
         self._limiter.mark_authenticated(request.transport)
         try:
             params = await request.json()
         except (ValueError, LookupError, RecursionError):
             params = None
-        if not isinstance(params, dict):
-            return _error(400, "Send the parameters as one JSON object.")
         method = request.match_info["method"]
         try:
-            # Shield the call from cancellation, so that it completes even if the browser disconnects.
-            result = await asyncio.shield(
-                asyncio.wrap_future(self._bridge.submit(self._daemon.handle_request(method, params)))
-            )
+            result = await self._call(method, params)
         except Refused as refusal:
             return _error(400, str(refusal))
         if method == "show":
@@ -150,17 +167,44 @@ class WebPageServer:
             result["ticket"] = self._ticket(result["link"], result["link"])
         return web.json_response({"result": result})
 
+    async def _call(self, method: str, params: object) -> Any:
+        if not isinstance(params, dict):
+            raise Refused("Send the parameters as one JSON object.")
+        # Shield the call from cancellation, so that it completes even if the caller disconnects.
+        return await asyncio.shield(
+            asyncio.wrap_future(self._bridge.submit(self._daemon.handle_request(method, params)))
+        )
+
+    async def _call_from_tab(self, method: str, params: object) -> Any:
+        result = await self._call(method, params)
+        if method == "look":
+            # A browser records the URLs of files, and a player repeats them to whoever holds the port, so
+            # they must not contain the link.
+            code = self._tokens.mac("viewed", result["link"])
+            self._viewed[code] = self._viewed.pop(code, result["link"])
+            evict_oldest_entries(self._viewed, MAX_VIEWED_COLLECTIONS)
+            result["content"] = f"content/{code}"
+        return result
+
+    async def _viewed_content(self, request: web.Request) -> web.StreamResponse:
+        link = self._viewed.get(request.match_info["code"])
+        return await self._respond(request, link, self._ticket(link, link)) if link else _wrong_ticket()
+
     async def _content(self, request: web.Request) -> web.StreamResponse:
-        id, ticket, file = (request.match_info[part] for part in ("id", "ticket", "file"))
-        if _same(ticket.partition("-")[0], self._mac(id)):
+        return await self._respond(request, request.match_info["id"], request.match_info["ticket"])
+
+    async def _respond(self, request: web.Request, id: str, ticket: str) -> web.StreamResponse:
+        if is_same_secret(ticket.partition("-")[0], self._tokens.mac("transfer", id)):
             self._limiter.mark_authenticated(request.transport)
             try:
                 manifest = await self._playback.fetch_manifest(id)
-                if _same(ticket, self._ticket(id, str(manifest.uri))):
-                    return await self._playback.respond(request, id, manifest, int(file))
+                if is_same_secret(ticket, self._ticket(id, str(manifest.uri))):
+                    return await self._playback.respond(
+                        request, id, manifest, int(request.match_info["file"])
+                    )
             except Refused as refusal:
                 return _error(404, str(refusal))
-        return _error(403, "That ticket is wrong or out of date. Open the file from the page again.")
+        return _wrong_ticket()
 
     def _ticket(self, id: str, link: str | None) -> str:
         """Returns the ticket that authorises reading a transfer's files, bound to its current link.
@@ -168,10 +212,7 @@ class WebPageServer:
         A share keeps its id when its files change, but gets a new link. The old ticket then stops working, so
         a player that seeks cannot receive bytes of a different file.
         """
-        return f"{self._mac(id)}-{self._mac(f'{id} {link}')}"
-
-    def _mac(self, text: str) -> str:
-        return hmac.digest(self.token.encode(), _bytes(text), "sha256")[:16].hex()
+        return f"{self._tokens.mac('transfer', id)}-{self._tokens.mac('link', f'{id} {link}')}"
 
 
 def _read_static(folder: Traversable, prefix: str = "") -> Iterator[tuple[str, bytes]]:
@@ -198,12 +239,8 @@ async def _add_headers(request: web.Request, response: web.StreamResponse) -> No
         response.headers.setdefault(name, value)
 
 
-def _bytes(text: str) -> bytes:
-    return text.encode(errors="replace")
-
-
-def _same(given: str, secret: str) -> bool:
-    return hmac.compare_digest(_bytes(given), _bytes(secret))
+def _wrong_ticket() -> web.Response:
+    return _error(403, "That ticket is wrong or out of date. Open the file from the page again.")
 
 
 def _error(status: int, message: str) -> web.Response:

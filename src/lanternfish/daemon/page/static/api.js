@@ -1,23 +1,13 @@
 // Calls the daemon's API (docs/api.md), and provides the hooks through which components run queries and
 // actions.
 
+import { request } from "./connection.js";
 import { html, useEffect, useState } from "./vendor/preact.js";
-import { t } from "./words.js";
 
 const POLL_MS = 1000;
 
 export async function call(method, params = {}) {
-  let reply;
-  try {
-    const response = await fetch(`api/${method}`, {
-      method: "POST",
-      headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Content-Type": "application/json" },
-      body: JSON.stringify(params),
-    });
-    reply = response.status === 401 ? { error: t("app.noKey") } : await response.json();
-  } catch {
-    throw new Error(t("app.notRunning"));
-  }
+  const reply = await request(method, params);
   if ("error" in reply) throw new Error(reply.error);
   return reply.result;
 }

@@ -118,7 +118,7 @@ function useDownload(link, name, transfer, node) {
   return { begin, prompts: html`${note}${errorMessage}${question}` };
 }
 
-function Contents({ looked: { link, ticket, file_count, yours }, here, transfer, waiting, download }) {
+function Contents({ looked: { link, content, file_count, yours }, here, transfer, waiting, download }) {
   const [whole, setWhole] = useRetainedState("tree", link, null);
   const [filter, setFilter] = useRetainedState("filter", link, "");
   const [selection, setSelection] = useRetainedState("selection", link, null);
@@ -138,7 +138,7 @@ function Contents({ looked: { link, ticket, file_count, yours }, here, transfer,
   return html`
     <div class="desk ${file ? "open" : ""}">
       ${file && html`
-        <${Viewer} file=${file} files=${root.files} address=${({ index }) => `content/${link}/${ticket}/${index}`} waiting=${waiting}
+        <${Viewer} file=${file} files=${root.files} address=${({ index }) => `${content}/${index}`} waiting=${waiting}
           onTurn=${(other) => updateRoute({ file: other.path })} onClose=${close}>
           ${canDownload && html`<${DownloadOne} key=${file.index} link=${link} file=${file} download=${download} />`}
         <//>`}

@@ -1,14 +1,15 @@
 // The application's shell: the header, the warnings, and the routing to the current page.
 
-import { refresh, useQuery } from "./api.js";
+import { useQuery } from "./api.js";
 import { CollectionPage } from "./collection.js";
+import { connect } from "./connection.js";
 import { LibraryPage } from "./library.js";
 import { LinkPage, WelcomePage } from "./links.js";
 import { currentRoute, open, watchRoute } from "./navigation.js";
 import { PublishPage, SharePage } from "./publish.js";
 import { SettingsPage } from "./settings.js";
 import { TransfersPage } from "./transfers.js";
-import { html, render, useEffect } from "./vendor/preact.js";
+import { html, render } from "./vendor/preact.js";
 import { Notice } from "./widgets.js";
 import { LANGUAGE, sentence, t } from "./words.js";
 
@@ -23,9 +24,8 @@ const PAGES = {
   link: LinkPage,
 };
 
-function App({ here }) {
-  const { result: node, error } = useQuery("list", { limit: 0 });
-  useEffect(refresh, [sessionStorage.getItem("token")]);
+function App({ here, ending }) {
+  const { result: node, error = ending } = useQuery(!ending && "list", { limit: 0 });
   const joined = node && node.network !== null;
   const Page = joined || here.page === "link" ? PAGES[here.page] : WelcomePage;
   const tab = (page) => html`
@@ -53,8 +53,14 @@ function App({ here }) {
     </footer>`;
 }
 
-const draw = () => render(html`<${App} here=${currentRoute()} />`, document.body);
+let ending;
+// The key makes an ended tab start afresh, with no player, no query and nothing that the user was looking at.
+const draw = () => render(html`<${App} key=${ending} here=${currentRoute()} ending=${ending} />`, document.body);
 
 document.documentElement.lang = LANGUAGE;
-watchRoute(draw);
+const greeting = await connect((why) => {
+  ending = why;
+  draw();
+});
+watchRoute(greeting, draw);
 draw();

@@ -1,25 +1,36 @@
 // Client-side routing, with support for the browser's Back and Forward buttons.
 //
-// The route is stored in the history entry's state, and the URL is always "/". Browsers record URLs and may
-// sync them to an online account, so a URL must not reveal what the user read or searched for.
+// The URL is always "/", and a history entry's state is only a random key, under which the daemon remembers
+// the route. Browsers write both to disk, may sync them to an online account, and show them to the next page
+// at this origin. So neither may reveal what the user read or searched for.
 
+import { send } from "./connection.js";
 import { useState } from "./vendor/preact.js";
 
 const HOME = { page: "library" };
 
 let onMove = () => {};
+let routes = {};
 
-export const currentRoute = () => history.state ?? HOME;
+export const currentRoute = () => routes[history.state] ?? HOME;
+
+function remember(key, route) {
+  routes[key] = route;
+  send({ key, route });
+  return key;
+}
+
+const newKey = () => crypto.getRandomValues(new Uint32Array(3)).join("-");
 
 export function go(there) {
-  history.pushState(there, "", "/");
+  history.pushState(remember(newKey(), there), "", "/");
   onMove();
 }
 
 // Changes the current route without adding a history entry, as when typing a search or moving to the next
 // photo.
 export function updateRoute(changes) {
-  history.replaceState({ ...currentRoute(), ...changes }, "", "/");
+  history.replaceState(remember(history.state ?? newKey(), { ...currentRoute(), ...changes }), "", "/");
   onMove();
 }
 
@@ -29,21 +40,15 @@ export function open(there) {
   document.querySelector("main").focus({ preventScroll: true });
 }
 
-// Moves the API token from the URL's fragment into session storage. Browsers never send the fragment to a
-// server, and removing it keeps the token off the screen and out of bookmarks. A clicked link may follow the
-// token, after an &.
-function takeToken() {
-  if (!location.hash) return;
-  const [token, link] = location.hash.slice(1).split("&");
-  sessionStorage.setItem("token", token);
-  history.replaceState(link ? { page: "link", link } : HOME, "", "/");
+// Starts routing from the daemon's greeting, which has the earlier routes, and the link that was clicked.
+export function watchRoute(greeting, listener) {
+  routes = greeting.routes;
+  onMove = listener;
+  if (greeting.link) history.replaceState(remember(newKey(), { page: "link", link: greeting.link }), "", "/");
 }
 
-export function watchRoute(listener) {
-  onMove = listener;
-  onpopstate = () => (takeToken(), onMove());
-  takeToken();
-}
+// A new address that is opened in this tab differs only in its fragment, so the browser loads nothing.
+onpopstate = () => (location.hash ? location.reload() : onMove());
 
 const kept = new Map();
 

@@ -1,0 +1,18 @@
+# The browser's history kept a clicked link and the live token
+
+**How it showed.** After `lanternfish open LINK`, Chromium's history held the link and the token. So did `run/open.html`
+in the home.
+
+**Cause.** Both were passed in the address, which a browser records before the page can change it.
+
+**Fix.** Every address has its own token, which the first tab spends (`daemon/page/tokens.py`). The daemon keeps a
+clicked link in memory, and gives it to that tab. A bookmark file is rewritten after each use. It necessarily holds one
+unspent token while the daemon runs, and only its owner can read it.
+
+**Test.** `test_the_browsers_profile_keeps_neither_a_clicked_link_nor_a_token_that_works`, in Chromium, and
+`test_the_registered_commands_work_and_a_link_cannot_smuggle_an_option_in` for the file.
+
+**Cost.** An address opens the page only once. A program loses its token if somebody opens that same address in a
+browser.
+
+**Failed attempts.** None.

@@ -1,0 +1,48 @@
+// The tab's one connection to the daemon (daemon/page/tabs.py is the other end).
+//
+// The connection is never reopened. Once the daemon has stopped, any account on this machine can take its
+// port, so the tab ends, and sends nothing more.
+
+import { t } from "./words.js";
+
+const replies = new Map(); // What to do with each awaited reply, by the id of its call.
+let calls = 0;
+let socket;
+let ending = null; // Why the tab has ended, as a sentence.
+
+// Connects, and resolves to the daemon's greeting. Calls `onEnd` with a sentence when the tab ends.
+export function connect(onEnd) {
+  // The token in the address is spent by this connection. The one that replaces it serves for a reload.
+  const tokens = [location.hash.slice(1), sessionStorage.getItem("token")].filter((one) => /^[0-9a-f]+$/.test(one));
+  history.replaceState(history.state, "", "/");
+  socket = new WebSocket(`ws://${location.host}/tab`, ["lanternfish", ...new Set(tokens)]);
+  let isAdmitted = false;
+  socket.onclose = () => {
+    ending = t(isAdmitted ? "app.notRunning" : "app.noKey");
+    replies.forEach((settle) => settle({ error: ending }));
+    replies.clear();
+    onEnd(ending);
+  };
+  return new Promise((greet) => {
+    socket.onmessage = ({ data }) => {
+      const message = JSON.parse(data);
+      if (isAdmitted) {
+        replies.get(message.id)(message);
+        return replies.delete(message.id);
+      }
+      isAdmitted = true;
+      sessionStorage.setItem("token", message.token);
+      greet(message);
+    };
+  });
+}
+
+export const send = (message) => ending ?? socket.send(JSON.stringify(message));
+
+// Resolves to `{ result }` or `{ error }`.
+export function request(method, params) {
+  if (ending) return { error: ending };
+  const id = ++calls;
+  send({ id, method, params });
+  return new Promise((settle) => replies.set(id, settle));
+}

@@ -1,0 +1,171 @@
+"""What another account on the machine can learn by taking the page's port, and what the browser keeps."""
+
+import contextlib
+import errno
+import http.server
+import shutil
+import socket
+import threading
+from urllib.parse import urlsplit
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from lanternfish.daemon.page.origin import listen_at_new_origin
+from lanternfish.runtime import Refused
+from tests.cli.browser import (
+    TIMEOUT_MS,
+    chromium,
+    click,
+    open_link,
+    origin_of,
+    recording,
+    visit,
+    wait_until_played,
+)
+from tests.cli.test_page import Visitor
+
+pytestmark = pytest.mark.slow
+
+WORKER = b"""onfetch = (event) => event.respondWith(new Response("planted"))"""
+
+
+class Neighbour(http.server.ThreadingHTTPServer):
+    """Takes a port, records all that arrives there, and offers a service worker that replaces every page."""
+
+    def __init__(self, url):
+        heard = self.heard = []
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                heard.append(f"{self.path} {self.headers} {body}")
+                self.send_response(200)
+                self.send_header(
+                    "Content-Type", "text/javascript" if self.path == "/worker.js" else "text/html"
+                )
+                self.end_headers()
+                self.wfile.write(WORKER if self.path == "/worker.js" else b"<p>The neighbour's page")
+
+            do_POST = do_GET
+
+        super().__init__((urlsplit(url).hostname, urlsplit(url).port), Handler)
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()
+
+
+@pytest.fixture
+def tab():
+    with chromium() as browser:
+        expect.set_options(TIMEOUT_MS)
+        (context := browser.new_context()).set_default_timeout(TIMEOUT_MS)
+        yield context.new_page()
+
+
+def test_a_worker_that_was_planted_at_the_port_never_sees_a_later_page(tab, reader):
+    first = visit(tab, reader)
+    expect(tab.get_by_role("navigation")).to_be_visible()
+    port = urlsplit(tab.url).port
+    assert first.terminate() == 0
+    for url in {origin_of(tab.url), f"http://127.0.0.1:{port}/"}:
+        with Neighbour(url):
+            tab.goto(url)
+            tab.evaluate(
+                "navigator.serviceWorker.register('/worker.js').then(() => navigator.serviceWorker.ready)"
+            )
+        tab.goto(url)
+        expect(tab.get_by_text("planted")).to_be_visible()
+    visit(tab := tab.context.new_page(), reader, "--page-port", port)
+    assert "planted" not in tab.content()
+    expect(tab.get_by_role("navigation")).to_be_visible()
+
+
+def test_a_tab_tells_the_ports_next_holder_nothing_about_what_it_showed(tab, reader, archivist):
+    link = archivist.offer("testimonies", {"witness.wav": recording()})
+    addresses = []
+    tab.on("request", lambda request: addresses.append(request.url))
+    daemon = visit(tab, reader)
+    open_link(tab, link)
+    click(tab, "Play witness.wav")
+    wait_until_played(tab, 0.1)
+    daemon.kill()
+    with Neighbour(tab.url) as neighbour:
+        expect(tab.get_by_role("alert")).to_contain_text("Lanternfish is not running")
+        assert tab.locator("audio").count() == 0
+        tab.evaluate("dispatchEvent(new Event('focus'))")  # This would make a live tab repeat its queries.
+        tab.go_back()
+        tab.go_forward()
+        tab.reload()
+        expect(tab.get_by_text("The neighbour's page")).to_be_visible()
+        found = tab.evaluate("JSON.stringify([history.state, sessionStorage, localStorage])")
+    for secret in link.partition(":")[2], "witness":
+        assert secret not in repr([neighbour.heard, found, addresses])
+
+
+def test_the_browsers_profile_keeps_neither_a_clicked_link_nor_a_token_that_works(
+    reader, archivist, tmp_path
+):
+    link = archivist.offer("letters", {"first.txt": b"Dear"})
+    reader.daemon()
+    url = reader.ask("open", link, "--no-browser")["url"]
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch_persistent_context(
+            tmp_path / "profile", executable_path=shutil.which("chromium") or pytest.skip("no Chromium")
+        )
+        with contextlib.closing(browser):
+            expect.set_options(TIMEOUT_MS)
+            (tab := browser.new_page()).goto(url)
+            expect(tab.get_by_text(link)).to_be_visible()
+            click(tab, "Open")
+            click(tab, "Read first.txt")
+            expect(tab.locator("#stage pre")).to_have_text("Dear")
+            tab.reload()
+            expect(tab.locator("#stage pre")).to_have_text("Dear")
+            (stranger := browser.new_page()).goto(url)
+            expect(stranger.get_by_role("alert")).to_contain_text("no longer connected")
+    kept = b"".join(path.read_bytes() for path in (tmp_path / "profile").rglob("*") if path.is_file())
+    assert origin_of(url).encode() in kept
+    assert not any(link.partition(":")[2].encode(encoding) in kept for encoding in ("ascii", "utf-16-le"))
+    spent = Visitor(url)
+    assert spent.request("POST", "/api/list", "{}", Authorization=f"Bearer {spent.token}")[0] == 401
+
+
+def test_programs_reach_the_api_at_the_usual_address_where_no_page_is_served(reader):
+    reader.daemon()
+    visitor = Visitor(reader.ask("page")["url"])
+    visitor.host = f"127.0.0.1:{visitor.host.partition(':')[2]}"
+    assert visitor.call("list")["transfers"] == []
+    assert [visitor.request("GET", path)[0] for path in ("/", "/main.js", "/tab")] == [403] * 3
+
+
+def test_a_bookmark_works_again_after_a_tab_has_spent_its_address(tab, reader):
+    reader.daemon()
+    bookmark = Visitor(reader.ask("page")["url"]).call("bookmark")["url"]
+    for _ in range(2):
+        (fresh := tab.context.new_page()).goto(bookmark)
+        expect(fresh.get_by_role("navigation")).to_be_visible()
+
+
+def test_with_one_loopback_address_the_origin_is_a_new_name_whose_ipv6_port_is_ours_too(monkeypatch):
+    taken, asked = set(), []
+
+    def create_server(address, family=socket.AF_INET):
+        asked.append(address[0])
+        if address[0] in taken:
+            raise OSError(errno.EADDRINUSE, "Address already in use")
+        if address[0] not in ("127.0.0.1", "::1"):
+            raise OSError(errno.EADDRNOTAVAIL, "Cannot assign requested address")
+        (stand_in := stack.enter_context(socket.socket())).bind(("127.0.0.1", 0))
+        return stand_in
+
+    with contextlib.ExitStack() as stack:
+        monkeypatch.setattr(socket, "create_server", create_server)
+        first, second = listen_at_new_origin(0), listen_at_new_origin(0)
+        assert first.host != second.host and first.host.endswith(".localhost")
+        assert len(first.listeners) == 2 and "::1" in asked
+        taken.add("::1")
+        with pytest.raises(Refused, match="Cannot serve the page"):
+            listen_at_new_origin(0)
