@@ -4,8 +4,11 @@ The `bagit` library is slow to import and most collections are not bags, so it i
 needed. Every function here blocks.
 """
 
+import bisect
+import codecs
 import contextlib
 import logging
+import os
 import re
 import shutil
 import tempfile
@@ -32,7 +35,17 @@ from lanternfish.store.selection import FileSelection, join_truncated
 
 BAGIT_DECLARATION_FILE = "bagit.txt"
 BAG_INFO_FILE = "bag-info.txt"
-MAX_BAG_INFO_BYTES = 1 << 20  # A `bag-info.txt` larger than this many bytes is ignored.
+MAX_BAG_INFO_BYTES = 1 << 20  # A `bag-info.txt` larger than this many bytes describes nothing.
+MAX_TAG_FILE_BYTES = 4 << 20  # A bag with a larger `bag-info.txt` or `bagit.txt` is refused.
+# The `bagit` library holds a bag's lists in memory, and its time grows with the square of a line's length. So
+# a bag is refused if a list has a longer line than this, or is far longer than the bag's own files explain.
+MAX_BAG_LINE_CHARACTERS = 8192
+MAX_SPARE_BAG_LINES = 1000
+MAX_CHECKSUM_CHARACTERS = 256  # What a line may hold besides a file's name, on average.
+# The names that Python gives to character sets. Its other codecs unpack or convert, at any cost.
+_CHARACTER_SETS = re.compile(
+    r"utf-(8|16|32)(-\w+)?|ascii|latin-1|(iso8859-|cp|koi8-|kz|tis-|mac-|euc_|gb|iso2022_)\w+|(big5|shift_jis)\w*"
+)
 BAG_CHECKSUM_ALGORITHMS = ["sha256", "sha512"]
 
 # The `bagit` library would log the name of every file. Its errors are reported through exceptions instead.
@@ -62,13 +75,18 @@ def require_complete_bag(path: Path, selection: FileSelection) -> None:
     left_out = [*selection.hidden, *selection.excluded, *selection.unacceptable]
     if not (left_out and is_bag(path)):
         return
-    tag_manifests = (one for one in path.glob("tagmanifest-*.txt") if (one.name,) not in left_out)
+    with _as_invalid_bag(path):
+        _check_tag_files(path)
+    tag_manifests = (one for one in _lists(path, "tagmanifest") if (one.name,) not in left_out)
     lines = (line for one in tag_manifests for line in one.read_text("utf-8", "replace").splitlines())
-    tag_files = [tuple(name.lstrip("*").split("/")) for line in lines for name in line.split(None, 1)[1:]]
+    tag_files = sorted(name.lstrip("*") + "/" for line in lines for name in line.split(None, 1)[1:])
+
+    def holds_tag_file(parts: tuple[str, ...]) -> bool:
+        at = bisect.bisect_left(tag_files, prefix := "/".join(parts) + "/")
+        return at < len(tag_files) and tag_files[at].startswith(prefix)
+
     if needed := [
-        shown("/".join(parts))
-        for parts in left_out
-        if _is_of_the_bag(parts[0]) or any(file[: len(parts)] == parts for file in tag_files)
+        shown("/".join(parts)) for parts in left_out if _is_of_the_bag(parts[0]) or holds_tag_file(parts)
     ]:
         raise StoreError(
             f"{shown(path)} is a bag, and would not be valid without {join_truncated(needed, 3)}, which"
@@ -86,8 +104,61 @@ def is_bag(path: Path) -> bool:
 
 
 def validate_bag(path: Path) -> None:
-    with _as_store_error(f"{shown(path)} is not a valid bag, and must be corrected first"):
+    with _as_invalid_bag(path):
+        _check_tag_files(path)
         _read(path).validate()
+
+
+def _as_invalid_bag(path: Path) -> contextlib.AbstractContextManager[None]:
+    return _as_store_error(f"{shown(path)} is not a valid bag, and must be corrected first")
+
+
+def _check_tag_files(path: Path) -> None:
+    """Raises ValueError unless the files that describe a bag can be parsed in modest time and memory."""
+    for file in (path / name for name in (BAGIT_DECLARATION_FILE, BAG_INFO_FILE, "package-info.txt")):
+        if file.is_file() and file.stat().st_size > MAX_TAG_FILE_BYTES:
+            raise ValueError(f"{file.name} is larger than {MAX_TAG_FILE_BYTES:,} bytes")
+    encoding = _declared_encoding((path / BAGIT_DECLARATION_FILE).read_bytes())
+    lengths = [len("/".join(parts)) for parts, _ in walk_folder_tree(LOCAL_DISK, path)]
+    most_lines = len(lengths) + MAX_SPARE_BAG_LINES
+    listed: set[str] = set()  # The library keeps the names from all the lists in one table.
+    for file in [*_lists(path, "manifest"), *_lists(path, "tagmanifest"), *path.glob("fetch.txt")]:
+        room = 3 * sum(lengths) + most_lines * MAX_CHECKSUM_CHARACTERS  # Escaping may triple a name.
+        for number, line in enumerate(_lines(file, encoding)):
+            name = "".join(line.split(None, 2 if file.name == "fetch.txt" else 1)[-1:]).strip().lstrip("*")
+            listed.add(name)
+            room -= len(line)
+            if len(line) > MAX_BAG_LINE_CHARACTERS or room < 0 or max(number, len(listed) // 2) > most_lines:
+                raise ValueError(f"{file.name} lists far more than the bag holds")
+            if os.path.normpath(name).split(os.sep)[0] == os.pardir:
+                raise ValueError(f"{file.name} names a file outside the bag")
+
+
+def _lists(path: Path, kind: str) -> list[Path]:
+    import bagit
+
+    files = (path / f"{kind}-{algorithm}.txt" for algorithm in sorted(bagit.CHECKSUM_ALGOS))
+    return [file for file in files if file.is_file()]
+
+
+def _lines(file: Path, encoding: str) -> Iterator[str]:
+    """Yields a file's lines, split as the `bagit` library splits them, without holding a very long one."""
+    with open(file, encoding=encoding) as text:
+        while line := text.readline(MAX_BAG_LINE_CHARACTERS + 1):
+            yield from line.splitlines(keepends=True) if len(line) <= MAX_BAG_LINE_CHARACTERS else [line]
+
+
+def _declared_encoding(declaration: bytes) -> str:
+    """Returns the character set of a bag's tag files. Raises ValueError unless it declares exactly one."""
+    lines = declaration.decode("utf-8-sig", "replace").splitlines()
+    tags = [line.partition(":") for line in lines if line.strip()]
+    declared = [value.strip() for tag, _, value in tags if tag.strip() == "Tag-File-Character-Encoding"]
+    # An indented line would continue the value before it.
+    if len(declared) == 1 and not any(tag[:1].isspace() for tag, _, _ in tags):
+        with contextlib.suppress(LookupError, ValueError):
+            if _CHARACTER_SETS.fullmatch(name := codecs.lookup(declared[0]).name):
+                return name
+    raise ValueError(f"{BAGIT_DECLARATION_FILE} must name one character set as Tag-File-Character-Encoding")
 
 
 def _read(path: Path) -> Any:
@@ -111,9 +182,8 @@ def read_bag_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
     """
     content = read(BAG_INFO_FILE, MAX_BAG_INFO_BYTES)
     try:
-        declared = re.search(rb"Encoding: *([\w-]+)", read(BAGIT_DECLARATION_FILE, MAX_BAG_INFO_BYTES))
-        text = content.decode(declared[1].decode() if declared else "utf-8", "replace")
-    except (LookupError, ValueError, OSError):
+        text = content.decode(_declared_encoding(read(BAGIT_DECLARATION_FILE, MAX_BAG_INFO_BYTES)), "replace")
+    except (ValueError, OSError):
         text = content.decode(errors="replace")
     lines = re.split(
         r"[\r\n]+(?![ \t\r\n])", text.removeprefix("\N{BYTE ORDER MARK}")
