@@ -299,7 +299,9 @@ def test_a_strangers_covers_and_descriptions_are_bounded():
     ):
         assert not is_cover_safe_to_decode(cover)
     about = DublinCore(title="x" * 100_000, date="1000-2999", subject=tuple(map(str, range(100_000))))
-    item = CatalogueEntry("name", str(ShareUri(bytes(32), 100)), 1, 1, about=about)
+    item = CatalogueEntry("name", str(ShareUri(bytes(32), 100)), 1, 1, about=about, cover=huge)
+    [item] = Catalogue.decode(Catalogue("", "", (item,)).encode()).collections
+    assert not item.cover
     assert (len(item.to_dublin_core().title), len(item.to_dublin_core().subject)) == (
         MAX_METADATA_ELEMENT_CHARACTERS,
         MAX_SUBJECT_KEYWORDS,

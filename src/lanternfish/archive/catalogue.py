@@ -1,10 +1,17 @@
-"""The JSON format of a catalogue. All text in a catalogue comes from its publisher, and is untrusted."""
+"""The JSON format of a catalogue.
 
+All text in a catalogue comes from its publisher, and is untrusted. Every limit is applied once, in
+`Catalogue.decode`, so code that holds a `Catalogue` need not check them again.
+"""
+
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
-from lanternfish.archive.dublin_core import DublinCore
+from lanternfish.archive.covers import is_cover_safe_to_decode
+from lanternfish.archive.dublin_core import MAX_DESCRIPTION_CHARACTERS, DublinCore
 from lanternfish.manifest import ShareUri
 from lanternfish.wire import Malformed
 
@@ -15,6 +22,15 @@ MAX_CATALOGUE_BYTES = 16 << 20
 # included only so that users can search for files.
 MAX_FILE_NAMES_BYTES = 8 << 20
 MAX_FILE_NAMES_BYTES_PER_COLLECTION = 256 << 10
+# Each name counts as this many bytes more than its length, for its quotation marks and indentation.
+FILE_NAME_OVERHEAD_BYTES = 8
+MAX_FILE_NAME_CHARACTERS = 4096  # A longer path is cut.
+# A catalogue's title, its publisher's name and a collection's name are cut to this many characters.
+MAX_NAME_CHARACTERS = 255
+# A catalogue with more commas than this is refused unread, because each value costs about 90 bytes of memory
+# however short it is. In a published catalogue, every value has an indented line of more than 8 bytes.
+MAX_CATALOGUE_VALUES = MAX_CATALOGUE_BYTES // 8
+MAX_SUBJECTS = 300_000  # In a catalogue with more than this in all, the later collections lose theirs.
 
 NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
 # An alias is needed because the catalogue entry has a field named `bytes`, which hides the built-in type.
@@ -40,12 +56,8 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
         ShareUri.parse(self.link)
 
     def to_dublin_core(self) -> DublinCore:
-        """Returns the collection's metadata, truncated to the limits in case the publisher exceeded them."""
-        return (
-            DublinCore(description=self.description)
-            .with_defaults_from(self.about or DublinCore())
-            .truncated_to_limits()
-        )
+        """Returns the collection's metadata, without its empty elements."""
+        return replace(self.about or DublinCore(), description=self.description).truncated_to_limits()
 
 
 class EditionChanges(msgspec.Struct, frozen=True):
@@ -63,7 +75,7 @@ class EditionChanges(msgspec.Struct, frozen=True):
         return {"new": len(self.new), "changed": len(self.changed), "removed": self.removed}
 
 
-class Catalogue(msgspec.Struct, frozen=True):
+class Catalogue(msgspec.Struct, frozen=True, weakref=True):
     """A publisher's list of collections, as stored in one edition's `catalogue.json`."""
 
     title: str
@@ -89,7 +101,45 @@ class Catalogue(msgspec.Struct, frozen=True):
 
     @classmethod
     def decode(cls, document: bytes) -> "Catalogue":
+        """Parses a catalogue, and cuts off whatever exceeds the limits that an honest publisher keeps."""
+        if document.count(b",") > MAX_CATALOGUE_VALUES:
+            raise Malformed("the catalogue has too many values")
         try:
-            return msgspec.json.decode(document, type=cls)
+            whole = msgspec.json.decode(document, type=cls)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             raise Malformed("the file is not a valid catalogue") from None
+        items, room_for_names, room_for_subjects = [], MAX_FILE_NAMES_BYTES, MAX_SUBJECTS
+        for item in whole.collections:
+            items.append(item := _within_limits(item, room_for_names, room_for_subjects))
+            room_for_names -= sum(map(_size_of_name, item.names or ()))
+            room_for_subjects -= len(item.about.subject or ()) if item.about else 0
+        return cls(whole.title[:MAX_NAME_CHARACTERS], whole.publisher[:MAX_NAME_CHARACTERS], tuple(items))
+
+
+def file_names_that_fit(names: Iterable[str], room: int) -> tuple[str, ...]:
+    """Returns as many of the first names as a collection's entry may list in `room` bytes."""
+    room, fitting = min(room, MAX_FILE_NAMES_BYTES_PER_COLLECTION), []
+    for name in (name[:MAX_FILE_NAME_CHARACTERS] for name in names):
+        if (room := room - _size_of_name(name)) < 0:
+            break
+        fitting.append(name)
+    return tuple(fitting)
+
+
+def _size_of_name(name: str) -> int:
+    return len(name.encode()) + FILE_NAME_OVERHEAD_BYTES
+
+
+def _within_limits(item: CatalogueEntry, room_for_names: int, room_for_subjects: int) -> CatalogueEntry:
+    about = item.about and item.about.truncated_to_limits()
+    if about and about.subject:
+        about = replace(about, subject=about.subject[:room_for_subjects])
+    return replace(
+        item,
+        name=item.name[:MAX_NAME_CHARACTERS],
+        link=item.link.strip().lower(),
+        description=item.description[:MAX_DESCRIPTION_CHARACTERS],
+        names=item.names and file_names_that_fit(item.names, room_for_names),
+        about=about,
+        cover=item.cover if item.cover and is_cover_safe_to_decode(item.cover) else msgspec.UNSET,
+    )

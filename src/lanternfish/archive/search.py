@@ -11,17 +11,15 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from lanternfish.archive.catalogue import MAX_FILE_NAMES_BYTES_PER_COLLECTION, Catalogue, CatalogueEntry
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.dublin_core import SEARCH_FILTERS
 
-MAX_QUERY_WORDS = 16  # Only this many words of a search query are used.
+# Only this many characters and words of a search query are used.
+MAX_QUERY_CHARACTERS = 10_000
+MAX_QUERY_WORDS = 16
 # Only this many of the commonest values are suggested for each search filter. Rarer values still work.
 MAX_FACET_VALUES = 30
 
-# A catalogue's text is untrusted, so the index ignores text beyond these limits.
-MAX_INDEXED_CHARACTERS = MAX_FILE_NAMES_BYTES_PER_COLLECTION
-# The most file names searched in one collection. Lanternfish itself publishes fewer.
-MAX_FILE_NAMES_SEARCHED = MAX_FILE_NAMES_BYTES_PER_COLLECTION // 8
 # The most filter values indexed for one catalogue. One short date range can expand to 32 values.
 MAX_INDEXED_FACET_VALUES = 300_000
 # Unicode normalisation can expand one character into eighteen. Normalised text is truncated to the original's
@@ -101,7 +99,7 @@ def count_facets(hits: Sequence[SearchHit]) -> dict[str, list[tuple[str, int]]]:
 
 def file_names_matching_query(item: CatalogueEntry, query: str) -> list[str]:
     """Returns the collection's file names that contain the most query words, or all names if none matches."""
-    names = (item.names or ())[:MAX_FILE_NAMES_SEARCHED]
+    names = item.names or ()
     words = _words(query)
     scores = [sum(word in name for word in words) for name in map(_plain, names)] if words else []
     best = max(scores, default=0)
@@ -111,21 +109,21 @@ def file_names_matching_query(item: CatalogueEntry, query: str) -> list[str]:
 def _hits_of(catalogue: Catalogue, at: int) -> Iterator[SearchHit]:
     room = MAX_INDEXED_FACET_VALUES
     for place, item in enumerate(catalogue.collections):
-        facets = tuple(item.about.truncated_to_limits().search_facets())[:room] if item.about and room else ()
+        facets = tuple(item.about.search_facets())[:room] if item.about and room else ()
         room -= len(facets)
         yield SearchHit(at, item, place, facets)
 
 
 def _texts(item: CatalogueEntry) -> tuple[str, str, str]:
     """Returns a collection's text for the index's three columns: title, description and file names."""
-    about = item.about.truncated_to_limits().specified_elements() if item.about else {}
+    about = item.about.specified_elements() if item.about else {}
     titles = item.name, about.pop("title", "")
     others = *about.pop("subject", ()), *about.values(), item.description
     return "\n".join(titles), "\n".join(others), "\n".join(item.names or ())
 
 
 def _words(query: str) -> list[str]:
-    return _WORD.findall(_plain(query))[:MAX_QUERY_WORDS]
+    return _WORD.findall(_plain(query[:MAX_QUERY_CHARACTERS]))[:MAX_QUERY_WORDS]
 
 
 def _spaced(text: str) -> str:
@@ -133,8 +131,7 @@ def _spaced(text: str) -> str:
 
 
 def _plain(text: str) -> str:
-    """Folds case and removes accents, within `MAX_INDEXED_CHARACTERS` and `MAX_NORMALISATION_GROWTH`."""
-    text = text[:MAX_INDEXED_CHARACTERS]
+    """Folds case and removes accents, within `MAX_NORMALISATION_GROWTH`."""
     if text.isascii():
         return text.lower()
     room = len(text.encode(errors="replace")) + MAX_NORMALISATION_GROWTH

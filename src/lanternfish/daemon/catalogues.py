@@ -11,7 +11,6 @@ from typing import Annotated, Any
 import msgspec
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.covers import is_cover_safe_to_decode
 from lanternfish.archive.dublin_core import SEARCH_FILTERS
 from lanternfish.archive.pointer import CatalogueUri, unix_time_of_version
 from lanternfish.archive.search import (
@@ -218,6 +217,8 @@ class CatalogueService:
         if (followed := database.read_snapshot().catalogues) != self._indexed:
             known = SubscriptionTable(database).list_all()
             if _editions(known) != _editions(self._known):
+                # Release the old editions first, because two large indexes would not fit in memory at once.
+                self._known, self._indexed, self._index = [], {}, SearchIndex([])
                 self._index = SearchIndex(_editions(known))
                 self.titles = {hit.item.link: _title(hit.item) for hit in reversed(self._index.hits)}
             self._known, self._indexed = known, followed
@@ -275,7 +276,7 @@ def _natural(title: str) -> str:
 
 
 def _cover_url(item: CatalogueEntry) -> str | None:
-    if not (item.cover and is_cover_safe_to_decode(item.cover)):
+    if not item.cover:
         return None
     return f"data:image/jpeg;base64,{base64.b64encode(item.cover).decode()}"
 

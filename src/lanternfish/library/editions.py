@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from lanternfish.archive.catalogue import (
     MAX_FILE_NAMES_BYTES,
-    MAX_FILE_NAMES_BYTES_PER_COLLECTION,
     Catalogue,
     CatalogueEntry,
+    file_names_that_fit,
 )
 from lanternfish.archive.covers import (
     MAX_COVER_BYTES,
@@ -41,6 +41,7 @@ from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
+from lanternfish.wire import Malformed
 
 
 class UnsignedEdition(NamedTuple):
@@ -77,7 +78,7 @@ def draft_edition(
         )
         for path, one in readings.items()
     }
-    room_for_names = min(MAX_FILE_NAMES_BYTES_PER_COLLECTION, MAX_FILE_NAMES_BYTES // len(readings))
+    room_for_names = MAX_FILE_NAMES_BYTES // len(readings)
     room_for_cover = min(
         MAX_COVER_BYTES, MAX_TOTAL_COVER_BYTES // max(1, sum(bool(one.cover) for one in entries.values()))
     )
@@ -107,6 +108,10 @@ def commit_published_edition(
         edition.catalogue,
     )
     content = catalogue.encode()
+    try:
+        Catalogue.decode(content)
+    except Malformed as error:
+        raise Refused(f"Readers would refuse this edition, because {error}. Split it in two.") from None
     with links.request_completion_transaction(library, id, transfer, *readings.values()) as draft:
         if newer := find_newer_edition(library, draft):
             if newer.version > transfer.supersedes:
@@ -184,12 +189,7 @@ def _item(
     shared_path: SharedPath, entry: CollectionMetadata, cover: bytes | None, room: int
 ) -> CatalogueEntry:
     """Builds a collection's catalogue entry, listing as many file names as fit in `room` bytes."""
-    manifest, names = shared_path.manifest, []
-    for name in _names(shared_path):
-        # The extra 8 bytes allow for the name's quotation marks and indentation in JSON.
-        if (room := room - len(name.encode()) - 8) < 0:
-            break
-        names.append(name)
+    manifest = shared_path.manifest
     # The description is stored in its own field, where earlier releases look for it.
     about = replace(entry.about, description=None)
     return CatalogueEntry(
@@ -198,7 +198,7 @@ def _item(
         len(manifest.files),
         manifest.total_bytes,
         entry.about.description or "",
-        tuple(names),
+        file_names_that_fit(_names(shared_path), room),
         about if about.specified_elements() else msgspec.UNSET,
         cover or msgspec.UNSET,
     )

@@ -5,7 +5,9 @@ newest. So it is made durable before it is used, and its version never decreases
 update it at once.
 """
 
+import contextlib
 from dataclasses import dataclass
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -13,6 +15,10 @@ from lanternfish.archive.catalogue import Catalogue, EditionChanges
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
 from lanternfish.library.choices import LibrarySnapshot, SubscriptionRecord
 from lanternfish.library.database import Database
+from lanternfish.wire import Malformed
+
+# The catalogues that are in use, by their documents' digests. One can take 100 MB, so its users share it.
+_DECODED: WeakValueDictionary[str, Catalogue] = WeakValueDictionary()
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,8 +64,8 @@ class SubscriptionTable:
         if not (followed and followed.newest):
             return None
         newest = SignedEditionPointer.decode(uri, followed.newest)
-        if document := followed.document and self._database.load_document(followed.document):
-            return Subscription(uri, newest, followed.version, Catalogue.decode(document), followed.news)
+        if catalogue := self._load(followed.document):
+            return Subscription(uri, newest, followed.version, catalogue, followed.news)
         return Subscription(uri, newest, None, None)
 
     def store_if_newer(self, pointer: SignedEditionPointer, catalogue: Catalogue | None = None) -> None:
@@ -76,10 +82,16 @@ class SubscriptionTable:
             followed = replace(followed, newest=pointer.encode())
         if catalogue and (followed.version or 0) <= pointer.version:
             document = self._database.add_document(catalogue.encode())
+            _DECODED.setdefault(document, catalogue)
             if followed.document not in (None, document):
-                held = followed.document and self._database.load_document(followed.document)
-                followed = replace(
-                    followed, news=catalogue.changes_since(Catalogue.decode(held)) if held else None
-                )
+                held = self._load(followed.document)
+                followed = replace(followed, news=catalogue.changes_since(held) if held else None)
             followed = replace(followed, version=pointer.version, document=document, awaited=False)
         draft.catalogues[str(uri)] = followed
+
+    def _load(self, digest: str | None) -> Catalogue | None:
+        if digest and (document := self._database.load_document(digest)):
+            # An earlier release may have stored a catalogue that this one refuses.
+            with contextlib.suppress(Malformed):
+                return _DECODED.get(digest) or _DECODED.setdefault(digest, Catalogue.decode(document))
+        return None

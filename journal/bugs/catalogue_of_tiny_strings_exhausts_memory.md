@@ -1,0 +1,22 @@
+# A followed catalogue took 1 GiB, or froze the page
+
+The scenes are `catalogue_of_tiny_strings_exhausts_memory` and `catalogue_freezes_the_page`.
+
+**How it showed.** A catalogue with three million subjects took the daemon to 1 GiB, also after a restart. One with a
+description of ten million characters froze the page, so that the reader could not even unsubscribe.
+
+**Cause.** The limits were applied by each user of a catalogue, after it had been decoded and stored, and some users
+applied none.
+
+**Fix.** `Catalogue.decode` applies every limit, once. It refuses a document with more values than an honest one can
+have before it parses anything, and cuts everything else to length. The users of one stored edition share one copy, and
+the old search index is released before a new one is built.
+
+**Test.** `tests/archive/test_hostile_input.py`.
+
+**Cost.** Titles and publishers' names are cut at 255 characters. Collections beyond a catalogue's first 300,000 subjects
+lose theirs.
+
+**Failed attempts.** With the limits alone, 40,000 collections of 44 one-character strings each still took 557 MiB,
+because the daemon decoded the stored edition several times over. With one copy, a second such edition took 545 MiB while
+both indexes existed.

@@ -1,0 +1,98 @@
+"""A stranger's catalogue or bag is limited once, when it is decoded."""
+
+import bz2
+import json
+import tracemalloc
+
+import bagit
+import pytest
+
+from lanternfish.archive import bags, catalogue
+from lanternfish.archive.catalogue import Catalogue
+from lanternfish.archive.dublin_core import MAX_DESCRIPTION_CHARACTERS
+from lanternfish.archive.publisher import sign_edition
+from lanternfish.library.keys import load_or_create_signer
+from lanternfish.library.library import Library
+from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.manifest import ShareUri
+from lanternfish.runtime import Home
+from lanternfish.store import StoreError
+from lanternfish.wire import Malformed
+from tests.store.rig import put
+
+LINK = str(ShareUri(bytes(32), 100))
+DECLARATION = "BagIt-Version: 1.0\nTag-File-Character-Encoding: {}\n"
+
+
+def document(count=1, title="", **fields):
+    entries = [{"name": "poems", "link": LINK, "files": 1, "bytes": 1} | fields] * count
+    whole = {"title": title, "publisher": title, "collections": entries}
+    return json.dumps(whole, ensure_ascii=False, separators=",:").encode()
+
+
+def test_millions_of_tiny_strings_are_refused_before_they_take_memory():
+    hostile = document(about={"subject": ["\u0100"] * 3_300_000})
+    tracemalloc.start()
+    try:
+        with pytest.raises(Malformed):
+            Catalogue.decode(hostile)
+        assert tracemalloc.get_traced_memory()[1] < len(hostile)
+    finally:
+        tracemalloc.stop()
+
+
+def test_no_text_outlasts_decoding_at_more_than_its_limit():
+    long = "\u0635\u0627 a" * 100_000
+    fields = {"name": long, "description": long, "names": [long] * 3, "link": LINK + " " * 100_000}
+    decoded = Catalogue.decode(document(title=long, about={"creator": long, "subject": [long]}, **fields))
+    [item] = decoded.collections
+    texts = decoded.title, decoded.publisher, item.name, item.link, *item.names, item.about.creator
+    assert max(map(len, [*texts, *item.about.subject])) <= catalogue.MAX_FILE_NAME_CHARACTERS
+    assert item.description == long[:MAX_DESCRIPTION_CHARACTERS]
+    assert Catalogue.decode(decoded.encode()) == decoded
+
+
+def test_names_and_subjects_are_limited_over_the_whole_catalogue(monkeypatch):
+    monkeypatch.setattr(catalogue, "MAX_FILE_NAMES_BYTES", 900)
+    monkeypatch.setattr(catalogue, "MAX_SUBJECTS", 50)
+    items = Catalogue.decode(document(20, names=["a"] * 30, about={"subject": ["s"] * 30})).collections
+    assert sum(len(item.names) for item in items) == 100
+    assert sum(len(item.about.subject or ()) for item in items) == 50
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"bagit.txt": DECLARATION.format("bz2").encode(), "bag-info.txt": bz2.compress(bytes(10**6))},
+        {"bagit.txt": DECLARATION.format("punycode").encode()},
+        {"bagit.txt": DECLARATION.format("\n bz2").encode()},
+        {"bagit.txt": (DECLARATION.format("UTF-8") + DECLARATION.format("zlib")).encode()},
+        {"bag-info.txt": bytes(5 << 20)},
+        {"manifest-md5.txt": b"0 " + b"a/" * 100_000},
+        {"manifest-md5.txt": b"".join(b"0 %d\n" % n for n in range(10_000))},
+        {"tagmanifest-md5.txt": "0 a\u2028".encode() * 1500},
+        {"tagmanifest-md5.txt": b"0 ../gift of mine/diary\n"},
+    ],
+)
+def test_a_bag_that_would_be_costly_to_parse_never_reaches_the_library(tmp_path, monkeypatch, files):
+    gift = put(tmp_path / "gift", {"bagit.txt": DECLARATION.format("UTF-8").encode(), "data/a": b"a"} | files)
+    opened = []
+    monkeypatch.setattr(bagit, "Bag", opened.append)
+    with pytest.raises(StoreError, match="not a valid bag"):
+        bags.validate_bag(gift)
+    assert not opened
+
+
+@pytest.mark.parametrize("encoding", ["UTF-8", "UTF-16", "ISO-8859-1", "windows-1252", "macintosh", "latin1"])
+def test_a_bag_in_any_usual_character_set_is_valid(tmp_path, encoding):
+    listing = "0cc175b9c0f1b6a831c399e269772661  data/caf\xe9\n"
+    files = {"bagit.txt": DECLARATION.format(encoding).encode(), "manifest-md5.txt": listing.encode(encoding)}
+    bags.validate_bag(put(tmp_path / "gift", files | {"data/caf\xe9": b"a"}))
+
+
+def test_the_users_of_a_stored_edition_share_one_copy(tmp_path):
+    library = Library(Home(tmp_path))
+    signer, table = load_or_create_signer(library.home), SubscriptionTable(library.database)
+    decoded = Catalogue.decode(content := document())
+    table.store_if_newer(sign_edition(signer, content, None, 1e9), decoded)
+    assert table.get(signer.uri).catalogue is decoded
