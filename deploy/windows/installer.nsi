@@ -106,11 +106,20 @@ SectionEnd
 
 Section Uninstall
     SetOutPath "$TEMP" ; a working folder cannot be removed
-    ReadRegStr $0 HKCU "${RUN}" "Lanternfish"
-    ${If} $0 != ""
-        !insertmacro Command "open --no-at-login" ; which also corrects the stored setting
-        DeleteRegValue HKCU "${RUN}" "Lanternfish"
-    ${EndIf}
+    ; Each home has its own entry, whose name begins with ours.
+    StrCpy $1 0
+    ${Do}
+        EnumRegValue $0 HKCU "${RUN}" $1
+        ${IfThen} $0 == "" ${|} ${Break} ${|}
+        StrCpy $2 $0 12
+        ${If} $2 == "lanternfish-"
+        ${OrIf} $2 == "lanternfish"
+            ClearErrors
+            DeleteRegValue HKCU "${RUN}" $0
+            ${IfNotThen} ${Errors} ${|} ${Continue} ${|}
+        ${EndIf}
+        IntOp $1 $1 + 1
+    ${Loop}
     !insertmacro RemoveProgram
     Delete "$SMPROGRAMS\Lanternfish.lnk"
     Delete "$SMPROGRAMS\Stop Lanternfish.lnk"

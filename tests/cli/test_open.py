@@ -57,7 +57,9 @@ def test_the_registered_commands_work_and_a_link_cannot_smuggle_an_option_in(rea
     reader.environment |= {"XDG_DATA_HOME": str(tmp_path), "XDG_CONFIG_HOME": str(tmp_path)}
     reader.environment |= {"PATH": f"{tools}:{reader.environment['PATH']}", "BROWSER": "browser"}
     url = reader.ask("open", "--handle-links", "--at-login")["url"]
-    entries = [tmp_path / folder / "lanternfish.desktop" for folder in ("applications", "autostart")]
+    entries = [
+        next(tmp_path.glob(f"{folder}/lanternfish*.desktop")) for folder in ("applications", "autostart")
+    ]
     click, login = (shlex.split(one.read_text().partition("Exec=")[2].splitlines()[0]) for one in entries)
     assert "x-scheme-handler/lanternfish" in (tmp_path / "xdg-mime.said").read_text()
     assert origin_of(reader.run(*login[4:]).stdout) == origin_of(url)

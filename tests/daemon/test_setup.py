@@ -1,6 +1,7 @@
 """A daemon's first start, its invitations and its settings, in the simulator."""
 
 import random
+import sys
 from functools import partial
 
 import pytest
@@ -10,6 +11,7 @@ from lab.rigs.daemon import SimulatedDaemon
 from lab.rigs.directory import NETWORK as ANOTHER_NETWORK
 from lanternfish.archive.invitation import Invitation
 from lanternfish.archive.pointer import CatalogueUri
+from lanternfish.daemon.folders import complete_folder_path
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
 from lanternfish.system import desktop
@@ -141,7 +143,8 @@ def test_turning_seeding_off_ends_the_seeding_of_downloads(reader, archive, save
 
 def test_starting_at_login_is_registered_only_if_it_is_recorded(reader, monkeypatch):
     registered = []
-    monkeypatch.setattr(desktop, "start_at_login", registered.append)
+    monkeypatch.setattr(desktop, "start_at_login", lambda home, command: registered.append(command))
+    monkeypatch.setattr(desktop, "starts_at_login", lambda home: bool(registered and registered[-1]))
     reader.full = True
     with pytest.raises(Refused):
         reader.call("configure", at_login=True)
@@ -150,6 +153,39 @@ def test_starting_at_login_is_registered_only_if_it_is_recorded(reader, monkeypa
     assert reader.call("configure", at_login=True)["at_login"]
     assert registered[-1][-3:] == ["--home", str(reader.home), "--no-browser"]
     assert Library(Home(reader.home)).database.read_snapshot().current_settings.at_login
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it would change this user's real desktop")
+def test_each_home_starts_at_login_by_itself_and_says_only_what_is_true(owner, reader, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+
+    def started():
+        entries = "".join(path.read_text() for path in tmp_path.glob("autostart/*"))
+        counts = [entries.count(f"{one.home} ") for one in (owner, reader)]
+        assert [one.call("settings")["at_login"] for one in (owner, reader)] == [*map(bool, counts)]
+        return counts
+
+    for one in owner, reader:
+        one.call("configure", at_login=True)
+    assert started() == [1, 1]
+    owner.call("configure", at_login=False)
+    assert started() == [0, 1]
+    [entry] = tmp_path.glob("autostart/*")
+    entry.rename(entry.with_name("lanternfish.desktop"))  # An earlier release gave every home this name.
+    owner.call("configure", at_login=True)
+    assert started() == [1, 1]
+    reader.call("configure", at_login=True)
+    assert started() == [1, 1]
+    reader.call("configure", at_login=False)
+    assert started() == [1, 0]
+
+
+def test_a_symbolic_link_that_loops_hides_nothing_from_the_folder_picker(owner):
+    folder = put(owner.folder / "me", {"holdings/a.txt": b"a"})
+    (folder / "hoop").symlink_to("hoop")
+    listed = owner.call("browse", path=str(folder))["entries"]
+    assert [(one["name"], one["folder"]) for one in listed] == [("holdings", True), ("hoop", False)]
+    assert complete_folder_path(f"{folder}/ho") == [f"{folder}/holdings/"]
 
 
 def test_newcomers_who_join_at_once_all_get_the_descriptions_while_they_and_relays_are_killed(

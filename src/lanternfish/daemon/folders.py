@@ -29,7 +29,7 @@ def complete_folder_path(prefix: str) -> list[str]:
                 for entry in entries
                 if entry.name.startswith(start)
                 and (start or not is_hidden_file((entry.name,)))
-                and entry.is_dir()
+                and _is_folder(entry)
             )
             return heapq.nsmallest(MAX_FOLDER_SUGGESTIONS, folders)
     except (OSError, ValueError):
@@ -39,7 +39,7 @@ def complete_folder_path(prefix: str) -> list[str]:
 def list_folder_entries(folder: Path) -> dict[str, Any]:
     try:
         with os.scandir(folder) as entries:
-            found = [(not one.is_dir(), one.name.casefold(), one.name) for one in entries]
+            found = [(not _is_folder(one), one.name.casefold(), one.name) for one in entries]
     except OSError as error:
         raise Refused(f"Cannot list that folder: {describe_os_error(error)}. Choose another.") from None
     found = sorted(one for one in found if not is_hidden_file(one[2:]) and shown(one[2]) == one[2])
@@ -53,6 +53,13 @@ def list_folder_entries(folder: Path) -> dict[str, Any]:
             for is_file, _, name in found[:MAX_NAMES_LISTED]
         ],
     }
+
+
+def _is_folder(entry: os.DirEntry[str]) -> bool:
+    try:
+        return entry.is_dir()
+    except OSError:  # A symbolic link may loop, or lead where this account may not look.
+        return False
 
 
 def preview_share(library: Library, path: Path, asked: FileSelectionRules) -> dict[str, Any]:

@@ -13,6 +13,7 @@ from lanternfish.library import joining, settings
 from lanternfish.library.requests import ChangeSettings, JoinByInvitation
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.network_file import reaches_by_ipv4
+from lanternfish.system import desktop
 
 
 class SetupService:
@@ -47,6 +48,10 @@ class SetupService:
         }
 
     async def describe_settings(self) -> dict[str, Any]:
+        # The desktop's own record decides, because the user or an earlier release may have removed the entry.
+        at_login = await self._client.host.await_blocking_job(
+            "desktop", partial(desktop.starts_at_login, self._client.library.home.path)
+        )
         limits, stored = self._client.limits, self._client.choices.current_settings
         return {
             "folder": self.network_and_settings_summary()["folder"],
@@ -54,7 +59,7 @@ class SetupService:
             "upload_limit": limits.upload,
             "monthly_limit": limits.monthly,
             "seed": stored.seed,
-            "at_login": stored.at_login,
+            "at_login": at_login,
             "fixed": self._fixed,
         }
 

@@ -56,4 +56,4 @@ def _download_folder(home: Home, text: str) -> str:
 
 
 def _register_at_login(home: Home, wanted: bool) -> None:
-    desktop.start_at_login([*subcommand_argv("open", home), "--no-browser"] if wanted else None)
+    desktop.start_at_login(home.path, [*subcommand_argv("open", home), "--no-browser"] if wanted else None)

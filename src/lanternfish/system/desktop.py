@@ -4,6 +4,7 @@ Everything is registered for the current user only. Passing None as the command 
 """
 
 import contextlib
+import hashlib
 import html
 import os
 import plistlib
@@ -37,6 +38,26 @@ def open_in_browser(url: str, private_folder: Path) -> bool:
     return webbrowser.open(redirect_page.as_uri())
 
 
+def start_at_login(home: Path, command: OptionalCommandLine) -> None:
+    """Registers the command that starts one home. Each home has an entry of its own."""
+    _register_at_login(_login_name(home), command)
+    # Earlier releases had one entry for all homes.
+    if _starts_home(SHARE_URI_SCHEME, home):
+        _register_at_login(SHARE_URI_SCHEME, None)
+
+
+def starts_at_login(home: Path) -> bool:
+    return _registered_at_login(_login_name(home)) is not None or _starts_home(SHARE_URI_SCHEME, home)
+
+
+def _login_name(home: Path) -> str:
+    return f"{SHARE_URI_SCHEME}-{hashlib.sha256(os.fsencode(os.path.realpath(home))).hexdigest()[:12]}"
+
+
+def _starts_home(name: str, home: Path) -> bool:
+    return f" {_line(['--home', str(home)])} " in f"{_registered_at_login(name)} "
+
+
 if sys.platform == "win32":
     import winreg
 
@@ -53,12 +74,17 @@ if sys.platform == "win32":
             with contextlib.suppress(FileNotFoundError):
                 winreg.DeleteKey(winreg.HKEY_CURRENT_USER, _CLASS + below)
 
-    def start_at_login(command: OptionalCommandLine) -> None:
+    def _register_at_login(name: str, command: OptionalCommandLine) -> None:
         if command:
-            _set(_RUN, "Lanternfish", _line(command))
+            _set(_RUN, name, _line(command))
             return
         with winreg.CreateKey(winreg.HKEY_CURRENT_USER, _RUN) as key, contextlib.suppress(FileNotFoundError):
-            winreg.DeleteValue(key, "Lanternfish")
+            winreg.DeleteValue(key, name)
+
+    def _registered_at_login(name: str) -> str | None:
+        with contextlib.suppress(OSError), winreg.OpenKey(winreg.HKEY_CURRENT_USER, _RUN) as key:
+            return str(winreg.QueryValueEx(key, name)[0])
+        return None
 
     def _set(path: str, name: str, value: str) -> None:
         with winreg.CreateKey(winreg.HKEY_CURRENT_USER, path) as key:
@@ -66,7 +92,8 @@ if sys.platform == "win32":
 
     def _line(command: list[str]) -> str:
         windowless = Path(command[0]).with_name("pythonw.exe")
-        return subprocess.list2cmdline([windowless if windowless.exists() else command[0], *command[1:]])
+        use_windowless = windowless.is_absolute() and windowless.exists()
+        return subprocess.list2cmdline([windowless if use_windowless else command[0], *command[1:]])
 
 elif sys.platform == "darwin":
     _LSREGISTER = "/System/Library/Frameworks/CoreServices.framework/Frameworks/LaunchServices.framework"
@@ -78,7 +105,7 @@ elif sys.platform == "darwin":
         shutil.rmtree(application, ignore_errors=True)
         if not command:
             return
-        line = re.sub(r'(["\\])', r"\\\1", shlex.join(command))
+        line = re.sub(r'(["\\])', r"\\\1", _line(command))
         script = (
             f'on open location theLink\ndo shell script "{line} " & quoted form of theLink\nend open location'
         )
@@ -91,14 +118,20 @@ elif sys.platform == "darwin":
         _run("codesign", "--force", "--sign", "-", application)
         _run(_LSREGISTER, "-f", application)
 
-    def start_at_login(command: OptionalCommandLine) -> None:
-        job = {
-            "Label": SHARE_URI_SCHEME,
-            "ProgramArguments": command,
-            "RunAtLoad": True,
-            "AbandonProcessGroup": True,
-        }
-        _put(Path.home() / "Library/LaunchAgents/lanternfish.plist", plistlib.dumps(job) if command else None)
+    def _register_at_login(name: str, command: OptionalCommandLine) -> None:
+        job = {"Label": name, "ProgramArguments": command, "RunAtLoad": True, "AbandonProcessGroup": True}
+        _put(_login_file(name), plistlib.dumps(job) if command else None)
+
+    def _registered_at_login(name: str) -> str | None:
+        with contextlib.suppress(OSError, ValueError, KeyError):
+            return _line(plistlib.loads(_login_file(name).read_bytes())["ProgramArguments"])
+        return None
+
+    def _login_file(name: str) -> Path:
+        return Path.home() / f"Library/LaunchAgents/{name}.plist"
+
+    def _line(command: list[str]) -> str:
+        return shlex.join(command)
 
 else:
 
@@ -109,9 +142,16 @@ else:
         if command:
             _run("xdg-mime", "default", entry.name, kind)
 
-    def start_at_login(command: OptionalCommandLine) -> None:
-        entry = _folder("XDG_CONFIG_HOME", ".config") / "autostart/lanternfish.desktop"
-        _put(entry, _entry(_line(command)) if command else None)
+    def _register_at_login(name: str, command: OptionalCommandLine) -> None:
+        _put(_login_file(name), _entry(_line(command)) if command else None)
+
+    def _registered_at_login(name: str) -> str | None:
+        with contextlib.suppress(OSError):
+            return os.fsdecode(_login_file(name).read_bytes())
+        return None
+
+    def _login_file(name: str) -> Path:
+        return _folder("XDG_CONFIG_HOME", ".config") / f"autostart/{name}.desktop"
 
     def _folder(variable: str, usual: str) -> Path:
         return Path(os.environ.get(variable) or Path.home() / usual)
