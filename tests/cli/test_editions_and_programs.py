@@ -4,6 +4,7 @@ import io
 import re
 import subprocess
 import sys
+import time
 import zipfile
 from pathlib import Path
 from random import Random
@@ -11,6 +12,7 @@ from random import Random
 import pytest
 
 from lanternfish.api import Lanternfish, Refused
+from lanternfish.library import links
 from lanternfish.manifest import PIECE_SIZE, ShareUri
 from tests.store.rig import contents, put, rot
 
@@ -145,3 +147,15 @@ def test_a_download_that_another_thread_has_asked_to_seed_is_kept(archivist, rea
 
         node.get(link, reader.folder, progress=seed_it_meanwhile)
         assert [task.request.seed for task in node._client.transfers.values()] == [True]
+
+
+def test_reading_files_for_longer_than_the_patience_is_no_timeout(archivist, network_file, monkeypatch):
+    patience_s, scan_path = 20, links.scan_path
+
+    def slowly(*arguments):
+        time.sleep(patience_s + 2)
+        return scan_path(*arguments)
+
+    monkeypatch.setattr(links, "scan_path", slowly)
+    with Lanternfish(archivist.home, network_file, patience=patience_s) as node:
+        assert node.share(put(archivist.folder / "maps", {"coast.tif": b"read slowly"}), public=True)

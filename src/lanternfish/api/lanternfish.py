@@ -19,10 +19,17 @@ from lanternfish.library.requests import DownloadRequest, RemoveTransfer, ShareR
 from lanternfish.library.validation import normalise_share_link
 from lanternfish.runtime import EventLoopDriver, Home, Refused, UdpSockets
 from lanternfish.runtime.bridge import ThreadBridge
-from lanternfish.runtime.network_file import reaches_by_ipv4, require_network_file
+from lanternfish.runtime.network_file import (
+    load_network_file,
+    network_for_user,
+    reaches_by_ipv4,
+    require_network,
+)
 
 # Seconds to keep running after `close`, so that the cells that close circuits are sent.
 SHUTDOWN_DELAY_S = 0.05
+# With `patience`, a call checks this often whether it is reading or writing files. That time is not counted.
+LOCAL_WORK_CHECK_INTERVAL_S = 0.25
 
 StrPath = str | os.PathLike[str]
 
@@ -48,12 +55,13 @@ class Lanternfish:
         home = home or os.environ.get("LANTERNFISH_HOME")
         network = network or os.environ.get("LANTERNFISH_NETWORK")
         library = Library(Home(Path(home) if home else None))
-        named = require_network_file(library.home, Path(network)) if network else None
+        named = load_network_file(library.home, Path(network)) if network else None
+        named = named and network_for_user(library.home, named)
         if invitation:  # Imported here, so that programs that do not use an invitation start faster.
             from lanternfish.library.joining import join_by_invitation, open_invitation
 
             join_by_invitation(library, open_invitation(invitation), named)
-        joined = named or require_network_file(library.home, None)
+        joined = named or require_network(load_network_file(library.home))
         library.home.write_format_version()
         with contextlib.ExitStack() as undo:
             udp = undo.enter_context(contextlib.closing(UdpSockets(None, None)))
@@ -176,8 +184,12 @@ class Lanternfish:
             return latest if latest and latest != last_reported else task.success_event
 
         client = self._client
-        if found := await client.news.wait_until(news, self._timeout_s):
-            return found
+        idle_s, step_s = 0.0, min(LOCAL_WORK_CHECK_INTERVAL_S, self._timeout_s / 4)
+        while True:
+            if found := await client.news.wait_until(news, step_s):
+                return found
+            if not task.is_working_locally and (idle_s := idle_s + step_s) >= self._timeout_s:
+                break
         waits = (
             event.cause
             for event in client.latest_events(task, client.host.now)

@@ -63,6 +63,11 @@ class Task(ABC):
         return self._coroutine is not None
 
     @property
+    def is_working_locally(self) -> bool:
+        """Whether the task is waiting for work on this computer, such as hashing, and not for the network."""
+        return bool(self._coroutine and self._coroutine.awaits_blocking_job)
+
+    @property
     def error(self) -> str | None:
         """The reason that the task is not doing its work, or None if nothing is wrong."""
         return self.failure

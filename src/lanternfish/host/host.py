@@ -182,6 +182,7 @@ class Host:
             task.wake()
 
         self.run(queue, lambda: None if abandoned else results.append(work()), end, end)
+        task.awaits_blocking_job = True
         try:
             while not endings:
                 await suspend_task_until()
@@ -189,6 +190,8 @@ class Host:
             abandoned = True
             self.run(queue, lambda: results and undo(results[0]), no_op_callback, no_op_callback)
             raise
+        finally:
+            task.awaits_blocking_job = False
         if endings[0]:
             raise endings[0]
         return results[0]

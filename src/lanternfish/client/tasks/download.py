@@ -465,6 +465,10 @@ class DownloadTask(TransferTask):
             self._excluded = choices.exclusions_version, name
         return self._excluded[1]
 
+    @property
+    def is_working_locally(self) -> bool:
+        return super().is_working_locally or bool(self._download and self._download.is_using_disk)
+
     def may_write_to_collection(self, link: str) -> bool:
         return link == self.request.link
 

@@ -145,6 +145,11 @@ class SeedingTask(TransferTask):
     def _main_links(self) -> list[tuple[str, str]]:
         return self.client.choices.current_paths_and_links(self.transfer)
 
+    @property
+    def is_working_locally(self) -> bool:
+        opening = (seed.coroutine.awaits_blocking_job for seed in self._seeds() if not seed.shared_path)
+        return super().is_working_locally or any(opening)
+
     def _seeds(self) -> list[Seed]:
         return list(filter(None, (self.client.seeds.get(*key) for key in self._main_links())))
 

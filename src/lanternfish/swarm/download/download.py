@@ -104,6 +104,11 @@ class Download:
         if self.fetch:
             self.fetch.prioritise_pieces(pieces)
 
+    @property
+    def is_using_disk(self) -> bool:
+        """Whether a disk job is under way, and is not waiting out an error."""
+        return self._disk_queue.busy and not self._disk_queue.trouble
+
     def is_throttled(self, now: float) -> bool:
         """Whether the user's download rate limit is currently holding back requests."""
         return self._throttle.available_bytes(now) <= 0
