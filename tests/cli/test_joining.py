@@ -8,8 +8,10 @@ from lab.rigs.directory import NETWORK as ANOTHER_NETWORK
 from lanternfish.api import Lanternfish, Refused
 from lanternfish.archive.invitation import Invitation
 from lanternfish.daemon.remote import DaemonClient
+from lanternfish.directory import Network
 from lanternfish.runtime import Home
 from tests.cli.browser import link_behind, origin_of
+from tests.cli.conftest import Person, free_addresses
 from tests.store.rig import put
 
 pytestmark = pytest.mark.slow
@@ -90,3 +92,39 @@ def test_a_stored_monthly_limit_holds_for_the_daemon_and_for_commands(reader, ar
     remote.call("configure", monthly_limit=None)
     reader.transfer(state="saved")
     assert reader.has("tapes") == {"tape": tape}
+
+
+@pytest.fixture
+def other_network(tmp_path):
+    """A network file whose one directory is never started, and that directory's address."""
+    with Person(tmp_path / "others") as others:
+        [address] = free_addresses(1)
+        member = f"{others.ask('directory', 'keygen')['key']}@{address}"
+    (path := tmp_path / "other.toml").write_text(Network.create([member], testing=True).to_toml())
+    return path
+
+
+@pytest.mark.parametrize("command", ["doctor --patience 1", "ping LINK", "get LINK", "daemon", "share notes"])
+def test_no_command_takes_a_user_to_another_network(archivist, other_network, command):
+    link = archivist.offer("notes", {"a": b"private"})
+    archivist.close()
+    ours = (archivist.home / "network.toml").read_bytes()
+    tried = archivist.run(*command.replace("LINK", link).split(), "--network", other_network)
+    assert tried.returncode == 1 and "another network" in tried.stdout + tried.stderr
+    assert (archivist.home / "network.toml").read_bytes() == ours
+    with pytest.raises(Refused, match="another network"):
+        Lanternfish(archivist.home, other_network)
+
+
+def test_a_relay_moves_its_own_home_to_another_network_but_not_a_users(archivist, reader, other_network):
+    def remembered_after_relay(person, *options):
+        relay = person.start("relay", "--listen", *free_addresses(1), "--upload", "1Mbit", *options)
+        person.wait_for(lambda: '"circuits"' in person.run("status", "--json").stdout)
+        assert relay.terminate() == 0
+        return (person.home / "network.toml").read_text()
+
+    archivist.offer("notes", {"a": b"private"})
+    archivist.close()
+    ours = remembered_after_relay(reader)
+    assert remembered_after_relay(archivist, "--network", other_network) == ours
+    assert remembered_after_relay(reader, "--network", other_network) == other_network.read_text()

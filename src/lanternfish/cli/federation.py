@@ -20,6 +20,7 @@ from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import Network, public_key_text
 from lanternfish.directory.versions import ReleaseVersion, UpgradeAdvice
 from lanternfish.runtime import Refused
+from lanternfish.runtime.network_file import require_network
 from lanternfish.wire import Address
 
 if TYPE_CHECKING:
@@ -81,7 +82,7 @@ def run(
     """Check relays, and sign the list of them with the other directories."""
     from lanternfish.node.authority import AuthorityNode
 
-    members = [member.key.as_text for member in common.require_network().authorities]
+    members = [member.key.as_text for member in require_network(common.named_network).authorities]
     if not (common.home.path / "directory.key").exists():
         raise Refused(
             f"{common.home.path} has no directory key. Name the right home, or run `directory keygen`."
@@ -141,7 +142,7 @@ def invite(common: CommonOptions, links: "tuple[CatalogueUri, ...]", name: str, 
     known = {link: SubscriptionTable(Database(common.home)).get(link) for link in links}
     titles = {link: one.catalogue.title if one and one.catalogue else "" for link, one in known.items()}
     try:
-        invitation = Invitation.create(name, common.require_network(), titles)
+        invitation = Invitation.create(name, require_network(common.named_network), titles)
     except ValueError as error:
         raise click.UsageError(f"Cannot make that invitation: {error}") from None
     if file:

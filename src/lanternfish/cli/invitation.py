@@ -18,6 +18,7 @@ from lanternfish.cli.options import (
 from lanternfish.cli.output import print_json, print_notice
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Refused
+from lanternfish.runtime.network_file import load_network_file
 
 if TYPE_CHECKING:
     from lanternfish.archive.invitation import Invitation
@@ -44,12 +45,12 @@ def join(
     from lanternfish.library.requests import JoinByInvitation
 
     invitation = joining.open_invitation(read_link_argument(source))
-    if common.network_file and common.require_network() != invitation.network:
+    if common.network_file and common.named_network != invitation.network:
         raise Refused(
             "This invitation is to another network than the one named with --network. Leave out"
             " --network to join the invitation's network."
         )
-    if common.network_if_configured not in (None, invitation.network) and not leave_network:
+    if not leave_network and load_network_file(common.home) not in (None, invitation.network):
         raise Refused(joining.OTHER_NETWORK_MESSAGE)
     _present(invitation)
     if not yes and not (sys.stdin.isatty() and click.confirm("Join?", err=True)):

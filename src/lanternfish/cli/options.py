@@ -22,7 +22,7 @@ from lanternfish.cli.output import print_notice
 from lanternfish.directory import Network, parse_address
 from lanternfish.directory.versions import ReleaseVersion
 from lanternfish.runtime import Home, Refused, units
-from lanternfish.runtime.network_file import NETWORK_FILE_NAME, load_network_file, require_network_file
+from lanternfish.runtime.network_file import load_network_file, network_for_user, require_network
 
 if TYPE_CHECKING:
     from lanternfish.manifest import ShareUri
@@ -111,22 +111,21 @@ class CommonOptions:
     network_file: Path | None  # None unless `--network` was given for this run.
     json: bool
 
-    def require_network(self) -> Network:
-        return self.network_if_configured or require_network_file(self.home, None)
+    @functools.cached_property
+    def named_network(self) -> Network | None:
+        """The network from the named or saved network file. It is cached, since the file may be a pipe.
+
+        It may differ from the home's, so a user's node must run on `network_if_configured` instead.
+        """
+        return load_network_file(self.home, self.network_file)
 
     @functools.cached_property
     def network_if_configured(self) -> Network | None:
-        """The network from the named or saved network file. It is cached, since the file may be a pipe."""
-        return load_network_file(self.home, self.network_file)
+        """The network for a user's node. Raises Refused if `--network` names another than the home's."""
+        return self.named_network and network_for_user(self.home, self.named_network)
 
-    def save_network_file(self) -> None:
-        """Saves the network file in the home, so that later commands need no `--network`. Blocks."""
-        path, text = (
-            self.home.path / NETWORK_FILE_NAME,
-            self.network_if_configured and self.network_if_configured.to_toml(),
-        )
-        if text and (not path.exists() or path.read_bytes() != text.encode()):
-            self.home.write_file_atomically(NETWORK_FILE_NAME, text)
+    def require_network(self) -> Network:
+        return require_network(self.network_if_configured)
 
 
 def common(function: CommandFunction) -> CommandFunction:
@@ -143,7 +142,7 @@ def common(function: CommandFunction) -> CommandFunction:
         help="The folder for this node's keys, settings and state.",
     )
     @configurable_option(
-        "--network", type=click.Path(path_type=Path), help="The network file. It is remembered."
+        "--network", type=click.Path(path_type=Path), help="The network file. A home remembers its first."
     )
     @click.option("--json", is_flag=True, help="Print one JSON object a line, for scripts.")
     @functools.wraps(function)
@@ -152,7 +151,7 @@ def common(function: CommandFunction) -> CommandFunction:
         # Ignore a missing or invalid network file here. A command that needs the network reports the problem
         # itself.
         with contextlib.suppress(Refused, OSError):
-            if common.require_network().testing:
+            if common.named_network and common.named_network.testing:
                 print_notice(TEST_NETWORK_WARNING)
         return function(common, **rest)
 

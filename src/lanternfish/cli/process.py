@@ -14,7 +14,7 @@ from lanternfish.directory import Network
 from lanternfish.host import Event, Node, no_op_callback
 from lanternfish.runtime import ControlServer, EventLoopDriver, Refused, UdpSockets
 from lanternfish.runtime.control_socket import RequestHandler
-from lanternfish.runtime.network_file import reaches_by_ipv4
+from lanternfish.runtime.network_file import reaches_by_ipv4, remember_network, require_network
 from lanternfish.wire import Address
 
 log = logging.getLogger(__name__)
@@ -41,8 +41,9 @@ class NodeProcess(contextlib.ExitStack):
         super().__init__()
         self._common = common
         self._command = command
-        # A daemon may start without a network, and join one later through an invitation.
-        network = common.network_if_configured if command == "daemon" else common.require_network()
+        self._network = network = common.network_if_configured if role == "user" else common.named_network
+        if command != "daemon":  # A daemon may start without a network, and join one through an invitation.
+            require_network(network)
         with contextlib.ExitStack() as undo:
             udp = UdpSockets(listen, listen6)
             undo.callback(udp.close)
@@ -61,7 +62,7 @@ class NodeProcess(contextlib.ExitStack):
 
     @property
     def require_network(self) -> Network:
-        return self._common.require_network()
+        return require_network(self._network)
 
     def run(
         self,
@@ -104,7 +105,7 @@ class NodeProcess(contextlib.ExitStack):
         self.callback(ControlServer(self._common.home, name, respond).close)
         self.host.run(
             "memory",
-            self._common.save_network_file,
+            self._remember_network,
             no_op_callback,
             lambda error, _: log.warning("Cannot remember the network file: %s", error),
         )
@@ -118,6 +119,10 @@ class NodeProcess(contextlib.ExitStack):
             if not self._serves_others:
                 raise
             self.host.drops["event not logged"] += 1
+
+    def _remember_network(self) -> None:
+        if self._network and not remember_network(self._common.home, self._network):
+            log.warning("This home's user keeps its own network file, so give --network at every start.")
 
     def schedule_shutdown(self, now: float) -> None:
         self.driver.stop(now + SHUTDOWN_DELAY_S)

@@ -4,7 +4,7 @@ format                      the version of everything below
 directory.key, relay.key    secrets, in hexadecimal
 relay.key.sum               a checksum of relay.key
 settings.toml               optional; written by hand
-network.toml                a copy of the network file that was named last, or that an invitation held
+network.toml                a copy of the network file; once a user has run here, only `join` replaces it
 ROLE.db                     what a directory, relay or user remembers: lists, guards
 library.db                  every choice: transfers, exclusions, links, catalogues, checks, settings
 library.reserve             room that the daemon keeps, to record a pause or a removal on a full disk
@@ -106,6 +106,10 @@ class Home:
         path, home = Path(os.path.realpath(path)), self.path.resolve()
         if home.is_relative_to(path) or path.is_relative_to(home):
             raise Refused(f"{path} holds this node's keys and history. Share a different folder.")
+
+    def has_had_a_user(self) -> bool:
+        """Whether anything but a relay or a directory has kept records here."""
+        return any((self.path / name).exists() for name in ("user.db", "library.db"))
 
     def open_saved_state(self, role: str) -> SavedState:
         return SavedState(self.ensure_folder() / f"{role}.db")

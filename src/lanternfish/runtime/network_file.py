@@ -1,5 +1,9 @@
-"""Finds and reads the network file, which says which network a node joins."""
+"""Finds and reads the network file, which says which network a node joins.
 
+A user's shares and guards belong to the network that the home remembers. Only `join` moves them to another.
+"""
+
+import contextlib
 import sys
 from pathlib import Path
 
@@ -14,12 +18,51 @@ BUNDLED_NETWORK_FILE_PATH = Path(sys.prefix, NETWORK_FILE_NAME)
 MAX_NETWORK_FILE_BYTES = 1 << 16
 
 
-def require_network_file(home: Home, named: Path | None) -> Network:
-    if network := load_network_file(home, named):
+def require_network(network: Network | None) -> Network:
+    if network:
         return network
     raise Refused(
         "No network is known yet. Accept an invitation with `lanternfish join`, or give --network FILE once."
     )
+
+
+def network_for_user(home: Home, named: Network) -> Network:
+    """Returns the network that a user of this home runs on. Raises Refused if `named` is a different one.
+
+    A file from before or after the replacement of a directory names the same network. The home then keeps to
+    its own file, from which the signed lists lead to the present directories.
+    """
+    if not (own := _remembered_network(home)):
+        return named
+    shared = len({*own.authorities} & {*named.authorities})
+    if own.testing != named.testing or shared < max(own.majority_size, named.majority_size):
+        raise Refused(
+            "This home is on another network than the one that was named. Use another home for that one,"
+            " with --home, or move this one with `lanternfish join --leave-network INVITATION`."
+        )
+    return own
+
+
+def remember_network(home: Home, network: Network) -> bool:
+    """Saves a network file in the home, and returns True, unless that would move a user to it. Blocks."""
+    if (own := _remembered_network(home)) == network:
+        return True
+    if own and home.has_had_a_user():
+        return False
+    home.write_file_atomically(NETWORK_FILE_NAME, network.to_toml())
+    return True
+
+
+def _remembered_network(home: Home) -> Network | None:
+    """Returns the home's own network, or None if its file is absent, or damaged and so may be replaced."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError, ValueError):
+        return _parse_file(home.path / NETWORK_FILE_NAME)
+    return None
+
+
+def _parse_file(path: Path) -> Network:
+    with open(path, "rb") as file:
+        return Network.parse(file.read(MAX_NETWORK_FILE_BYTES).decode(errors="replace"))
 
 
 def load_network_file(home: Home, named: Path | None = None) -> Network | None:
@@ -28,8 +71,7 @@ def load_network_file(home: Home, named: Path | None = None) -> Network | None:
     if named is None and not path.exists() and not (path := BUNDLED_NETWORK_FILE_PATH).exists():
         return None
     try:
-        with open(path, "rb") as file:
-            return Network.parse(file.read(MAX_NETWORK_FILE_BYTES).decode(errors="replace"))
+        return _parse_file(path)
     except OSError as error:
         raise Refused(
             f"Cannot read the network file {describe_os_error(error)}. Name it with --network."

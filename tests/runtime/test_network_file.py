@@ -1,0 +1,37 @@
+"""Which network files count as the home's own network."""
+
+import pytest
+
+from lanternfish.directory import Network
+from lanternfish.directory.keys import public_key_text
+from lanternfish.runtime import Home, Refused
+from lanternfish.runtime.network_file import NETWORK_FILE_NAME, network_for_user, remember_network
+
+
+def network(members, testing=True):
+    return Network.create([f"{public_key_text(bytes([n]) * 32)}@8.8.8.{n}:7400" for n in members], testing)
+
+
+@pytest.fixture
+def home(tmp_path):
+    home = Home(tmp_path)
+    assert remember_network(home, network([1, 2, 3]))
+    (home.path / "user.db").touch()
+    return home
+
+
+def test_a_file_with_one_directory_replaced_names_the_same_network_and_replaces_nothing(home):
+    assert not remember_network(home, network([1, 2, 4]))
+    assert network_for_user(home, network([1, 2, 4])) == network([1, 2, 3])
+
+
+@pytest.mark.parametrize("other", [network([1, 4, 5]), network([1, 2, 4, 5, 6]), network([1, 2, 3], False)])
+def test_a_file_without_a_common_majority_names_another_network(home, other):
+    with pytest.raises(Refused, match="another network"):
+        network_for_user(home, other)
+
+
+def test_a_damaged_file_is_replaced_by_the_one_that_is_named(home):
+    (home.path / NETWORK_FILE_NAME).write_bytes(b"\0")
+    assert network_for_user(home, named := network([4])) == named
+    assert remember_network(home, named)
