@@ -8,15 +8,15 @@ description of ten million characters froze the page, so that the reader could n
 **Cause.** The limits were applied by each user of a catalogue, after it had been decoded and stored, and some users
 applied none.
 
-**Fix.** `Catalogue.decode` applies every limit, once. It refuses a document with more values than an honest one can
-have before it parses anything, and cuts everything else to length. The users of one stored edition share one copy, and
+**Fix.** `Catalogue.decode` applies every limit, once. It refuses a document with more values than an honest one
+has before it parses anything, and cuts everything else to length. The users of one stored edition share one copy, and
 the old search index is released before a new one is built.
 
 **Test.** `tests/archive/test_hostile_input.py`.
 
 **Cost.** Titles and publishers' names are cut at 255 characters. Collections beyond a catalogue's first 300,000 subjects
-lose theirs.
+lose theirs. A publisher is told to split an edition of more than 1.2 million values.
 
 **Failed attempts.** With the limits alone, 40,000 collections of 44 one-character strings each still took 557 MiB,
 because the daemon decoded the stored edition several times over. With one copy, a second such edition took 545 MiB while
-both indexes existed.
+both indexes existed, and 529 MiB until the limit on values was lowered from 2.1 to 1.2 million.

@@ -28,8 +28,8 @@ MAX_FILE_NAME_CHARACTERS = 4096  # A longer path is cut.
 # A catalogue's title, its publisher's name and a collection's name are cut to this many characters.
 MAX_NAME_CHARACTERS = 255
 # A catalogue with more commas than this is refused unread, because each value costs about 90 bytes of memory
-# however short it is. In a published catalogue, every value has an indented line of more than 8 bytes.
-MAX_CATALOGUE_VALUES = MAX_CATALOGUE_BYTES // 8
+# however short it is. A published one has an indented line for each value, of about 20 bytes or more.
+MAX_CATALOGUE_VALUES = MAX_CATALOGUE_BYTES // 14
 MAX_SUBJECTS = 300_000  # In a catalogue with more than this in all, the later collections lose theirs.
 
 NonNegativeCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 50)]
