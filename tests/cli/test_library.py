@@ -102,7 +102,7 @@ def test_settings_are_saved_as_they_are_changed(page, reader):
         page.keyboard.press("Tab")
     page.get_by_label("Share what I download").check()
     page.get_by_label("Start Lanternfish when I log in").check()
-    reader.wait_for((reader.folder / "autostart/lanternfish.desktop").exists)
+    reader.wait_for(lambda: [*reader.folder.glob("autostart/lanternfish*.desktop")])
     expect(page.get_by_text("Your change has been saved")).to_be_visible()
     look(page, "settings")
     daemon.kill()
@@ -112,6 +112,17 @@ def test_settings_are_saved_as_they_are_changed(page, reader):
     node = reader.ask("list")
     assert (node["folder"], node["seed"]) == (str(reader.folder / "shelf"), True)
     assert (node["download_limit"], node["month"]["limit_bytes"]) == (1_000_000, 50_000_000_000)
+
+
+def test_a_switch_does_not_spring_back_while_the_saved_settings_are_read_again(page, reader):
+    calls = Calls(page)
+    visit(page, reader)
+    click(page, "Settings")
+    expect(switch := page.get_by_label("Share what I download")).not_to_be_checked()
+    calls.hold("settings")
+    switch.click()
+    expect(page.get_by_text("Your change has been saved")).to_be_visible()
+    assert switch.is_checked()
 
 
 def test_a_reader_filters_by_the_descriptions_and_sees_what_is_new(page, archivist, reader, holdings):

@@ -1,7 +1,7 @@
 // The settings page. Each change is saved and takes effect immediately.
 
 import { call, useAction, useQuery } from "./api.js";
-import { html, useState } from "./vendor/preact.js";
+import { html, useEffect, useState } from "./vendor/preact.js";
 import { Check, DefinitionList, Dialog, Field, FolderPicker } from "./widgets.js";
 import { t } from "./words.js";
 
@@ -31,7 +31,7 @@ export function SettingsPage({ node }) {
       onChange=${act(({ target }) => target.reportValidity() && save({ [name]: target.value ? Math.round(target.value * unit) : null }))} />`;
   const option = (name) => html`
     <${Switch} label=${t(`settings.${name}`)} value=${settings[name]} disabled=${isFixed(name)}
-      onChange=${(value) => act(() => save({ [name]: value }))()} />`;
+      onChange=${(value, undo) => act(() => save({ [name]: value }).catch((error) => (undo(), Promise.reject(error))))()} />`;
   return html`
     <div class="sheet stack">
       <div class="actions"><h1 class="grow">${t("tabs.settings")}</h1><small role="status">${t(saved ? "settings.saved" : "settings.lead")}</small></div>
@@ -67,13 +67,14 @@ export function SettingsPage({ node }) {
       <//>`}`;
 }
 
-// A checkbox that shows a click immediately, and returns to the daemon's value once the daemon has replied.
+// A checkbox that shows a click immediately, and keeps showing it until the daemon reports it.
+// `onChange` receives the new state, and a function to call if the daemon refuses it.
 function Switch({ value, onChange, ...attributes }) {
   const [asked, setAsked] = useState(null);
-  async function change({ target: { checked } }) {
+  useEffect(() => setAsked((latest) => (latest === value ? null : latest)), [value]);
+  function change({ target: { checked } }) {
     setAsked(checked);
-    await onChange(checked);
-    setAsked(null);
+    onChange(checked, () => setAsked(null));
   }
   return html`<${Check} checked=${asked ?? value} onChange=${change} ...${attributes} />`;
 }

@@ -1,0 +1,14 @@
+# A switch in the settings sprang back for a moment
+
+**How it showed.** `test_settings_are_saved_as_they_are_changed` failed once on an overloaded machine.
+
+**Cause.** A switch returned to the daemon's value as soon as its change was saved, but that value was still the old one
+until the settings had been read again.
+
+**Fix.** A switch shows the click until the daemon reports it, or refuses it.
+
+**Test.** `test_a_switch_does_not_spring_back_while_the_saved_settings_are_read_again`.
+
+**Cost.** None.
+
+**Failed attempts.** None.
