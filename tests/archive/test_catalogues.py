@@ -12,7 +12,7 @@ from lab.weather import ROUGH_WITHOUT_JITTER
 from lab.world import Original, World
 from lanternfish.archive import catalogue as documents
 from lanternfish.archive import publisher as signing
-from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish.archive.catalogue import MAX_NAME_CHARACTERS, Catalogue, CatalogueEntry
 from lanternfish.archive.copies import mirrored_copy_folder
 from lanternfish.archive.pointer import (
     MAX_EDITION_VERSION,
@@ -256,7 +256,7 @@ def test_a_mirror_with_a_limit_keeps_one_edition_of_the_catalogue_and_counts_it(
     publisher.machine.kill()
     mirror.mirror(limit=100_000)
     world.sim.run(120)
-    assert Person(world).read().catalogue == catalogue
+    assert Person(world).read().catalogue == Catalogue("Harbour", "3" * MAX_NAME_CHARACTERS, ())
 
 
 def test_a_mirror_fetches_and_stores_only_what_a_new_edition_has_changed(world):

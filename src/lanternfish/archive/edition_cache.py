@@ -50,8 +50,8 @@ class EditionCache:
             self._disk.sync(path)
             self._disk.sync(path.parent)
 
-    def load_newest_edition(self) -> tuple[SignedEditionPointer, Catalogue] | None:
-        """Returns the newest edition that is stored intact, with its pointer."""
+    def load_newest_edition(self) -> tuple[SignedEditionPointer, Catalogue, int] | None:
+        """Returns the newest edition that is stored intact, with its pointer and its size in bytes."""
         disk, pointers = self._disk, []
         for name in disk.list_folder(self._cache) if disk.stat(self._cache) else []:
             with contextlib.suppress(Malformed, OSError):
@@ -63,7 +63,7 @@ class EditionCache:
                     self._place_of(pointer.edition) / CATALOGUE_FILE_NAME, 0, MAX_CATALOGUE_BYTES
                 )
                 if document and InMemoryEditionSource(document).manifest.uri == pointer.edition:
-                    return pointer, Catalogue.decode(document)
+                    return pointer, Catalogue.decode(document), len(document)
         return None
 
     def _place_of(self, edition: ShareUri) -> Path:

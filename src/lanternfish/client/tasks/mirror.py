@@ -169,7 +169,8 @@ class CatalogueMirror:
         }
         self._items = {uri: item for uri, item in self._items.items() if str(uri) not in self.skipped}
         if self._curator:
-            self._curator.set_candidate_collections(self._items, reserved=len(catalogue.encode()))
+            reserved = self._subscriber.edition_bytes or len(catalogue.encode())
+            self._curator.set_candidate_collections(self._items, reserved=reserved)
         else:
             self.set_wanted_collections(self._items)
         message = f"Following {self.title}, which lists {len(self.links)} in all."

@@ -62,6 +62,8 @@ class CatalogueSubscriber:
         # The newest pointer found on the ring, which may be older than the stored one.
         self.newest_on_ring: SignedEditionPointer | None = None
         self.refusal: str | None = None  # The reason that the newest edition cannot be used, if there is one.
+        # The size of the latest edition that was fetched. Decoding may cut a catalogue to far less than this.
+        self.edition_bytes = 0
         self.news = ConditionVariable(user.host)
         self._user = user
         self._host = user.host
@@ -136,9 +138,10 @@ class CatalogueSubscriber:
             if held := await self._host.await_blocking_job(
                 CATALOGUE_JOB_QUEUE, self._cache.load_newest_edition
             ):
-                await self._remember(*held)
-                self._requested = self._seeded = held[0]
-                editions.spawn(held[0], self._fetch(held[0], editions))
+                pointer, catalogue, self.edition_bytes = held
+                await self._remember(pointer, catalogue)
+                self._requested = self._seeded = pointer
+                editions.spawn(pointer, self._fetch(pointer, editions))
 
     async def prune_editions(self) -> None:
         """Periodically deletes all stored editions except those being seeded or downloaded."""
@@ -166,10 +169,10 @@ class CatalogueSubscriber:
                                 await host.await_blocking_job(
                                     CATALOGUE_JOB_QUEUE, partial(self._cache.store_pointer, pointer)
                                 )
-                        await self._remember(
-                            pointer,
-                            await host.await_blocking_job(CATALOGUE_JOB_QUEUE, partial(self._decode, path)),
+                        catalogue, self.edition_bytes = await host.await_blocking_job(
+                            CATALOGUE_JOB_QUEUE, partial(self._decode, path)
                         )
+                        await self._remember(pointer, catalogue)
                         if not self._seed:
                             return
                         self._seeded = pointer
@@ -186,11 +189,11 @@ class CatalogueSubscriber:
                 self._report(TaskFailed(str(uri), user_message_for_error(error)))
             await host.sleep(EDITION_RETRY_S)
 
-    def _decode(self, path: Path) -> Catalogue:
+    def _decode(self, path: Path) -> tuple[Catalogue, int]:
         entry = self._disk.stat(path)
         if path.name != CATALOGUE_FILE_NAME or not entry or entry.kind is not EntryKind.FILE:
             raise Malformed("the downloaded edition is not a catalogue file")
-        return Catalogue.decode(self._disk.read(path, 0, MAX_CATALOGUE_BYTES))
+        return Catalogue.decode(self._disk.read(path, 0, MAX_CATALOGUE_BYTES)), entry.size
 
     async def _remember(
         self, pointer: SignedEditionPointer | None, catalogue: Catalogue | None = None
