@@ -66,6 +66,9 @@ class Competing(Scene):
         self.reported.pop(self.links[edition], None)
         terms = {"link": self.links[edition], "only": ["edition"] * only, "replace": NAME}
         self.owner.call("get", to=str(self.room), **terms)
+        # An earlier request may be saved before the daemon has taken this one.
+        self._check_the_folder()
+        self.permitted.add((self.shown, edition))
         self.time_passes(seconds)
 
     @rule(edition=editions, only=st.booleans(), killed_at=st.none() | st.integers(0, 9))

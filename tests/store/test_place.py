@@ -170,6 +170,27 @@ def test_rot_in_the_waiting_edition_does_not_make_recovery_think_that_it_was_swa
         assert disk.contents(FINAL) == (old if is_old else new).files
 
 
+@pytest.mark.parametrize("can_exchange", [True, False])
+def test_a_folder_that_is_in_use_keeps_its_edition_until_the_update_is_tried_again(can_exchange):
+    disk = MemoryDisk()
+    disk.can_exchange = can_exchange
+    first_edition_with_notes(disk)
+    _, store = filled(TWO, disk, replace="maps")
+
+    def in_use(operation, path):
+        if path == FINAL and operation in ("rename", "exchange"):
+            raise OSError(errno.EBUSY, "in use")
+
+    disk.before = in_use
+    with pytest.raises(OSError, match="in use"):
+        store.verify_and_move_into_place()
+    assert disk.contents(FINAL) == ONE.files | NOTES
+    assert download_saved_at_path(FINAL, disk).manifest.uri == ONE.manifest.uri
+    disk.before = None
+    store.verify_and_move_into_place()
+    assert disk.contents(FINAL) == TWO.files | NOTES
+
+
 def test_recovery_does_not_wait_for_a_command_that_has_the_earlier_edition_open():
     for disk in stopped_at_each_step(first_edition_with_notes, lambda disk: TWO.get(disk, "maps")):
         disk.lock(OUT / ".lanternfish" / staging_folder_name(ONE.manifest.uri) / "lock")

@@ -120,6 +120,10 @@ class Place:
         except (OSError, StoreError):
             # The error may be permanent, and the folder must not stay absent until the next command.
             with contextlib.suppress(OSError, StoreError):
+                # The swap is the last step, so it has not happened. Saying so spares recovery from hashing
+                # the edition at every attempt, while a program on Windows has the folder open.
+                if self._disk.stat(self._swap_journal) and swap.is_waiting:
+                    self._rename(self._swap_journal, self._journal)
                 self._recover()
             raise
         swap.complete()

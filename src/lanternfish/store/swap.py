@@ -93,6 +93,10 @@ class EditionSwap:
             self._sync(self._aside.parent, self._final.parent)
             disk.rename(self._incoming, self._final)
 
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._disk.stat(self._incoming))
+
     def has_happened(self) -> bool:
         """Whether the new edition has its name, after a crash at some point after `prepare`."""
         disk, new = self._disk, self._new

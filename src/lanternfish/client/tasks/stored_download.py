@@ -38,7 +38,8 @@ def stored_progress(request: DownloadRequest, *, was_saved: bool) -> dict[str, A
         return figures
     saved = download_saved_at_path(join_manifest_path(destination.directory, manifest.name))
     if not (saved and saved.manifest.uri == manifest.uri and verified == total):
-        return None  # The download's own checks report saved files that are missing.
+        # The download's own checks report saved files that are missing, and those may come back.
+        return figures if verified else None
     return figures | {"part": partial_copy_size(manifest, saved.files)}
 
 
