@@ -73,7 +73,7 @@ After those were fixed, 28,117 steps at 5656115 (`--steps 25000 --seed 701`) rep
 
 ## Does it find old defects?
 
-`tests/model/bugs.py` puts fourteen defects back as patches. CI replays a short run for each. This table is of a blind
+`tests/model/bugs.py` puts old defects back as patches. CI replays a short run for each. This table is of a blind
 search from seed 1, at 8d4896f:
 
     python -m tests.model --bug NAME --steps 15000
@@ -94,5 +94,21 @@ search from seed 1, at 8d4896f:
 | `refused_publish_takes_archive_down` | 1,219 |
 | `mirror_deletes_last_whole_copy` | 9,100 |
 | `verify_ignores_later_files` | not found in 15,427; it needs six particular steps in order |
+
+Six more defects were put back for the `competing` scene, and searched for in the same way:
+
+| defect | steps until it was found |
+|---|---|
+| `killed_update_hides_saved_copy` | 162 |
+| `rotten_proof_removes_intact_file` | 248 |
+| `killed_update_drops_saved_files` | 336 |
+| `killed_update_strands_added_files` | 1,311 |
+| `waiting_update_undoes_later_edition` | 2,137 |
+| `old_home_reports_stale_progress` | 3,405 |
+
+Without a planted bug, its first 17,000 steps reported six violations. Two were real: an old home's figures for a saved
+part outranked the destination's. Three were the model's own error, which expected progress to outlive an edition that
+had been replaced, and one was a race in the model, between a request and the save of an earlier one. After those were
+fixed, 9,593 steps (`--scene competing --seed 6 --steps 7000`) reported nothing.
 
 The counts include Hypothesis's replay of the failing run.

@@ -87,6 +87,18 @@ def test_progress_does_not_fall_with_a_home_that_is_behind(world, owner, reader,
     assert reader.run(reader.api._summary(reader.client.transfers[id]))["verified_bytes"] >= reported
 
 
+@pytest.mark.parametrize("disk", [None, 10_000_000])
+def test_a_mirrors_progress_does_not_fall_while_it_checks_its_copies(world, owner, voices, reader, disk):
+    catalogue = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    id = reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"), disk=disk)["id"]
+    world.sim.run_until(lambda: reader.call("summary", id=id)["verified_bytes"], 300)
+    reader.start()
+    figures = []
+    reader.client.listeners.append(lambda *_: figures.append(reader.client.transfers[id].resume_data))
+    world.sim.run(60)
+    assert {one.verified_bytes for one in figures} == {sum(map(len, VOICES.values()))}
+
+
 def test_an_old_home_does_not_call_a_completed_copy_partial(reader, get, tmp_path):
     id = reader.do("get", only=["tape"], **get)["id"]
     copy_home(reader, tmp_path / "backup")

@@ -107,6 +107,11 @@ class MirrorFolder:
     def folder_of_copy(self, uri: ShareUri) -> Path:
         return mirrored_copy_folder(uri, self._folder)
 
+    def is_recorded_as_saved(self, uri: ShareUri) -> bool:
+        return bool(
+            self._disk.stat(self.folder_of_copy(uri) / STAGING_FOLDER / staging_folder_name(uri) / "saved")
+        )
+
     def open_copy(
         self,
         uri: ShareUri,

@@ -92,6 +92,8 @@ class CatalogueMirror:
         self._report = report
         # The collections' sizes according to their manifests, because a catalogue may state false sizes.
         self._sizes: dict[ShareUri, int] = {}
+        # The copies that were saved before this start, and have not been checked again. They count as saved.
+        self._unchecked: set[ShareUri] = set()
         self._items: dict[ShareUri, CatalogueEntry] = {}
         self._wanted: dict[ShareUri, None] = {}
         self._copies = MirrorFolder(disk, folder, uri, limit=limit)
@@ -111,7 +113,12 @@ class CatalogueMirror:
         sizes = {
             uri: self._sizes.get(uri, self._items[uri].bytes) for uri in self._wanted if uri in self._items
         }
-        return sum(size for uri, size in sizes.items() if uri in self.saved), sum(sizes.values())
+        whole = self._unchecked.union(self.saved)
+        return sum(size for uri, size in sizes.items() if uri in whole), sum(sizes.values())
+
+    @property
+    def knows_what_it_wants(self) -> bool:
+        return not self._curator or self._curator.has_chosen
 
     async def run(self) -> None:
         subscriber = self._subscriber
@@ -121,6 +128,12 @@ class CatalogueMirror:
                 parts.spawn("pruning", subscriber.prune_editions())
             while not await self._news.wait_until(self._edition, MIRROR_REVIEW_INTERVAL_S):
                 self._report(subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
+            if edition := self._edition():
+                listed = [ShareUri.parse(item.link) for item in edition[1].collections]
+                with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
+                    self._unchecked = await self._host.await_blocking_job(
+                        MIRROR_JOB_QUEUE, lambda: {*filter(self._copies.is_recorded_as_saved, listed)}
+                    )
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
             while edition := self._edition():
@@ -157,9 +170,7 @@ class CatalogueMirror:
             return (self._edition() or [None])[0] != version
 
         def is_complete() -> bool:
-            return len(self.saved) == len(self._wanted) and not (
-                self._curator and not self._curator.has_chosen
-            )
+            return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
 
         self.title = catalogue.title[:MAX_TITLE_CHARS]
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
@@ -195,6 +206,7 @@ class CatalogueMirror:
                 has_failed = True
             finally:
                 self.started.discard(uri)
+                self._unchecked.discard(uri)
                 self.saved.pop(uri, None)
             await self._host.sleep(MIRROR_STALL_TIMEOUT_S if has_failed else MIRROR_REVIEW_INTERVAL_S)
 
@@ -206,6 +218,8 @@ class CatalogueMirror:
         """
 
         def must_yield_slot() -> bool:
+            if fetching.download.verified_bytes < fetching.download.total_bytes:
+                self._unchecked.discard(uri)
             too_slow = turn.has_expired(fetching.download.verified_bytes, host.now)
             return self._slots.has_waiters and (too_slow or fetching.idle_s() > MIRROR_STALL_TIMEOUT_S)
 
@@ -243,6 +257,7 @@ class CatalogueMirror:
                 assert download.manifest
                 self._sizes[uri] = download.manifest.total_bytes
                 self.saved[uri] = self.places[uri] = path
+                self._unchecked.discard(uri)
                 self._news.notify()
                 # Record the copy as the latest edition, and hard-link its unchanged files. A failure wastes
                 # only disk space, and the next start tries again.
@@ -339,7 +354,8 @@ class MirrorTask(TransferTask):
         self._places = dict(mirror.places)
         names = [shown(path.name) for uri, path in mirror.places.items() if uri not in mirror.saved]
         repair_notice = f"Being checked, or in need of repair: {join_truncated(names, 3)}." if names else None
-        verified, total = mirror.saved_and_wanted_bytes
+        known = self.resume_data.verified_bytes, self.resume_data.total_bytes
+        verified, total = mirror.saved_and_wanted_bytes if mirror.knows_what_it_wants else known
         skipped = join_truncated([*map(shown, mirror.skipped.values())], 3)
         skipped_notice = skipped and f"Not mirrored, since it has a file that you excluded: {skipped}."
         self.update_resume_data(
