@@ -9,6 +9,7 @@ was saved at all.
 
 **Fix.** Every list is saved, and commits sync the folder. Two files beside the database reserve room for the list, and
 are overwritten in place when the database cannot be written. A starting node verifies both copies and takes the newer.
+A command that replaces a list which another command of its home saved also keeps that list there.
 
 **Test.** `tests/runtime/test_reserve.py`, and `test_a_restarted_node_holds_the_very_list_that_it_last_used`.
 

@@ -58,6 +58,14 @@ def test_a_power_cut_while_the_disk_is_full_loses_only_the_list_being_written(tm
     assert restored_serial(path) == 20
 
 
+def test_a_slower_command_in_the_same_home_does_not_erase_a_newer_list(tmp_path):
+    path = tmp_path / "user.db"
+    quick, slow = SavedState(path), SavedState(path)
+    for state, serial in (quick, 30), (slow, 10), (slow, 20):
+        assert save_list(state, serial)
+    assert restored_serial(path) == 30
+
+
 def test_a_commit_waits_until_its_journal_is_gone_from_the_disk(tmp_path):
     with contextlib.closing(SavedState(tmp_path / "relay.db")._connect()) as database:
         assert database.execute("PRAGMA synchronous").fetchone() == (3,)  # EXTRA

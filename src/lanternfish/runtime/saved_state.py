@@ -110,6 +110,8 @@ class SavedState:
                 return True
             try:
                 with contextlib.closing(self._connect()) as database, database:
+                    if SAVED_CONSENSUS_KEY in values:
+                        self._set_aside_foreign_consensus(database)
                     rows = [(key, value, _crc(key.encode(), value)) for key, value in values.items()]
                     database.executemany("REPLACE INTO memory VALUES (?, ?, ?)", rows)
                 self._seen.update((key, crc) for key, _, crc in rows)
@@ -130,6 +132,14 @@ class SavedState:
                 else:
                     self._reserve.make_room(len(consensus))
             return not self._failing
+
+    def _set_aside_foreign_consensus(self, database: sqlite3.Connection) -> None:
+        """Keeps a consensus that another process has saved, because it may be newer than the one to come."""
+        database.execute("BEGIN IMMEDIATE")
+        query = "SELECT value, crc FROM memory WHERE key = ?"
+        theirs, crc = database.execute(query, (SAVED_CONSENSUS_KEY,)).fetchone() or (None, None)
+        if isinstance(theirs, bytes) and crc != self._seen.get(SAVED_CONSENSUS_KEY):
+            self._reserve.save(theirs)
 
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:
         """Saves one value under the database's write lock, unless another process has changed it meanwhile.
