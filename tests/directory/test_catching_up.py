@@ -128,3 +128,14 @@ def test_a_restarted_node_holds_the_very_list_that_it_last_used():
     held = directory_client(relay).consensus
     relay.restart()
     assert directory_client(relay).consensus == held
+
+
+@pytest.mark.xfail(strict=True, reason="on a testing network, founding does not wait for the relays to knock")
+def test_a_testing_network_is_not_founded_again_when_all_its_authorities_lose_their_disks():
+    federation = Federation().settled()
+    for authority in federation.a, federation.b, federation.c:
+        authority.wipe()
+        authority.restart()
+    sizes = sizes_of_next_lists(federation.a)
+    federation.periods(10)
+    assert set(sizes) == {4}

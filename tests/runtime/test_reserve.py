@@ -69,3 +69,10 @@ def test_a_slower_command_in_the_same_home_does_not_erase_a_newer_list(tmp_path)
 def test_a_commit_waits_until_its_journal_is_gone_from_the_disk(tmp_path):
     with contextlib.closing(SavedState(tmp_path / "relay.db")._connect()) as database:
         assert database.execute("PRAGMA synchronous").fetchone() == (3,)  # EXTRA
+
+
+@pytest.mark.xfail(strict=True, reason="a list is used while it is still being written")
+def test_a_list_is_not_used_before_it_is_on_the_disk():
+    node = OfflineDirectoryClient([])
+    node.directory_client.adopt_consensus(consensus_of(RELAYS[:3]), 0)
+    assert SAVED_CONSENSUS_KEY not in node.host.unsaved or not node.directory_client.current.relays
