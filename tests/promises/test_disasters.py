@@ -59,14 +59,25 @@ def authorities_return_with_disks_from_before_every_relay_was_replaced(scene: Sc
 
 
 def relays_return_on_the_other_side(scene: Scene) -> None:
-    for number, relay in enumerate(scene.relays):
-        key, side = PrivateKey.generate(scene.sim.random), (Side.DOWNLOAD, Side.SEED)[number % 2]
-        relay.wipe()
+    """They are refused there, so their operators start them again without naming a side."""
+    keys = [PrivateKey.generate(scene.sim.random) for _ in scene.relays]
+
+    def start(number: int, side: Side | None) -> None:
+        relay = scene.relays[number]
         relay.start(
-            lambda host, now, at=relay.address, key=key, side=side: RelayNode(
-                host, scene.world.network, key, at, 20 * MBIT, side, now
+            lambda host, now: RelayNode(
+                host, scene.world.network, keys[number], relay.address, 20 * MBIT, side, now
             )
         )
+
+    for number, relay in enumerate(scene.relays):
+        relay.wipe()
+        relay.events.clear()
+        start(number, (Side.DOWNLOAD, Side.SEED)[number % 2])
+    scene.sim.run(30)
+    assert not any(relay.reported("ready") for relay in scene.relays) and not scene.reader.saved_at
+    for number in range(len(scene.relays)):
+        start(number, None)
 
 
 def authorities_stay_down_while_everybody_restarts(scene: Scene) -> None:
