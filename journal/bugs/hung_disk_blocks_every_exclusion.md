@@ -5,9 +5,9 @@ available.
 
 **Cause.** Every request looked at every excluded file, and at every shared path, in the home.
 
-**Fix.** A request reads only its own paths, and the places to which they led before. Also, a request that is refused by
-its review, for a question or for a fault such as a bad name, still commits its exclusions if they withdraw a file, and
-says so.
+**Fix.** A request reads only its own paths, and the places to which they led before. Also, a request that is refused,
+for a question or for a fault such as a bad name or an unplugged collection, still commits its exclusions if they withdraw
+a file, and says so.
 
 **Test.** `test_an_exclusion_touches_no_other_path` and `test_a_refused_request_still_withdraws_its_file` in
 `tests/client/test_withdrawing.py`.

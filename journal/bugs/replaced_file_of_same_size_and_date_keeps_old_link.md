@@ -9,6 +9,10 @@ test that said otherwise. The two cases cannot be told apart.
 **Fix.** A file that has been replaced by another gets its own hashes again. `share` and `catalogue publish` ask about
 it in any home, even with `--all-new-files`, and `verify --accept` still refuses it until it is touched.
 
+Open: a file that is overwritten in place, as `cp -p` does. Its change time cannot be trusted to mean an edit, since
+`chmod` alters that too, and asking after rot would stop a restarted `share` from serving its intact files.
+`test_a_file_that_was_overwritten_keeping_its_size_and_date_is_asked_about` is the expected failure.
+
 **Test.** `test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link` in `tests/library/test_links.py` is
 restored, and `tests/client/test_confirming.py` has the question.
 

@@ -151,3 +151,11 @@ def test_a_home_whose_stopped_daemon_has_a_public_request_shares_nothing_as_hidd
     Library(Home(home), for_daemon=True).add_transfers(ShareRequest(str(folder), public=True))
     with pytest.raises(Refused, match="public shares"):
         offer(folder, home)
+
+
+@pytest.mark.xfail(strict=True, reason="It cannot be told from rot, after which the old link must be kept.")
+def test_a_file_that_was_overwritten_keeping_its_size_and_date_is_asked_about(owner, maps):
+    owner.do("share", path=maps)
+    shutil.copystat(sheet := Path(maps, "sheet"), redacted := put(owner.folder, {"new": b"XXXXX"}) / "new")
+    shutil.copy2(redacted, sheet)
+    question(owner, "share", path=maps)

@@ -71,6 +71,22 @@ def test_a_refused_request_still_withdraws_its_file(owner, voices, obstacle):
     assert served(owner) == set()
 
 
+def test_a_share_of_the_wrong_kind_still_withdraws_its_file(owner, voices):
+    owner.do("share", path=voices, public=True)
+    with pytest.raises(Refused, match=r"no longer served.*public shares"):
+        owner.call("share", path=voices, exclude=["*.csv"])
+    assert served(owner) == set()
+
+
+def test_an_unplugged_collection_does_not_hold_up_a_withdrawal_from_another(owner, voices):
+    maps = put(owner.folder / "maps", {"sheet": b"sheet"})
+    owner.do("publish", paths=[voices, str(maps)], title="Harbour")
+    maps.rename(owner.folder / "unplugged")
+    with pytest.raises(Refused, match=r"no longer served.*missing"):
+        owner.call("publish", keep=True, exclude=["*.csv"])
+    assert "names.csv" not in served(owner)
+
+
 def test_an_exclusion_touches_no_other_path(owner, voices, monkeypatch):
     owner.do("share", path=voices)
     away = put(owner.folder / "nas" / "voices", {"sheet": b"sheet", "notes.tmp": b"notes"})

@@ -192,7 +192,9 @@ def test_finding_related_paths_does_not_scan_the_others(monkeypatch):
         paths={hashed_record_key(root): choices.SharedPathRecord(root, rules) for root in roots}
     )
     monkeypatch.setattr(
-        choices, "_folded", lambda root, real=choices._folded: looks.append(root) or real(root)
+        choices,
+        "folded_components",
+        lambda root, real=choices.folded_components: looks.append(root) or real(root),
     )
     assert not any(snapshot.effective_rules(root, rules).others for root in roots)
     assert len(looks) < 10 * len(roots)

@@ -6,8 +6,7 @@ serves.
 
 import hashlib
 import os
-from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from dataclasses import dataclass, field, fields
 from functools import cached_property, lru_cache
 from pathlib import Path, PurePath
@@ -19,6 +18,7 @@ from msgspec.structs import replace
 from lanternfish.archive.catalogue import EditionChanges
 from lanternfish.archive.pointer import EDITION_VERSION_BYTES
 from lanternfish.library.contents import ContentId, content_id, split_ids
+from lanternfish.library.path_table import PathTable, folded_components
 from lanternfish.library.requests import (
     CollectionDescription,
     FixityCheckOptions,
@@ -262,46 +262,6 @@ class ServableLink(NamedTuple):
     exclusions: EffectiveExclusionRules
 
 
-class _PathTable(dict[str, SharedPathRecord]):
-    """The records of shared paths, with indexes that spare a catalogue's every path a scan of the others."""
-
-    def __init__(self, records: dict[str, SharedPathRecord]) -> None:
-        super().__init__(records)
-        self._is_indexed = False
-        self._keys_at: dict[PathComponents, dict[str, None]] = defaultdict(dict)
-        self._keys_within: dict[PathComponents, dict[str, None]] = defaultdict(dict)
-        self._keys_with_overrides: dict[str, None] = {}
-
-    def __setitem__(self, key: str, path: SharedPathRecord) -> None:
-        super().__setitem__(key, path)
-        if self._is_indexed:
-            self._index(key, path)
-
-    def above_or_within(self, top: PathComponents) -> Iterator[SharedPathRecord]:
-        self._build_indexes()
-        above = (key for depth in range(len(top)) for key in self._keys_at.get(top[:depth], ()))
-        return (self[key] for key in (*above, *self._keys_within.get(top, ())) if key in self)
-
-    def with_overrides(self) -> dict[str, SharedPathRecord]:
-        self._build_indexes()
-        return {key: self[key] for key in self._keys_with_overrides if key in self}
-
-    def _build_indexes(self) -> None:
-        # Two threads may do this at once, which is harmless, because both add the same keys.
-        if not self._is_indexed:
-            for key, path in self.items():
-                self._index(key, path)
-            self._is_indexed = True
-
-    def _index(self, key: str, path: SharedPathRecord) -> None:
-        if (path.proposal or path).waived:
-            self._keys_with_overrides[key] = None
-        if path.root:
-            self._keys_at[top := _folded(path.root)][key] = None
-            for depth in range(len(top)):
-                self._keys_within[top[: depth + 1]][key] = None
-
-
 @dataclass(frozen=True)
 class LibrarySnapshot:
     """A snapshot of the database, with one field per table. Only a transaction may modify its own copy."""
@@ -320,8 +280,8 @@ class LibrarySnapshot:
         object.__setattr__(self, "paths", self._path_table)
 
     @property
-    def _path_table(self) -> _PathTable:
-        return self.paths if isinstance(self.paths, _PathTable) else _PathTable(self.paths)
+    def _path_table(self) -> PathTable:
+        return self.paths if isinstance(self.paths, PathTable) else PathTable(self.paths)
 
     def copy(self) -> Self:
         return type(self)(*(dict(getattr(self, table.name)) for table in fields(self)))
@@ -415,7 +375,11 @@ class LibrarySnapshot:
         )
         waived = [bar for holder, bar in waivers if holder in holders]
         for other_root, path in self.related_paths(root).items():
-            rules, other, patterns = path.with_pending_rules_of(proposer).rules, _folded(other_root), []
+            rules, other, patterns = (
+                path.with_pending_rules_of(proposer).rules,
+                folded_components(other_root),
+                [],
+            )
             # If a path's rules were lost, assume that they excluded everything.
             for pattern in filter(None, rules.exclude or ()) if rules else ["*"]:
                 if not FileSelectionRules(exclude=(pattern,)).excludes(top[len(other) :]):
@@ -481,7 +445,7 @@ class LibrarySnapshot:
 
     def related_paths(self, root: str) -> dict[str, SharedPathRecord]:
         """Returns the records of the other shared paths that contain this path or lie inside it."""
-        top, above = _folded(root), map(str, PurePath(root).parents)
+        top, above = folded_components(root), map(str, PurePath(root).parents)
         related = {
             parent: self.paths[key].with_root_path(parent)
             for parent in above
@@ -572,12 +536,6 @@ class LibrarySnapshot:
         for offer in main:
             earlier.pop(offer.link, None)
         return {(offer.root, offer.link): offer for offer in (*main, *earlier.values())}
-
-
-@lru_cache(maxsize=1 << 16)
-def _folded(root: str) -> PathComponents:
-    """Splits a path into components, normalised as a case-insensitive file system would compare them."""
-    return tuple(map(file_name_collision_key, to_manifest_names(PurePath(root).parts)))
 
 
 @lru_cache(maxsize=1 << 16)

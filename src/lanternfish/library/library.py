@@ -2,13 +2,13 @@
 
 A request is first checked against the file system, and converted to the form in which it is stored. It is
 then applied to a copy of the stored choices, inside one transaction. A refusal at either step changes
-nothing.
+nothing, apart from withdrawing files.
 """
 
 import contextlib
 import dataclasses
 import os
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -29,6 +29,7 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
+from lanternfish.library.moves import follow_moves, locate_inner_paths
 from lanternfish.library.requests import (
     AddFilesToDownload,
     DownloadRequest,
@@ -141,7 +142,48 @@ class Library:
         """Adds transfers atomically, and returns their ids.
 
         A request for a transfer that exists already resumes that transfer, and adds any newly selected files.
+        A refusal changes nothing, except that it never holds up the withdrawal of a file.
         """
+        try:
+            return self._add_transfers(requests)
+        except Refused as refusal:
+            withdrawals = [self._withdraw_despite_refusal(request) for request in requests]
+            if not any(withdrawals):
+                raise
+            raise Refused(
+                f"What you excluded is no longer served, but there is no new link yet. {refusal}"
+            ) from None
+
+    def _withdraw_despite_refusal(self, request: TransferRequest) -> bool:
+        """Commits a refused request's exclusions if they withdraw a file, and returns whether it did."""
+        if not isinstance(request, ShareRequest | PublishCatalogueRequest):
+            return False
+        stated = [
+            request,
+            *(request.choices.values() if isinstance(request, PublishCatalogueRequest) else ()),
+        ]
+        if not any(any(one.exclude or ()) for one in stated):
+            return False
+        with contextlib.suppress(Refused), errors_as_refusals():
+            if isinstance(request, PublishCatalogueRequest):
+                from lanternfish.library.descriptions import expand_publish_request
+
+                request = expand_publish_request(request, self.database.read_snapshot())
+                request = self.with_rules_resolved(request)
+            else:
+                request = self._validated_share(request)
+            # Only the added patterns are kept, so nothing is lifted.
+            shares = [
+                ShareRequest(path, exclude=patterns)
+                for path, rules in exclusion_rules_by_path(request).items()
+                if (patterns := tuple(filter(None, rules.exclude or ()))) and os.path.exists(path)
+            ]
+            if (review := self.review_files_to_share(*shares, only_excluding=True)).withdrawn:
+                self._commit_exclusions(shares, review)
+                return True
+        return False
+
+    def _add_transfers(self, requests: Sequence[TransferRequest]) -> list[str]:
         with errors_as_refusals(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
             review = self._require_shareable(validated) if any(one.roots for one in validated) else None
@@ -162,18 +204,16 @@ class Library:
     def exclude_files(self, request: ExcludeFiles) -> None:
         """Stores more exclusions for a path. It removes none, and gives out nothing."""
         with errors_as_refusals():
-            share = self._validated(ShareRequest(request.path, exclude=tuple(filter(None, request.exclude))))
-            assert isinstance(share.request, ShareRequest)
-            self._commit_exclusions([share], self.review_files_to_share(share.request, only_excluding=True))
+            share = self._validated_share(
+                ShareRequest(request.path, exclude=tuple(filter(None, request.exclude)))
+            )
+            self._commit_exclusions([share], self.review_files_to_share(share, only_excluding=True))
 
-    def _commit_exclusions(self, transfers: Sequence[Transfer], review: "SharingReview") -> None:
-        """Commits the exclusions that some requests add, and nothing else of theirs."""
+    def _commit_exclusions(self, shares: Sequence[ShareRequest], review: "SharingReview") -> None:
+        roots = {root: share.selection_rules for share in shares for root in _roots_of(share).values()}
         with self.database.transaction() as draft:
-            for transfer in transfers:
-                assert isinstance(transfer.request, ShareRequest | PublishCatalogueRequest)
-                for path, asked in sorted(exclusion_rules_by_path(transfer.request).items()):
-                    if patterns := tuple(filter(None, asked.exclude or ())):
-                        self._propose(draft, "", transfer.roots[path], FileSelectionRules(exclude=patterns))
+            for root in sorted(roots):
+                self._propose(draft, "", root, roots[root])
             draft.drop_pending_rules("")
             review.record_exclusions(self, draft)
 
@@ -186,8 +226,8 @@ class Library:
 
         transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
         roots = {path: root for transfer in transfers for path, root in transfer.roots.items()}
-        self._follow_moves(roots)
-        self._locate_inner_paths(roots.values())
+        follow_moves(self.database, roots)
+        locate_inner_paths(self.database, roots.values())
         before = self.database.read_snapshot()
         draft = before.copy()
         ids: dict[str, str] = {}
@@ -359,49 +399,6 @@ class Library:
             root, (path and path.with_pending_rules_of(id).rules) or own, id, as_proposed=True
         )
 
-    def _follow_moves(self, roots: Mapping[str, str]) -> None:
-        """Copies a shared path's exclusions and links to its new target, if a symbolic link now redirects it.
-
-        `roots` has the real path of each path in a request. Accessing a disk may hang, so only the recorded
-        paths above, at or inside these are examined, and those to which one of them used to lead.
-        """
-        choices = self.database.read_snapshot()
-        listings = choices.published_edition.listings if choices.published_edition else ()
-        earlier = [(one.path, one.root) for one in listings]
-        earlier += [pair for transfer in choices.transfers.values() for pair in transfer.roots.items()]
-        named = {*roots, *(root for path, root in earlier if path in roots)}
-        redirected = [path for path, root in roots.items() if path != root]
-        for old in sorted(named.union(*map(choices.related_paths, redirected))):
-            if not ((path := choices.paths.get(key := hashed_record_key(old))) and path.root and path.rules):
-                continue
-            if (place := str(LOCAL_DISK.resolve(Path(path.root)))) not in (path.root, path.moved_to):
-                with self.database.transaction() as draft:
-                    new = draft.paths.get(hashed_record_key(place), replace(path, waived=()))
-                    rules = new.rules and combine_rules_strictly(
-                        new.with_root_path(place).rules or new.rules, path.rules
-                    )
-                    draft.paths[hashed_record_key(place)] = replace(
-                        new, root=place, rules=rules, proposal=None, moved_to=None
-                    )
-                    draft.paths[key] = replace(draft.paths[key], moved_to=place)
-
-    def _locate_inner_paths(self, roots: Collection[str]) -> None:
-        """Finds which folders inside `roots` have exclusions stored by an earlier release.
-
-        Earlier releases recorded only a hash of each path, so this walks the folders and compares hashes.
-        """
-        known = self.database.read_snapshot().paths
-        if keys := {
-            key for key, one in known.items() if not (one.root or (one.rules and not one.rules.exclude))
-        }:
-            folders = (folder for root in roots for folder, _, _ in os.walk(root))
-            if found := [folder for folder in folders if hashed_record_key(folder) in keys]:
-                with self.database.transaction() as draft:
-                    for folder in found:
-                        draft.paths[hashed_record_key(folder)] = draft.paths.get(
-                            hashed_record_key(folder), SharedPathRecord()
-                        ).with_root_path(folder)
-
     def resolve_exclusion_patterns(
         self, paths: Sequence[str], asked: FileSelectionRules, cwd: Path | None = None
     ) -> dict[str, FileSelectionRules]:
@@ -433,15 +430,17 @@ class Library:
                     )
                 )
             case ShareRequest():
-                request = replace(request, path=require_readable_path(request.path))
-                if not request.exclude_as_is:
-                    rules = self.resolve_exclusion_patterns([request.path], request.selection_rules)[
-                        request.path
-                    ]
-                    request = replace(request, exclude=rules.exclude)
+                request = self._validated_share(request)
             case PublishCatalogueRequest():
                 request = self._validated_publish(request)
         return Transfer(request, roots=_roots_of(request))
+
+    def _validated_share(self, request: ShareRequest) -> ShareRequest:
+        request = replace(request, path=require_readable_path(request.path))
+        if request.exclude_as_is:
+            return request
+        rules = self.resolve_exclusion_patterns([request.path], request.selection_rules)[request.path]
+        return replace(request, exclude=rules.exclude)
 
     def _validated_get(self, request: DownloadRequest) -> DownloadRequest:
         files = (request.files or []) if request.only else request.files
@@ -491,10 +490,7 @@ class Library:
         return replace(request, choices=choices, **dataclasses.asdict(KEEP_STORED_RULES))
 
     def _require_shareable(self, transfers: Sequence[Transfer]) -> "SharingReview":
-        """Raises Refused if any path cannot be shared, or if possibly private files need confirmation.
-
-        A refusal never holds up a withdrawal: exclusions that stop a file from being served are committed.
-        """
+        """Raises Refused if any path cannot be shared, or if possibly private files need confirmation."""
         requests = [
             one.request
             for one in transfers
@@ -502,15 +498,10 @@ class Library:
         ]
         review = self.review_files_to_share(*requests)
         if faults := [selected.fault for selected in review.selections.values() if selected.fault]:
-            refusal = ". ".join(fault.removesuffix(".") for fault in faults)
-        elif review.question and all(request.confirm != review.question.code for request in requests):
-            refusal = str(review.question.to_refusal_error())
-        else:
-            return review
-        if review.withdrawn:
-            self._commit_exclusions([one for one in transfers if one.roots], review)
-            refusal = f"What you excluded is no longer served, but there is no new link yet. {refusal}"
-        raise Refused(refusal)
+            raise Refused(". ".join(fault.removesuffix(".") for fault in faults))
+        if review.question and all(request.confirm != review.question.code for request in requests):
+            raise review.question.to_refusal_error()
+        return review
 
     def _refuse_to_unmask_daemon(self, requests: Sequence[TransferRequest]) -> None:
         """Refuses to seed publicly in a home whose daemon has hidden transfers stored, and the reverse.

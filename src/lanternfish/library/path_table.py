@@ -1,0 +1,60 @@
+"""Finds the records of the shared paths above and inside a path, without looking at all the others."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import lru_cache
+from pathlib import PurePath
+from typing import TYPE_CHECKING
+
+from lanternfish.manifest.names import file_name_collision_key
+from lanternfish.store import to_manifest_names
+from lanternfish.store.selection import PathComponents
+
+if TYPE_CHECKING:
+    from lanternfish.library.choices import SharedPathRecord
+
+
+@lru_cache(maxsize=1 << 16)
+def folded_components(root: str) -> PathComponents:
+    """Splits a path into components, normalised as a case-insensitive file system would compare them."""
+    return tuple(map(file_name_collision_key, to_manifest_names(PurePath(root).parts)))
+
+
+class PathTable(dict[str, "SharedPathRecord"]):
+    """The records of shared paths, with indexes that spare a catalogue's every path a scan of the others."""
+
+    def __init__(self, records: dict[str, "SharedPathRecord"]) -> None:
+        super().__init__(records)
+        self._is_indexed = False
+        self._keys_at: dict[PathComponents, dict[str, None]] = defaultdict(dict)
+        self._keys_within: dict[PathComponents, dict[str, None]] = defaultdict(dict)
+        self._keys_with_overrides: dict[str, None] = {}
+
+    def __setitem__(self, key: str, path: "SharedPathRecord") -> None:
+        super().__setitem__(key, path)
+        if self._is_indexed:
+            self._index(key, path)
+
+    def above_or_within(self, top: PathComponents) -> Iterator["SharedPathRecord"]:
+        self._build_indexes()
+        above = (key for depth in range(len(top)) for key in self._keys_at.get(top[:depth], ()))
+        return (self[key] for key in (*above, *self._keys_within.get(top, ())) if key in self)
+
+    def with_overrides(self) -> dict[str, "SharedPathRecord"]:
+        self._build_indexes()
+        return {key: self[key] for key in self._keys_with_overrides if key in self}
+
+    def _build_indexes(self) -> None:
+        # Two threads may do this at once, which is harmless, because both add the same keys.
+        if not self._is_indexed:
+            for key, path in self.items():
+                self._index(key, path)
+            self._is_indexed = True
+
+    def _index(self, key: str, path: "SharedPathRecord") -> None:
+        if (path.proposal or path).waived:
+            self._keys_with_overrides[key] = None
+        if path.root:
+            self._keys_at[top := folded_components(path.root)][key] = None
+            for depth in range(len(top)):
+                self._keys_within[top[: depth + 1]][key] = None
