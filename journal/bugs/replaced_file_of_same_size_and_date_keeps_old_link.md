@@ -20,4 +20,5 @@ restored, and `tests/client/test_confirming.py` has the question.
 link. A file that is overwritten in place and keeps its date is still taken for rot, with a warning that says to `touch`
 it.
 
-**Failed attempts.** None.
+**Failed attempts.** The first version also asked about two files that had swapped names, which stopped
+`accept_undoes_edit` in a home with no exclusions.

@@ -146,6 +146,15 @@ def test_a_file_that_was_replaced_keeping_its_size_and_date_is_asked_about_in_an
     assert confirm(owner, "share", path=maps)["link"] != before
 
 
+def test_files_of_one_size_and_date_that_swap_names_are_not_taken_for_bad_copies(owner, maps):
+    for path in put(Path(maps), {"other": b"OTHER"}).iterdir():
+        os.utime(path, (1, 1))
+    before = owner.do("share", path=maps)["link"]
+    for old, new in ("sheet", "x"), ("other", "sheet"), ("x", "other"):
+        Path(maps, old).rename(Path(maps, new))
+    assert owner.do("share", path=maps)["link"] != before
+
+
 def test_a_home_whose_stopped_daemon_has_a_public_request_shares_nothing_as_hidden(tmp_path):
     folder, home = put(tmp_path / "leaks", {"memo": b"memo"}), tmp_path / "home"
     Library(Home(home), for_daemon=True).add_transfers(ShareRequest(str(folder), public=True))

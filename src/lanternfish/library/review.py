@@ -15,6 +15,7 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -216,6 +217,7 @@ class _Comparer:
         old_rules = draft.effective_rules(
             root, FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))), id
         )
+        familiar = cache(lambda: {*map(content_of_hashed, previous.values())})
         stamps, new_files, released = [], [], []
         for parts, stat in sorted(selection.files.items()):
             name, path = "/".join(parts), join_manifest_path(Path(root), *parts)
@@ -234,8 +236,11 @@ class _Comparer:
             elif old and content == content_of_hashed(old):
                 stamps.append(_stamp(name, stat.size, stat.modified, content))
                 continue
+            elif old and old.modified == stat.modified:
+                # Files that have merely swapped names are not bad copies.
+                remark = None if content in familiar() else _WAS_REPLACED
             else:
-                remark = _WAS_REPLACED if old and old.modified == stat.modified else None
+                remark = None
             stamps.append(_stamp(name, stat.size, stat.modified))
             new_files.append(_NewFile(path, stat, remark))
         kind = type(draft.transfers[id].request).__name__
