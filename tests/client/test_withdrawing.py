@@ -71,6 +71,13 @@ def test_a_refused_request_still_withdraws_its_file(owner, voices, obstacle):
     assert served(owner) == set()
 
 
+def test_the_code_of_a_refusal_that_withdrew_a_file_is_still_valid(owner, voices):
+    maps = put(owner.folder / "maps", {"list": b"private", "a.tmp": b"draft"})
+    owner.do("publish", paths=[voices, str(maps)], title="Harbour", exclude=["*.tmp"])
+    put(maps, {"new": b"new"})
+    confirm(owner, "publish", keep=True, choices={voices: {"exclude": ["*.csv"]}})
+
+
 def test_a_share_of_the_wrong_kind_still_withdraws_its_file(owner, voices):
     owner.do("share", path=voices, public=True)
     with pytest.raises(Refused, match=r"no longer served.*public shares"):

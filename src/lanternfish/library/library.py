@@ -174,12 +174,12 @@ class Library:
                 request = self._validated_share(request)
             # Only the added patterns are kept, so nothing is lifted.
             shares = [
-                ShareRequest(path, exclude=patterns)
+                ShareRequest(path, hidden=rules.hidden, exclude=tuple(filter(None, rules.exclude or ())))
                 for path, rules in exclusion_rules_by_path(request).items()
-                if (patterns := tuple(filter(None, rules.exclude or ()))) and os.path.exists(path)
+                if os.path.exists(path)
             ]
             if (review := self.review_files_to_share(*shares, only_excluding=True)).withdrawn:
-                self._commit_exclusions(shares, review)
+                self._commit_exclusions([replace(one, hidden=None) for one in shares if one.exclude], review)
                 return True
         return False
 

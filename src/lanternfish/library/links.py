@@ -33,7 +33,7 @@ from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,
     ShareRequest,
-    exclusion_rules_by_path,
+    exclusion_rules_for_path,
 )
 from lanternfish.library.review import require_files_unchanged_since_review
 from lanternfish.manifest import Manifest, shown
@@ -94,7 +94,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     choices = library.database.read_snapshot()
     rules = library.rules_including_pending(choices, id, root)
     refuse_if_excluded_by_parent(root, rules)
-    _refuse_if_overtaken(path, exclusion_rules_by_path(transfer.request).get(path, KEEP_STORED_RULES), rules)
+    _refuse_if_overtaken(path, exclusion_rules_for_path(transfer.request, path), rules)
     links = choices.issued_links_of_path(root)
     earlier = {one.link: found for one in links if (found := _load(library.database, root, one.document))}
     excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))

@@ -155,13 +155,17 @@ def seeder_visibility_of(request: TransferRequest) -> SeederVisibility | None:
 
 def exclusion_rules_by_path(request: ShareRequest | PublishCatalogueRequest) -> dict[str, FileSelectionRules]:
     """Returns the paths that a request shares, each with the exclusion rules that it states for that path."""
+    paths = [request.path] if isinstance(request, ShareRequest) else request.paths
+    return {path: exclusion_rules_for_path(request, path) for path in paths}
+
+
+def exclusion_rules_for_path(
+    request: ShareRequest | PublishCatalogueRequest, path: str
+) -> FileSelectionRules:
     if isinstance(request, ShareRequest):
-        return {request.path: request.selection_rules}
-    own = {path: choice.selection_rules for path, choice in request.choices.items()}
-    return {
-        path: own.get(path, KEEP_STORED_RULES).combined_with_general(request.selection_rules)
-        for path in request.paths
-    }
+        return request.selection_rules
+    own = request.choices[path].selection_rules if path in request.choices else KEEP_STORED_RULES
+    return own.combined_with_general(request.selection_rules)
 
 
 # The next requests change an existing transfer. The daemon also accepts a collection's name or link as the
