@@ -174,7 +174,7 @@ def test_a_wildcard_reaches_its_option_whole(user, reader, network_file, monkeyp
     link = sharing.wait_for("sharing")["link"]
     reader.ask("get", link, "--to", "out")
     assert sorted(reader.has("out/Letters")) == names[:3]
-    reader.start("share", "out/Letters", "--public").wait_for("sharing")
+    reader.start("share", reader.folder / "out/Letters", "--public").wait_for("sharing")
     user.terminate(sharing)
     user.run("get", link, "--only", "open*", "--to", r"C:\out", *network)
     assert sorted(user.has(user.drive / "out/Letters")) == names[:2]
