@@ -4,7 +4,7 @@
 
 **Cause.** An error in writing an event propagated out of the event loop.
 
-**Fix.** A relay or a directory counts an event that it cannot write under `drops`, and goes on. No command fails
+**Fix.** A relay or a directory [drops a line that it cannot write](blocked_log_stops_relay.md), and goes on. No command fails
 because a notice to stderr cannot be written. A user's command still fails if it cannot write its results.
 
 **Test.** `test_a_relay_whose_log_is_on_a_full_disk_goes_on` in `tests/cli/test_volunteer.py`.

@@ -1,5 +1,6 @@
 """What docs/guides/volunteer.md promises, with real processes."""
 
+import contextlib
 import io
 import os
 import socket
@@ -83,6 +84,36 @@ def test_a_relay_whose_log_is_on_a_full_disk_goes_on(reader, form):
         try:
             reader.wait_for(lambda: relay.poll() is not None or reader.ask("status").get("draining"))
             assert relay.poll() is None and reader.ask("status")["draining"]
+        finally:
+            relay.kill()
+
+
+def test_a_relay_whose_log_nobody_reads_goes_on_and_can_be_stopped(reader):
+    [listen] = free_addresses(1)
+    ip, port = listen.split(":")
+    options = "--listen", listen, "--upload", "20Mbit", "--monthly-quota", "10MB"
+    command = [sys.executable, "-m", "lanternfish", "relay", *options]
+    (unread, log), junk = socket.socketpair(), socket.socket(type=socket.SOCK_DGRAM)
+
+    def has_announced_its_rest():
+        for _ in range(3000):
+            junk.sendto(bytes(1232), (ip, int(port)))
+        return reader.ask("status").get("draining")
+
+    with (
+        unread,
+        log,
+        junk,
+        subprocess.Popen(command, env=reader.environment, stdout=log, stderr=log) as relay,
+    ):
+        try:
+            reader.wait_for(lambda: "draining" in reader.ask("status"))
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    log.send(b"\n", socket.MSG_DONTWAIT)
+            reader.wait_for(has_announced_its_rest)
+            relay.terminate()
+            assert relay.wait() == 0
         finally:
             relay.kill()
 

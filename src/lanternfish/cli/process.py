@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfish import system
+from lanternfish.cli.background_log import logging_in_background
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import EventPrinter, print_event_json
 from lanternfish.directory import Network
@@ -45,6 +46,9 @@ class NodeProcess(contextlib.ExitStack):
         if command != "daemon":  # A daemon may start without a network, and join one through an invitation.
             require_network(network)
         with contextlib.ExitStack() as undo:
+            # A user's output is the command's result, whereas a relay's or a directory's is only a log.
+            if role != "user":
+                undo.enter_context(logging_in_background())
             udp = UdpSockets(listen, listen6)
             undo.callback(udp.close)
             if role != "user":
@@ -55,8 +59,7 @@ class NodeProcess(contextlib.ExitStack):
         self.host = self.driver.host
         self.host.has_ipv4 = network is None or reaches_by_ipv4(network)
         self.show: Callable[[Event, float], object] = print_event_json if common.json else EventPrinter()
-        self._serves_others = role != "user"
-        self.driver.listeners.append(self._show_event)
+        self.driver.listeners.append(lambda event, now: self.show(event, now))
         self.signalled = False
         self._started = self.driver.now()
 
@@ -110,15 +113,6 @@ class NodeProcess(contextlib.ExitStack):
             lambda error, _: log.warning("Cannot remember the network file: %s", error),
         )
         self.driver.run(node)
-
-    def _show_event(self, event: Event, now: float) -> None:
-        try:
-            self.show(event, now)
-        except OSError:
-            # A user's output is the command's result, whereas a relay's or a directory's is only a log.
-            if not self._serves_others:
-                raise
-            self.host.drops["event not logged"] += 1
 
     def _remember_network(self) -> None:
         if self._network and not remember_network(self._common.home, self._network):
