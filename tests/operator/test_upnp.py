@@ -16,12 +16,19 @@ DESCRIPTION = f"""<root><device><serviceList><service><serviceType>{SERVICE}</se
 
 class Router(BaseHTTPRequestHandler):
     def do_GET(self):
-        self._reply(200, DESCRIPTION)
+        self._reply(200, DESCRIPTION.replace("/control<", f"{self._control}<") if self._control else "")
+
+    @property
+    def _control(self):
+        return getattr(self.server, "control", "/control")
 
     def do_POST(self):
         action = self.headers["SOAPAction"].strip('"').partition("#")[2]
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
         fields, router = dict(re.findall(r"<New(\w+)>([^<]*)<", body)), self.server
+        if self.path != self._control:
+            self._reply(404, "")
+            return
         if action == "AddPortMapping" and router.taken:
             self._reply(500, "<errorCode>718</errorCode>")
             return
@@ -85,3 +92,14 @@ def test_a_renewal_never_returns_an_address_that_is_not_public(router, answer):
         mapping.renew()
     router.outside = "30.0.0.10"
     assert mapping.renew() == ("30.0.0.10", 7400)
+
+
+def test_a_relay_may_start_before_its_router_and_finds_the_router_again_after_a_restart(router):
+    router.control = None
+    with pytest.raises(Refused, match="No router"):
+        PortMapping(("0.0.0.0", 7400), allow_private=True, router=router.url)
+    mapping = PortMapping(("0.0.0.0", 7400), allow_private=True, may_wait=True, router=router.url)
+    assert mapping.address is None
+    for router.control in "/control", "/elsewhere":
+        router.mappings.clear()
+        assert mapping.renew() == ("203.0.113.9", 7400) and router.mappings

@@ -80,7 +80,7 @@ def relay(
 ) -> None:
     """Carry other people's encrypted cells. A relay never contacts the open internet for anyone."""
     from lanternfish.node.relay import RelayNode
-    from lanternfish.operator.identity import load_relay_identity
+    from lanternfish.operator.identity import KEY_FILE, load_relay_identity
     from lanternfish.operator.memory_usage import monitor_memory
     from lanternfish.operator.upnp import PortMapping
     from lanternfish.operator.volunteer import ManagedRelay
@@ -101,10 +101,13 @@ def relay(
                 metrics_port, lambda: driver.call_and_wait(lambda now: process.status(volunteer, now))
             )
             process.callback(metrics.close)
-        mapping = PortMapping(listen, allow_private=process.require_network.testing) if upnp else None
-        if mapping:
+        mapping = None
+        if upnp:
+            # Only a first start is refused. After a power cut, a relay is often up before its router.
+            has_run = (common.home.path / KEY_FILE).exists()
+            mapping = PortMapping(listen, allow_private=process.require_network.testing, may_wait=has_run)
             process.callback(mapping.close)
-        address, now = mapping.address if mapping else announce or listen, driver.now()
+        address, now = (mapping and mapping.address) or announce or listen, driver.now()
         identity = load_relay_identity(common.home)
         node = RelayNode(
             host,

@@ -2,16 +2,20 @@
 
 import contextlib
 import ipaddress
+import logging
 from typing import Any
 
 from lanternfish.runtime.errors import Refused
 from lanternfish.wire import Address
+
+log = logging.getLogger(__name__)
 
 UPNP_DISCOVERY_TIMEOUT_MS = 2000
 # The port mapping expires after this long, so that a killed relay's port does not stay open.
 PORT_MAPPING_LEASE_S = 3600
 # The port mapping is renewed this often, which also restores it after the router restarts.
 LEASE_RENEWAL_INTERVAL_S = 600
+MAPPING_RETRY_INTERVAL_S = 60  # The router is asked this often while the port is not mapped.
 
 _MANUAL_FORWARDING_ADVICE = (
     "Forward the UDP port in the router's settings, and give its public address with --announce."
@@ -22,8 +26,13 @@ _NO_ADDRESS_MESSAGE = f"No router here answers UPnP with a public address. {_MAN
 class PortMapping:
     """A UPnP mapping of a relay's UDP port on the local router."""
 
-    def __init__(self, listen: Address, *, allow_private: bool, router: str | None = None) -> None:
-        """`router` is the URL of the router's UPnP description. By default the router is discovered."""
+    def __init__(
+        self, listen: Address, *, allow_private: bool, may_wait: bool = False, router: str | None = None
+    ) -> None:
+        """`router` is the URL of the router's UPnP description. By default the router is discovered.
+
+        With `may_wait`, a failure is only logged, and `address` is None.
+        """
         try:
             import miniupnpc  # type: ignore[import-not-found]
         except ImportError:
@@ -31,20 +40,40 @@ class PortMapping:
         self._port = listen[1]
         self._allow_private = allow_private
         self._inside = None if ipaddress.ip_address(listen[0]).is_unspecified else listen[0]
-        self._upnp: Any = miniupnpc.UPnP()
-        self._upnp.discoverdelay = UPNP_DISCOVERY_TIMEOUT_MS
+        self._router = router
+        self._new_client = miniupnpc.UPnP
+        self._upnp: Any = None  # The client of the router that last answered.
+        self.address: Address | None = None
         try:
-            if router:
-                self._upnp.selectigd(router)
-            else:
-                self._upnp.discover()
-                self._upnp.selectigd()
-        except Exception:  # The miniupnpc library raises only the generic Exception.
-            raise Refused(_NO_ADDRESS_MESSAGE) from None
-        self.address = self.renew()
+            self.address = self.renew()
+        except Refused as refusal:
+            if not may_wait:
+                raise
+            log.warning("%s The relay starts anyway, and will ask the router again.", refusal)
 
     def renew(self) -> Address:
         """Renews the port mapping, and returns the relay's public address. Raises only Refused."""
+        if self._upnp:
+            with contextlib.suppress(Refused):
+                return self._map_port()
+        # A router that has restarted may answer on another port, and may have renumbered this machine.
+        self._upnp = self._find_router()
+        return self._map_port()
+
+    def _find_router(self) -> Any:
+        upnp = self._new_client()
+        upnp.discoverdelay = UPNP_DISCOVERY_TIMEOUT_MS
+        try:
+            if self._router:
+                upnp.selectigd(self._router)
+            else:
+                upnp.discover()
+                upnp.selectigd()
+        except Exception:  # The miniupnpc library raises only the generic Exception.
+            raise Refused(_NO_ADDRESS_MESSAGE) from None
+        return upnp
+
+    def _map_port(self) -> Address:
         outside = self._ask_for_public_address()
         try:
             inside = self._inside or self._upnp.lanaddr

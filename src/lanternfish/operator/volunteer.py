@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfish.node.relay import RelayNode
-from lanternfish.operator.upnp import LEASE_RENEWAL_INTERVAL_S, PortMapping
+from lanternfish.operator.upnp import LEASE_RENEWAL_INTERVAL_S, MAPPING_RETRY_INTERVAL_S, PortMapping
 from lanternfish.relay import SHUTDOWN_DRAIN_TIME_S
 from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.home import Home
@@ -49,13 +49,18 @@ class ManagedRelay:
 
     def keep_port_mapped(self, mapping: PortMapping, now: float) -> None:
         def renew(now: float) -> None:
-            timer.set(now + LEASE_RENEWAL_INTERVAL_S)
-            self.host.run("upnp", mapping.renew, renewed, lambda error, _: log.warning("%s", error))
+            self.host.run("upnp", mapping.renew, renewed, failed)
+
+        def failed(error: Exception, now: float) -> None:
+            timer.set(now + MAPPING_RETRY_INTERVAL_S)
+            log.warning("%s", error)
 
         def renewed(address: Address, now: float) -> None:
+            timer.set(now + LEASE_RENEWAL_INTERVAL_S)
             self._node.publisher.change_address(address, now)
 
-        timer = self.host.timer(renew, now + LEASE_RENEWAL_INTERVAL_S)
+        wait = LEASE_RENEWAL_INTERVAL_S if mapping.address else MAPPING_RETRY_INTERVAL_S
+        timer = self.host.timer(renew, now + wait)
 
     def stop(self, then: Callable[[float], object], now: float) -> None:
         """Shuts the relay down gracefully, and calls `then` once all its circuits have been closed."""
