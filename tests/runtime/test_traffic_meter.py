@@ -3,6 +3,7 @@ import contextlib
 import socket
 import sqlite3
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -91,3 +92,51 @@ def test_a_count_that_can_be_read_but_not_written_still_holds(metered, monkeypat
     turn(15)
     turn(30)
     assert restarted.bytes_used_this_month == 100 * DATAGRAM_BYTES + 7 and not changes
+
+
+def with_another_total(change):
+    def damage(content):
+        total = (100 * DATAGRAM_BYTES).to_bytes(3)
+        assert content.count(total) == 1
+        return content.replace(total, (100 * DATAGRAM_BYTES ^ change).to_bytes(3))
+
+    return damage
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [lambda _: b"", lambda _: b"junk" * 999, with_another_total(1 << 16), with_another_total(1 << 22)],
+    ids=["emptied", "overwritten", "lowered", "raised"],
+)
+@pytest.mark.parametrize("while_running", [False, True])
+def test_damage_to_the_usage_file_neither_renews_nor_spends_the_quota(
+    metered, tmp_path, damage, while_running
+):
+    meter, udp, turn, _ = metered(100)
+    udp.sent_bytes = 100 * DATAGRAM_BYTES
+    turn(15)
+    (path := tmp_path / "user-usage.db").write_bytes(damage(path.read_bytes()))
+    if while_running:
+        turn(30)
+        turn(45)
+        assert meter.bytes_used_this_month == 100 * DATAGRAM_BYTES
+    meter._driver.stop(0)
+    meter._driver.run(SimpleNamespace(receive=None), embedded=True)  # This saves the node's state.
+    assert metered(100)[0].bytes_used_this_month == 100 * DATAGRAM_BYTES
+
+
+def test_an_earlier_release_may_add_to_the_total(metered, tmp_path):
+    metered(100)
+    with contextlib.closing(sqlite3.connect(tmp_path / "user-usage.db")) as database, database:
+        database.execute("UPDATE usage SET bytes = bytes + 500")
+    assert metered(100)[0].bytes_used_this_month == 500
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the start of a datagram is read")
+def test_a_datagram_that_is_longer_than_a_cell_counts_in_full(metered):
+    meter, udp, *_ = metered(100)
+    descriptor, ours = next(each for each in udp.sockets.items() if each[1].family == socket.AF_INET)
+    udp.send([(bytes(9000), ("127.0.0.1", ours.getsockname()[1]))], Counter())
+    while not udp.received:
+        udp.receive(descriptor)
+    assert meter.bytes_received == meter.bytes_sent

@@ -1,6 +1,7 @@
 """Counts the bytes sent and received in each calendar month (UTC), for users who have a data cap.
 
-Commands that run at the same time in one home folder add to one total, so they share one limit.
+Commands that run at the same time in one home folder add to one total, so they share one limit. Where there
+is a limit, the total is also copied to the saved state, so that damage to either file does not renew it.
 """
 
 import calendar
@@ -22,6 +23,17 @@ log = logging.getLogger(__name__)
 QUOTA_CHECK_INTERVAL_S = 0.5
 # The traffic count is saved this often, so a crash loses at most this many seconds of it.
 TRAFFIC_COUNT_SAVE_INTERVAL_S = 10
+SAVED_TRAFFIC_KEY = "traffic"
+_MONTH_SIZE = 4
+
+# SQLite does not notice a flipped bit in a number. A trigger keeps each total's complement, so that the two
+# still agree after an earlier release has added to the total.
+_SCHEMA = """
+    CREATE TABLE IF NOT EXISTS usage (month INTEGER PRIMARY KEY, bytes INTEGER);
+    CREATE TABLE IF NOT EXISTS complements (month INTEGER PRIMARY KEY, bytes INTEGER);
+    CREATE TRIGGER IF NOT EXISTS complement AFTER UPDATE ON usage
+        BEGIN REPLACE INTO complements VALUES (NEW.month, ~NEW.bytes); END;
+"""
 
 
 class TrafficMeter:
@@ -43,7 +55,10 @@ class TrafficMeter:
         now = driver.now()
         self._month = self._month_at(now)
         # This month's bytes in the database, which is the total of all processes that use this home folder.
-        self._recorded = _add(self._path, self._month, 0) or _read(self._path, self._month) or 0
+        copied = self._copied_total()
+        self._recorded = _add(self._path, self._month, 0, copied) or max(
+            _read(self._path, self._month) or 0, copied
+        )
         self._counted = 0  # The bytes of this process that are already included in `_recorded`.
         self._saving = False
         self._save_at = now + TRAFFIC_COUNT_SAVE_INTERVAL_S
@@ -76,7 +91,11 @@ class TrafficMeter:
 
     def close(self) -> None:
         """Saves the traffic count. Call this after the event loop has ended."""
-        _add(self._path, self._month, self._uncounted())
+        _add(self._path, self._month, self._uncounted(), self.bytes_used_this_month)
+
+    def _copied_total(self) -> int:
+        copy = self._driver.host.load_saved_value(SAVED_TRAFFIC_KEY) or b""
+        return int.from_bytes(copy[_MONTH_SIZE:]) if int.from_bytes(copy[:_MONTH_SIZE]) == self._month else 0
 
     def _uncounted(self) -> int:
         return self.bytes_sent + self.bytes_received - self._counted
@@ -99,7 +118,7 @@ class TrafficMeter:
 
     def _save(self, now: float) -> None:
         def add_and_read() -> tuple[bool, int | None]:
-            total = _add(self._path, month, size)
+            total = _add(self._path, month, size, at_least)
             return (True, total) if total is not None else (False, _read(self._path, month))
 
         def saved(outcome: tuple[bool, int | None], now: float) -> None:
@@ -110,8 +129,11 @@ class TrafficMeter:
                 self._recorded -= size
             # A total never falls within a month, unless a damaged file was set aside.
             self._recorded = max(self._recorded, total or 0)
+            if self.limit is not None and self.bytes_used_this_month > self._copied_total():
+                copy = month.to_bytes(_MONTH_SIZE) + self.bytes_used_this_month.to_bytes(8)
+                self._driver.host.save_value(SAVED_TRAFFIC_KEY, copy)
 
-        month, size = self._month, self._uncounted()
+        month, size, at_least = self._month, self._uncounted(), self.bytes_used_this_month
         self._counted += size
         self._recorded += size
         self._saving, self._save_at = True, now + TRAFFIC_COUNT_SAVE_INTERVAL_S
@@ -130,19 +152,29 @@ def _read(path: Path, month: int) -> int | None:
     return None
 
 
-def _add(path: Path, month: int, size: int) -> int | None:
-    """Adds `size` bytes to a month's saved total. Returns the new total, or None if the disk failed."""
+def _add(path: Path, month: int, size: int, at_least: int = 0) -> int | None:
+    """Adds `size` bytes to a month's saved total. Returns the new total, or None if the disk failed.
+
+    `at_least` is the total that the caller knows of, which a file that was lost or damaged may be below.
+    """
     try:
         system.ensure_owner_only_file(path)
         with contextlib.closing(system.open_sqlite_database(path)) as database, database:
-            database.execute("CREATE TABLE IF NOT EXISTS usage (month INTEGER PRIMARY KEY, bytes INTEGER)")
+            database.executescript(f"BEGIN IMMEDIATE; {_SCHEMA}")
+            query = (
+                "SELECT 1 FROM usage JOIN complements USING (month) WHERE ~usage.bytes != complements.bytes"
+            )
+            if database.execute(query).fetchone():
+                raise ValueError("a total does not match its complement")
             database.execute("INSERT OR IGNORE INTO usage VALUES (?, 0)", (month,))
-            database.execute("UPDATE usage SET bytes = bytes + ? WHERE month = ?", (size, month))
+            database.execute(
+                "UPDATE usage SET bytes = MAX(bytes + ?, ?) WHERE month = ?", (size, at_least, month)
+            )
             return int(database.execute("SELECT bytes FROM usage WHERE month = ?", (month,)).fetchone()[0])
     except (*DATABASE_ERRORS, OSError, TypeError, ValueError) as error:
         if not is_database_corruption(error):
             log.warning("Cannot record this month's traffic in %s: %s.", path, error)
         else:
             with contextlib.suppress(OSError):
-                quarantine_damaged_file(path, "This month's traffic is counted from now.")
+                quarantine_damaged_file(path, "If there is a monthly limit, the count goes on from a copy.")
         return None
