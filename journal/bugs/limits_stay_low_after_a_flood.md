@@ -11,6 +11,7 @@ comes first.
 
 **Test.** `test_limits_return_to_normal_although_the_process_stays_large` in `tests/relay/test_budget.py`. The siege
 also checks that a newcomer is served after the load.
+`test_limits_return_to_normal_after_the_process_has_outgrown_its_largest_size` is a strict expected failure.
 
 **Cost.** Each renewed flood can add a little to the process before it is noticed.
 

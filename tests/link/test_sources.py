@@ -8,9 +8,10 @@ import pytest
 from lab import MBIT
 from lab.rigs.link import LinkCircuitEnd, LinkTestbed
 from lanternfish.crypto import hybrid
-from lanternfish.link import CellKind, Links, handshake, links
+from lanternfish.link import CellKind, Links, handshake, links, probe
 from lanternfish.link.outgoing import OutgoingLink
-from lanternfish.link.sources import SharedRation, netblock_of
+from lanternfish.link.sources import AllowancePerSource, SharedRation, netblock_of
+from lanternfish.wire import sizes
 
 
 def test_ipv6_addresses_are_counted_by_subscriber():
@@ -128,3 +129,60 @@ def test_one_source_cannot_use_up_the_answers_to_handshakes(returns_cookie):
         end = newcomer(rig, relay)
         rig.run(0.7)
         assert end.cells
+
+
+@pytest.mark.parametrize("sends_probes", [False, True])
+def test_one_source_cannot_use_up_the_resets_that_announce_a_restart(sends_probes):
+    rig = LinkTestbed()
+    relay, user = rig.relay(5), rig.user()
+    junk = probe.encode_mtu_probe(relay.key.public, bytes(24)) if sends_probes else bytes(sizes.CELL_SIZE)
+
+    def flood():
+        rig.inject(junk, ("30.0.0.9", 7000), relay)
+        rig.after(0.001, flood)
+
+    flood()
+    for _ in range(5):
+        end = rig.circuit(user, relay)
+        end.flow_queue.push(CellKind.CREATE, b"", rig.now)
+        rig.run(6)
+        relay.restart()
+        rig.run(1)
+        end.flow_queue.push(CellKind.DATA, b"", rig.now)
+        rig.run(0.3)
+        assert end.cells and end.lost_at
+
+
+def test_an_allowance_belongs_to_one_source_and_is_forgotten_once_it_is_whole():
+    allowance = AllowancePerSource(4, 0.5, 100)
+    assert [sum(allowance.try_take(source, 0) for _ in range(9)) for source in "ab"] == [4, 4]
+    assert sum(allowance.try_take("a", 4) for _ in range(9)) == 2
+    assert allowance.try_take("c", 20) and list(allowance._full_at) == ["c"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stranger with enough sources fills the table"
+)
+def test_a_newcomer_gets_a_link_although_each_is_held_by_another_source(monkeypatch):
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 10)
+    rig = LinkTestbed()
+    stranger = Stranger(rig, relay := rig.relay(100))
+    for number in range(10):
+        stranger.open((f"30.0.1.{number}", 7000))
+    rig.run(2)
+    end = newcomer(rig, relay)
+    rig.run(5)
+    assert end.cells
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="users in one source share its limits")
+def test_a_user_gets_a_link_although_a_neighbour_in_the_same_source_holds_them_all(monkeypatch):
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
+    rig = LinkTestbed()
+    provider = Stranger(rig, rig.relay(100))
+    for port in range(3):
+        provider.open(("2600:1:2:100::1", 7000 + port))
+    rig.run(2)
+    end = provider.open(("2600:1:2:200::1", 7000))
+    rig.run(5)
+    assert end.cells

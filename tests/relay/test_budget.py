@@ -264,3 +264,12 @@ def test_the_scales_notice_growth():
     before = memory_usage.resident_memory_bytes()
     ballast = b"x" * 64 * MIB
     assert memory_usage.resident_memory_bytes() - before > len(ballast) / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound on memory comes first")
+def test_limits_return_to_normal_after_the_process_has_outgrown_its_largest_size(thresholds, monkeypatch):
+    monkeypatch.setattr(gc, "collect", lambda *_: 0)
+    world = World(1, relays=1)
+    memory_usage.monitor_memory(world.relays[0].node, world.sim.now, lambda: budget.MAX_RESIDENT_BYTES + MIB)
+    world.sim.run(300)
+    assert world.relays[0].host.room == 1

@@ -15,7 +15,7 @@ from lanternfish.host import Host, TokenBucket, budget, evict_oldest_entries
 from lanternfish.link import handshake, probe
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE
 from lanternfish.link.session import Session
-from lanternfish.link.sources import SharedRation, Source, netblock_of
+from lanternfish.link.sources import SharedRation, Source, UnprovenRation, netblock_of
 from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, Malformed
 
@@ -101,9 +101,8 @@ class LinkAcceptor:
         # The token buckets for each kind of answer. Their burst sizes are in cells.
         self._unproven_replies = TokenBucket(128)
         self._proven_replies = SharedRation(64)
-        self._cookies = TokenBucket(16)
-        self._cookies_by_source = SharedRation(16)
-        self._resets = TokenBucket(32)
+        self._cookies = UnprovenRation(32)
+        self._resets = UnprovenRation(32)
         self._idle_pongs = TokenBucket(128)
         self._pongs: dict[str, TokenBucket] = {}
 
@@ -112,9 +111,7 @@ class LinkAcceptor:
         hello = handshake.read_link_hello(self.identity.public, datagram)
         if hello is None:
             self._host.drops["unknown link"] += 1
-            if self._within_rate_limit(self._resets, RESET_UPLINK_FRACTION, now) or self.admits_call(
-                datagram, now
-            ):
+            if self._may_send_reset(source, now) or self.admits_call(datagram, now):
                 self._answer(handshake.encode_link_reset(index, self._token(index, now)), source, now)
             return
         known = self._by_hello.get((hello.mac, source))
@@ -144,7 +141,7 @@ class LinkAcceptor:
     def answer_probe(self, datagram: bytes, source: Address, now: float) -> bool:
         """Answers a datagram if it is a path-MTU PROBE. Returns whether it was one."""
         answer = probe.mtu_probe_answer(self.identity.public, datagram)
-        if answer and self._within_rate_limit(self._resets, RESET_UPLINK_FRACTION, now):
+        if answer and self._may_send_reset(source, now):
             self._uplink.send_handshake(answer, source, now)
         return bool(answer)
 
@@ -210,14 +207,10 @@ class LinkAcceptor:
         )
 
     def _may_send_cookie(self, address: Address, now: float) -> bool:
-        """Half of the cookies are shared fairly among sources, and the other half go to whoever asks first.
+        return self._cookies.try_take(self.source_at(address), self._cells_per_s(COOKIE_UPLINK_FRACTION), now)
 
-        The address is not yet proven. With fair shares alone, a forger could use up a victim's share.
-        """
-        per_second = self._cells_per_s(COOKIE_UPLINK_FRACTION / 2)
-        return self._cookies.try_take(per_second, now) or self._cookies_by_source.try_take(
-            self.source_at(address), per_second, now
-        )
+    def _may_send_reset(self, address: Address, now: float) -> bool:
+        return self._resets.try_take(self.source_at(address), self._cells_per_s(RESET_UPLINK_FRACTION), now)
 
     def _within_rate_limit(self, bucket: TokenBucket, fraction: float, now: float) -> bool:
         return bucket.try_take(self._cells_per_s(fraction), now)

@@ -1,4 +1,4 @@
-"""Sources: the parties to which a node charges what its neighbours use, and a rate that they share fairly.
+"""Sources: the parties to which a node charges what its neighbours use, and the rate limits on them.
 
 A source is a listed relay, an IPv4 address or an IPv6 /48. `Links.source_of` names the source of a link.
 """
@@ -59,3 +59,43 @@ class SharedRation:
         self._taken[source] = count + 1, now
         evict_oldest_entries(self._taken, MAX_SOURCES_PER_RATION)
         return True
+
+
+class AllowancePerSource:
+    """A rate limit that each source has to itself, so that no source can spend or observe another's."""
+
+    __slots__ = ("_burst", "_full_at", "_max_sources", "_per_second")
+
+    def __init__(self, burst: float, per_second: float, max_sources: int) -> None:
+        """Beyond `max_sources`, the source that asked longest ago is forgotten."""
+        self._burst, self._per_second, self._max_sources = burst, per_second, max_sources
+        self._full_at: dict[Source, float] = {}
+
+    def try_take(self, source: Source, now: float) -> bool:
+        """Removes one of the source's tokens if it has one, and returns whether it did."""
+        full_at = max(self._full_at.pop(source, now), now)
+        has_token = (full_at - now) * self._per_second <= self._burst - 1
+        self._full_at[source] = full_at + has_token / self._per_second
+        evict_oldest_entries(self._full_at, self._max_sources)
+        while self._full_at[oldest := next(iter(self._full_at))] < now:
+            del self._full_at[oldest]
+        return has_token
+
+
+class UnprovenRation:
+    """A rate limit on answers to addresses that may be forged.
+
+    Half of the answers are shared fairly among sources, and the other half go to whoever asks first. With
+    fair shares alone, a forger could use up a victim's share.
+    """
+
+    __slots__ = ("_first_come", "_shared")
+
+    def __init__(self, burst: float) -> None:
+        self._first_come = TokenBucket(burst / 2)
+        self._shared = SharedRation(burst / 2)
+
+    def try_take(self, source: Source, per_second: float, now: float) -> bool:
+        return self._first_come.try_take(per_second / 2, now) or self._shared.try_take(
+            source, per_second / 2, now
+        )

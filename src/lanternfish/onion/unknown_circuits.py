@@ -8,6 +8,8 @@ cells arrive at its middle as strays. The peer could then identify the seeder's 
 candidate's link had used up its limit.
 """
 
+from collections import Counter
+
 from lanternfish.link import CellKind, Link, Links
 from lanternfish.onion.outbound import NO_DESTROY_REPLY_ID_BIT
 from lanternfish.wire import sizes
@@ -20,13 +22,18 @@ DESTROY_REPLY_UPLINK_FRACTION = 0.05
 # limit get none.
 MIN_DESTROY_REPLIES_PER_PERIOD = 8
 MAX_DESTROY_REPLIES_PER_PERIOD = 256
+# Where netblocks are limited, each may take this many replies in a period for every reply that it leaves.
+NETBLOCK_REPLIES_PER_REPLY_LEFT = 3
 
 
 class UnknownCircuitResponder:
     """Sends rate-limited replies, such as DESTROY, to cells for circuits that are not in any table."""
 
-    def __init__(self, links: Links) -> None:
+    def __init__(self, links: Links, *, limits_each_netblock: bool = False) -> None:
+        """A netblock can safely have a limit of its own, because no stranger can send through it."""
         self._links = links
+        self._limits_each_netblock = limits_each_netblock
+        self._taken: Counter[str] = Counter()  # The replies to each netblock in this period.
         self._period_ends = 0.0
         self._allowed = 0
         self._answered: set[tuple[Link, int]] = set()
@@ -50,6 +57,13 @@ class UnknownCircuitResponder:
             )
             self._period_ends = now + DESTROY_REPLY_LIMIT_PERIOD_S
             self._answered.clear()
-        if len(self._answered) < self._allowed and (link, circuit_id) not in self._answered:
-            self._answered.add((link, circuit_id))
-            link.create_flow_queue(circuit_id).push(kind, body, now)
+            self._taken.clear()
+        left = self._allowed - len(self._answered)
+        if left <= 0 or (link, circuit_id) in self._answered:
+            return
+        if self._limits_each_netblock and isinstance(source := self._links.source_of(link), str):
+            if self._taken[source] >= NETBLOCK_REPLIES_PER_REPLY_LEFT * left:
+                return
+            self._taken[source] += 1
+        self._answered.add((link, circuit_id))
+        link.create_flow_queue(circuit_id).push(kind, body, now)

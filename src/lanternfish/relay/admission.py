@@ -98,10 +98,12 @@ ACTIVE_SOURCE_THRESHOLD_S = 0.5
 # Otherwise a source that came during a flood would stay in debt for minutes after the flood.
 MAX_HANDSHAKE_CHARGE_S = 5.0
 
-# The rate limit on retransmitted CREATE cells, which all sources share. Answering a retransmission uses as
-# much of the uplink as a handshake.
+# The rate limit on retransmitted CREATE cells. Answering a retransmission uses as much of the uplink as a
+# handshake. The heaviest source is refused first, but all relays count as one source: a peer can make a
+# seeder retransmit, and would find its guard by which relay is then refused.
 CREATE_REPEATS_PER_CELL = 0.12
 CREATE_REPEAT_BURST_S = 2.0
+_ALL_RELAYS: Source = b""
 
 
 class CircuitRefusal(Enum):
@@ -147,7 +149,7 @@ class AdmissionControl:
         self._host = host
         self._links = links
         self._sources: dict[Source, CircuitSource] = {}
-        self._repeats_refilled_at = -math.inf
+        self._repeats = SharedRation(CREATE_REPEAT_BURST_S * self._repeats_per_s)
         self._from_relays = TokenBucket(ALL_RELAYS_HANDSHAKE_BURST)
         self._from_users = SharedRation(NEW_USERS_HANDSHAKE_BURST)
         # The active sources of each kind: those that had made recent handshakes at the last sweep, or have
@@ -203,12 +205,11 @@ class AdmissionControl:
             active.add(source)
         return source
 
-    def allows_repeat(self, now: float) -> bool:
-        if self._repeats_refilled_at > now + CREATE_REPEAT_BURST_S:
-            return False
-        cost = 1 / (CREATE_REPEATS_PER_CELL * self._uplink_cells_per_s)
-        self._repeats_refilled_at = max(self._repeats_refilled_at, now) + cost
-        return True
+    def allows_repeat(self, link: Link, now: float) -> bool:
+        source = self._links.source_of(link)
+        return self._repeats.try_take(
+            source if isinstance(source, str) else _ALL_RELAYS, self._repeats_per_s, now
+        )
 
     def add(self, hop: Hop, source: CircuitSource, now: float) -> None:
         if self._is_full and (candidates := self._eviction_candidates(source, now)):
@@ -257,6 +258,10 @@ class AdmissionControl:
         for source in self._sources.values():
             if len(source.hops) > len(self._largest[source.limits].hops):
                 self._largest[source.limits] = source
+
+    @property
+    def _repeats_per_s(self) -> float:
+        return CREATE_REPEATS_PER_CELL * self._uplink_cells_per_s
 
     @property
     def _uplink_cells_per_s(self) -> float:

@@ -57,7 +57,7 @@ class CircuitTable:
         self._unknown_circuits = UnknownCircuitResponder(links)
         # BUSY answers have their own rate limit, because they make users reduce their load and must not be
         # crowded out.
-        self._refusals = UnknownCircuitResponder(links)
+        self._refusals = UnknownCircuitResponder(links, limits_each_netblock=True)
         self._admitted = 0
         self._refused: Counter[str] = Counter()
         self._sweeper = host.timer(self._sweep)
@@ -93,8 +93,8 @@ class CircuitTable:
             "draining": self._admission.leaving,
         }
 
-    def allows_repeat(self, now: float) -> bool:
-        return self._admission.allows_repeat(now)
+    def allows_repeat(self, link: Link, now: float) -> bool:
+        return self._admission.allows_repeat(link, now)
 
     def answers_unknown_circuits(self, link: Link) -> bool:
         """Whether a cell for an unknown circuit is answered with DESTROY. On a user's link it never is.

@@ -33,7 +33,7 @@ class HopTable(Protocol):
     links: Links
     closed_hops: ClosedHops
 
-    def allows_repeat(self, now: float) -> bool: ...
+    def allows_repeat(self, link: Link, now: float) -> bool: ...
 
     def answers_unknown_circuits(self, link: Link) -> bool: ...
 
@@ -99,7 +99,7 @@ class Hop:
             self._answer = None
             self._forward(inner, now)
         elif kind is CellKind.CREATE:
-            if self._free_repeats or self._table.allows_repeat(now):
+            if self._free_repeats or self._table.allows_repeat(self._link, now):
                 self._free_repeats = max(0, self._free_repeats - 1)
                 self._repeat(now)
             else:
