@@ -130,3 +130,42 @@ def test_lists_take_a_tenth_of_a_relays_uplink_which_the_sources_share_equally(a
 def test_old_lists_share_their_unchanged_records_even_if_each_arrived_in_full():
     kept = [record for _, records in Mirror().cache._history.values() for record in records]
     assert len(set(map(id, kept))) == len(set(kept))
+
+
+@pytest.mark.parametrize("lists_behind", [0, 10])
+def test_a_routine_poll_is_answered_at_once_and_leaves_no_gap_that_a_stranger_could_see(lists_behind):
+    def watch(readers):
+        mirror, spy = Mirror(), Asker("30.0.0.1")
+        for _ in range(3):
+            mirror.ask(spy, parts=[0])
+            mirror.ask(spy, name=mirror.whole, parts=range(32))
+        held = mirror.lists[-1 - lists_behind]
+        for reader in readers:
+            mirror.ask(reader, held.serial, held.header.digest, parts=range(4))
+        waited = not all(reader.parts for reader in readers)
+        mirror.run(0.1)
+        return waited, len(spy.parts)
+
+    assert watch([Asker("30.1.0.1")]) == watch([])
+
+
+def test_a_trickle_of_requests_cannot_use_up_a_monthly_quota():
+    mirror, stranger, sent = Mirror(), Asker("30.0.0.1"), []
+    mirror.ask(stranger)
+    for _ in range(2):
+        for _ in range(600):
+            mirror.ask(stranger, name=mirror.whole, parts=range(32))
+            mirror.run(0.5)
+        sent.append(len(stranger.parts))
+        stranger.parts.clear()
+    assert sent[0] > 8000 and 600 <= sent[1] < 2 * 600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hundreds of sources fill the queue")
+def test_a_newcomer_gets_the_whole_list_although_hundreds_of_sources_ask_for_it():
+    mirror, reader = Mirror(), Asker("30.9.0.1")
+    for number in range(600):
+        mirror.ask(Asker(f"30.0.{number // 250}.{number % 250}"), parts=[0])
+    mirror.ask(reader, parts=[0])
+    mirror.run(3)
+    assert reader.parts

@@ -94,7 +94,7 @@ class DirectoryCache:
         ask, consensus = ConsensusRequest.read(reader), self._directory_client.consensus
         echo = ask.digest[:DOCUMENT_ID_SIZE]
         if not ask.wants(consensus):
-            self._send(link, [ConsensusPart(echo, consensus.serial)], now)
+            self._send(link, [ConsensusPart(echo, consensus.serial)], now, is_update=True)
             return
         if not self._directory_client.caught_up:
             return  # The consensus that was loaded from disk may be outdated, so it is not served yet.
@@ -121,13 +121,12 @@ class DirectoryCache:
             # the remaining parts.
             numbers = numbers[-1:]
         count = len(parts)
-        self._send(
-            link, (ConsensusPart(echo, serial, name, count, n, parts[n]) for n in numbers if n < count), now
-        )
+        answer = (ConsensusPart(echo, serial, name, count, n, parts[n]) for n in numbers if n < count)
+        self._send(link, answer, now, is_update=self._base_of(ask) is not None)
 
-    def _send(self, link: Link, parts: Iterable[ConsensusPart], now: float) -> None:
+    def _send(self, link: Link, parts: Iterable[ConsensusPart], now: float, *, is_update: bool) -> None:
         if not self._sheds_load:
-            self._part_queue.push(link, parts, now)
+            self._part_queue.push(link, parts, now, is_update=is_update)
             return
         # An authority has no circuits to protect, so it gives its whole uplink to the consensus.
         for part in parts:
