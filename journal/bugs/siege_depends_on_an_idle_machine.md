@@ -14,7 +14,9 @@ not keep the tables empty.
 
 **Test.** `tests/promises/test_siege.py`, which is one of the slow tests.
 
-**Cost.** Two minutes of processor time in CI. The relay's own event loop and sockets are no longer part of the siege.
+**Cost.** Two minutes of processor time in CI. The relay's own event loop and sockets are not part of this siege, so the
+earlier one is kept as `tests/promises/siege_on_sockets.py`, with the same rates and conditions. It now asks again for
+circuits that a busy relay refused, and still runs only by hand.
 
 **Failed attempts.** The first run with old lists reached 209 MiB, and the relay shed load. Part of that was [a
 bug](old_lists_keep_their_own_records.md), and 8 MiB were the test's own modules, which the child process had imported.
