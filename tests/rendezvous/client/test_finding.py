@@ -205,6 +205,22 @@ def test_an_introduction_can_go_over_a_connection_and_works_once():
     assert seeder.host.drops["introduction repeated"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="introductions are remembered only in memory")
+def test_an_introduction_does_not_work_again_after_the_seeder_restarts():
+    world, seeder, offer = seeded(10)
+    downloader, passed = Downloader(world), []
+    world.sim.run_until(lambda: downloader.node.directory_client.current)
+    downloader.meet(offer.descriptor, via=lambda introduction, now: passed.append(introduction))
+    world.sim.run_until(lambda: passed, 5)
+    offer.answer_introduction(passed[0], world.sim.now)
+    world.sim.run_until(lambda: downloader.connections, 5)
+    seeder.restart()
+    offer = seeder.offer()
+    world.sim.run(10)
+    offer.answer_introduction(passed[0], world.sim.now)
+    assert seeder.hellos == [b"hello"]
+
+
 def test_one_ephemeral_key_does_not_show_that_two_collections_have_one_seeder():
     world, seeder, offer = seeded(10)
     offers = {URI: offer, uri_for(2): seeder.offer(uri_for(2))}
