@@ -23,3 +23,5 @@ never given out. A file whose date alone has changed is read once more. The libr
 format version is unchanged.
 
 **Failed attempts.** Five rounds of better signs: see [asking first](../asking-first.md).
+At first the hash of an agreed list outlived a failed edition, and the model-based test found it used for a later one. It
+now lapses with the next edition.

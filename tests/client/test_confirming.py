@@ -12,7 +12,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK, FileSelectionRules
-from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
+from tests.client.test_reconciling import INVALID_BAG, confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import files_in_question, offer
 from tests.store.rig import link, put
 
@@ -92,6 +92,14 @@ def test_an_edition_is_compared_with_the_last_edition_and_not_with_a_share(owner
     owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
     confirm(owner, "share", path=str(put(Path(voices), {"for a friend": b"not for everybody"})))
     assert asked_about(owner, "publish", keep=True) == {"voices/for a friend"}
+
+
+def test_a_confirmation_for_an_edition_that_failed_lapses_with_the_next_edition(owner, voices, maps):
+    owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"])
+    with pytest.raises(Refused, match="not a valid bag"):
+        confirm(owner, "publish", paths=[maps, str(put(owner.folder / "bag", INVALID_BAG))])
+    owner.do("publish", paths=[voices])
+    assert asked_about(owner, "publish", paths=[voices, maps]) == {"maps/sheet"}
 
 
 def test_confirming_one_list_releases_no_other_file(owner, voices, maps):

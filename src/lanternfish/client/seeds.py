@@ -9,7 +9,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from lanternfish.client.task import close_on_exit, user_message_for_error
-from lanternfish.host import ConditionVariable
+from lanternfish.host import ConditionVariable, Semaphore
 from lanternfish.library.choices import ServableLink
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
@@ -20,6 +20,8 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
 SEED_RETRY_INTERVAL_S = 30
+# Further seeds wait their turn to be opened. Otherwise one turn of the event loop could start thousands.
+MAX_SEEDS_OPENING = 8
 
 # A shared link's files are checked for changes at this interval. The interval is lengthened for each file in
 # the link and for each seeded link, which bounds the load on the disk.
@@ -67,9 +69,10 @@ class Seed:
             return links.share_health(shared_path)
 
         host, seeds, database = self._host, self._client.seeds, self._client.library.database
-        shared_path = await host.await_blocking_job(
-            "links", partial(links.open_servable_link, database, self.offer)
-        )
+        with await seeds.opening_slots.acquire():
+            shared_path = await host.await_blocking_job(
+                "links", partial(links.open_servable_link, database, self.offer)
+            )
         if name := self._client.choices.find_withdrawn_file(shared_path.manifest):
             raise Refused(f"its link would give out {shown(name)}, the same as a file that you have excluded")
         with close_on_exit(
@@ -98,6 +101,7 @@ class SeedManager:
 
     def __init__(self, client: "Client") -> None:
         self._client = client
+        self.opening_slots = Semaphore(client.host, MAX_SEEDS_OPENING)
         self._seeds: dict[tuple[str, str], Seed] = {}
         self._roots: dict[str, list[str]] = {}  # The shared paths from which each link is served.
         self._links: dict[str, list[str]] = {}  # The links that are served from each shared path.

@@ -22,7 +22,7 @@ from lanternfish.client.events import (
 from lanternfish.client.seeds import Seed
 from lanternfish.client.task import TransferTask, user_message_for_error
 from lanternfish.library import links
-from lanternfish.library.choices import ResumeData, Transfer
+from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store.selection import join_truncated
@@ -41,6 +41,8 @@ class SeedingTask(TransferTask):
         # Warnings about the shared paths, as they were when the task started.
         self._warnings: str | None = None
         self._outcome: Event | None = None
+        # The task's links, with the choices and the transfer from which they were last worked out.
+        self._own_links: tuple[LibrarySnapshot | None, Transfer, frozenset[str]] = None, transfer, frozenset()
 
     @abstractmethod
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> str | None:
@@ -202,9 +204,14 @@ class SeedingTask(TransferTask):
 
     def is_subject_of_event(self, event: Event, link: str) -> bool:
         announcing = isinstance(event, WaitingEvent) and event.stage == "announcing"
-        return (announcing or isinstance(event, SeededPiecesDamaged)) and any(
-            link == own for _, own in self._main_links()
-        )
+        if not (announcing or isinstance(event, SeededPiecesDamaged)):
+            return False
+        # Each of a catalogue's collections reports such events, so its links are not listed anew for each.
+        choices, transfer, own = self._own_links
+        if choices is not self.client.choices or transfer is not self.transfer:
+            own = frozenset(own_link for _, own_link in self._main_links())
+            self._own_links = self.client.choices, self.transfer, own
+        return link in own
 
     def _state(self) -> str:
         return (
