@@ -398,7 +398,9 @@ def _key(path: Path, baselines: Path) -> Path:
 def check_fixity(collection: LocalCollection) -> FixityResult:
     """Reads every byte of a collection, and reports which files are damaged, missing or extra."""
     # The collection's own name may be a symbolic link, if it was moved to another disk.
-    manifest, collection = collection.manifest, replace(collection, path=LOCAL_DISK.resolve(collection.path))
+    if (top := LOCAL_DISK.stat(collection.path)) and top.kind is EntryKind.OTHER:
+        collection = replace(collection, path=LOCAL_DISK.resolve(collection.path))
+    manifest = collection.manifest
     # Lanternfish never shares a folder named `.lanternfish`, but a manifest made by another program might
     # contain one.
     entries = walk_folder_tree(

@@ -7,6 +7,7 @@ Otherwise a `OnDemandPieceFetcher` fetches it, and keeps it only in memory.
 import contextlib
 from collections.abc import Callable, Iterator
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from lanternfish.client.client import Client
@@ -16,7 +17,7 @@ from lanternfish.client.tasks.one_shots import OnDemandPieceFetcher
 from lanternfish.host import no_op_callback
 from lanternfish.manifest import Manifest, ShareUri, verify_piece
 from lanternfish.runtime.errors import Refused
-from lanternfish.store import DamagedPiecesError, StoreError
+from lanternfish.store import LOCAL_DISK, DamagedPiecesError, LocalCollection, StoreError, join_manifest_path
 from lanternfish.swarm.download import disk_job_queue_name
 
 POLL_INTERVAL_S = 0.1
@@ -109,9 +110,15 @@ class PlaybackPieceReader:
             return await self._host.await_blocking_job("playback", partial(shared_path.read_piece, coming[0]))
         for task in self.transfers_of_link(link):
             if isinstance(task, DownloadTask) and task.can_supply_piece(file, coming[0]):
-                # A piece that has been deleted or changed on disk is fetched like any other.
-                with contextlib.suppress(DamagedPiecesError, StoreError):
+                try:
                     return await task.read_piece_for_playback(coming)
+                except (DamagedPiecesError, StoreError) as error:
+                    # A piece of a deleted file is fetched like any other, but damage is not covered up.
+                    look = partial(_lacks_a_file, task.path, manifest, coming[0])
+                    if isinstance(error, DamagedPiecesError) and not await self._host.await_blocking_job(
+                        "playback", look
+                    ):
+                        raise
         if not self._is_own(link):
             with contextlib.suppress(TimeoutError), self._viewing(link, manifest) as viewer:
                 return await viewer.fetch_piece(coming, ON_DEMAND_FETCHER_IDLE_TIMEOUT_S / 2)
@@ -160,3 +167,9 @@ class PlaybackPieceReader:
     def _close_viewer(self, link: str, now: float) -> None:
         del self._read_at[link]
         self._viewers.pop(link).close(now)
+
+
+def _lacks_a_file(folder: str, manifest: Manifest, piece: int) -> bool:
+    """Whether one of the files that a piece covers is absent from a download's folder."""
+    saved = LocalCollection(join_manifest_path(Path(folder), manifest.name), manifest, ())
+    return not all(LOCAL_DISK.stat(saved.path_of(span.file)) for span in manifest.file_spans(piece))
