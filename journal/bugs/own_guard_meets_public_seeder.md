@@ -27,3 +27,8 @@ rendezvous point costs two empty files and a listing of their folder, on the eve
 the home, claims hold only within one process, and other processes are protected by the shared sample alone.
 
 **Failed attempts.** None.
+
+**A test that changed.** Drawing the seeding guards changes the random numbers of every simulated download, after which
+`test_slow_relays_carry_their_part` failed on its only seed. Over 30 seeds, slow relays carried 3.4 Mbit/s on average
+before this fix and 3.6 after it, and the limit of 2.8 was missed on seven seeds and on six. The test now applies the
+same limit to the mean of twelve seeds.

@@ -1,6 +1,7 @@
 """Where the multipath controller puts a download's connections, on whole networks."""
 
 from itertools import chain, islice
+from statistics import mean
 
 import pytest
 
@@ -16,8 +17,8 @@ FILM = Original.make("film", [40_000_000])
 pytestmark = pytest.mark.slow
 
 
-def network(*mbits: float) -> World:
-    world = World(1, LOSSY, relays=0)
+def network(*mbits: float, seed: int = 1) -> World:
+    world = World(seed, LOSSY, relays=0)
     for mbit in mbits:
         world.relay(up=mbit * MBIT)
     world.settle()
@@ -51,13 +52,18 @@ def test_a_relay_that_arrives_during_a_download_is_put_to_work(arrival):
 
 
 def test_slow_relays_carry_their_part():
-    world = network(4, 4, 4, 4, *[1] * 8)
-    world.seeder(FILM)
-    world.settle()
-    for _ in range(2):
-        world.downloader(FILM)
-    world.sim.run(10)
-    assert sum(sent(world, world.relays[4:], 40)) > 0.35 * 8
+    """One run depends on which guards are drawn, and gives between 0.2 and 0.6 of the slow relays' rate."""
+
+    def carried(seed: int) -> float:
+        world = network(4, 4, 4, 4, *[1] * 8, seed=seed)
+        world.seeder(FILM)
+        world.settle()
+        for _ in range(2):
+            world.downloader(FILM)
+        world.sim.run(10)
+        return sum(sent(world, world.relays[4:], 40))
+
+    assert mean(map(carried, range(1, 13))) > 0.35 * 8
 
 
 def test_on_busy_relays_most_comes_from_a_public_seeder():
