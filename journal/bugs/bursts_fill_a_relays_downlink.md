@@ -1,7 +1,8 @@
 # The first seconds of fast downloads can fill a relay's downlink
 
 **How it showed.** On relays with 50 Mbit/s in each direction, a fast download kept up to 250 ms of queue in the relays'
-downlinks for its first two or three seconds.
+downlinks for its first two or three seconds. A whole crowd that started at once on symmetric lines added 320 ms (p99)
+in its first 20 s at 50 Mbit/s, and 1.1 s at 10 Mbit/s.
 
 **Cause.** A relay [learns its downlink's capacity](sim_one_download_fills_a_symmetric_line.md) only by seeing it full,
 and a sender hears of a queue only a round trip later. By reasoning, the same happens when a measurement expires, when

@@ -17,7 +17,7 @@ queue](sim_one_liar_throttles_a_relay.md).
 **Fix.** A quiet circuit's cells go ahead of the fair queue and of handshakes, and whether it is quiet depends only on
 when its own cells arrived, in both directions. The ration is gone, and every flow queue starts with the least credit.
 Circuits that only look quiet get at most half of a full uplink ahead of the others, and at a user's guard only four of
-that user's cells wait in the first ranks. DESTROY cells have no priority. [The entry on the
+that user's cells wait in the first ranks. Only data has priority. [The entry on the
 queue](../queue.md#strict-priority-for-quiet-circuits) has the details.
 
 **Test.** `tests/link/test_quiet.py`, and the first three scenes of `tests/promises/test_provoked_crowds.py`. The
@@ -28,10 +28,12 @@ earlier workload is back in `tests/link/test_uplink.py`, as
 each circuit about 400 bytes. A circuit that sends four cells at once, or over three a second, has only its credit for
 the next ten seconds. Neither formats nor the protocol changed.
 
-**Failed attempts.** Each of these failed one of the scenes.
+**Failed attempts.** Each of these failed one of the scenes, or another test.
 
 - Serving the quietest circuit first, with no floor, let idle circuits' bursts overtake for their whole length (670 ms).
 - Adding the arrival time to the rank, against starvation, made a full class first in, first out (2,013 ms).
 - Ranking a user's cells back for each one that waited, in any rank, let a few starved cells hold up the rest.
 - Charging the second cell of a pair as a burst made a keepalive end a circuit's priority (66 ms).
 - Ranking CREATE cells like data put every new download's handshakes ahead of two pings a second (61 ms).
+- Ranking them last, but still ahead of the fair queue, made overloaded relays refuse fifteen times as many circuits and
+  send 60% more, which `tests/swarm/download/test_overload.py` caught.

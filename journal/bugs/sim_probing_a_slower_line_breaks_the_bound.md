@@ -6,12 +6,14 @@
 waited in that queue twice.
 
 **Fix.** A relay that knows its capacity raises its rate by 0.75% a second, and turns back when three quarters of its
-neighbours see 3 ms more delay. The steep probe follows only after six seconds without that sign, or after sixty
-turns. Quiet circuits now gain 23 and 24 ms (two seeds), which is about 10 more than on a line that is not slower.
+neighbours see 3 ms more delay. The steep probe follows only after six seconds without that sign, or after sixty turns.
+Quiet circuits now gain 34 ms.
 
 **Test.** `test_a_relay_on_a_slower_line_probes_it_without_filling_its_modem` in `tests/link/test_relay_lines.py`.
 
-**Cost.** The crowd's goodput on that line fell by 3%. A relay notices a faster line about two seconds later. Neighbours
-whose delays all wander together could hold it at its old rate for a few minutes. Users probe as before.
+**Cost.** The crowd's goodput on that line changed by between -5% and +1%. A relay with five neighbours regains a
+restored line in 5 to 25 s, mostly under 12, where it took 4 to 8. With so few reports, or with 20 ms of jitter, it
+sometimes misses the first sign and probes as deeply as before. Neighbours whose delays all wander together could hold
+it at its old rate for a few minutes. Users probe as before.
 
 **Failed attempts.** Probing more slowly, with no earlier sign to turn back on, failed an existing test.

@@ -17,7 +17,7 @@ from typing import Protocol
 
 from lanternfish.host import Host, budget
 from lanternfish.link.cell import CELL_KIND_SHIFT, CELL_WIRE_BYTES, CellKind
-from lanternfish.link.quiet import LAST_RANK, MAX_QUIET_LEAD_CELLS, Activity, QuietQueue
+from lanternfish.link.quiet import MAX_QUIET_LEAD_CELLS, Activity, QuietQueue
 from lanternfish.link.uplink_estimator import UplinkEstimator
 from lanternfish.wire import Address
 
@@ -286,10 +286,10 @@ class Uplink:
         if not flow_queue._scheduled:
             self._schedule(flow_queue, now)
         rank = flow_queue.activity.rank(flow_queue.reverse_activity, now)
-        # Thousands of DESTROY cells are sent at once when a neighbour is lost, and nobody waits for them.
-        # Other cells that carry no data rank last, because every download begins with dozens of them.
-        if rank is not None and (kind := head >> CELL_KIND_SHIFT) != CellKind.DESTROY:
-            self._quiet.add(flow_queue, rank if kind == CellKind.DATA else LAST_RANK, flow_queue.user)
+        # Only data has priority. Thousands of DESTROY cells are sent at once when a neighbour is lost, and
+        # CREATE cells and their refusals would crowd out the downloads at an overloaded relay.
+        if rank is not None and head >> CELL_KIND_SHIFT == CellKind.DATA:
+            self._quiet.add(flow_queue, rank, flow_queue.user)
             self._timer.set_no_later_than(max(now, self._free_at))
         if self.queued > self._most_queued:
             self._shed()
