@@ -10,6 +10,7 @@ from lanternfish.swarm.download.manifest_turns import (
     MANIFEST_TURN_S,
     ManifestSourceRotation,
 )
+from lanternfish.wire.sizes import CHUNK_SIZE
 from tests.swarm.hostile_seeders import Hostile
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
@@ -98,6 +99,10 @@ def test_a_long_manifest_under_a_small_download_limit_is_not_started_over_and_ov
     world.seeder(scans)
     world.settle()
     reader = world.downloader(scans)
+    if not with_liar:  # The second half is then much slower than the first, as if it were being withheld.
+        table = reader.download.fetch.table
+        reader.machine.node.set_rate_limits(None, 2 * MBIT)
+        world.sim.run_until(lambda: table.received_chunks * CHUNK_SIZE > scans.uri.manifest_size / 2)
     reader.machine.node.set_rate_limits(None, limit := 0.25 * MBIT)
     once = scans.uri.manifest_size / limit
-    world.sim.run_until(lambda: reader.machine.reported("manifest"), 20 + once * (4 if with_liar else 1.3))
+    world.sim.run_until(lambda: reader.machine.reported("manifest"), 20 + once * (4 if with_liar else 0.6))

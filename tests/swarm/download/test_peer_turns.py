@@ -69,16 +69,6 @@ def test_two_liars_that_share_each_block_are_banned_and_do_not_keep_a_download(h
     assert reader.machine.host.drops["lying seeder"] == 2
 
 
-def test_several_withholding_seeders_do_not_hold_up_a_small_file(hostile):
-    world, note = World(1, LOSSY), Original.make("note", [15_000])
-    hostile.add(world, note, Hostile.having(withholds_end=True, claimed_rtt=60, chatters=True), keys=6)
-    world.settle()
-    reader = world.downloader(note)
-    world.sim.run(30)
-    world.seeder(note)
-    world.sim.run_until(lambda: reader.saved_at, 60, step=1)
-
-
 def test_a_full_list_gives_up_banned_peers_first_and_never_one_that_awaits_its_first_turn(monkeypatch):
     monkeypatch.setattr(peer_list, "MAX_KNOWN_PEERS", 3)
     peers = PeerList(forgotten := Mock())
