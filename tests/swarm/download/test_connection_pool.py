@@ -76,6 +76,14 @@ def test_a_connection_that_crawls_is_suspect_until_it_recovers(rig, connect):
     assert crawler.state is ConnectionState.ACTIVE
 
 
+def test_a_connection_asks_for_a_review_when_it_falls_silent_and_only_then(rig, connect):
+    connection = rig.add(connect(50))
+    connection.receiver.heard_at = 0
+    assert not connection.has_fallen_silent(0.5) and connection.has_fallen_silent(1)
+    rig.review(1)
+    assert not connection.has_fallen_silent(1.1)
+
+
 def test_an_idle_connection_is_not_suspect_for_missing_one_keepalive(rig, connect):
     idle = rig.add(connect(50), has_work=False)
     idle.receiver.heard_at = 0

@@ -408,6 +408,11 @@ class DownloadConnection:
         )
         return silent / (self.receiver.rtt + SILENCE_SLACK_S + MAX_LOSS_BURST_CHUNKS / rate)
 
+    def has_fallen_silent(self, now: float) -> bool:
+        """Whether the connection is still active, although it is silent for long enough to be suspect."""
+        is_busy = self.state is ConnectionState.ACTIVE and self.outstanding > 0
+        return is_busy and self.silence_ratio(now) > SUSPECT_SILENCE_RATIO
+
     def can_carry_invitation(self, now: float) -> bool:
         return now < self.receiver.heard_at + RESPONSIVE_WITHIN_S and self.takes_requests
 

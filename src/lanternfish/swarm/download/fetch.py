@@ -188,7 +188,8 @@ class PieceFetcher:
             for connection in list(self._first_piece.waiting):
                 for held in self._first_piece.register_share(connection, self._manifest, now):
                     self.on_chunk(connection, *held, now)
-        if now >= self._review_at:
+        # A connection that has just fallen silent is reviewed at once, so that it is replaced sooner.
+        if now >= self._review_at or any(each.has_fallen_silent(now) for each in self.pool.connections):
             self._review_at = now + CONNECTION_REVIEW_INTERVAL_S
             peers, picker = self.pool.peers, self.table.picker
             picker.count_availability([s.has for s in peers], [s.taken for s in peers])

@@ -1,0 +1,17 @@
+# A busy daemon grew by 3 MiB a minute
+
+**How it showed.** In a storm, one daemon grew from 79 to 147 MiB, and another reached 212. With the known leaks fixed,
+a daemon that finished 19 downloads a minute, while relays and seeders were killed and paused, still grew from 61 to
+118 MiB in 15 minutes.
+
+**Cause.** Closed connections and finished downloads are reference cycles, with few objects but large buffers. Python
+starts a full collection by counting objects, which took such a daemon over 15 minutes. Cancelled timers also kept a
+closed seeding alive for up to five minutes.
+
+**Fix.** Every node but a relay makes a full collection each minute, unless it has been nearly idle, and those timers
+are closed. The same workload then stays at 72 to 74 MiB. A program that embeds a node keeps its own collector's
+settings.
+
+**Test.** `tests/runtime/test_driver.py`.
+
+**Cost.** A pause each minute, in proportion to the live objects.
