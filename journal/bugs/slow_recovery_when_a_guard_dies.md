@@ -7,12 +7,12 @@ allows, and one of them was among the first twenty.
 connections die. Replacing them takes about 2.7 s, of which up to 0.3 s was spent waiting for the next review. In other
 misses, the seeder's uplink estimate overshoots and is then halved.
 
-**Fix.** A connection that falls silent is reviewed at once. The uplink estimate is unchanged, so a seed in about a
-hundred still misses the limit, by a fraction of a second.
+**Fix.** A connection that falls silent is reviewed at once, and the invitations that went over it are repeated through
+the introduction points. The uplink estimate is unchanged, so a seed in about a hundred can still miss a limit.
 
 **Test.** `tests/swarm/download/test_connection_pool.py` and `tests/swarm/download/test_trouble.py`.
 
 **Cost.** None was measured.
 
-**Failed attempts.** Four spare circuits in place of two made 6 seeds of 240 miss, where 1 had. Repeating invitations
-whose connection had failed, and suspecting connections after a shorter silence, changed nothing.
+**Failed attempts.** Four spare circuits in place of two made 6 seeds of 240 miss, where 1 had. Suspecting connections
+after a shorter silence changed nothing.

@@ -84,6 +84,14 @@ def test_a_connection_asks_for_a_review_when_it_falls_silent_and_only_then(rig, 
     assert not connection.has_fallen_silent(1.1)
 
 
+def test_invitations_that_went_over_a_failing_connection_are_repeated_at_once(rig, connect):
+    connection = rig.add(connect(50))
+    connection.carried_invitations = [invitation := Mock()]
+    connection.receiver.heard_at = 0
+    rig.review(1)
+    invitation.resend_via_intro_points.assert_called_once_with(1)
+
+
 def test_an_idle_connection_is_not_suspect_for_missing_one_keepalive(rig, connect):
     idle = rig.add(connect(50), has_work=False)
     idle.receiver.heard_at = 0

@@ -8,6 +8,7 @@ from typing import Any
 
 from lanternfish.host import Host, TokenBucket
 from lanternfish.rendezvous import Connection, SeederDescriptor
+from lanternfish.rendezvous.client import RendezvousCircuit
 from lanternfish.swarm import messages
 from lanternfish.swarm.download.connection_state import (
     CONNECTION_STATE_TRANSITIONS,
@@ -273,6 +274,7 @@ class DownloadConnection:
         hello = messages.DownloaderHello.decode(established.hello)
         self.watching = hello.watch
         self.share = hello.share
+        self.carried_invitations: list[RendezvousCircuit] = []  # Those sent over this connection.
         self.urgent = False  # If set, the next requests are sent immediately and in duplicate.
         self.has_parity = peer.descriptor.has_parity and parity.AVAILABLE
         # The bitset of outstanding chunks for each requested parcel, oldest request first.

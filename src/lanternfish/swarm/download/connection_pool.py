@@ -289,6 +289,9 @@ class ConnectionPool:
         if signal is ConnectionSignal.DEGRADED:
             self._penalise_path(connection, now)
             _pass_on_rate(connection, now)
+            # Invitations that went over this connection would otherwise be repeated only after seconds.
+            while connection.carried_invitations:
+                connection.carried_invitations.pop().resend_via_intro_points(now)
         if connection.state is ConnectionState.IDLE:
             connection.peer.on_no_wanted_pieces(now)
         if connection.state is ConnectionState.CLOSED:
@@ -446,6 +449,9 @@ class ConnectionPool:
         )
         if via and any(connection.state is ConnectionState.SUSPECT for connection in peer.connections):
             rendezvous.resend_via_intro_points(now)
+        elif carrier:
+            pending = [each for each in carrier.carried_invitations if each.is_invitation_pending]
+            carrier.carried_invitations = [*pending, rendezvous]
 
     def _is_enclosed(self, peer: PeerState) -> bool:
         """Whether the peer's greeting will contain the manifest without being asked for it."""
