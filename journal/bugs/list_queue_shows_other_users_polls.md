@@ -9,7 +9,8 @@ every poll. And requests at 0.3% of the uplink drew 10% of it for ever, which sp
 
 **Fix.** Each source has an allowance of its own for routine updates, 16 parts and one more every ten seconds, which
 does not pass through the queue. Beyond 8,192 parts and one more a second, a source gets one part for each request. One
-part is still open: whole lists take turns in the queue, where hundreds of sources can crowd them out.
+part is still open: whole lists take turns in the queue, where hundreds of sources can crowd them out. By calculation,
+thirty sources are enough to slow one beyond a round of fetching at a 10 Mbit/s relay.
 
 **Test.** `test_a_routine_poll_is_answered_at_once_and_leaves_no_gap_that_a_stranger_could_see` and
 `test_a_trickle_of_requests_cannot_use_up_a_monthly_quota` in `tests/directory/test_cache.py`.

@@ -1,13 +1,20 @@
 """The real UPnP library, against a make-believe router on loopback."""
 
 import re
+import subprocess
+import sys
 import threading
+import time
+from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from lab.rigs.directory import NETWORK
+from lanternfish.operator.identity import load_relay_identity
 from lanternfish.operator.upnp import PortMapping
-from lanternfish.runtime import Refused
+from lanternfish.runtime import Home, Refused
+from tests.cli.conftest import free_addresses
 
 SERVICE = "urn:schemas-upnp-org:service:WANIPConnection:1"
 DESCRIPTION = f"""<root><device><serviceList><service><serviceType>{SERVICE}</serviceType>
@@ -103,3 +110,37 @@ def test_a_relay_may_start_before_its_router_and_finds_the_router_again_after_a_
     for router.control in "/control", "/elsewhere":
         router.mappings.clear()
         assert mapping.renew() == ("203.0.113.9", 7400) and router.mappings
+
+
+RELAY_COMMAND = """
+import functools, sys
+from lanternfish.operator import upnp
+upnp.MAPPING_RETRY_INTERVAL_S = 0.1
+upnp.PortMapping.__init__ = functools.partialmethod(upnp.PortMapping.__init__, router=sys.argv.pop(1))
+from lanternfish.cli import main
+main()
+"""
+
+
+@pytest.mark.slow
+def test_only_the_first_start_of_the_command_needs_the_router(router, tmp_path):
+    [listen] = free_addresses(1)
+    network = replace(
+        NETWORK, testing=True, authorities=(replace(NETWORK.authorities[0], address=("127.0.0.1", 9)),)
+    )
+    (tmp_path / "network.toml").write_text(network.to_toml())
+    options = "--home", tmp_path, "--listen", listen, "--upload", "5Mbit", "--upnp"
+    command = [sys.executable, "-c", RELAY_COMMAND, router.url, "relay", *options]
+    router.control = None
+    assert subprocess.run(command, capture_output=True, check=False).returncode == 1
+
+    load_relay_identity(Home(tmp_path))
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as relay:
+        try:
+            assert any("Asking the directories" in line for line in relay.stderr)
+            router.control = "/control"
+            while not router.mappings:
+                assert relay.poll() is None
+                time.sleep(0.05)
+        finally:
+            relay.kill()
