@@ -44,6 +44,9 @@ def people(unpacked, network_file):
         with tarfile.open(Path(__file__).with_name("c5145e2.tar.xz")) as tar:
             tar.extraction_filter = getattr(tarfile, "tar_filter", None)  # new in Python 3.11.4
             tar.extractall(ROOT)
+        # The network on which the homes were made is gone, and only `join` moves a home to another.
+        for saved in ROOT.glob("*/home/network.toml"):
+            shutil.copyfile(network_file, saved)
         yield users
 
 
