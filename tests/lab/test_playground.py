@@ -1,6 +1,5 @@
 """`make playground`, as somebody who follows what it prints would meet it."""
 
-import re
 import signal
 import subprocess
 import sys
@@ -10,6 +9,7 @@ import pytest
 
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Home, running_command_statuses
+from tests.cli.browser import link_behind
 from tests.cli.conftest import TIMEOUT, wait_for
 
 pytestmark = pytest.mark.slow
@@ -22,7 +22,7 @@ def test_it_opens_onto_an_invitation_to_a_sample_archive_and_leaves_nothing_runn
             url = next(line for line in playground.stdout if "http://" in line)
             reader = DaemonClient(Home(tmp_path / "reader"))
             assert reader.call("list")["network"] is None
-            reader.call("join", text=re.search("lanternfish:invitation-.*", url)[0])
+            reader.call("join", text=link_behind(url.strip()))
             collections = wait_for(lambda: reader.call("search")["collections"])
             assert all(one["cover"] and one["about"].keys() >= {"title", "date"} for one in collections)
             kinds = {PurePath(name["path"]).suffix for one in collections for name in one["names"]}
