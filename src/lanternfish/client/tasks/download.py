@@ -338,14 +338,15 @@ class DownloadTask(TransferTask):
             self._next_check_at = (
                 now + SAVED_FILE_CHECK_INTERVAL_S + CHECK_DELAY_PER_TRANSFER_S * len(self.client.transfers)
             )
-            self.client.news.notify()
+            if is_first:  # Only `Client.wait_for_ledgers` waits for a check.
+                self.client.news.notify()
             if result[1][1:] and result[1] != self._real_paths:
                 self._real_paths, self._excluded = result[1], (0, None)
                 self.client.schedule_reconcile()
 
         if (self.goal_reached or (self.request.seed and self._real_paths)) and now >= self._next_check_at:
             saved = (self.goal_reached and self.resume_data.saved) or ""
-            is_whole = self.request.files is None
+            is_whole, is_first = self.request.files is None, not self._next_check_at
             first, self._next_check_at = self._real_paths[:1], math.inf
             self.host.run(
                 f"file checks {self.resume_data.mount}", look, found, lambda _, now: found((True, []), now)
