@@ -105,8 +105,11 @@ def floods_cost_only_their_bytes(r):
     for first, *_, final in statuses_under(r, "flood"):
         before = [e for e in samples if e["t"] < first["began"]][-1:]
         after = [e for e in samples if e["began"] > final["t"]][:1]
-        # A wrong clock may be in another month, which has a count of its own.
-        if before and after and not r.suffered(first["node"], "wrong clock", first["t"] - 15, final["t"]):
+        # A wrong clock may be in another month, and a line that is cut does not count what the relay sends.
+        blind = [
+            r.suffered(first["node"], kind, first["t"] - 15, final["t"]) for kind in ("wrong clock", "cut")
+        ]
+        if before and after and not any(blind):
             real = after[0]["line_bytes"][first["node"]] - before[0]["line_bytes"][first["node"]]
             counted = final["status"]["month"]["used_bytes"] - first["status"]["month"]["used_bytes"]
             yield (
