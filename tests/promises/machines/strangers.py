@@ -26,7 +26,7 @@ ANSWER_AFTER_S = 0.015  # A little more than the round trip to each relay.
 
 class Stranger(Flooder):
     def begin(self, attack, victims, now):
-        self._victims, self._carriers, self._cells, self._lied_on = victims, [], 0, {}
+        self._victims, self._carriers, self._cells, self._turns = victims, [], 0, {}
         self._plain = socket.socket(type=socket.SOCK_DGRAM)
         self._timer = self.host.timer(self._lie if attack == "lies" else self._flood_all, now)
 
@@ -50,9 +50,10 @@ class Stranger(Flooder):
         self._timer.set(now + self.host.random.uniform(2.2, 2.4))
         for victim in self._relays()[0]:
             link = self.links.connect(victim.address, victim.key, now)
-            if link.is_open and link.meter._zero is not None and self._lied_on.get(victim.key) is not link:
-                link.meter._zero += FALSE_QUEUE_MS
-                self._lied_on[victim.key] = link
+            # A queue shows only against a lower delay, so the first turns on a link report the truth.
+            turn = self._turns[link] = self._turns.get(link, -1) + 1
+            if link.is_open and turn % 8 in (3, 7):
+                link.meter._zero += FALSE_QUEUE_MS if turn % 8 == 3 else -FALSE_QUEUE_MS
             # A ping draws a timestamp from the relay, and the next cell echoes it with a report of heavy
             # loss.
             report = CellKind.PONG << CELL_KIND_SHIFT | TIMESTAMP_FLAG | LOSS_MASK << LOSS_SHIFT
