@@ -149,13 +149,17 @@ def carried(sample, sender, receiver):
 def carried_for(r, user, sample, sender, receiver):
     """As `carried`, between a user and a relay. Somebody who has both roles needs a stricter measure.
 
-    Such a user's acknowledgements and retries to a download guard that has failed look like data.
+    Such a user's acknowledgements and retries to a download guard in trouble look like data. So the flow must
+    be steady, both ends must be up, and most of the user's other packets must go the same way.
     """
     count = carried(sample, sender, receiver)
     if count and r.nodes[user].get("seeds") and r.nodes[user].get("downloads"):
         ends = [(name, fault) for name in (sender, receiver) for fault in OUTAGES]
         if count < STEADY_PACKETS or any(r.suffered(*end, sample["t"] - 10, sample["t"]) for end in ends):
             return 0
+        sent = sum(sample["packets"][user].values())
+        received = sum(packets.get(user, 0) for packets in sample["packets"].values())
+        return count if (sent > 2 * received if user == sender else received > 2 * sent) else 0
     return count
 
 
