@@ -13,6 +13,10 @@ recovers when they go back. An authority never signs twice under one serial, so 
 clock are repeated one second later. An authority also abstains while the others' clocks contradict its own, so a jump
 of less than a period dates no list at all.
 
+Seed 36 of the random test showed that lists dated a year back cut the guards' terms short, so that all were replaced
+afterwards. A list whose date went back now cuts a term only if the local clock agrees. A node that starts during such a
+slip cannot see that the date went back.
+
 **Test.** `tests/directory/test_clock_slips.py`, and `tests/directory/test_days_of_faults.py`.
 
 **Cost.** The header gains an extension of 10 bytes, and ASK gains 17 bytes, both of which earlier releases ignore. Nodes

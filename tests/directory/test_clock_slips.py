@@ -3,6 +3,7 @@
 import pytest
 
 from lab.rigs.directory import Federation, directory_client, listing, production_federation, run_to_second
+from lanternfish.directory import Side
 from lanternfish.directory.authority.gossip import Gossip
 from lanternfish.directory.consensus import SignatureSubject
 from lanternfish.directory.periods import DAY, HOUR, MINUTE
@@ -105,6 +106,20 @@ def test_periods_that_one_of_the_only_two_authorities_has_passed_are_not_lost(ha
     set_clocks([federation.a], 0)
     federation.periods(1)
     assert lists_signed(federation, 6) >= (3 if has_voted else 5)
+
+
+def test_lists_that_are_dated_a_year_back_replace_no_guard():
+    federation = Federation(relays=4).settled()
+    user, authorities = federation.user(), (federation.a, federation.b, federation.c)
+    paths = user.node.circuit_manager(Side.DOWNLOAD).paths
+    federation.periods(2)
+    paths.refresh_guards(federation.sim.now)
+    terms = dict(paths._guard_sample._expiry_times)
+    for error in -YEAR, 0:
+        set_clocks(authorities, error)
+        federation.periods(10)
+        paths.refresh_guards(federation.sim.now)
+    assert terms and paths._guard_sample._expiry_times == terms
 
 
 def test_a_brief_jump_of_two_clocks_dates_no_list():

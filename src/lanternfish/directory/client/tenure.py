@@ -16,13 +16,17 @@ class ListTime:
     """The date of the latest consensus, plus the time for which it has been held. No wall clock enters it."""
 
     def __init__(self) -> None:
-        self.has_advanced = False  # Whether a second consensus has been seen since the node started.
+        # Whether the consensus is later than all the others, at least one, seen since the node started. One
+        # that is dated before an earlier one shows that the authorities' clocks were wrong at some time.
+        self.has_advanced = False
+        self._highest_serial = 0
         self._serial: int | None = None
         self._seen_at = 0.0
 
     def note_consensus(self, serial: int, now: float) -> None:
         if serial != self._serial:
-            self.has_advanced = self._serial is not None
+            self.has_advanced = self._serial is not None and serial > self._highest_serial
+            self._highest_serial = max(self._highest_serial, serial)
             self._serial, self._seen_at = serial, now
 
     def unix_time(self, now: float) -> float:
