@@ -8,7 +8,12 @@
 the directories' clocks can slip too, a term ends only if the local clock agrees, unless that clock is earlier than the
 whole term. A term that lies too far ahead is cut to the maximum.
 
-**Test.** The first three tests of `tests/directory/test_keeping_guards.py`. One test in
+The first version of that cut trusted any second list. Lists dated a year too early then cut every term, and all the
+guards were replaced when the directories' clocks were corrected. A list says when an earlier one bore a later date, and
+in that case a term is cut only if it is too far ahead by the local clock as well.
+
+**Test.** The first three tests of `tests/directory/test_keeping_guards.py`, and
+`test_a_restart_while_lists_are_dated_a_year_too_early_replaces_no_guard` there. One test in
 `tests/directory/client/test_lanes.py` now gives its restarted seeder a list of the right date.
 
 **Cost.** A clock that is up to 120 days slow lengthens terms by as much. The saved format is unchanged.

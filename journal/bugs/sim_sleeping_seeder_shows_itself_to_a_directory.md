@@ -12,6 +12,10 @@ does not matter. In every round the guards have two seconds to answer first, and
 as a failed circuit does. One of the 40 users still reached a directory, which is possible whenever a line returns in
 the few seconds for which its user is asking them.
 
+**Open.** That remainder is an expected failure in `tests/directory/test_keeping_guards.py`. A user cannot tell a dead
+line from dead guards except by contacting somebody else, and the line may return just before any such datagram. Never
+asking the directories would strand a user whose guards have all gone.
+
 **Test.** The two tests of users and authorities in `tests/directory/test_keeping_guards.py`.
 
 **Cost.** Guards that all collude can keep a user on an old list. They already see all of its circuits. Falling back to

@@ -14,8 +14,8 @@ clock are repeated one second later. An authority also abstains while the others
 of less than a period dates no list at all.
 
 Seed 36 of the random test showed that lists dated a year back cut the guards' terms short, so that all were replaced
-afterwards. A list whose date went back now cuts a term only if the local clock agrees. A node that starts during such a
-slip cannot see that the date went back.
+afterwards. A list whose date went back now cuts a term only if the local clock agrees. The list itself says that its date
+went back, so a node that starts during such a slip knows too.
 
 **Test.** `tests/directory/test_clock_slips.py`, and `tests/directory/test_days_of_faults.py`.
 

@@ -139,3 +139,32 @@ def test_authorities_that_lose_their_ratings_start_from_the_list(disk):
         authority.restart()
         sim.run(30 * MINUTE)
     assert capacities(federation) == before
+
+
+def test_a_restart_while_lists_are_dated_a_year_too_early_replaces_no_guard():
+    federation = Federation(1, Weather(rtt=0.1), relays=8).settled()
+    sim, user = federation.sim, federation.user(Side.SEED)
+    sim.run(30)
+    right, before = directory_client(user).current.serial, user.host.load_saved_value("entries-seed")
+    for error in -YEAR, YEAR:
+        for authority in federation.a, federation.b, federation.c:
+            authority.host.unix_offset += error
+        sim.run(MINUTE)
+        user.restart()
+        sim.run(MINUTE)
+        assert (directory_client(user).current.serial < right) == (error < 0)
+    assert user.host.load_saved_value("entries-seed") == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead line looks the same as dead guards")
+def test_a_user_whose_line_returns_while_it_is_asking_the_authorities_reaches_none_of_them():
+    federation = Federation(1, Weather(rtt=0.1), relays=12).settled()
+    sim, user = federation.sim, federation.user(Side.SEED)
+    sim.run(10)
+    user.cut()
+    sim.run_until(lambda: directory_client(user)._at_authorities, 5 * MINUTE)
+    user.heal()
+    seen = set()
+    sim.taps.append(lambda sender, to, *_: seen.add(to) if sender is user else None)
+    sim.run(MINUTE)
+    assert seen <= {relay.address for relay in federation.relays}

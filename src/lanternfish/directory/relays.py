@@ -92,9 +92,14 @@ class RelayList:
     """
 
     def __init__(
-        self, serial: int, relays: Iterable[Relay], shared_random: SharedRandom = NO_SHARED_RANDOM
+        self,
+        serial: int,
+        relays: Iterable[Relay],
+        shared_random: SharedRandom = NO_SHARED_RANDOM,
+        went_back: bool = False,
     ) -> None:
         self.serial = serial
+        self.went_back = went_back  # Whether an earlier consensus bore a later date, under wrong clocks.
         self.shared_random = shared_random
         in_order = sorted(relays, key=lambda relay: relay.id)
         self.relays = tuple(relay for relay in in_order if not relay.outbound_only)

@@ -19,7 +19,7 @@ from typing import Any
 from lanternfish.directory.addresses import is_ipv6
 from lanternfish.directory.client.clock import NetworkClock
 from lanternfish.directory.client.request import DirectoryRequest
-from lanternfish.directory.consensus import Consensus, decode_relay_records
+from lanternfish.directory.consensus import FURTHEST_SERIAL_EXTENSION_TYPE, Consensus, decode_relay_records
 from lanternfish.directory.messages import ConsensusPart, MessageType, register_message_handler
 from lanternfish.directory.network import Network
 from lanternfish.directory.periods import HOUR, MINUTE, timings_for_network
@@ -285,7 +285,9 @@ class DirectoryClient:
                 if self.upgrade_advice.mandatory_upgrade_message
                 else [r for r in relays if r.protocols.overlaps(SUPPORTED_PROTOCOL_VERSIONS)]
             )
-        return RelayList(self.consensus.serial, relays, self.consensus.header.shared_random)
+        header = self.consensus.header
+        went_back = FURTHEST_SERIAL_EXTENSION_TYPE in header.extensions
+        return RelayList(header.serial, relays, header.shared_random, went_back)
 
     def _publish(self, now: float) -> None:
         self._host.save_value(SAVED_CONSENSUS_KEY, self.consensus.encode_document())

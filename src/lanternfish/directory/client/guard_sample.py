@@ -79,9 +79,9 @@ class GuardSample:
         self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, time: ListTime, now: float
     ) -> None:
         unix, local = time.unix_time(now), self._host.unix_time(now)
-        # A consensus from the disk may be months old, and must not shorten a new guard's lifetime. A lifetime
-        # that started at a time too far ahead is cut to the maximum.
-        latest = unix if time.has_advanced else max(unix, local)
+        # A consensus from the disk, or from authorities whose clocks are behind, must not shorten a lifetime.
+        # A lifetime that started at a time too far ahead is cut to the maximum.
+        latest = max(unix, local) if time.may_be_behind else unix
         self._expiry_times = {
             id: end if end < latest + MAX_GUARD_LIFETIME_S + DAY else int(latest + MAX_GUARD_LIFETIME_S)
             for id, end in self._expiry_times.items()

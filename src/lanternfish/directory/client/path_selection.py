@@ -318,7 +318,7 @@ class PathSelector:
         if (listed.relays, listed.outbound) != (self._listed.relays, self._listed.outbound):
             self._weights = _weigh(listed)
             self._outbound_middles = OutboundMiddles(listed)
-        self._time.note_consensus(listed.serial, now)
+        self._time.note_consensus(listed.serial, listed.went_back, now)
         self._listed, self._review_at = listed, now + GUARD_REVIEW_INTERVAL_S
         candidates = self._weights.guards[self.side]
         if self._ipv6_only:

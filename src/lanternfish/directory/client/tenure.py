@@ -16,17 +16,15 @@ class ListTime:
     """The date of the latest consensus, plus the time for which it has been held. No wall clock enters it."""
 
     def __init__(self) -> None:
-        # Whether the consensus is later than all the others, at least one, seen since the node started. One
-        # that is dated before an earlier one shows that the authorities' clocks were wrong at some time.
-        self.has_advanced = False
-        self._highest_serial = 0
+        # Whether the true time may be much later. That is so until a second consensus has been seen since the
+        # node started, and whenever an earlier consensus bore a later date.
+        self.may_be_behind = True
         self._serial: int | None = None
         self._seen_at = 0.0
 
-    def note_consensus(self, serial: int, now: float) -> None:
+    def note_consensus(self, serial: int, went_back: bool, now: float) -> None:
         if serial != self._serial:
-            self.has_advanced = self._serial is not None and serial > self._highest_serial
-            self._highest_serial = max(self._highest_serial, serial)
+            self.may_be_behind = went_back or self._serial is None
             self._serial, self._seen_at = serial, now
 
     def unix_time(self, now: float) -> float:
