@@ -14,7 +14,7 @@ relay is listed or the one that it drew has just failed. In addition, a command 
 family, before it seeds through it or invites a public seeder to it, and a home grants each relay to only one of those
 uses (`onion/seed_guards.py`). That also covers a guard that is drawn during a download. A rendezvous point stays
 claimed until the download ends. Whichever use comes second takes other relays, or waits and says why. A command that is
-downloading never seeds through the last free relay. A home that seeds publicly claims no guards. Between processes, a
+downloading leaves it the last free relay, [unless that is the only one](daemon_download_waits_for_its_own_seeding.md). A home that seeds publicly claims no guards. Between processes, a
 claim is an empty file beside a lock that ends with its process.
 
 **Test.** `tests/onion/test_seed_guards.py`. In `tests/attackers/test_one_relay.py`, the control now disables the
@@ -23,8 +23,15 @@ claims. The test of closing a connection whose last hop became a guard went with
 **Cost.** In a network with at most six `seed` relays, a share that begins during a download from a public seeder may
 wait until it ends. With at most three, a download from a public seeder waits for as long as the home seeds through all
 of them. With a few more than six, downloads from public seeders share the few relays outside the sample. Each new
-rendezvous point costs two empty files and a listing of their folder, on the event loop. If no file can be created in
-the home, claims hold only within one process, and other processes are protected by the shared sample alone.
+rendezvous point costs two empty files and a listing of their folder, on the event loop. If a download's last
+free relay dies while the home seeds through the others, the download waits until that relay returns, or until the
+shares are paused and the download is restarted.
+
+**Open.** While no file can be created in the home, claims hold only within one process, and other processes are
+protected by the shared sample alone. `tests/onion/test_seed_guards.py` has the expected failure. Refusing the sample in
+such a home would stop every download from a public seeder in a network with at most six `seed` relays. A claim that
+could not be written used to stay unwritten for good, and is now tried again every two seconds
+(`tests/runtime/test_other_commands.py`).
 
 **Failed attempts.** None.
 
@@ -32,3 +39,8 @@ the home, claims hold only within one process, and other processes are protected
 `test_slow_relays_carry_their_part` failed on its only seed. Over 30 seeds, slow relays carried 3.4 Mbit/s on average
 before this fix and 3.6 after it, and the limit of 2.8 was missed on seven seeds and on six. The test now applies the
 same limit to the mean of twelve seeds.
+
+A separate check of that replacement ran 30 seeds again. At e2e0ed49 the mean was 3.30 Mbit/s with seven misses, and
+after the fixes 3.57 with four. Seed 1 gave 3.10 and 3.98. With a planted bug that draws slow relays a quarter as often,
+three of twelve single runs still passed, while their mean of 2.16 failed. The mean therefore finds a real loss more
+surely than one run did, and does not fail on a quarter of all harmless changes.

@@ -12,7 +12,9 @@ from lab.world import World
 from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.client import events
 from lanternfish.directory import Side
+from lanternfish.host import Host
 from lanternfish.manifest import PIECE_SIZE, ShareUri
+from lanternfish.node.user import side_last_used
 from lanternfish.runtime import Refused
 from lanternfish.store import SharedPath
 from lanternfish.wire.sizes import CHUNK_SIZE
@@ -268,3 +270,18 @@ def test_a_file_that_is_put_back_is_served_again_without_waiting_for_the_next_re
     assert not (reader.folder / "tape").exists()
     tape.write_bytes(original)
     reader.sim.run_until((reader.folder / "tape").exists, 60, step=0.5)
+
+
+def test_the_side_last_used_by_a_home_that_has_downloaded_and_now_only_seeds(owner, reader):
+    host = owner.client.host
+    assert side_last_used(host) is None
+    owner.get(reader.share("diary").link)
+    assert side_last_used(host) is Side.DOWNLOAD
+    owner.share("tape")
+    assert side_last_used(host) is Side.SEED
+
+
+@pytest.mark.parametrize(("drawn", "used"), [(["download"], "download"), (["download", "seed"], "seed")])
+def test_the_side_last_used_by_a_home_of_an_earlier_release(drawn, used):
+    host = Host(Random(1), 0, {f"entries-{side}": bytes(8) for side in drawn})
+    assert side_last_used(host) is Side(used)

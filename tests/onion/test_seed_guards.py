@@ -157,3 +157,26 @@ def test_a_home_that_seeds_publicly_neither_waits_nor_makes_its_downloads_wait(s
     second = scene.get()
     scene.sim.run_until(lambda: second.verified, 60)
     assert not {DOWNLOAD_WAITS_MESSAGE, SEEDING_WAITS_MESSAGE} & (causes(reader) | causes(sharer))
+
+
+def test_a_download_that_cannot_meet_a_public_seeder_makes_full_use_of_a_hidden_one(scene_with):
+    scene = scene_with(3)
+    scene.share()
+    scene.world.settle()
+    reader = scene.get()
+    scene.sim.run_until(lambda: DOWNLOAD_WAITS_MESSAGE in causes(reader), 30)
+    scene.world.seeder(MAPS, up=MBIT)
+    scene.sim.run_until(lambda: reader.verified, 60)
+    scene.sim.run(10)
+    assert len(reader.download.fetch.pool.connections) == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="claims are files in the home")
+def test_commands_keep_out_of_each_others_way_in_a_home_where_no_file_can_be_created(scene_with, tmp_path):
+    (tmp_path / "run").write_text("This file keeps a folder of its name from being made.")
+    scene = scene_with(4)
+    scene.share()
+    scene.world.settle()
+    reader = scene.get()
+    scene.sim.run_until(lambda: reader.saved_at, 120)
+    assert not scene.next_to_both()

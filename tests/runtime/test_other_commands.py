@@ -8,6 +8,9 @@ from lab.rigs.directory import OfflineDirectoryClient, fake_relay
 from lanternfish.directory import Side
 from lanternfish.directory.client import PathSelector
 from lanternfish.directory.periods import DAY
+from lanternfish.link import Links
+from lanternfish.onion.relay_claims import RelayClaims, RelayUse
+from lanternfish.onion.seed_guards import CLAIM_REVIEW_INTERVAL_S, SeedGuards
 from lanternfish.runtime import SavedState
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 
@@ -61,3 +64,16 @@ def test_a_state_file_that_is_cut_to_almost_nothing_is_reported(tmp_path, caplog
     path.write_bytes(path.read_bytes()[:size])
     assert SavedState(path).load() == {}
     assert "user.db is damaged" in caplog.text and (tmp_path / "user.db.damaged-1").exists()
+
+
+def test_a_claim_that_could_not_be_shown_is_shown_once_files_can_be_created_again(tmp_path):
+    (tmp_path / "run").write_text("This file keeps a folder of its name from being made.")
+    node, _ = command(tmp_path, Side.SEED, 1)
+    guards = SeedGuards(node.host, Links(node.host), node.directory_client, lambda _: False, lambda: True)
+    guards.is_seeding = True
+    guard = guards.paths.refresh_guards(0)[0]
+    (tmp_path / "run").unlink()
+    with contextlib.closing(node.host.other_commands):
+        guards._review(CLAIM_REVIEW_INTERVAL_S)
+        other = RelayClaims(command(tmp_path, Side.SEED, 2)[0].host, testing=False)
+        assert other.is_claimed(guard, RelayUse.SEEDING_GUARD)

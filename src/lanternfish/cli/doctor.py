@@ -19,7 +19,6 @@ from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import RelayList, Side
-from lanternfish.directory.client.path_selection import has_saved_guards
 from lanternfish.host import no_op_callback
 from lanternfish.link.probe import PathMtuProbe
 from lanternfish.runtime import Refused, UdpSockets, describe_os_error
@@ -121,7 +120,7 @@ def check_folder_is_usable(check: str, path: Path, private: bool = False) -> Dia
 
 
 def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
-    from lanternfish.node.user import UserNode
+    from lanternfish.node.user import UserNode, side_last_used
 
     answered: set[Address] = set()
     circuits = 0
@@ -147,9 +146,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
         began = process.driver.now()
         user = UserNode(process.host, process.require_network, began)
         user.directory_client.on_answer.append(lambda address, now: answered.add(address))
-        # A home that downloads has drawn seeding guards too, but may never have contacted them.
-        drawn = (side for side in (Side.DOWNLOAD, Side.SEED) if has_saved_guards(process.host, side))
-        if side := next(drawn, None):
+        if side := side_last_used(process.host):
             user.keep_circuits_ready(True, began, side)
         user.receive = receive
         # Start probing the directory authorities halfway through the wait. By then the directory client has

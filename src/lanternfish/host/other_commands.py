@@ -18,7 +18,10 @@ class OtherCommands:
         return None
 
     def hold(self, names: Collection[str]) -> None:
-        """Shows the other commands that this one holds these names, until it releases them or ends."""
+        """Shows the other commands that this one holds these names, until it releases them or ends.
+
+        Each call also shows any names that an earlier call could not.
+        """
 
     def release(self, names: Collection[str]) -> None:
         """Withdraws names that were passed to `hold`."""

@@ -9,6 +9,7 @@ from weakref import WeakValueDictionary
 
 from lanternfish.directory import Network, Relay, Side
 from lanternfish.directory.client import DirectoryClient, PathSelector
+from lanternfish.directory.client.path_selection import has_saved_guards
 from lanternfish.host import Host
 from lanternfish.link import Links
 from lanternfish.manifest import Manifest, ShareUri
@@ -36,7 +37,16 @@ from lanternfish.transport import DownlinkAllocator
 SIDE_IN_USE_S = 60.0
 
 SAVED_SEEDER_SECRET_KEY = "seeder secret"
+SAVED_USER_SIDE_KEY = "side last used"
 COPY_LABEL_SIZE = 16
+
+
+def side_last_used(host: Host) -> Side | None:
+    """Returns the side whose guards a home has used most recently, or None if it has used none."""
+    if saved := host.load_saved_value(SAVED_USER_SIDE_KEY):
+        return Side(saved.decode())
+    # Earlier releases drew seeding guards only in order to seed, but download guards whenever they were idle.
+    return next((side for side in (Side.SEED, Side.DOWNLOAD) if has_saved_guards(host, side)), None)
 
 
 class UserNode:
@@ -48,7 +58,9 @@ class UserNode:
         self.receive = self.links.receive
         self._circuits: dict[Side, CircuitManager] = {}
         self.directory_client = DirectoryClient(host, self.links, network, now, caches=self._guards)
-        self._seed_guards = SeedGuards(host, self.links, self.directory_client, self._is_downloading)
+        self._seed_guards = SeedGuards(
+            host, self.links, self.directory_client, self._is_downloading, self._has_whole_copy
+        )
         # The seeder's listeners, keyed by whether the listener is public and by its key slot.
         self._listeners: dict[tuple[bool, int], SeederListener] = {}
         self._sides: list[Side] | None = None
@@ -74,6 +86,7 @@ class UserNode:
             self._circuits[side] = CircuitManager(self.host, self.links, paths, self._seed_guards)
             self._seed_guards.is_seeding |= seeding
             self.directory_client.on_silence.append(paths.on_guards_silent)
+            self._remember_side(side)
         return self._circuits[side]
 
     def keep_guards_only_for(self, sides: list[Side], now: float, *, public: bool = False) -> None:
@@ -94,6 +107,8 @@ class UserNode:
             elif side in self._circuits:
                 for guard in self._circuits[side].paths.sampled_guards(now):
                     self.links.close_if_unused(guard.address, guard.key, now)
+        if sides:
+            self._remember_side(sides[-1])
         self._seed_guards.is_seeding = Side.SEED in in_use
         self._seed_guards.may_download = Side.DOWNLOAD in in_use
         self._hide_unless(public)
@@ -235,6 +250,13 @@ class UserNode:
 
     def _is_downloading(self, uri: Hashable | None) -> bool:
         return any(download.fetch and uri in (None, download.uri) for download in self._downloads)
+
+    def _has_whole_copy(self) -> bool:
+        return any(seeding.is_complete and not seeding.closed for seeding in self._seedings.values())
+
+    def _remember_side(self, side: Side) -> None:
+        if self.host.load_saved_value(SAVED_USER_SIDE_KEY) != side.value.encode():
+            self.host.save_value(SAVED_USER_SIDE_KEY, side.value.encode())
 
     def _seeder_secret(self, slot: int) -> bytes:
         return self.host.persistent_secret(

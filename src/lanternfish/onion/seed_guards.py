@@ -23,6 +23,8 @@ from lanternfish.onion.relay_claims import RelayClaims, RelayUse
 CLAIM_REVIEW_INTERVAL_S = 2.0
 # A guard stays claimed for this long after it was last chosen, which covers a request for the consensus.
 GUARD_CLAIM_LINGER_S = 60.0
+# Where seeding would take the network's only `seed` relay, a download has this long to meet a public seeder.
+DOWNLOAD_HEAD_START_S = 20.0
 
 SEEDING_WAITS_MESSAGE = (
     "the network has so few seed relays that a download in this home meets a public seeder at all of yours."
@@ -30,7 +32,8 @@ SEEDING_WAITS_MESSAGE = (
 )
 DOWNLOAD_WAITS_MESSAGE = (
     "this home seeds through every seed relay of the network, so a public seeder cannot be met without"
-    " showing one relay both addresses. Pause your shares, or wait for more relays or for a hidden seeder"
+    " showing one relay both addresses. Pause your shares and restart this download, or wait for more relays"
+    " or for a hidden seeder"
 )
 
 
@@ -51,8 +54,12 @@ class SeedGuards:
         links: Links,
         directory_client: DirectoryClient,
         is_downloading: Callable[[Hashable | None], bool],
+        has_whole_copy: Callable[[], bool],
     ) -> None:
-        """`is_downloading` says whether the given collection, or with None any, is still being fetched."""
+        """`is_downloading` says whether the given collection, or with None any, is still being fetched.
+
+        `has_whole_copy` says whether the node offers all of any collection.
+        """
         # Whether the node uses the `seed` side, and whether it hides its address there. A public seeder
         # contacts `seed` relays of other people's choosing, so it has nothing to keep from them.
         self.is_seeding = False
@@ -63,6 +70,8 @@ class SeedGuards:
         self._links = links
         self._directory_client = directory_client
         self._is_downloading = is_downloading
+        self._has_whole_copy = has_whole_copy
+        self._head_start_ends_at = math.inf
         self._claims = RelayClaims(host, directory_client.network.testing)
         # The claimed guards, and the time at which each was last chosen, by id and addresses.
         self._guards: dict[Hashable, tuple[Relay, float]] = {}
@@ -127,24 +136,34 @@ class SeedGuards:
         if _place(guard) not in self._guards:
             if guard in self._refused:
                 return False
-            if self._is_needed_by_download(guard) or not self._claims.claim(guard, RelayUse.SEEDING_GUARD):
+            if self._is_kept_free(guard, now) or not self._claims.claim(guard, RelayUse.SEEDING_GUARD):
                 self._refused.append(guard)
                 return False
+            self._head_start_ends_at = math.inf
         self._guards[_place(guard)] = guard, now
         return True
 
-    def _is_needed_by_download(self, guard: Relay) -> bool:
-        """Whether seeding through this guard would leave a download of ours without any rendezvous point."""
+    def _is_kept_free(self, guard: Relay, now: float) -> bool:
+        """Whether a guard is the last possible rendezvous point, and is kept for this node's downloads.
+
+        Keeping the only guard stops all seeding, and a download may never find a public seeder. A node with a
+        whole copy to offer therefore keeps it only briefly. A download that needs it has claimed it by then.
+        """
         listed, taken = self._directory_client.current, [guard, *self.claimed_guards]
-        # A download that has not begun yet never costs the node its only guard.
-        return (self._is_downloading(None) or (self.may_download and bool(self._guards))) and all(
-            relay.side is not Side.SEED or self.paths.is_related(relay, taken)
+        if not (self.may_download or self._is_downloading(None)) or any(
+            relay.side is Side.SEED and not self.paths.is_related(relay, taken)
             for relay in (listed.relays if listed else ())
-        )
+        ):
+            return False
+        if self._guards or not self._has_whole_copy():
+            return True
+        self._head_start_ends_at = min(self._head_start_ends_at, now + DOWNLOAD_HEAD_START_S)
+        return now < self._head_start_ends_at
 
     def _review(self, now: float) -> None:
         """Releases the relays of the transfers that have ended, and the guards that are no longer used."""
         self._refused.clear()
+        self._host.other_commands.hold([])
         for collection, transfer in list(self._transfers.items()):
             transfer.circuits = [circuit for circuit in transfer.circuits if not circuit.closed]
             if not transfer.circuits and not self._is_downloading(collection):

@@ -26,22 +26,26 @@ class OtherCommandsInHome(OtherCommands):
         self._saved_state = saved_state
         self._folder = saved_state.folder / "run" / "claims"
         self._owner = ""
+        self._unshown: set[str] = set()  # The names that are held, but whose files could not be created.
         self._unlock: Callable[[], None] | None = None
 
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:
         return self._saved_state.compare_and_save(key, value)
 
     def hold(self, names: Collection[str]) -> None:
-        for _ in range(MAX_LOCK_ATTEMPTS):
+        self._unshown.update(names)
+        for _ in range(MAX_LOCK_ATTEMPTS if self._unshown else 0):
             # A home in which no file can be created must not stop the node.
             with contextlib.suppress(OSError):
                 if self._unlock is None:
                     self._register()
-                for name in names:
+                for name in self._unshown:
                     system.ensure_owner_only_file(self._path(self._owner, name))
+                self._unshown.clear()
                 return
 
     def release(self, names: Collection[str]) -> None:
+        self._unshown.difference_update(names)
         self._remove(self._owner, names)
 
     def hold_any(self, names: Collection[str]) -> bool:

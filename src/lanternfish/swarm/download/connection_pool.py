@@ -407,7 +407,11 @@ class ConnectionPool:
         # hidden seeder.
         public = any(peer.descriptor.public for peer in known)
         for_public = wanted * public if known else wanted // 2
-        self._circuit_pool.replenish(for_public, wanted - for_public, now)
+        for_hidden, own_guards = wanted - for_public, self._circuits.seed_guards
+        if own_guards and own_guards.download_waits and any(not peer.descriptor.public for peer in known):
+            # There is no such rendezvous point for now. One attempt is enough to notice when there is.
+            for_public, for_hidden = min(1, for_public), wanted
+        self._circuit_pool.replenish(for_public, for_hidden, now)
         self._finder.wants_more_seeders = self._all_idle()
         self._finder.congested = self.multipath.is_congested
 

@@ -216,10 +216,10 @@ class Seeding:
         # Problems with announcing are reported only for a complete collection, because an unfinished download
         # reports its own status.
         self._watch_timer = self._host.timer(self._watch, now + ANNOUNCE_CHECK_INTERVAL_S)
-        self._began_complete = self._complete
+        self._began_complete = self.is_complete
         self._offer = listener.offer(
             self.manifest.uri,
-            self._complete,
+            self.is_complete,
             now,
             admit=self._admit,
             on_open=self._on_open,
@@ -234,14 +234,14 @@ class Seeding:
 
     def add_held_pieces(self, pieces: int, now: float) -> None:
         self._piece_reader.add_held_pieces(pieces)
-        if self._complete:
+        if self.is_complete:
             self._offer.set_complete(True, now)
             if not self.closed:
                 self._watch_timer.set_no_later_than(now + ANNOUNCE_CHECK_INTERVAL_S)
 
     def remove_held_pieces(self, pieces: int) -> None:
         self._piece_reader.remove_held_pieces(pieces)
-        self._offer.set_complete(self._complete, self._host.now)
+        self._offer.set_complete(self.is_complete, self._host.now)
 
     def recheck_damaged_pieces(self, now: float) -> None:
         self._piece_reader.recheck_damaged_pieces(now)
@@ -272,7 +272,7 @@ class Seeding:
             connection.close(now)
 
     @property
-    def _complete(self) -> bool:
+    def is_complete(self) -> bool:
         return self._piece_reader.held == self._piece_reader.everything
 
     def _report(self, event: str, **fields: object) -> None:
@@ -302,7 +302,7 @@ class Seeding:
         if not self._seeder.make_room(token, now):
             self._host.drops["no room for a downloader"] += 1
             return None
-        held = messages.FULL_BITSET if self._complete else self._piece_reader.held
+        held = messages.FULL_BITSET if self.is_complete else self._piece_reader.held
         return messages.encode_seeder_greeting(held, self.manifest.encoded)
 
     def _on_open(self, established: Connection, now: float) -> None:
