@@ -123,3 +123,17 @@ def test_a_large_network_from_before_the_tables_keeps_every_relay_on_its_side():
     register = SideRegister(node.host, client)
     assert all(map(register.allows, relays))
     assert not any(register.allows(successor(relay, opposite(relay.side))) for relay in relays)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list has room for only so many exceptions")
+def test_a_large_network_from_before_the_tables_keeps_its_sides_with_no_disk_and_no_listed_relay():
+    relays = [fake_relay(number) for number in range(1000)]
+    register = register_after_wipe(relays)
+    assert not any(register.allows(successor(relay, opposite(relay.side))) for relay in relays)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list records the sides of subnets only")
+def test_a_delisted_key_keeps_its_side_in_a_new_subnet_after_the_authorities_are_wiped():
+    relay = fake_relay(0, Side.SEED)
+    moved = replace(relay, address=fake_relay(1).address, side=Side.DOWNLOAD)
+    assert not register_after_wipe([relay]).allows(moved)
