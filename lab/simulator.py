@@ -228,6 +228,7 @@ class Machine:
             self._move((self.address[0], self.address[1] + 1))
         random = Random(f"{simulator.seed} {self.name} {self._lives}")
         self.host = Host(random, UNIX_TIME_AT_START + self.clock_error, self.memory)
+        self.host.saves_at_once = True
         self.node = node = make(self.host, simulator.now)
         return node
 

@@ -122,6 +122,26 @@ def test_lists_that_are_dated_a_year_back_replace_no_guard():
     assert terms and paths._guard_sample._expiry_times == terms
 
 
+def test_a_user_who_starts_while_lists_are_dated_a_year_back_keeps_its_guards():
+    federation = Federation(relays=4).settled()
+    user = federation.user()
+    federation.periods(2)
+
+    def terms():
+        paths = user.node.circuit_manager(Side.DOWNLOAD).paths
+        paths.refresh_guards(federation.sim.now)
+        return dict(paths._guard_sample._expiry_times)
+
+    before = terms()
+    set_clocks((federation.a, federation.b, federation.c), -YEAR)
+    federation.periods(10)
+    user.restart()
+    for _ in range(5):
+        federation.periods(2)
+        assert before and terms() == before
+    assert directory_client(user).status(federation.sim.now)["age_s"] > YEAR - DAY
+
+
 def test_a_brief_jump_of_two_clocks_dates_no_list():
     federation = production_federation(relays=4)
     ages = []

@@ -5,8 +5,11 @@ import sqlite3
 
 import pytest
 
-from lab.rigs.directory import OfflineDirectoryClient, consensus_of, fake_relay
+from lab.rigs.directory import NETWORK, OfflineDirectoryClient, consensus_of, fake_relay
+from lanternfish.directory.client.client import MAX_SAVE_WAIT_S, DirectoryClient
 from lanternfish.host import SAVED_CONSENSUS_KEY
+from lanternfish.link import Links
+from lanternfish.runtime import EventLoopDriver, UdpSockets
 from lanternfish.runtime.saved_state import SavedState
 
 RELAYS = [fake_relay(number) for number in range(300)]
@@ -71,8 +74,81 @@ def test_a_commit_waits_until_its_journal_is_gone_from_the_disk(tmp_path):
         assert database.execute("PRAGMA synchronous").fetchone() == (3,)  # EXTRA
 
 
-@pytest.mark.xfail(strict=True, reason="a list is used while it is still being written")
 def test_a_list_is_not_used_before_it_is_on_the_disk():
     node = OfflineDirectoryClient([])
     node.directory_client.adopt_consensus(consensus_of(RELAYS[:3]), 0)
     assert SAVED_CONSENSUS_KEY not in node.host.unsaved or not node.directory_client.current.relays
+
+
+class SlowDisk:
+    """A directory client on the real driver, whose writes happen only when the test says so."""
+
+    def __init__(self, driver):
+        self.driver, self.host, self.writes = driver, driver.host, []
+        driver._workers.submit = self.writes.append
+        self.client = DirectoryClient(self.host, Links(self.host), NETWORK, 0, caches=None, authorities=list)
+        self.client._timer.cancel()
+
+    def receive_list(self, serial):
+        self.client.adopt_consensus(consensus_of(RELAYS[: 200 + serial], serial), 0)
+        self.turn()
+
+    def finish_write(self):
+        job = self.writes.pop(0)
+        job.done(job.work(), 0)
+        self.turn()
+
+    def turn(self, now=0):
+        self.host.timers.fire_due_timers(now)
+        self.driver._flush_host(now)
+
+    @property
+    def serial_in_use(self):
+        return self.client.status(0)["serial"]
+
+
+@pytest.fixture
+def node(tmp_path):
+    with contextlib.closing(EventLoopDriver(UdpSockets(), SavedState(tmp_path / "relay.db"))) as driver:
+        node = SlowDisk(driver)
+        node.receive_list(1)
+        assert node.serial_in_use == 1  # A first list does not wait for the disk.
+        node.finish_write()
+        yield node
+
+
+def test_a_crash_at_any_moment_leaves_the_list_in_use_or_a_newer_one(node, tmp_path):
+    for serial in 2, 3, 4:
+        node.receive_list(serial)
+        assert node.serial_in_use == restored_serial(tmp_path / "relay.db") == 1
+    while node.writes:
+        node.finish_write()
+        assert node.serial_in_use <= restored_serial(tmp_path / "relay.db")
+    assert node.serial_in_use == 4
+
+
+def test_a_full_disk_does_not_keep_a_node_on_an_old_list(node, tmp_path):
+    with full_disk(tmp_path):
+        for serial in 2, 3:
+            node.receive_list(serial)
+            node.finish_write()
+            assert node.serial_in_use == restored_serial(tmp_path / "relay.db") == serial
+
+
+def test_a_disk_that_hangs_delays_a_list_only_for_a_while(node):
+    node.receive_list(2)
+    node.receive_list(3)
+    node.turn(MAX_SAVE_WAIT_S)
+    assert node.serial_in_use == 3
+    while node.writes:
+        node.finish_write()
+        assert (node.serial_in_use, node.client.lists_being_saved) == (3, 0)
+
+
+def test_a_node_has_not_caught_up_until_it_uses_the_list_that_it_fetched(node):
+    node.receive_list(2)
+    node.client._end_round(0)
+    assert not node.client.caught_up
+    while node.writes:
+        node.finish_write()
+    assert node.client.caught_up and node.serial_in_use == 2

@@ -119,6 +119,11 @@ class ConsensusHeader:
         return self.serial if counter is None else int.from_bytes(counter[:8])
 
     @property
+    def furthest_serial(self) -> int:
+        """The highest serial of this consensus and all earlier ones."""
+        return max(self.serial, int.from_bytes(self.extensions.get(FURTHEST_SERIAL_EXTENSION_TYPE, b"")[:8]))
+
+    @property
     def recency_key(self) -> tuple[int, int, bytes]:
         """The key that orders the consensuses of one set of authorities.
 

@@ -97,8 +97,10 @@ class RelayList:
         relays: Iterable[Relay],
         shared_random: SharedRandom = NO_SHARED_RANDOM,
         went_back: bool = False,
+        counter: int = 0,
     ) -> None:
         self.serial = serial
+        self.counter = counter
         self.went_back = went_back  # Whether an earlier consensus bore a later date, under wrong clocks.
         self.shared_random = shared_random
         in_order = sorted(relays, key=lambda relay: relay.id)

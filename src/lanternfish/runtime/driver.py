@@ -20,7 +20,7 @@ from random import SystemRandom
 from time import sleep, time
 from typing import TypeVar
 
-from lanternfish.host import Event, Host, Node, no_op_callback
+from lanternfish.host import Event, Host, Node, Timer, no_op_callback
 from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.runtime.pauses import (
@@ -66,6 +66,7 @@ class EventLoopDriver:
         self.pauses = LoopPauseLog(self.host)
         self._saved_state = saved_state
         self._saving = False
+        self._awaiting_next_save: list[Timer] = []
         self._save_timer = self.host.timer(self._save)
         self._workers = WorkerThreads(self.call_soon_threadsafe)
         self._posted: deque[LoopCallback] = deque()
@@ -221,9 +222,11 @@ class EventLoopDriver:
         if host.fresh_port_outbox:
             self.udp.send_from_fresh_port(host.fresh_port_outbox, host.drops, now)
             host.fresh_port_outbox.clear()
-        if host.unsaved:
+        if host.unsaved or host.awaiting_save:
             self._saved_state.queue_for_saving(host.unsaved)
             host.unsaved.clear()
+            self._awaiting_next_save = [t for t in self._awaiting_next_save + host.awaiting_save if t.armed]
+            host.awaiting_save.clear()
             self._save(now)
         if host.jobs:
             for job in host.jobs:
@@ -233,11 +236,17 @@ class EventLoopDriver:
     def _save(self, now: float) -> None:
         if not self._saving:
             self._saving = True
-            self.host.run("memory", self._saved_state.save, self._saved)
+            waiting, self._awaiting_next_save = self._awaiting_next_save, []
+            self.host.run("memory", self._saved_state.save, partial(self._saved, waiting))
 
-    def _saved(self, worked: bool, now: float) -> None:
+    def _saved(self, waiting: list[Timer], worked: bool, now: float) -> None:
         self._saving = False
-        if self._saved_state.has_unsaved:
+        for timer in waiting:
+            if timer.armed:
+                timer.set_no_later_than(now)
+        if self._awaiting_next_save:
+            self._save_timer.set(now)
+        elif self._saved_state.has_unsaved:
             self._save_timer.set(now if worked else now + SAVE_RETRY_AFTER_S)
 
     def _collect_garbage(self, now: float) -> None:

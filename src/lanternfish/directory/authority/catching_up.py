@@ -103,7 +103,8 @@ class CatchUp:
 
     def _is_confirmed(self, now: float) -> bool:
         client, colleagues = self._directory_client, self._confirming_colleagues(now)
-        if colleagues + 1 < client.network.majority_size:
+        # The authority's opinion of the relays starts from the list in use, which may still be an old one.
+        if colleagues + 1 < client.network.majority_size or client.lists_being_saved:
             return False
         if (
             self._doubted_digest == client.consensus.header.digest

@@ -19,7 +19,7 @@ def next_serial(base: Consensus, period_start: int, period: int) -> int:
     That is normally the start itself. But an authority never signs twice under one serial, so when clocks
     that were ahead have been corrected, the periods that they used are repeated one second later.
     """
-    if period_start > _furthest_serial(base):
+    if period_start > base.header.furthest_serial:
         return period_start
     went_back = period_start + period <= base.serial
     return period_start + (base.serial + went_back) % period
@@ -32,11 +32,6 @@ def succession_extensions(base: Consensus, serial: int) -> dict[int, bytes]:
         extensions[HANDOVERS_EXTENSION_TYPE] = base.header.extensions[HANDOVERS_EXTENSION_TYPE]
     elif base.handovers:
         extensions[HANDOVERS_EXTENSION_TYPE] = digest_handovers(base.handovers)
-    if serial < _furthest_serial(base):
-        extensions[FURTHEST_SERIAL_EXTENSION_TYPE] = _furthest_serial(base).to_bytes(8)
+    if serial < base.header.furthest_serial:
+        extensions[FURTHEST_SERIAL_EXTENSION_TYPE] = base.header.furthest_serial.to_bytes(8)
     return extensions
-
-
-def _furthest_serial(base: Consensus) -> int:
-    recorded = base.header.extensions.get(FURTHEST_SERIAL_EXTENSION_TYPE, b"")
-    return max(base.serial, int.from_bytes(recorded[:8]))

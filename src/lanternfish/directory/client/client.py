@@ -8,12 +8,15 @@ A user's sources are its own guards. A user asks the authorities only if it has 
 answer from any guard. After a round without answers, the user also tries the authorities' IPv6 addresses. It
 uses IPv6 for as long as only that answers, and goes on trying IPv4 in every round.
 
+A newer consensus replaces the list in use only once it is on the disk, so no crash brings back an older one.
+
 The local clock may be wrong by hours without affecting any of this.
 """
 
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from lanternfish.directory.addresses import is_ipv6
@@ -55,6 +58,8 @@ FALLBACK_RELAYS_ASKED = 3
 STALE_CONSENSUS_AGE_S = 3 * HOUR
 # The node reports that it is offline after requesting a consensus for this long without receiving any cell.
 ASSUME_OFFLINE_AFTER_S = 10.0
+# A consensus that is still being written after this long is used anyway, because the disk may never answer.
+MAX_SAVE_WAIT_S = 30.0
 
 UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
@@ -84,7 +89,8 @@ class DirectoryClient:
         A user who is idle returns None from `caches`, and then asks nobody unless it has no consensus.
         `authorities` overrides the authorities' addresses in the consensus.
         """
-        self.current: RelayList | None = None
+        self.current: RelayList | None = None  # The list in use, which follows `consensus` once it is saved.
+        self.lists_being_saved = 0
         # Callbacks for when the set of relays or the order of the hash ring changes.
         self.listeners: list[Callable[[float], None]] = []
         self.consensus = Consensus.empty(network)
@@ -199,8 +205,8 @@ class DirectoryClient:
             "relays": len(self.current.relays),
             "outbound_relays": len(self.current.outbound),
             "serial": self.current.serial,
-            "counter": self.consensus.header.counter,
-            "age_s": round(self._age(now)),
+            "counter": self.current.counter,
+            "age_s": round(self._host.unix_time(now) - self.current.serial),
             "upgrade": self.upgrade_advice.warning,
         }
 
@@ -287,15 +293,30 @@ class DirectoryClient:
             )
         header = self.consensus.header
         went_back = FURTHEST_SERIAL_EXTENSION_TYPE in header.extensions
-        return RelayList(header.serial, relays, header.shared_random, went_back)
+        return RelayList(header.serial, relays, header.shared_random, went_back, header.counter)
 
     def _publish(self, now: float) -> None:
         self._host.save_value(SAVED_CONSENSUS_KEY, self.consensus.encode_document())
-        old, new = self.current, self._usable_relay_list()
-        self.current = new
+        self.lists_being_saved += 1
+        use = partial(self._use, self._usable_relay_list())
+        # A node without a list has none to go back to, so a newcomer does not wait for its disk.
+        if self.current is None or self._host.saves_at_once:
+            use(now)
+        else:
+            self._host.after_saving(use, now + MAX_SAVE_WAIT_S)
+
+    def _use(self, new: RelayList, now: float) -> None:
+        self.lists_being_saved -= 1
+        old, self.current = self.current, new
         if old is None or _contents(old) != _contents(new):
             for listener in list(self.listeners):
                 listener(now)
+
+    def _note_caught_up(self, now: float) -> None:
+        if self.lists_being_saved and not self.caught_up:
+            self._host.after_saving(lambda now: setattr(self, "caught_up", True), now + MAX_SAVE_WAIT_S)
+        else:
+            self.caught_up = True
 
     def _age(self, now: float) -> float:
         return self._host.unix_time(now) - self.consensus.serial
@@ -446,7 +467,7 @@ class DirectoryClient:
             self._sources_to_try.clear()
             self._requests = [request for request in self._requests if request.has_received_parts]
         if 2 * self._answers > self._source_count:
-            self.caught_up = True
+            self._note_caught_up(now)
 
     def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
         request = next((request for request in self._requests if request.link is link), None)
@@ -524,7 +545,7 @@ class DirectoryClient:
         may_rest = self._caches is not None and self.current is not None and self._answers > 0
         self._due_if_used = now + pause
         self._timer.set(now + pause * (IDLE_POLL_SLOWDOWN_FACTOR if may_rest else 1))
-        self.caught_up = True
+        self._note_caught_up(now)
 
     def _pause(self) -> float:
         # The backoff is randomised, so that clients that were refused together do not all retry together.
