@@ -81,6 +81,7 @@ class _Loop:
     def adopt(self, now: float, document: bytes) -> None:
         client = self._managed._node.directory_client
         client.caught_up = True
+        self._driver.host.saves_at_once = True  # The real disk's speed must not show in virtual time.
         client.adopt_consensus(client.consensus.parse_and_verify_next(document), now)
 
     def status(self, now: float) -> dict:

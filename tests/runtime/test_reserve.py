@@ -69,6 +69,18 @@ def test_a_slower_command_in_the_same_home_does_not_erase_a_newer_list(tmp_path)
     assert restored_serial(path) == 30
 
 
+@pytest.mark.parametrize("is_full", [False, True])
+def test_no_number_of_slower_commands_erases_a_newer_list(tmp_path, is_full):
+    path = tmp_path / "user.db"
+    save_list(SavedState(path), 1)
+    with full_disk(tmp_path) if is_full else contextlib.nullcontext():
+        for serial in 30, 29, 28, 27:
+            save_list(SavedState(path), serial)
+            assert restored_serial(path) == 30
+        save_list(SavedState(path), 31)
+        assert restored_serial(path) == 31
+
+
 def test_a_commit_waits_until_its_journal_is_gone_from_the_disk(tmp_path):
     with contextlib.closing(SavedState(tmp_path / "relay.db")._connect()) as database:
         assert database.execute("PRAGMA synchronous").fetchone() == (3,)  # EXTRA

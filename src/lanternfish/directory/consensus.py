@@ -279,6 +279,19 @@ class Consensus:
         return Consensus(self.signed, self.records, (*history, *later)[-MAX_AUTHORITY_HANDOVERS:])
 
 
+def is_later_document(document: bytes, other: bytes) -> bool:
+    """Whether one full document supersedes another. Both must have been verified before they were saved."""
+
+    def outline(document: bytes) -> Consensus:
+        *handovers, signed = read_signed_headers(Reader(document))
+        return Consensus.empty(signed.header.network).build_successor(signed, (), tuple(handovers))
+
+    try:
+        return outline(document).supersedes(outline(other))
+    except Malformed:
+        return False
+
+
 def decode_relay_records(records: EncodedRelayRecords, known: dict[bytes, Relay]) -> dict[bytes, Relay]:
     """Returns the parsed relay for each record, reusing the entries that are already in `known`."""
     return {record: known.get(record) or decode_relay(record) for record in records}

@@ -9,6 +9,7 @@ import zlib
 from pathlib import Path
 
 from lanternfish import system
+from lanternfish.directory.consensus import is_later_document
 from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.reserve import DiskReserve
@@ -110,9 +111,11 @@ class SavedState:
                 return True
             try:
                 with contextlib.closing(self._connect()) as database, database:
-                    if SAVED_CONSENSUS_KEY in values:
-                        self._set_aside_foreign_consensus(database)
-                    rows = [(key, value, _crc(key.encode(), value)) for key, value in values.items()]
+                    rows = [
+                        (key, value, _crc(key.encode(), value))
+                        for key, value in values.items()
+                        if key != SAVED_CONSENSUS_KEY or not self._holds_later_consensus(database, value)
+                    ]
                     database.executemany("REPLACE INTO memory VALUES (?, ?, ?)", rows)
                 self._seen.update((key, crc) for key, _, crc in rows)
                 self._failing = False
@@ -127,19 +130,22 @@ class SavedState:
                 with self._noting:
                     self._unsaved = values | self._unsaved
             if consensus := values.get(SAVED_CONSENSUS_KEY):
-                if self._failing:
-                    self._reserve.save(consensus)
-                else:
+                if not self._failing:
                     self._reserve.make_room(len(consensus))
+                elif not is_later_document(self._reserve.load(), consensus):
+                    self._reserve.save(consensus)
             return not self._failing
 
-    def _set_aside_foreign_consensus(self, database: sqlite3.Connection) -> None:
-        """Keeps a consensus that another process has saved, because it may be newer than the one to come."""
+    def _holds_later_consensus(self, database: sqlite3.Connection, ours: bytes) -> bool:
+        """Takes the write lock, and returns whether another process has saved a later consensus than ours."""
         database.execute("BEGIN IMMEDIATE")
         query = "SELECT value, crc FROM memory WHERE key = ?"
         theirs, crc = database.execute(query, (SAVED_CONSENSUS_KEY,)).fetchone() or (None, None)
-        if isinstance(theirs, bytes) and crc != self._seen.get(SAVED_CONSENSUS_KEY):
-            self._reserve.save(theirs)
+        return (
+            isinstance(theirs, bytes)
+            and crc == _crc(SAVED_CONSENSUS_KEY.encode(), theirs) != self._seen.get(SAVED_CONSENSUS_KEY)
+            and is_later_document(theirs, ours)
+        )
 
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:
         """Saves one value under the database's write lock, unless another process has changed it meanwhile.
