@@ -1,14 +1,18 @@
-# A crash while a list is being written leaves the previous one
+# A crash while a list was being written left the previous one
 
 **How it showed.** It was found by reading the code, after [the longer gaps](restarted_nodes_held_an_older_list.md) were closed.
 
-**Cause.** A node uses a new list at once, and a worker thread saves it. Protocol code is not told when the write ends.
+**Cause.** A node used a new list at once, and a worker thread saved it. Protocol code was not told when the write ended.
 
-**Fix.** Open. A node that crashes during the write restarts with the previous list, and asks for a newer one at once.
+**Fix.** A new list replaces the one in use, for paths and in `status`, only when the driver reports that the write has
+ended (`Host.after_saving`). A node does not count as caught up before that, so a restarted authority does not vote on an
+opinion that stems from its old list. Signing and serving go by the newest verified list, and after a restart both wait
+until the node has caught up. A first list is used at once, because there is none to go back to.
 
-**Test.** `test_a_list_is_not_used_before_it_is_on_the_disk`, an expected failure.
+One case is open. If the disk refuses even an overwrite, or does not answer for 30 s, the list is used unsaved. Refusing
+it would keep the node on the older list for as long as it runs, which is the very harm that saving prevents.
 
-**Cost.** None.
+**Test.** `test_a_list_is_not_used_before_it_is_on_the_disk` and the tests after it in `tests/runtime/test_reserve.py`.
+`test_a_list_that_a_hung_disk_never_took_survives_a_crash` is an expected failure.
 
-**Failed attempts.** None was built. Waiting for the write would put the disk between a newcomer and its first circuit, and
-a disk that refuses every write would freeze the node on an old list.
+**Cost.** Each list after the first comes into use one synced write later.

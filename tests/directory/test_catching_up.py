@@ -1,5 +1,7 @@
 """An authority that is old, empty or was cut off acts on positive answers, and so does a newcomer."""
 
+from dataclasses import replace
+
 import pytest
 
 from lab.rigs.directory import (
@@ -10,9 +12,11 @@ from lab.rigs.directory import (
     production_federation,
     run_to_second,
 )
+from lanternfish.directory.consensus import COUNTER_EXTENSION_TYPE
 from lanternfish.directory.messages import ConsensusPart, document_id
 from lanternfish.directory.periods import DAY, HOUR, MINUTE
 from lanternfish.host import SAVED_CONSENSUS_KEY
+from lanternfish.wire import NO_EXTENSIONS
 from tests.directory.test_attackers import serve
 
 
@@ -139,3 +143,39 @@ def test_a_testing_network_is_not_founded_again_when_all_its_authorities_lose_th
     sizes = sizes_of_next_lists(federation.a)
     federation.periods(10)
     assert set(sizes) == {4}
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_user_follows_a_network_whose_authorities_and_relays_were_all_restored(disk):
+    federation = production_federation(relays=4)
+    sim, servers = federation.sim, [federation.a, federation.b, federation.c, *federation.relays]
+    backups = [
+        {key: value for key, value in server.memory.items() if disk == "old" or key == "identity"}
+        for server in servers
+    ]
+    user = federation.user()
+    sim.run(6 * HOUR)
+    client = directory_client(user)
+    abandoned = client.consensus
+    for server, backup in zip(servers, backups, strict=True):
+        server.kill()
+        server.memory = backup
+        server.restart()
+    sim.run(4 * HOUR)
+    assert directory_client(federation.a).consensus.header.counter < abandoned.header.counter
+    assert client.status(sim.now)["age_s"] < HOUR
+    client.adopt_consensus(abandoned, sim.now)
+    assert client.status(sim.now)["age_s"] < HOUR
+
+
+def test_a_later_date_does_not_outrank_the_counter_unless_the_users_clock_agrees():
+    federation = production_federation(relays=4)
+    user = federation.user()
+    federation.periods(1)
+    client = directory_client(user)
+    held = client.consensus
+    header = replace(
+        held.header, serial=held.serial + DAY, extensions=NO_EXTENSIONS | {COUNTER_EXTENSION_TYPE: bytes(8)}
+    )
+    client.adopt_consensus(replace(held, signed=replace(held.signed, header=header)), federation.sim.now)
+    assert client.consensus == held

@@ -4,6 +4,7 @@ import pytest
 
 from lab.rigs.directory import (
     NETWORK,
+    Federation,
     consensus_of,
     directory_client,
     fake_relay,
@@ -11,7 +12,7 @@ from lab.rigs.directory import (
     production_federation,
 )
 from lanternfish.directory.consensus import Consensus
-from lanternfish.directory.messages import ConsensusPart
+from lanternfish.directory.messages import ConsensusPart, document_id
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.wire import Malformed
 from tests.directory.test_attackers import serve
@@ -54,6 +55,25 @@ def test_a_new_network_is_founded_without_an_authority_that_never_starts():
     federation.c.kill()
     federation.relay()
     federation.settled(3 * HOUR)
+
+
+def founding_with_a_liar():
+    federation = Federation()
+    document = consensus_of([], by="cxy", network=network_of("cxy", testing=True)).encode_document()
+    serve(federation.c, lambda ask: [ConsensusPart(b"", 1, document_id(document), 1, 0, document)])
+    federation.sim.run(2 * MINUTE)
+    return federation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the forged list may be an earlier set's")
+def test_one_hostile_founder_cannot_prevent_the_founding():
+    assert directory_client(founding_with_a_liar().a).current
+
+
+def test_waiting_founders_name_the_authority_that_signed_for_another_set():
+    federation = founding_with_a_liar()
+    liar = federation.c.node.authority.voting._secret.public
+    assert liar.as_text[:12] in federation.a.reported("waiting")[-1]["cause"]
 
 
 @pytest.mark.parametrize("relays_answer", [True, False])

@@ -164,3 +164,10 @@ def test_a_node_has_not_caught_up_until_it_uses_the_list_that_it_fetched(node):
     while node.writes:
         node.finish_write()
     assert node.client.caught_up and node.serial_in_use == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node must not wait for its disk for ever")
+def test_a_list_that_a_hung_disk_never_took_survives_a_crash(node, tmp_path):
+    node.receive_list(2)
+    node.turn(MAX_SAVE_WAIT_S)
+    assert node.serial_in_use <= restored_serial(tmp_path / "relay.db")

@@ -35,6 +35,8 @@ MAX_HEADER_EXTENSIONS_SIZE = 1024
 # A consensus carries at most this many past changes of the authorities. Network files older than the oldest
 # retained change stop working.
 MAX_AUTHORITY_HANDOVERS = 64
+# A sequence of consensuses may have been abandoned if another one has gone on for this much longer.
+ABANDONED_AFTER_S = 3 * 3600
 
 # The header's extensions: its counter, the digest of the handovers before it, and the highest serial of any
 # earlier consensus, which is present only while that serial lies in the future.
@@ -218,6 +220,15 @@ class Consensus:
         if self.next_signers != held.next_signers:
             return any(signed.header.network == held.next_signers for signed in self.handovers)
         return self.header.recency_key > held.header.recency_key
+
+    def outlasts(self, other: "Consensus") -> bool:
+        """Whether this consensus is dated hours after the other and all its predecessors.
+
+        It then cannot be one of those predecessors, whatever its counter. The counter is lower if every
+        authority and relay has lost its latest consensuses.
+        """
+        is_later = self.serial > other.header.furthest_serial + ABANDONED_AFTER_S
+        return is_later and self.next_signers == other.next_signers
 
     @property
     def next_signers(self) -> Network:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
 
-from lanternfish.directory.consensus import Consensus
+from lanternfish.directory.consensus import ABANDONED_AFTER_S, Consensus
 from lanternfish.host import Host
 from lanternfish.link import Link, Links
 from lanternfish.wire import Malformed, Reader
@@ -83,7 +83,7 @@ class ConsensusRequest:
         return cls(held.serial, header.digest, name, parts, signers, header.counter, held.lacks_handovers)
 
     def wants(self, consensus: Consensus) -> bool:
-        """Whether the consensus supersedes the requester's, or brings the handovers that it lacks."""
+        """Whether the consensus may replace the requester's, or brings the handovers that it lacks."""
         header = consensus.header
         if not consensus.serial or not self.serial:
             return bool(consensus.serial)
@@ -95,7 +95,8 @@ class ConsensusRequest:
             )
         if self.digest == header.digest:
             return self.needs_all_handovers(consensus)
-        return header.recency_key > (self.counter, self.serial, self.digest)
+        may_outlast = header.serial > self.serial + ABANDONED_AFTER_S
+        return may_outlast or header.recency_key > (self.counter, self.serial, self.digest)
 
     def needs_all_handovers(self, consensus: Consensus) -> bool:
         """Whether the requester must be sent the full document, which carries every handover."""

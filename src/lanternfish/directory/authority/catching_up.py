@@ -7,11 +7,12 @@ newer. Relays are asked too, because a majority of the authorities may have been
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from lanternfish.directory.client.client import AddressAndKey, DirectoryClient
 from lanternfish.directory.consensus import SignedHeader, read_signed_headers
 from lanternfish.directory.messages import NO_DOCUMENT_ID, ConsensusPart, ConsensusRequest, MessageType
+from lanternfish.directory.network import AuthorityInfo
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.link import Link, Links
 from lanternfish.wire import Reader
@@ -52,8 +53,8 @@ class CatchUp:
         self._unanswered: dict[Link, AddressAndKey] = {}
         self._found_at = now + FOUNDING_DELAY_PERIODS * self._periods.consensus
         self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
-        # Whether one of this network's authorities has signed a list as a member of another set.
-        self._has_predecessor = False
+        # One of this network's authorities that has signed a list as a member of another set.
+        self._earlier_signer: AuthorityInfo | None = None
         self._start_again(now)
         self._timer = host.timer(self._poll, now)
         directory_client.on_part.append(self._on_part)
@@ -83,11 +84,13 @@ class CatchUp:
         """Returns a message for the operator that says why the authority does not vote, or None."""
         if self.may_vote(now):
             return None
-        if self._has_predecessor and not self._directory_client.consensus.serial:
+        if self._earlier_signer and not self._directory_client.consensus.serial:
             return (
                 "this network already has a list, signed by an earlier set of directories, which must hand"
                 " over to this set. If this directory is in that set too and has lost its saved state, start"
-                " it with the earlier network file until `status` shows relays, and then with this one"
+                " it with the earlier network file until `status` shows relays, and then with this one. If"
+                f" the network is new, make a file without directory {self._earlier_signer.key.as_text[:12]},"
+                " which signed that list"
             )
         return (
             "too few directories and relays are answering to show that this directory is up to date;"
@@ -95,7 +98,7 @@ class CatchUp:
         )
 
     def _may_found(self, now: float) -> bool:
-        if now < self._found_at or self._has_predecessor or not self._is_confirmed(now):
+        if now < self._found_at or self._earlier_signer or not self._is_confirmed(now):
             return False
         return (
             self._confirming_colleagues(now) == len(self._colleagues()) or now >= self._found_without_all_at
@@ -154,15 +157,20 @@ class CatchUp:
             self._relay_confirmed_at = now
 
     def _on_unusable_document(self, document: bytes) -> None:
-        if not self._directory_client.consensus.serial and not self._has_predecessor:
-            self._has_predecessor = any(map(self._shows_predecessor, read_signed_headers(Reader(document))))
+        if not self._directory_client.consensus.serial and not self._earlier_signer:
+            headers = read_signed_headers(Reader(document))
+            self._earlier_signer = next(
+                (one for signed in headers for one in self._our_signers(signed)), None
+            )
 
-    def _shows_predecessor(self, signed: SignedHeader) -> bool:
-        """Whether one of our authorities signed this header in another set, which no stranger can forge."""
+    def _our_signers(self, signed: SignedHeader) -> Iterator[AuthorityInfo]:
+        """Yields those of our authorities that signed a header of another set. No stranger can forge that."""
         ours, theirs = self._directory_client.network, signed.header.network
-        return theirs.testing == ours.testing and any(
-            ours.authority_index(member.key) is not None
+        return (
+            member
+            for seat, member in enumerate(theirs.authorities)
+            if theirs.testing == ours.testing
+            and ours.authority_index(member.key) is not None
             and seat in signed.signatures
             and member.key.verify_signature(signed.header.bytes_to_sign, signed.signatures[seat])
-            for seat, member in enumerate(theirs.authorities)
         )

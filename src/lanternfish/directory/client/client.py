@@ -237,7 +237,7 @@ class DirectoryClient:
         adds_history = consensus.header == self.consensus.header and (
             self.consensus.lacks_handovers and not consensus.lacks_handovers
         )
-        if not adds_history and not consensus.supersedes(self.consensus):
+        if not adds_history and not self._is_newer(consensus, now):
             return
         self._relays = decode_relay_records(consensus.records, self._relays)
         previous, self.consensus = self.consensus, consensus
@@ -256,6 +256,14 @@ class DirectoryClient:
             self._publish(now)
         for listener in self.on_consensus:
             listener(consensus, now)
+
+    def _is_newer(self, offered: Consensus, now: float) -> bool:
+        # A relay hands a higher counter back to the authorities. Nobody asks a user, who must instead follow
+        # the sequence that goes on, as judged by the user's own clock.
+        for one, other in ((offered, self.consensus), (self.consensus, offered)) if self._caches else ():
+            if one.outlasts(other) and abs(self._host.unix_time(now) - one.serial) < STALE_CONSENSUS_AGE_S:
+                return one is offered
+        return offered.supersedes(self.consensus)
 
     def _restore(self, now: float) -> None:
         for key in SAVED_CONSENSUS_KEY, RESERVE_CONSENSUS_KEY:

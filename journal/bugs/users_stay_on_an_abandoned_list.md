@@ -1,0 +1,16 @@
+# Users stayed on an old list after the whole network was restored
+
+**How it showed.** In the simulator, every authority and relay came back with a disk that was six hours old, or with only
+its key, as when one machine hosts a small network. The network signed new lists, but its users refused them until the
+counter had passed its earlier value. That takes as long as the backup is old.
+
+**Cause.** [Ordering lists by a counter](two_fast_clocks_stop_lists_for_a_year.md) caused this. Authorities learn a higher
+counter back from any relay, but nobody asks a user.
+
+**Fix.** A list that is dated three hours after another and all its predecessors cannot be one of those predecessors. A
+user whose own clock agrees with that date prefers that list, whatever the counters say. Relays and authorities go by the
+counter alone, as before.
+
+**Test.** `test_a_user_follows_a_network_whose_authorities_and_relays_were_all_restored`, and the test after it.
+
+**Cost.** Such a user keeps the abandoned list until it is three hours old, and for longer if its clock is wrong by hours.
