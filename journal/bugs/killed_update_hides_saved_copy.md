@@ -25,3 +25,30 @@ crash until the next command. On any disk, the files that the reader added retur
 **Failed attempts.** The first version failed the test that injects errors: one failed read of the earlier record made
 it look absent, so the reader's notes were not moved back. Reads are now repeated once after an I/O error, and the
 journal always names the edition that was checked.
+
+## Gaps in that fix
+
+**How it showed.** Each release was killed at every rename of an update, and the other release then ran.
+
+- After e2e0ed49 was killed, `get --update --only` said `saved` with none of the earlier files, the next edition's update
+  left the reader's notes in `replaced` without a word, and `verify` found the folder missing.
+- After this release was killed, e2e0ed49 said `saved` without the notes, or called an intact folder damaged.
+- One bad bit in the journal, or emptying `replaced` before recovery, left records that did not name the folder's edition.
+
+**Cause.** Recovery knew only its own journal, which e2e0ed49 neither writes nor reads. A damaged journal was taken for an
+incomplete one, and a missing `replaced` folder for a swap that had not happened.
+
+**Fix.** `store/unjournaled.py` undoes or completes an update of e2e0ed49, before any `get` or `verify` in that folder.
+During a swap, both editions' records carry a format version that earlier releases refuse. The journal is stored twice,
+and commands stop with a message if both copies are damaged. Without `replaced`, the folder's own files say which edition
+it holds.
+
+**Test.** `tests/store/test_interrupted_updates.py`.
+
+**Cost.** A swap makes about a dozen more syncs. After a crash in one, an earlier release cannot use that download until
+this release has run there.
+
+**Open.** The two waits under the first "Cost" remain, as
+`test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_exchange` and
+`test_a_killed_update_leaves_added_files_in_the_folder` show. Without an exchange, no single step can replace a folder
+that has contents. Hard links to the added files, made before the exchange, might close the second, and were not tried.

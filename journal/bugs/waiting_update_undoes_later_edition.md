@@ -14,3 +14,19 @@ records the present edition.
 
 **Cost.** A stored transfer has one more field, which earlier releases ignore. If two updates wait together and the
 older finishes first, the newer must be asked for again.
+
+## Gaps in that fix
+
+**How it showed.** After updates from edition 1 to 2 and back to 1, the request of a restored home repeated the first.
+An update that e2e0ed49 had stored before its manifest arrived still replaced whichever edition it found.
+
+**Cause.** An edition was identified by its link alone, and a missing record meant "requested now".
+
+**Fix.** An edition's identity includes a hash of the updates that led to it. An update without a record replaces only an
+edition that its own home had asked for earlier, and otherwise fails and changes nothing.
+
+**Test.** `test_an_update_is_not_repeated_after_the_earlier_edition_was_brought_back` and
+`test_an_update_that_an_earlier_release_stored_replaces_only_this_homes_edition`.
+
+**Cost.** One more small file in an updated download's record. An update that was waiting during the upgrade must be asked
+for again if the earlier edition is no longer in the home's list.

@@ -17,3 +17,5 @@ download into a mount point, and an update of a mount point or a link, are refus
 
 **Cost.** A small file still cannot be saved on a disk that refuses the name of another file in the same piece, but the
 command now says so.
+
+**Open.** `test_a_file_is_saved_although_the_disk_refuses_the_name_of_another_in_its_piece` shows that limit.

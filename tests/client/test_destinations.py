@@ -8,7 +8,9 @@ from pathlib import Path
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.client.tasks.verify import FixityCheck, next_check_due_time
+from lanternfish.daemon.checks import _read_logs
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.runtime import Home, Refused
@@ -67,6 +69,30 @@ def test_a_waiting_update_does_not_undo_a_later_one(world, reader, folder, tmp_p
     world.sim.run(150)  # A failed transfer is tried again.
     assert contents(folder) == {"edition": b"3"}
     assert "use --update again" in reader.call("summary", id=id)["error"]
+    reader.do("get", link=second, **update)
+    assert contents(folder) == {"edition": b"2"}
+
+
+@pytest.mark.parametrize("overtaken", [False, True])
+def test_an_update_that_an_earlier_release_stored_replaces_only_this_homes_edition(
+    world, reader, folder, tmp_path, monkeypatch, overtaken
+):
+    (_, first), (seeder, second), (_, third) = (edition(world, tmp_path, number) for number in (1, 2, 3))
+    update = {"to": str(folder.parent), "replace": "voices"}
+    reader.do("get", link=first, to=update["to"])
+    seeder.kill()
+    with monkeypatch.context() as patch:
+        patch.setattr("lanternfish.library.library.edition_saved_as", lambda *_: None)
+        id = reader.call("get", link=second, **update)["id"]
+    reader.kill()
+    if overtaken:
+        SimulatedDaemon(world, tmp_path / "other").do("get", link=third, **update)
+    reader.start()
+    seeder.start()
+    world.sim.run_until(
+        lambda: reader.client.transfers[id].error or reader.client.transfers[id].is_finished, 300
+    )
+    assert contents(folder) == {"edition": b"3" if overtaken else b"2"}
     reader.do("get", link=second, **update)
     assert contents(folder) == {"edition": b"2"}
 
@@ -270,6 +296,33 @@ def test_a_damaged_line_of_the_log_is_not_shown(world, reader, get, folder):
     reader.start()
     world.sim.run(5)
     assert reader.call("summary", id="voices")["fixity"]["state"] == "unchecked"
+
+
+@pytest.mark.parametrize(
+    ("sound", "flipped"), [("false", "falsd"), ("/voices", "/voicer"), ("damaged", "eamaged")]
+)
+def test_a_damaged_line_of_the_log_does_not_bring_back_an_earlier_pass(
+    world, reader, get, folder, sound, flipped
+):
+    reader.do("get", **get)
+    checked(reader, folder)
+    rot(folder / "tape")
+    FixityCheck(Library(Home(reader.home)), folder, FixityCheckOptions(repair=False)).verify_and_log()
+    log = reader.home / "fixity.log"
+    *earlier, last = log.read_text().splitlines(keepends=True)
+    assert sound in last
+    log.write_text("".join([*earlier, last.replace(sound, flipped)]))
+    reader.start()
+    world.sim.run(5)
+    assert reader.call("summary", id="voices")["fixity"]["state"] == "unchecked"
+
+
+def test_a_pass_dated_in_the_future_does_not_hide_damage_in_another_log(tmp_path):
+    logs = [FixityLog(tmp_path / name) for name in ("home", "other")]
+    entry = {"event": "checked", "path": "/voices", "damaged": [], "missing": []}
+    logs[0].append_entry(entry | {"time": "9000-01-01T00:00:00+00:00", "intact": True})
+    logs[1].append_entry(entry | {"time": "2020-01-01T00:00:00+00:00", "intact": False})
+    assert _read_logs([log.path for log in logs])["/voices"]["state"] == "damaged"
 
 
 @pytest.mark.parametrize("only", [["tape"], []])

@@ -341,3 +341,16 @@ def test_proofs_are_served_although_the_last_checkpoint_failed(fetch):
         signal.signal(signal.SIGXFSZ, handler)
     assert fetch.inside("pieces.sqlite-wal").stat().st_size
     assert all(store.read_piece(piece) == fetch.shared_path.read_piece(piece) for piece in store.pieces())
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a piece is stored under the names of all its files")
+def test_a_file_is_saved_although_the_disk_refuses_the_name_of_another_in_its_piece():
+    disk, edition = MemoryDisk(), Edition({"answer": b"yes", "question?": b"is it so"})
+
+    def refuse(operation, path):
+        if "?" in path.name:
+            raise OSError(errno.EINVAL, "invalid name")
+
+    disk.before = refuse
+    edition.get(disk, files=[0])
+    assert disk.contents(FINAL) == {"answer": b"yes"}

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,9 @@ import msgspec
 
 from lanternfish import system
 from lanternfish.store import LOCAL_DISK, PartialCopySize
+
+# The event that `read_entries` yields in the place of a damaged line, with the time of the line before.
+UNREADABLE_EVENT = "unreadable"
 
 
 class _Entry(msgspec.Struct):
@@ -35,20 +39,32 @@ class FixityLog:
         with open(self.path, "ab") as log:
             # If a crash left the last line unfinished, start a new line so that this entry stays readable.
             torn = log.tell() and LOCAL_DISK.read(LOCAL_DISK.resolve(self.path), log.tell() - 1, 1) != b"\n"
-            log.write(b"\n" * torn + json.dumps(entry).encode() + b"\n")
+            log.write(b"\n" * torn + json.dumps(entry | {"crc": _checksum(entry)}).encode() + b"\n")
         LOCAL_DISK.sync(LOCAL_DISK.resolve(self.path))
 
-    def read_entries(self) -> Iterator[dict[str, Any]]:
+    def read_entries(self, *, with_unreadable: bool = False) -> Iterator[dict[str, Any]]:
         """Yields the entries that are well-formed, oldest first."""
+        time = ""
         with contextlib.suppress(FileNotFoundError), open(self.path, "rb") as log:
             for line in log:
                 try:
                     entry = json.loads(line)
                     msgspec.convert(entry, _Entry)
+                    checksum = entry.pop("crc", None)  # Earlier releases wrote none.
+                    is_sound = checksum in (None, _checksum(entry))
                 except (ValueError, msgspec.ValidationError):
-                    continue
-                yield entry
+                    is_sound = False
+                if is_sound:
+                    time = entry["time"]
+                    yield entry
+                elif with_unreadable and line.strip():
+                    yield {"event": UNREADABLE_EVENT, "time": time}
 
     def last_check_times(self) -> dict[str, str]:
         """Returns the time of the most recent complete check of each path."""
         return {entry["path"]: entry["time"] for entry in self.read_entries() if entry["event"] == "checked"}
+
+
+def _checksum(entry: dict[str, Any]) -> int:
+    """Leaves out the time, which readers must doubt anyway, since the clock may have been wrong."""
+    return zlib.crc32(json.dumps(entry | {"time": None}, sort_keys=True).encode())

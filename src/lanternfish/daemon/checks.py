@@ -13,7 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.archive.fixity_log import UNREADABLE_EVENT, FixityLog
 from lanternfish.client.client import Client
 from lanternfish.client.events import Event, FixityCheckLogged
 from lanternfish.client.task import OneShotTask, TransferTask
@@ -215,14 +215,19 @@ class FixityScheduler:
 def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
     def entries(path: Path) -> Iterator[FixityLogEntry]:
         with contextlib.suppress(OSError):
-            yield from FixityLog(path).read_entries()
+            yield from FixityLog(path).read_entries(with_unreadable=True)
 
     results: dict[str, dict[str, Any]] = {}
-    for entry in heapq.merge(*map(entries, paths), key=lambda entry: entry["time"]):
-        # Skip a corrupted line of the log.
+    now = datetime.now(UTC).isoformat()
+    # An entry that is dated in the future must not outrank the later entries of another log.
+    for entry in heapq.merge(*map(entries, paths), key=lambda one: one["time"] if one["time"] <= now else ""):
         with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):
-            datetime.fromisoformat(entry["time"])
-            _apply_log_entry(results, entry)
+            if entry["event"] != UNREADABLE_EVENT:
+                datetime.fromisoformat(entry["time"])
+                _apply_log_entry(results, entry)
+                continue
+        # The damaged line may have reported damage to any path, so no earlier pass still stands.
+        results = {path: one for path, one in results.items() if one["state"] in ("damaged", "failed")}
     return results
 
 

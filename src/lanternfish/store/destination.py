@@ -10,6 +10,7 @@
     DIR/.lanternfish/ID/dates          their modification dates, which distinguish corruption from an edit
     DIR/.lanternfish/ID/leaving-N      exists while damaged file N is being moved back to staging
     DIR/.lanternfish/ID/updating-N     exists while this download is replacing an earlier edition
+    DIR/.lanternfish/ID/lineage        a hash of the editions that were saved as DIR/NAME before this one
     DIR/.lanternfish/name-HASH.*       the lock and the journal of DIR/NAME itself (see `place`)
     DIR/.lanternfish/replaced/         the old versions of files that were repaired or replaced
 
@@ -38,9 +39,11 @@ from lanternfish.store.saved import (
     DownloadRecord,
     LocalCollection,
     download_saved_at_path,
+    edition_identity,
     read_staging_format_version,
     require_supported_staging_format,
     staging_folder_name,
+    write_format_stamp,
 )
 from lanternfish.store.source import (
     STAGING_FOLDER,
@@ -49,7 +52,6 @@ from lanternfish.store.source import (
     require_disk_present,
 )
 from lanternfish.store.update import EditionUpdate, inherited_files, overtaken_error
-from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME, encode_format_stamp
 
 # Errors to ignore when syncing a destination's ancestor folders, which may be unreadable, read-only or on a
 # virtual file system.
@@ -175,9 +177,10 @@ class DownloadDestination:
     def _open(self, manifest: Manifest, files: Collection[int] | None, place: Place) -> PieceStore:
         disk, path = self._disk, self._staging / "manifest"
         locations = FileLocations(disk, manifest, self._staging / "draft", place.path)
-        permitted = "", self._staging.name, self._replaces_edition
-        if self.replace and edition_saved_as(self.directory, self.replace, disk) not in permitted:
-            raise overtaken_error(place.path)
+        if self.replace:
+            permitted = "", edition_identity(disk, self._staging), self._replaces_edition
+            if edition_saved_as(self.directory, self.replace, disk) not in permitted:
+                raise overtaken_error(place.path)
         update = EditionUpdate.resume(disk, manifest, self._staging, wanted=bool(self.replace))
         if self.replace and not update:
             update = EditionUpdate.begin(disk, manifest, self._staging)
@@ -197,9 +200,7 @@ class DownloadDestination:
         if self._stored() != manifest.encoded:
             disk.write(path, 0, manifest.encoded, len(manifest.encoded))
         if read_staging_format_version(disk, self._staging) < STAGING_FORMAT_VERSION:
-            stamp = encode_format_stamp(STAGING_FORMAT_VERSION)
-            disk.write(self._staging / FORMAT_VERSION_FILE_NAME, 0, stamp, len(stamp))
-            disk.sync(self._staging / FORMAT_VERSION_FILE_NAME)
+            write_format_stamp(disk, self._staging)
         locations.sync([path, self._staging])
         self.reuse = None
         if lacks_pieces:

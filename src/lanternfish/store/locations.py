@@ -158,6 +158,10 @@ class FileLocations:
             delete_working_files(disk, staging / name)
             disk.sync(staging)
 
+    def was_set_aside(self, file: int) -> bool:
+        """Whether a damaged version of this file has been moved to the `replaced` folder."""
+        return len(self._replaced_folders(file)) > 1
+
     def _copy_to_draft(self, file: int, size: int) -> None:
         disk, original, copy = (
             self._disk,

@@ -1,5 +1,6 @@
 """Finds the mount point of a path, so that an unmounted disk is not mistaken for an empty folder."""
 
+import contextlib
 import os
 import re
 from pathlib import Path
@@ -19,6 +20,16 @@ def mount_point(path: Path) -> str:
 def is_mount_point(path: Path) -> bool:
     """Whether a path, with its links resolved, is the top folder of a file system."""
     return mount_point(path) == os.path.realpath(path)
+
+
+def contains_mount_point(path: Path) -> bool:
+    """Whether a file system is mounted on a path, or anywhere below it."""
+    real = Path(os.path.realpath(path))
+    if listed := _listed():
+        return any(Path(point).is_relative_to(real) for point in listed) or os.path.ismount(real)
+    with contextlib.suppress(OSError):
+        return any(os.path.ismount(folder) for folder, _, _ in os.walk(real))
+    return False
 
 
 def _listed() -> set[str]:

@@ -390,7 +390,14 @@ class PieceStore:
         if unrelated:
             marks = DownloadRecord(self._disk, self._staging, None).saved_file_flags(self.manifest)
             saved = {file for file, mark in enumerate(marks) if mark}
-            is_recorded = saved and (saved & {*found, *drafts} or all(map(is_hidden_file, unrelated)))
+            # An empty file may be anybody's. A draft shows only that the file is being fetched again, unless
+            # it was taken out of the folder to be repaired.
+            telling = {file for file in saved if files[file].size} or saved
+            is_recorded = saved and (
+                not telling.isdisjoint(found)
+                or any(map(locations.was_set_aside, saved.intersection(drafts)))
+                or all(map(is_hidden_file, unrelated))
+            )
             if not (ours or is_recorded):
                 raise locations.path_occupied_error(locations.final.joinpath(*unrelated[0]))
             self._refuse_if_superseded()

@@ -28,13 +28,15 @@ from lanternfish.store.saved import (
     DownloadRecord,
     LocalCollection,
     downloads_saved_in_folder,
+    edition_identity,
     record_saved_files,
     records_saved_under_name,
     staging_folder_name,
     unmark_other_saved_editions,
 )
-from lanternfish.store.source import STAGING_FOLDER, StoreError
+from lanternfish.store.source import REPLACED_FILES_FOLDER, STAGING_FOLDER, StoreError
 from lanternfish.store.swap import EditionSwap
+from lanternfish.store.unjournaled import recover_unjournaled_update, unjournaled_updates
 from lanternfish.store.update import EditionUpdate
 
 _JOURNAL_NAME = re.compile(r"name-[0-9a-f]{32}\.(journal|swap)")
@@ -151,6 +153,12 @@ class Place:
                     else:
                         self._rename(path, self._journal)
                         continue
+            elif path == self._swap_journal:  # This one was complete before it got its name.
+                raise StoreError(
+                    f"an update of {shown(self.path)} was interrupted, and its record is damaged. Your files"
+                    f" are in that folder and in {shown(self._folder / REPLACED_FILES_FOLDER)}. Move both"
+                    f" elsewhere, delete {shown(path)}, and download the collection again"
+                )
             self._delete(path)
 
     def _record_arrivals(self, manifest: Manifest, staging: Path, files: Sequence[int]) -> None:
@@ -169,7 +177,9 @@ class Place:
 
     def _write(self, journal: _Journal) -> None:
         body = msgspec.msgpack.encode(journal)
-        self._disk.write(self._journal, 0, hashlib.sha256(body).digest() + body, HASH_SIZE + len(body))
+        # Weeks may pass before anybody recovers, so there are two copies, of which one may rot.
+        stored = 2 * (hashlib.sha256(body).digest() + body)
+        self._disk.write(self._journal, 0, stored, len(stored))
         self._disk.sync(self._journal)
         self._disk.sync(self._folder)
 
@@ -195,6 +205,10 @@ def settle_places_in(folder: Path, disk: Disk = LOCAL_DISK) -> None:
         with contextlib.suppress(OSError, StoreError):
             if journal := _read(disk, parent / name):
                 Place(disk, join_manifest_path(folder, Manifest(journal.manifest).name)).settle()
+    with contextlib.suppress(OSError):
+        for manifest, update in unjournaled_updates(disk, parent, names):
+            with contextlib.suppress(OSError, StoreError), Place(disk, update.final).locked():
+                recover_unjournaled_update(disk, manifest, update)
 
 
 def delete_lock_files_in(folder: Path, disk: Disk) -> None:
@@ -205,11 +219,11 @@ def delete_lock_files_in(folder: Path, disk: Disk) -> None:
 
 
 def edition_saved_as(folder: Path, name: str, disk: Disk = LOCAL_DISK) -> str:
-    """Returns the name of the staging folder of the edition that is saved as `name`, or "" if none is."""
+    """Returns the `edition_identity` of the edition that is saved as `name`, or "" if none is."""
     path = join_manifest_path(disk.resolve(folder), name)
     settle_places_in(path.parent, disk)
     records = records_saved_under_name(path, disk) if disk.stat(path) else []
-    return records[0].path.name if records else ""
+    return edition_identity(disk, records[0].path) if records else ""
 
 
 def sole_collection_saved_in(folder: Path, disk: Disk) -> str | None:
@@ -234,9 +248,10 @@ def _read(disk: Disk, path: Path) -> _Journal | None:
     """Returns a journal, or None if it is incomplete. An error is raised, since it may not recur."""
     entry = disk.stat(path)
     stored = disk.read(path, 0, entry.size) if entry else b""
-    if stored[:HASH_SIZE] != hashlib.sha256(stored[HASH_SIZE:]).digest():
-        return None
-    return msgspec.msgpack.decode(stored[HASH_SIZE:], type=_Journal)
+    for copy in stored[: len(stored) // 2], stored[len(stored) // 2 :]:
+        if copy[:HASH_SIZE] == hashlib.sha256(copy[HASH_SIZE:]).digest():
+            return msgspec.msgpack.decode(copy[HASH_SIZE:], type=_Journal)
+    return None
 
 
 def _digest(name: str) -> str:

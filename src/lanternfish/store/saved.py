@@ -3,6 +3,7 @@
 Both can be read without the download's lock, so a collection can be verified while it is being seeded.
 """
 
+import contextlib
 import hashlib
 import re
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -15,9 +16,19 @@ from lanternfish.manifest.encoding import recover_collection_name
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.removal import delete_working_files
 from lanternfish.store.source import STAGING_FOLDER, StoreError, read_or_empty_if_damaged
-from lanternfish.wire.stamps import FORMAT_VERSION_FILE_NAME, MAX_FORMAT_STAMP_BYTES, parse_format_stamp
+from lanternfish.wire.stamps import (
+    FORMAT_VERSION_FILE_NAME,
+    MAX_FORMAT_STAMP_BYTES,
+    encode_format_stamp,
+    parse_format_stamp,
+)
 
 STAGING_FORMAT_VERSION = 1  # The version of the staging folder's layout.
+# A staging folder has this version while it takes part in a swap of editions. Releases that cannot read the
+# swap's journal then leave the folder alone, and can use it again afterwards.
+_SWAPPING_FORMAT_VERSION = 999_999_999
+LINEAGE_FILE = "lineage"
+LINEAGE_BYTES = 8
 _RECORD_NAME = re.compile("[0-9a-f]{32}")
 _NAME_TAIL_BYTES = 512  # The collection's name lies within this many bytes of the end of an encoded manifest.
 
@@ -65,10 +76,43 @@ def staging_folder_name(uri: ShareUri) -> str:
     return hashlib.sha256(b"lanternfish workshop" + uri.info_hash).hexdigest()[:32]
 
 
+def edition_identity(disk: Disk, staging: Path) -> str:
+    """Names a saved edition together with the updates that led to it, beginning with its staging folder.
+
+    An edition that was replaced and then brought back therefore has another identity than it had before.
+    """
+    return staging.name + read_or_empty_if_damaged(disk, staging / LINEAGE_FILE, 0, LINEAGE_BYTES).hex()
+
+
 def read_staging_format_version(disk: Disk, staging: Path) -> int:
+    version = _stamped_version(disk, staging)
+    return STAGING_FORMAT_VERSION if version == _SWAPPING_FORMAT_VERSION else version
+
+
+def _stamped_version(disk: Disk, staging: Path) -> int:
     return parse_format_stamp(
         read_or_empty_if_damaged(disk, staging / FORMAT_VERSION_FILE_NAME, 0, MAX_FORMAT_STAMP_BYTES)
     )
+
+
+def write_format_stamp(disk: Disk, staging: Path, version: int = STAGING_FORMAT_VERSION) -> None:
+    stamp = encode_format_stamp(version)
+    disk.write(staging / FORMAT_VERSION_FILE_NAME, 0, stamp, len(stamp))
+    disk.sync(staging / FORMAT_VERSION_FILE_NAME)
+    disk.sync(staging)
+
+
+def close_to_earlier_releases(disk: Disk, staging: Path) -> None:
+    write_format_stamp(disk, staging, _SWAPPING_FORMAT_VERSION)
+
+
+def reopen_to_earlier_releases(disk: Disk, staging: Path) -> None:
+    if _stamped_version(disk, staging) == _SWAPPING_FORMAT_VERSION:
+        # Recovery must work on a full disk, and every release accepts a folder that has no stamp.
+        delete_working_files(disk, staging / FORMAT_VERSION_FILE_NAME)
+        disk.sync(staging)
+        with contextlib.suppress(OSError):
+            write_format_stamp(disk, staging)
 
 
 def require_supported_staging_format(disk: Disk, staging: Path) -> None:

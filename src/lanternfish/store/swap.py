@@ -26,7 +26,13 @@ from lanternfish.store.removal import (
     make_folders,
     remove_if_empty,
 )
-from lanternfish.store.saved import LocalCollection, record_saved_files, require_supported_staging_format
+from lanternfish.store.saved import (
+    LocalCollection,
+    close_to_earlier_releases,
+    record_saved_files,
+    reopen_to_earlier_releases,
+    require_supported_staging_format,
+)
 from lanternfish.store.source import STAGING_FOLDER, StoreError, matches_merkle_root
 from lanternfish.store.update import EditionUpdate
 
@@ -74,6 +80,9 @@ class EditionSwap:
     def prepare(self) -> None:
         """Gathers the new edition's selected files, and suspends the earlier editions' records."""
         disk, new = self._disk, self._new
+        self._update.record_lineage()
+        for record in self._staging, *self._records:
+            close_to_earlier_releases(disk, record)
         make_folders(disk, self._kept_records, inside=self._staging.parent)
         if len(new.files) == len(new.manifest.files):
             disk.rename(self._draft, self._incoming)
@@ -101,7 +110,8 @@ class EditionSwap:
         """Whether the new edition has its name, after a crash at some point after `prepare`."""
         disk, new = self._disk, self._new
         if not disk.stat(self._incoming):
-            return bool(disk.stat(self._kept_records))  # Unless somebody has emptied the `replaced` folder.
+            # If neither exists, somebody has emptied the `replaced` folder, before or after the exchange.
+            return bool(disk.stat(self._aside) or disk.stat(self._staging / "saved")) or self._is_in_place()
         if disk.stat(self._aside):
             return False
         # An exchange leaves both names in use, so only the contents can tell. If both folders have the same
@@ -120,6 +130,15 @@ class EditionSwap:
         is_edited = any(dates.looks_edited(file, found[new.path_of(file)]) for file in new.files)
         return is_edited or self._is_intact(replace(new, path=self._final))
 
+    def _is_in_place(self) -> bool:
+        """Whether the folder has one of the very files that were downloaded, or a copy of them all."""
+        new = replace(self._new, path=self._final)
+        dates = ModificationTimes(self._disk, self._staging, new.manifest)
+        entries = ((file, self._disk.stat(new.path_of(file))) for file in new.files)
+        return any(
+            entry and entry.size and not dates.looks_edited(file, entry) for file, entry in entries
+        ) or self._is_intact(new)
+
     def undo(self) -> None:
         """Gives the earlier edition its name and its record back, and makes the new files drafts again."""
         disk = self._disk
@@ -135,10 +154,14 @@ class EditionSwap:
         for folder in self._kept_records, self._aside.parent:
             remove_if_empty(disk, folder)
         self._sync(self._aside.parent.parent)
+        for record in self._staging, *self._records:
+            reopen_to_earlier_releases(disk, record)
 
     def complete(self) -> None:
         """Makes the records name the new edition, and gives the user's own files back."""
         disk, new = self._disk, self._new
+        if not disk.stat(self._kept_records):
+            make_folders(disk, self._kept_records, inside=self._staging.parent)
         self._sync(self._final.parent, self._kept_records)
         if disk.stat(self._incoming):
             disk.rename(self._incoming, self._aside)
@@ -156,6 +179,12 @@ class EditionSwap:
         # stays until `EditionUpdate.finish` has repeated the merge, and that reports the error.
         with contextlib.suppress(OSError):
             self._update.merge(new.files)
+        for record in (
+            self._staging,
+            *self._records,
+            *(self._kept_records / one.name for one in self._records),
+        ):
+            reopen_to_earlier_releases(disk, record)
 
     def _move_record(self, record: Path, kept: Path) -> None:
         """Moves an earlier edition's staging folder beside its files, or a copy if a command is using it."""

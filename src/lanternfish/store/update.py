@@ -1,6 +1,7 @@
 """Replaces an earlier edition of a collection with a new one, without ever exposing a mixture of the two.
 
     DIR/.lanternfish/ID/updating-N              names the one edition that this download may replace
+    DIR/.lanternfish/ID/merged-N                a later command has given the user's own files back
     DIR/.lanternfish/replaced/ID-earlier-N/     the earlier edition and its record, after being moved aside
 
 The earlier edition is not touched until the new one is complete in the staging folder. Then `swap` puts the
@@ -9,6 +10,7 @@ deleted of which the new edition has an exact copy. The marker stays until the u
 kept.
 """
 
+import hashlib
 import itertools
 import re
 from collections.abc import Collection
@@ -16,7 +18,7 @@ from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
 from lanternfish.store.disk import Disk, EntryKind, join_manifest_path, walk_folder_tree
-from lanternfish.store.mounts import is_mount_point
+from lanternfish.store.mounts import contains_mount_point
 from lanternfish.store.removal import (
     DuplicateFileEvidence,
     delete_if_copy_exists,
@@ -24,9 +26,12 @@ from lanternfish.store.removal import (
     remove_if_empty,
 )
 from lanternfish.store.saved import (
+    LINEAGE_BYTES,
+    LINEAGE_FILE,
     LocalCollection,
     download_records_in_folder,
     download_saved_at_path,
+    edition_identity,
     staging_folder_name,
 )
 from lanternfish.store.source import (
@@ -37,6 +42,8 @@ from lanternfish.store.source import (
 )
 
 _MARKER = "updating-"
+_MERGED = "merged-"
+_MAX_MARKER_BYTES = 256
 
 
 class EditionUpdate:
@@ -48,6 +55,7 @@ class EditionUpdate:
         self.staging = staging
         self.number = number
         self._marker = staging / f"{_MARKER}{number}"
+        self._merged = staging / f"{_MERGED}{number}"
         self.final = join_manifest_path(staging.parent.parent, manifest.name)
         self.aside = (
             staging.with_name(REPLACED_FILES_FOLDER)
@@ -78,7 +86,7 @@ class EditionUpdate:
         update = next(update for update in updates if not disk.stat(update.aside.parent))
         if not (earlier := update._other_edition()):
             return None
-        name = _name_of(earlier)
+        name = update._identity_of(earlier)
         disk.write(update._marker, 0, name, len(name))
         disk.sync(update._marker)
         disk.sync(staging)
@@ -97,18 +105,29 @@ class EditionUpdate:
         return latest if latest and latest.manifest.uri != self._manifest.uri else None
 
     def _may_replace(self, other_edition: LocalCollection | None) -> bool:
-        if not other_edition:
-            return True
-        name = _name_of(other_edition)
-        return read_or_empty_if_damaged(self._disk, self._marker, 0, len(name)) == name
+        return not other_edition or _read_marker(self._disk, self._marker) == self._identity_of(other_edition)
+
+    def _identity_of(self, edition: LocalCollection) -> bytes:
+        staging = self.staging.with_name(staging_folder_name(edition.manifest.uri))
+        return edition_identity(self._disk, staging).encode()
+
+    def record_merge(self) -> None:
+        """Spares later commands from repeating the merge, while nobody comes to `finish` the update."""
+        self._disk.write(self._merged, 0, b"", 0)
+
+    def record_lineage(self) -> None:
+        """Records what this edition replaces, for `edition_identity`. The caller must sync the folder."""
+        lineage = hashlib.sha256(_read_marker(self._disk, self._marker)).digest()[:LINEAGE_BYTES]
+        self._disk.write(self.staging / LINEAGE_FILE, 0, lineage, len(lineage))
+        self._disk.sync(self.staging / LINEAGE_FILE)
 
     def require_replaceable(self, files: Collection[int]) -> None:
         """Raises StoreError unless a swap would leave all that the user has saved and added in the folder."""
         entry = self._disk.stat(self.final)
-        if entry and (entry.kind is EntryKind.OTHER or is_mount_point(self.final)):
+        if entry and (entry.kind is EntryKind.OTHER or contains_mount_point(self.final)):
             raise StoreError(
-                f"{shown(self.final)} is a link or the top folder of a disk, so it cannot be exchanged for a"
-                " new edition; nothing was changed; download that edition to another folder"
+                f"{shown(self.final)} is a link, or has a disk mounted on it or inside it, so it cannot be"
+                " exchanged for a new edition; nothing was changed; download that edition to another folder"
             )
         if not {*inherited_files(self._manifest, self._other_edition())} <= {*files}:
             raise StoreError(
@@ -142,6 +161,7 @@ class EditionUpdate:
             remove_if_empty(disk, root / STAGING_FOLDER)
             remove_if_empty(disk, root)
             disk.sync(root.parent)
+        delete_working_files(disk, self._merged)
         delete_working_files(disk, self._marker)
         disk.sync(self._marker.parent)
         return self.aside if kept else None
@@ -153,9 +173,17 @@ class EditionUpdate:
         new = LocalCollection(self.final, self._manifest, range(len(self._manifest.files)))
         files = {new.path_of(file) for file in new.files}
         duplicates = {self._manifest.files[file][1:]: new.path_of(file) for file in saved_files}
-        folders = {
-            folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)
-        }
+        folders, earlier_folders = _folders_above(files), _folders_above(listed)
+        # An added folder moves in one step. It may be empty, or hold another download and its records.
+        for parts, entry in list(walk_folder_tree(disk, self.aside)):
+            path, new_path = self.aside.joinpath(*parts), self.final.joinpath(*parts)
+            if (
+                entry.kind is EntryKind.FOLDER
+                and not (path in earlier_folders or new_path in folders)
+                and files.isdisjoint([new_path, *new_path.parents])
+                and disk.stat(path)
+            ):
+                self._move_added_file_back(path, parts)
         for parts, entry in reversed(list(walk_folder_tree(disk, self.aside))):
             path, new_path = self.aside.joinpath(*parts), self.final.joinpath(*parts)
             counterpart = disk.stat(new_path)
@@ -205,11 +233,16 @@ def inherited_files(manifest: Manifest, earlier: LocalCollection | None) -> list
     return [index for index, file in enumerate(manifest.files) if file.path in names]
 
 
+def awaits_merge(disk: Disk, staging: Path, number: int) -> bool:
+    """Whether an update has begun, and may not yet have given the user's own files back."""
+    return bool(disk.stat(staging / f"{_MARKER}{number}") and not disk.stat(staging / f"{_MERGED}{number}"))
+
+
 def edition_named_by_marker(disk: Disk, staging: Path) -> str | None:
-    """Returns the name of the staging folder of the edition that a download has begun to replace, if any."""
+    """Returns the identity of the edition that a download has begun to replace, if any."""
     for name in disk.list_folder(staging) if disk.stat(staging) else []:
         if name.startswith(_MARKER):
-            return read_or_empty_if_damaged(disk, staging / name, 0, len(staging.name)).decode("latin-1")
+            return _read_marker(disk, staging / name).decode("latin-1")
     return None
 
 
@@ -220,5 +253,9 @@ def overtaken_error(path: Path) -> StoreError:
     )
 
 
-def _name_of(edition: LocalCollection) -> bytes:
-    return staging_folder_name(edition.manifest.uri).encode()
+def _read_marker(disk: Disk, marker: Path) -> bytes:
+    return read_or_empty_if_damaged(disk, marker, 0, _MAX_MARKER_BYTES)
+
+
+def _folders_above(files: Collection[Path]) -> set[Path]:
+    return {folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)}

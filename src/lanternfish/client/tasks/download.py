@@ -37,7 +37,7 @@ from lanternfish.store import (
     mount_point,
     staging_folder_name,
 )
-from lanternfish.store.place import settle_places_in
+from lanternfish.store.place import edition_saved_as, settle_places_in
 from lanternfish.store.saved import DownloadRecord
 from lanternfish.store.update import edition_named_by_marker
 from lanternfish.swarm.download import Download, disk_job_queue_name
@@ -220,9 +220,31 @@ class DownloadTask(TransferTask):
         return _Claim(destination, mount, staged)
 
     def _edition_to_replace(self) -> str | None:
-        """Earlier releases recorded the edition that an update replaces only in its staging folder."""
-        recorded = self.transfer.replaces_edition
-        return edition_named_by_marker(LOCAL_DISK, self.staging) if recorded is None else recorded
+        """Returns the edition that this update may replace. It runs as a job.
+
+        Earlier releases recorded that only in the staging folder, once the manifest had arrived. Failing
+        that, the edition must be one that this home had asked for before it asked for the update.
+        """
+        request, recorded = self.request, self.transfer.replaces_edition
+        if recorded is not None or not request.replace:
+            return recorded
+        if marked := edition_named_by_marker(LOCAL_DISK, self.staging):
+            return marked
+        saved = edition_saved_as(Path(request.to), request.replace)
+        if not saved or saved.startswith(self.staging.name):
+            return saved
+        for id, transfer in self.client.choices.transfers.items():
+            if id == self.id:
+                break
+            if isinstance(earlier := transfer.request, DownloadRequest) and (earlier.to, saved) == (
+                request.to,
+                staging_folder_name(ShareUri.parse(earlier.link)),
+            ):
+                return saved
+        raise StoreError(
+            "an earlier release did not record which edition this update replaces, so nothing was changed;"
+            " to replace the edition that is there now, use --update again"
+        )
 
     async def _chosen_files(self, manifest: Manifest) -> list[int] | None:
         """Returns the indexes of the files to download, or None for all of them.

@@ -47,7 +47,7 @@ from lanternfish.store import (
 )
 from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import refresh_cached_mtimes
-from lanternfish.store.place import Place
+from lanternfish.store.place import Place, settle_places_in
 from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import disk_job_queue_name
 
@@ -194,6 +194,7 @@ class FixityCheck:
         root = LOCAL_DISK.resolve(path)
         for place in as_spelled_on_disk(path), root:
             Place(LOCAL_DISK, place).settle()
+            settle_places_in(place.parent)
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules

@@ -1,0 +1,216 @@
+"""Tests updates that one release began and another meets, and updates whose surroundings change."""
+
+import contextlib
+
+import pytest
+
+from lab.memory_disk import MemoryDisk
+from lanternfish.store import (
+    LOCAL_DISK,
+    DownloadDestination,
+    StoreError,
+    download_saved_at_path,
+    staging_folder_name,
+    walk_folder_tree,
+)
+from lanternfish.store.place import Place, edition_saved_as, settle_places_in
+from lanternfish.store.saved import STAGING_FORMAT_VERSION, record_saved_files
+from lanternfish.wire.stamps import parse_format_stamp
+from tests.store.rig import contents, linux_only, put
+from tests.store.test_editions import FINAL, KEPT, OUT
+from tests.store.test_place import (
+    NEW,
+    NOTES,
+    ONE,
+    THREE,
+    TWO,
+    filled,
+    first_edition_with_notes,
+    stopped_at_each_step,
+)
+
+WORKING = OUT / ".lanternfish"
+OLD, STAGING = (WORKING / staging_folder_name(edition.manifest.uri) for edition in (ONE, TWO))
+ROOT = KEPT / f"{STAGING.name[:8]}-earlier-1"
+SOME = {name: content for name, content in TWO.files.items() if name != "unwanted"}
+
+
+def update(disk):
+    TWO.get(disk, "maps")
+
+
+def left_by_a_release_without_journals(files):
+    """Yields a disk for each of that release's steps, on which its update was killed just after the step."""
+    for count in range(1, 9 if files else 5):
+        disk = MemoryDisk()
+        first_edition_with_notes(disk)
+        destination, store = filled(TWO, disk, files, replace="maps")
+        destination.close()
+        for folder in KEPT, ROOT, ROOT / ".lanternfish":
+            disk.make_folder(folder)
+        steps = [(disk.rename, FINAL, ROOT / "maps"), (disk.rename, OLD, ROOT / ".lanternfish" / OLD.name)]
+        if files:
+            steps += [(disk.make_folder, FINAL / "pages")]
+            steps += [(disk.rename, STAGING / "draft" / name, FINAL / name) for name in sorted(SOME)]
+        else:
+            steps += [(disk.rename, STAGING / "draft", FINAL)]
+        steps += [(record_saved_files, disk, STAGING, TWO.manifest, store.selected_files)]
+        for step, *arguments in steps[:count]:
+            if step == disk.make_folder:
+                disk.make_folder(FINAL)
+            step(*arguments)
+        yield disk
+
+
+def assert_one_recorded_edition_with_notes(disk):
+    record = download_saved_at_path(FINAL, disk)
+    edition = ONE if record.manifest.uri == ONE.manifest.uri else TWO
+    names = {"/".join(record.manifest.files[file].path) for file in record.files}
+    assert names >= ONE.files.keys()
+    assert disk.contents(FINAL) == {name: edition.files[name] for name in names} | NOTES
+
+
+@pytest.mark.parametrize("files", [None, NEW])
+@pytest.mark.parametrize("following", ["the same update", "another update", "a check"])
+def test_an_update_that_an_earlier_release_left_half_done_is_recovered(files, following):
+    for disk in left_by_a_release_without_journals(files):
+        if following == "the same update":
+            TWO.get(disk, "maps", files)
+            assert disk.contents(FINAL) == (SOME if files else TWO.files) | NOTES
+        elif following == "another update":
+            THREE.get(disk, "maps")
+            assert disk.contents(FINAL) == THREE.files | NOTES
+        else:
+            settle_places_in(OUT, disk)
+            assert_one_recorded_edition_with_notes(disk)
+
+
+def test_an_update_that_an_earlier_release_is_still_running_is_left_alone():
+    disk = next(left_by_a_release_without_journals(None))
+    disk.lock(STAGING / "lock")
+    before = disk.contents(OUT)
+    settle_places_in(OUT, disk)
+    assert disk.contents(OUT) == before
+
+
+def test_a_folder_that_took_the_name_from_a_half_done_update_is_left_alone():
+    disk = next(left_by_a_release_without_journals(None))
+    disk.put(FINAL, {"other": b"another collection"})
+    settle_places_in(OUT, disk)
+    assert disk.contents(FINAL) == {"other": b"another collection"}
+
+
+def stamps(disk):
+    return {
+        parse_format_stamp(content)
+        for name, content in disk.contents(WORKING).items()
+        if name.endswith("/format")
+    }
+
+
+@pytest.mark.parametrize("can_exchange", [True, False])
+def test_earlier_releases_are_kept_out_for_as_long_as_a_swap_is_half_done(can_exchange):
+    for disk in stopped_at_each_step(first_edition_with_notes, update, can_exchange):
+        is_recorded = download_saved_at_path(FINAL, disk) and NOTES.items() <= disk.contents(FINAL).items()
+        assert is_recorded or min(stamps(disk)) > STAGING_FORMAT_VERSION
+        Place(disk, FINAL).settle()
+        assert stamps(disk) == {STAGING_FORMAT_VERSION}
+
+
+def swap_journals(disk):
+    return [WORKING / name for name in disk.list_folder(WORKING) if name.endswith(".swap")]
+
+
+@pytest.mark.parametrize("bad_bytes", [[0], [-1], [0, -1]])
+def test_a_rotten_journal_is_never_taken_for_one_that_was_not_acted_on(bad_bytes):
+    for disk in filter(swap_journals, stopped_at_each_step(first_edition_with_notes, update)):
+        [journal] = swap_journals(disk)
+        for offset in bad_bytes:
+            disk.rot(journal, offset % disk.stat(journal).size)
+        if bad_bytes[1:]:
+            with pytest.raises(StoreError, match="its record is damaged"):
+                update(disk)
+        else:
+            Place(disk, FINAL).settle()
+            assert_one_recorded_edition_with_notes(disk)
+
+
+def test_the_record_names_the_edition_in_the_folder_although_the_replaced_folder_was_emptied():
+    for disk in filter(swap_journals, stopped_at_each_step(ONE.get, update)):
+        for parts, _ in reversed(list(walk_folder_tree(disk, KEPT))):
+            disk.remove(KEPT.joinpath(*parts))
+        Place(disk, FINAL).settle()
+        is_old = download_saved_at_path(FINAL, disk).manifest.uri == ONE.manifest.uri
+        assert disk.contents(FINAL) == (ONE if is_old else TWO).files
+
+
+def test_an_update_is_not_repeated_after_the_earlier_edition_was_brought_back():
+    disk = MemoryDisk()
+    ONE.get(disk)
+    requested = edition_saved_as(OUT, "maps", disk)
+    update(disk)
+    ONE.get(disk, "maps")
+    with pytest.raises(StoreError, match="after this update was requested"):
+        filled(TWO, disk, replace="maps", replaces_edition=requested)
+    assert disk.contents(FINAL) == ONE.files
+
+
+def test_a_download_that_is_fetched_again_does_not_claim_a_folder_that_took_its_name_meanwhile():
+    disk = MemoryDisk()
+    ONE.get(disk)
+    disk.rename(FINAL, OUT / "elsewhere")
+    _, store = filled(ONE, disk)
+    disk.put(FINAL, {"other": b"another collection"})
+    with pytest.raises(StoreError, match="holds other data"):
+        store.verify_and_move_into_place()
+    assert disk.contents(FINAL) == {"other": b"another collection"}
+
+
+def test_an_update_keeps_an_empty_folder_that_the_reader_added():
+    disk = MemoryDisk()
+    ONE.get(disk)
+    disk.make_folder(FINAL / "to sort")
+    update(disk)
+    assert disk.stat(FINAL / "to sort")
+
+
+def test_a_download_inside_another_is_never_torn_by_an_update_of_the_outer_one():
+    inner, before = FINAL / "related", {}
+
+    def nested(disk):
+        ONE.get(disk)
+        destination, store = filled(THREE, disk, out=inner)
+        store.verify_and_move_into_place()
+        destination.close()
+        before.update(disk.contents(inner))
+
+    for disk in stopped_at_each_step(nested, update):
+        assert disk.contents(inner) in ({}, before)
+        Place(disk, FINAL).settle()
+        assert disk.contents(inner) == before
+
+
+@linux_only
+def test_an_update_refuses_a_folder_with_a_disk_mounted_inside(tmp_path, monkeypatch):
+    destination, store = filled(ONE, LOCAL_DISK, out=tmp_path)
+    folder = put(store.verify_and_move_into_place(), NOTES)
+    destination.close()
+    monkeypatch.setattr("lanternfish.store.mounts._listed", lambda: {str(folder / "pages")})
+    with (
+        contextlib.closing(DownloadDestination(TWO.manifest.uri, tmp_path, replace="maps")) as destination,
+        pytest.raises(StoreError, match="mounted on it or inside it"),
+    ):
+        destination.open_piece_store(TWO.manifest)
+    assert contents(folder) == ONE.files | NOTES
+
+
+@pytest.mark.xfail(strict=True, reason="without an atomic exchange, two renames are needed")
+def test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_exchange():
+    for disk in stopped_at_each_step(ONE.get, update, can_exchange=False):
+        assert disk.stat(FINAL)
+
+
+@pytest.mark.xfail(strict=True, reason="added files move into the new edition after the exchange")
+def test_a_killed_update_leaves_added_files_in_the_folder():
+    for disk in stopped_at_each_step(first_edition_with_notes, update):
+        assert NOTES.items() <= disk.contents(FINAL).items()
