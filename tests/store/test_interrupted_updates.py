@@ -5,6 +5,10 @@ import contextlib
 import pytest
 
 from lab.memory_disk import MemoryDisk
+from lanternfish.client.tasks.verify import FixityCheck
+from lanternfish.library.library import Library
+from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.runtime import Home
 from lanternfish.store import (
     LOCAL_DISK,
     DownloadDestination,
@@ -83,6 +87,27 @@ def test_an_update_that_an_earlier_release_left_half_done_is_recovered(files, fo
         else:
             settle_places_in(OUT, disk)
             assert_one_recorded_edition_with_notes(disk)
+
+
+def test_an_update_recovers_itself_if_the_folder_was_busy_when_it_started():
+    disk = next(left_by_a_release_without_journals(NEW))
+    with Place(disk, FINAL).locked():
+        destination = DownloadDestination(
+            TWO.manifest.uri, OUT, disk=disk, replace="maps", replaces_edition=OLD.name
+        )
+    destination.open_piece_store(TWO.manifest, NEW).verify_and_move_into_place()
+    assert disk.contents(FINAL) == SOME | NOTES
+
+
+def test_verify_recovers_an_update_that_an_earlier_release_left_half_done(tmp_path):
+    destination, store = filled(ONE, LOCAL_DISK, out=tmp_path)
+    folder = put(store.verify_and_move_into_place(), NOTES)
+    destination.close()
+    filled(TWO, LOCAL_DISK, out=tmp_path, replace="maps")[0].close()
+    (root := tmp_path / ROOT.relative_to(OUT)).mkdir(parents=True)
+    folder.rename(root / "maps")
+    check = FixityCheck(Library(Home(tmp_path / "home")), folder, FixityCheckOptions())
+    assert check.verify_and_log()["intact"] and contents(folder) == ONE.files | NOTES
 
 
 def test_an_update_that_an_earlier_release_is_still_running_is_left_alone():

@@ -51,6 +51,7 @@ from lanternfish.store.source import (
     read_or_empty_if_damaged,
     require_disk_present,
 )
+from lanternfish.store.unjournaled import recover_unjournaled_update, unjournaled_updates
 from lanternfish.store.update import EditionUpdate, inherited_files, overtaken_error
 
 # Errors to ignore when syncing a destination's ancestor folders, which may be unreadable, read-only or on a
@@ -172,6 +173,8 @@ class DownloadDestination:
                     raise
         self._place = Place(disk, join_manifest_path(self.directory, manifest.name))
         with self._place.locked():
+            for _, update in unjournaled_updates(disk, self._staging.parent, [self._staging.name]):
+                recover_unjournaled_update(disk, manifest, update)
             return self._open(manifest, files, self._place)
 
     def _open(self, manifest: Manifest, files: Collection[int] | None, place: Place) -> PieceStore:

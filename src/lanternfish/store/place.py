@@ -208,6 +208,7 @@ def settle_places_in(folder: Path, disk: Disk = LOCAL_DISK) -> None:
     with contextlib.suppress(OSError):
         for manifest, update in unjournaled_updates(disk, parent, names):
             with contextlib.suppress(OSError, StoreError), Place(disk, update.final).locked():
+                disk.lock(update.staging / "lock")()  # This raises if the update is still running.
                 recover_unjournaled_update(disk, manifest, update)
 
 

@@ -4,7 +4,6 @@ Such a release kept no journal. It moved the earlier edition to the `replaced` f
 records, and then it gave the new files their names, one by one if it had fetched only some.
 """
 
-import contextlib
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -29,10 +28,9 @@ _ASIDE_NAME = re.compile("([0-9a-f]{8})-earlier-([0-9]+)")
 def unjournaled_updates(
     disk: Disk, working_folder: Path, names: Sequence[str]
 ) -> Iterator[tuple[Manifest, EditionUpdate]]:
-    """Yields each update that has moved an edition aside and stopped. `names` lists the working folder."""
-    replaced = (
-        disk.list_folder(working_folder / REPLACED_FILES_FOLDER) if REPLACED_FILES_FOLDER in names else []
-    )
+    """Yields each update that has moved an edition aside and stopped, from the staging folders `names`."""
+    entry = disk.stat(folder := working_folder / REPLACED_FILES_FOLDER)
+    replaced = disk.list_folder(folder) if entry and entry.kind is EntryKind.FOLDER else []
     for found in filter(None, map(_ASIDE_NAME.fullmatch, replaced)):
         for staging in (working_folder / name for name in names if name.startswith(found[1])):
             if awaits_merge(disk, staging, int(found[2])) and (
@@ -44,24 +42,22 @@ def unjournaled_updates(
 
 
 def recover_unjournaled_update(disk: Disk, manifest: Manifest, update: EditionUpdate) -> None:
-    """Leaves one edition in the folder, with the user's own files. The destination's lock must be held.
+    """Leaves one edition in the folder, with the user's own files.
 
-    Raises BlockingIOError if the update is still running.
+    The destination's lock must be held, and the update must no longer be running.
     """
-    with contextlib.ExitStack() as locks:
-        locks.callback(disk.lock(update.staging / "lock"))
-        require_supported_staging_format(disk, update.staging)
-        if not (awaits_merge(disk, update.staging, update.number) and disk.stat(update.aside)):
-            return
-        if not disk.stat(update.final):
-            if disk.stat(update.staging / "draft") and not disk.stat(update.staging / "saved"):
-                _undo(disk, update)
-            return
-        if not download_saved_at_path(update.final, disk):
-            _record_arrivals(disk, manifest, update)
-        if (saved := download_saved_at_path(update.final, disk)) and saved.manifest.uri == manifest.uri:
-            update.merge(saved.files)
-            update.record_merge()
+    require_supported_staging_format(disk, update.staging)
+    if not (awaits_merge(disk, update.staging, update.number) and disk.stat(update.aside)):
+        return
+    if not disk.stat(update.final):
+        if disk.stat(update.staging / "draft") and not disk.stat(update.staging / "saved"):
+            _undo(disk, update)
+        return
+    if not download_saved_at_path(update.final, disk):
+        _record_arrivals(disk, manifest, update)
+    if (saved := download_saved_at_path(update.final, disk)) and saved.manifest.uri == manifest.uri:
+        update.merge(saved.files)
+        update.record_merge()
 
 
 def _undo(disk: Disk, update: EditionUpdate) -> None:
