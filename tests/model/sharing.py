@@ -399,7 +399,7 @@ class Sharing(Scene):
 
     def _is_served(self, link: Link) -> bool:
         seeding = self._seeding(link.uri)
-        if not (seeding and seeding.findable and seeding._complete):
+        if not (seeding and seeding.findable and seeding.is_complete):
             return False
         try:
             return all(map(seeding._piece_reader._source.read_piece, range(seeding.manifest.piece_count)))
