@@ -368,7 +368,10 @@ def killed_update_hides_saved_copy():
 )
 def killed_update_strands_added_files():
     """Nobody finishes what a killed update had begun."""
-    return [around(Place, "_recover", lambda _, place: place._delete(place._swap_journal))]
+    return [
+        around(Place, "_recover", lambda _, place: place._delete(place._swap_journal)),
+        patch("lanternfish.store.place.unjournaled_updates", lambda *_: ()),
+    ]
 
 
 @bug(
