@@ -32,6 +32,9 @@ class Paced:
     def on_app_limited(self):
         pass
 
+    def expect_rate(self, rate):
+        pass
+
     def set_receiver_rate_limit(self, rate):
         self.max_rate = rate
 

@@ -130,6 +130,12 @@ class BacklogCongestionController:
         self._max_rate = max(MIN_ESTIMATED_CELLS_PER_S, rate)
         self._update_pacing()
 
+    def expect_rate(self, rate: float) -> None:
+        # Without a queue, the estimate is only a lower bound on what the path can carry.
+        if not self._queued_run and rate > self.rate:
+            self.rate = rate
+            self._update_pacing()
+
     def on_acknowledged(self, samples: Sequence[DeliverySample], rtt: float, now: float) -> None:
         self._rtt = rtt
         for sample in samples:

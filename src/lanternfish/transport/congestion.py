@@ -39,5 +39,8 @@ class CongestionController(Protocol):
     def set_receiver_rate_limit(self, rate: float) -> None:
         """Sets the receiver's rate limit in cells per second, which may be infinite."""
 
+    def expect_rate(self, rate: float) -> None:
+        """Records that the sender's own uplink can now supply this many cells per second."""
+
     def on_acknowledged(self, samples: Sequence[DeliverySample], rtt: float, now: float) -> None:
         """Processes new samples, given in the order sent. `rtt` is the last sample's round-trip time."""

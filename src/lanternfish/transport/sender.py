@@ -160,6 +160,11 @@ class Sender:
         """Estimates how many acknowledgements are overdue, from the cells in flight for over a round trip."""
         return self._flight.count_sent_before(now - self.rtt) / max(self._spacing, UNCONGESTED_SPACING)
 
+    def expect_rate(self, rate: float) -> None:
+        """Lets the sender try this many cells per second at once, unless its path is known to be slower."""
+        self._controller.expect_rate(rate)
+        self._plan_feedback()
+
     def notify_data_ready(self, now: float) -> None:
         """Tells the sender that new data is available, so that it wakes as soon as pacing allows."""
         if not self._closed:

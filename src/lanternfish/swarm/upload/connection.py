@@ -59,6 +59,7 @@ class UploadConnection:
         self.token = hello.token
         self.circuit = established.circuit
         self.sent_chunks = 0
+        self.is_failing = False  # Whether acknowledgements were overdue at the seeder's last review.
         self.asked_at = self._opened_at = self._counted_at = now
         self._served_at = now  # When a chunk was last taken for sending.
         self._counted = 0  # The value of `sent_chunks` when the rate was last reported.
@@ -124,6 +125,15 @@ class UploadConnection:
 
     def missed_acks(self, now: float) -> float:
         return self._sender.missed_acks(now)
+
+    @property
+    def newly_sent_chunks(self) -> int:
+        """The chunks sent since the rate was last reported."""
+        return self.sent_chunks - self._counted
+
+    def expect_rate(self, rate: float, now: float) -> None:
+        self._sender.expect_rate(rate)
+        self._sender.notify_data_ready(now)
 
     def waited_for_uplink(self) -> bool:
         """Whether the seeder's uplink is this connection's bottleneck.

@@ -55,6 +55,8 @@ TOLERATED_MISSED_ACKS = 1.2
 TOLERATED_MISSED_ACKS_PER_LOSS = 10
 # One further missing acknowledgement multiplies the connection's weight by this factor.
 MISSED_ACK_WEIGHT_FACTOR = 0.02
+# With this many further ones missing, the downloader's other connections take over the connection's rate.
+FAILING_AFTER_MISSED_ACKS = 0.5
 
 # The seeder's uplink counts as full above this utilisation. Below it, connections wait for the uplink only by
 # chance.
@@ -77,6 +79,7 @@ class Seeder:
         self._connections: dict[UploadConnection, Seeding] = {}  # Oldest first, each with its collection.
         self._replacements = TokenBucket(1)
         self._uplink_check_at = 0.0
+        self._is_uplink_full = False
         self._sent_bytes = 0  # The uplink's total of bytes sent, when its utilisation was last checked.
         self._timer = host.timer(self._review)
 
@@ -129,7 +132,7 @@ class Seeder:
             connection.report_rate(now)
         if now >= self._uplink_check_at:
             sent, self._sent_bytes = self._uplink.sent_bytes - self._sent_bytes, self._uplink.sent_bytes
-            full = sent > FULL_UPLINK_FRACTION * self._uplink.rate * (
+            self._is_uplink_full = sent > FULL_UPLINK_FRACTION * self._uplink.rate * (
                 now - self._uplink_check_at + UPLINK_CHECK_INTERVAL_S
             )
             self._uplink_check_at = now + UPLINK_CHECK_INTERVAL_S
@@ -142,7 +145,7 @@ class Seeder:
                 connection.token for connection in self._connections if connection.waited_for_uplink()
             )
             for connection in self._connections:
-                if full and 2 * waited[connection.token] > established[connection.token]:
+                if self._is_uplink_full and 2 * waited[connection.token] > established[connection.token]:
                     connection.report_uplink_full(now)
         if self._connections:
             self._timer.set(now + UPLOAD_REVIEW_INTERVAL_S)
@@ -153,7 +156,10 @@ class Seeder:
         for connection in self._connections:
             by_token.setdefault(connection.token, []).append(connection)
         for connections in by_token.values():
+            were_sound = [each for each in connections if not each.is_failing]
             weights = _relative_weights(connections, now)
+            if self._is_uplink_full and any(each.is_failing for each in were_sound):
+                _pass_on_rate(connections, now)
             total = sum(
                 relative_weight
                 for connection, relative_weight in zip(connections, weights, strict=True)
@@ -161,6 +167,17 @@ class Seeder:
             )
             for connection, relative_weight in zip(connections, weights, strict=True):
                 connection.circuit.weight = relative_weight / max(relative_weight, total)
+
+
+def _pass_on_rate(connections: list[UploadConnection], now: float) -> None:
+    """Offers a downloader's whole share of a full uplink to those of its connections that still work.
+
+    They have had no chance to measure a higher rate, and would need several round trips to find it.
+    """
+    rate = sum(each.newly_sent_chunks for each in connections) / UPLOAD_REVIEW_INTERVAL_S
+    heirs = [each for each in connections if each.has_pending_requests and not each.is_failing]
+    for heir in heirs:
+        heir.expect_rate(rate / len(heirs), now)
 
 
 def _relative_weights(connections: list[UploadConnection], now: float) -> list[float]:
@@ -178,6 +195,7 @@ def _relative_weights(connections: list[UploadConnection], now: float) -> list[f
             else min(1, connection.delivery_fraction / good) ** DELIVERY_WEIGHT_EXPONENT
         )
         missed = max(0, connection.missed_acks(now) - tolerated)
+        connection.is_failing = missed >= FAILING_AFTER_MISSED_ACKS
         weights.append(
             max(MIN_CONNECTION_WEIGHT, relative_weight) * math.pow(MISSED_ACK_WEIGHT_FACTOR, min(1, missed))
         )
