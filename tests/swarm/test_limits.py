@@ -2,6 +2,8 @@
 
 from lab import MBIT, Weather
 from lab.world import OUT, Original, World
+from lanternfish.directory import Side
+from lanternfish.directory.client.lanes import MAX_SECRET_DELAY_S
 from lanternfish.store import DownloadDestination
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
@@ -29,6 +31,21 @@ def test_the_upload_limit_holds_in_every_second_for_all_downloaders_together():
         sent.append(seeder.up.bytes - before)
     assert max(sent) <= LIMIT
     assert sum(sent[-10:]) > 0.9 * 10 * LIMIT
+
+
+def test_the_upload_limit_holds_in_every_second_whichever_lanes_delay_the_cells():
+    world, seeder = seeded()
+    lanes = seeder.node.circuit_manager(Side.SEED).paths.lanes_in_use(world.sim.now)
+    for (_, lane), delay in zip(lanes, (MAX_SECRET_DELAY_S, 0, 0), strict=True):
+        lane.delay = delay
+    seeder.node.set_rate_limits(upload=LIMIT, download=None)
+    world.downloader(ATLAS)
+    world.downloader(DIARY)
+    totals = []
+    for _ in range(100 * SECONDS):
+        world.sim.run(0.01)
+        totals.append(seeder.up.bytes)
+    assert 0.95 * LIMIT < max(end - start for start, end in zip(totals, totals[100:], strict=False)) <= LIMIT
 
 
 def test_the_download_limit_holds_for_all_downloads_together():

@@ -177,7 +177,7 @@ class SealedLink(Link):
             self._on_control(kind, cell[_BODY_AT:], now)
 
     def transmit(self, head: int, body: bytes, now: float) -> None:
-        self._uplink.sent_cells += 1
+        self._uplink.count_departure(now)
         if head != _PONG:
             if not self._unanswered:
                 self._unanswered_since = now

@@ -55,6 +55,8 @@ MIN_SEND_BATCH_INTERVAL_S = 0.002
 # up the remaining bandwidth. journal/pauses.md measures the benefit and the cost.
 RELAY_CATCH_UP_S = 0.002
 
+UPLOAD_LIMIT_WINDOW_S = 1.0  # A user's upload limit holds over every interval of this length.
+
 # After sending this many cells, the uplink yields so that the event loop can read its socket.
 CELLS_PER_TURN = 192
 
@@ -194,9 +196,8 @@ class Uplink:
 
     def __init__(self, host: Host, estimator: UplinkEstimator, *, at_relay: bool = False) -> None:
         self.estimator = estimator
-        # The total of cells sent. Links increment this count when a cell actually leaves, after any delay
-        # that its lane adds.
-        self.sent_cells = 0
+        self.sent_cells = 0  # The total of cells that have left, after any delay that their lanes add.
+        self.held_until = -math.inf  # Until this time, another cell would exceed the user's upload limit.
         self.queued = 0  # The number of cells in all flow queues together.
         self.utilisation = 0.0  # The fraction of the shaper's rate that was used recently.
         self._host = host
@@ -220,6 +221,7 @@ class Uplink:
         self._backlog_marks: deque[float] = deque(maxlen=FAIR_RATE_AVERAGING_UPDATES + 1)
         self._backlog_pace = math.inf
         self._stats_timer = host.timer(self._update_stats)
+        self._departures = self._new_departure_window()
         self._saved_rate = int.from_bytes(host.load_saved_value(SAVED_UPLINK_RATE_KEY) or b"")
         if self._saved_rate and estimator.ceiling is None:
             estimator.resume_from_saved_rate(self._saved_rate)
@@ -235,6 +237,7 @@ class Uplink:
     @ceiling.setter
     def ceiling(self, ceiling: float | None) -> None:
         self.estimator.set_ceiling(ceiling)
+        self._departures = self._new_departure_window()
 
     @property
     def sent_bytes(self) -> int:
@@ -244,6 +247,19 @@ class Uplink:
     def backlog_s(self) -> float:
         """The seconds that it will take to send all the queued cells."""
         return self.queued * CELL_WIRE_BYTES / self.rate
+
+    def count_departure(self, now: float) -> None:
+        """Records that a cell is leaving, and holds back the next if the upload limit has been reached.
+
+        The shaper alone cannot keep a user's limit in every second. Lanes delay cells by different times
+        after shaping, so cells bunch up whenever traffic moves to a lane with a shorter delay.
+        """
+        self.sent_cells += 1
+        if (departures := self._departures) is not None:
+            departures.append(now)
+            if len(departures) == departures.maxlen and departures[0] + UPLOAD_LIMIT_WINDOW_S > now:
+                self.held_until = departures[0] + UPLOAD_LIMIT_WINDOW_S
+                self._free_at = max(self._free_at, self.held_until)
 
     def fair_rate(self, now: float) -> float:
         """Returns the rate that one more bulk circuit would get by max-min fairness, in cells per second."""
@@ -274,6 +290,12 @@ class Uplink:
         self._most_queued = MAX_QUEUED_CELLS * self._host.room
         while self.queued > self._most_queued:
             self._shed()
+
+    def _new_departure_window(self) -> deque[float] | None:
+        """Returns room for the departure times of one window's cells. Relays have no lanes, and need none."""
+        if self._at_relay or not self.ceiling or self.ceiling == math.inf:
+            return None
+        return deque(maxlen=max(1, int(self.ceiling * UPLOAD_LIMIT_WINDOW_S / CELL_WIRE_BYTES)))
 
     def _enqueue(self, flow_queue: FlowQueue, head: int, body: bytes, now: float) -> None:
         cells = flow_queue._cells
@@ -346,7 +368,7 @@ class Uplink:
             if self._handshakes:
                 self._host.outbox.append(self._handshakes.popleft())
                 self._free_at = max(self._free_at, now - self.estimator.burst_s) + self.estimator.spacing
-                self.sent_cells += 1
+                self.count_departure(now)
                 self._quiet_lead = max(0, self._quiet_lead - 1)
                 continue
             tag, _, flow_queue = heapq.heappop(heap)

@@ -147,7 +147,7 @@ class CircuitManager:
             return None
         delayed = self._delayed_links.pop(path[0].id, None)
         if delayed is None or delayed.link is not link or delayed.delay != delay:
-            delayed = DelayedLink(self._host, link, delay)
+            delayed = DelayedLink(self._host, link, self.links.uplink, delay)
         self._delayed_links[path[0].id] = delayed
         evict_oldest_entries(self._delayed_links, MAX_DELAYED_LINKS)
         return delayed

@@ -5,12 +5,13 @@ added in each direction. Delaying only incoming cells would be simpler, but a pe
 times, by sending an introduction along one lane and timing the circuit that arrives along another.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from lanternfish.host import Host
-from lanternfish.link import CellKind, FlowQueue, Link
+from lanternfish.link import CellKind, FlowQueue, Link, Uplink
 from lanternfish.link.uplink import CellAwaitingLink
 
 # The most cells that are held in each direction, which allows 700 Mbit/s at the longest delay. Further cells
@@ -21,9 +22,13 @@ HeadT = TypeVar("HeadT")
 
 
 class _FixedDelayQueue(Generic[HeadT]):
-    """Holds each cell for a fixed time, and then delivers the cells in their original order."""
+    """Holds each cell for a fixed time, and then delivers the cells in their original order.
 
-    def __init__(self, host: Host, delay: float) -> None:
+    No cell is delivered before the time that `held_until` returns.
+    """
+
+    def __init__(self, host: Host, delay: float, held_until: Callable[[], float] = lambda: -math.inf) -> None:
+        self._held_until = held_until
         self._host = host
         self._delay = delay
         self._cells: deque[tuple[float, Callable[[HeadT, bytes, float], None], HeadT, bytes]] = deque()
@@ -41,20 +46,20 @@ class _FixedDelayQueue(Generic[HeadT]):
 
     def _deliver_due(self, now: float) -> None:
         cells = self._cells
-        while cells and cells[0][0] <= now:
+        while cells and cells[0][0] <= now and self._held_until() <= now:
             _, deliver, head, body = cells.popleft()
             deliver(head, body, now)
         if cells:
-            self._timer.set(cells[0][0])
+            self._timer.set(max(cells[0][0], self._held_until()))
 
 
 class DelayedLink:
     """Wraps the link to a guard, and delays the cells of the circuits that use the wrapper."""
 
-    def __init__(self, host: Host, link: Link, delay: float) -> None:
+    def __init__(self, host: Host, link: Link, uplink: Uplink, delay: float) -> None:
         self.link = link
         self.delay = delay  # The delay added to a round trip, in seconds.
-        self._outward: _FixedDelayQueue[int] = _FixedDelayQueue(host, delay / 2)
+        self._outward: _FixedDelayQueue[int] = _FixedDelayQueue(host, delay / 2, lambda: uplink.held_until)
         self._inward: _FixedDelayQueue[CellKind] = _FixedDelayQueue(host, delay / 2)
 
     @property
