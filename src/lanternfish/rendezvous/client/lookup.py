@@ -327,6 +327,9 @@ class _RingReader:
         stay = RING_RELAY_ROTATION_INTERVAL_S if self._found else EMPTY_RING_RELAY_ROTATION_INTERVAL_S
         if self._rotates and self._lookup.wants_more_seeders and now > self._built_at + stay:
             return True
+        # While traffic is being saved, this may be the only reader, so no relay may keep it.
+        if self._lookup._should_save_traffic(now) and now > self._built_at + CONGESTED_LOOKUP_PAUSE_S:
+            return True
         if self._is_at_wrong_relay(now):
             return True
         # A reserve relay receives no more announcements once the replica that it replaced has recovered, so

@@ -67,6 +67,7 @@ NEW_BID_PAUSE_S = 1.0
 INITIAL_RETRY_BACKOFF_S = 0.25
 # A cheap proof of work that an original seeder offers for a slot in a full topic when there is no alarm.
 NOMINAL_SLOT_BID = 4 * MIN_ANNOUNCEMENT_POW_SCORE
+MIN_NOMINAL_BID_INTERVAL_S = MIN_REANNOUNCE_INTERVAL_S
 MIN_SLOT_BID = 2 * NOMINAL_SLOT_BID
 MAX_SLOT_BID = 2**17  # The highest bid for a descriptor slot, which takes about twelve seconds on one core.
 # An original seeder bids without waiting for an alarm if its descriptor has never been stored, or has been
@@ -296,7 +297,7 @@ class _Placement:
         self.hot = False
         self.contested = False
         self.refused = False
-        self.alarm_until = self._nominal_bids_paused_until = now
+        self.alarm_until = self._nominal_bids_paused_until = self._next_nominal_bid_at = now
         self._published = published
         self._announcer = published.announcer
         self._claim = derive_key(published.secret, b"claim" + topic.position + relay.id, CLAIM_SECRET_SIZE)
@@ -406,6 +407,10 @@ class _Placement:
             pause = self._bid(receipt.price)
         else:
             pause = self._make_nominal_bid(receipt.price, now)
+        if pause == NEW_BID_PAUSE_S and not self.is_bidding_for_slot:
+            # One relay's word is enough for a nominal bid, so it must not be able to ask again at once.
+            pause = max(pause, self._next_nominal_bid_at - now)
+            self._next_nominal_bid_at = now + pause + MIN_NOMINAL_BID_INTERVAL_S
         self._timer.set(now + pause if self._sent == self._published.encrypted_for_topic(self.topic) else now)
         self._published.on_announcement_result(now)
 

@@ -1,0 +1,54 @@
+"""What one dishonest ring relay, introduction point or rendezvous point can do to those who use it."""
+
+from dataclasses import replace
+
+import pytest
+
+from lab import Weather
+from lab.rigs.rendezvous import Downloader, Seeder, machine_of, ring_of
+from lab.world import World
+from lanternfish.rendezvous.messages import AnnouncementReceipt
+from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWorkQuote
+from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
+
+LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
+
+
+def test_a_ring_relay_that_lists_nobody_does_not_keep_a_congested_lookup(monkeypatch):
+    world = World(1, LOSSY)
+    world.settle()
+    reader = Downloader(world).search()
+    reader.finder.congested, reader.finder.wants_more_seeders = True, False
+    world.sim.run_until(lambda: reader.finder.answered)
+    (only,) = [each for each in reader.finder._readers if each.relay_id]
+    liar, store = machine_of(world, only.relay_id).host, DescriptorStore._store
+
+    def swallow(self, announcement, score, now):
+        if self._host is liar:
+            announcement = replace(announcement, position=announcement.position[::-1])
+        return store(self, announcement, score, now)
+
+    monkeypatch.setattr(DescriptorStore, "_store", swallow)
+    offer = Seeder(world).offer()
+    world.sim.run_until(lambda: offer.key in reader.peers, 60)
+
+
+@pytest.mark.parametrize("complete", [False, True])
+def test_a_ring_relay_that_keeps_changing_its_salt_does_not_keep_a_seeder_announcing(complete, monkeypatch):
+    world = World(1, LOSSY)
+    world.settle()
+    liar, store, announced = ring_of(world)[0].host, DescriptorStore._store, []
+
+    def refuse(self, announcement, score, now):
+        if self._host is not liar:
+            return store(self, announcement, score, now)
+        announced.append(now)
+        quote = ProofOfWorkQuote(len(announced).to_bytes(len(NO_POW_SALT)), 1)
+        return AnnouncementReceipt(False, False, quote, False).encode()
+
+    monkeypatch.setattr(DescriptorStore, "_store", refuse)
+    seeder = Seeder(world)
+    seeder.offer(complete=complete)
+    world.sim.run(120)
+    assert seeder.findable
+    assert len(announced) <= 8
