@@ -1,18 +1,26 @@
-# A download was sometimes slow to recover from a guard's death
+# A download was sometimes slow to recover when its guards died or were choked
 
-**How it showed.** `tests/swarm/download/test_trouble.py` missed its limit on 4 seeds of 120, which is all that it
-allows, and one of them was among the first twenty.
+**How it showed.** `tests/swarm/download/test_trouble.py` missed its limit for a guard's death on 4 or 5 seeds of 120,
+where it allows 4. With two choked guards, seed 14 missed, and the test's earlier form required all of the first twenty.
 
-**Cause.** In a network of twelve relays, the dead guard is often the seeder's middle relay too, so up to six of seven
-connections die. Replacing them takes about 2.7 s, of which up to 0.3 s was spent waiting for the next review. In other
-misses, the seeder's uplink estimate overshoots and is then halved.
+**Cause.** In a network of twelve relays, a failed guard is often the seeder's middle relay too, so up to six of seven
+connections die. Replacing them takes about 2.7 s, of which up to 0.3 s was spent waiting for the next review. Meanwhile
+the survivor needed three round trips to raise its rate, because the seeder's full uplink had never let it measure more
+than a sixth of the total. In seed 14, the seeder rebuilt its broken introduction circuits along the same choked lanes.
+It then answered introductions along them too, because a lane that has lost its circuits looks like the emptiest one.
 
 **Fix.** A connection that falls silent is reviewed at once, and the invitations that went over it are repeated through
-the introduction points. The uplink estimate is unchanged, so a seed in about a hundred can still miss a limit.
+the introduction points. A seeder with a full uplink offers a failing connection's rate to the same downloader's other
+connections, which take it unless their paths show a queue. A lane whose introduction circuit breaks is suspect until it
+passes a test, so the circuit is rebuilt along another lane, and it moves to a free lane 30 s later. A seeder does not
+answer along a lane where a build has stalled, if it has another. A seed in a few hundred can still miss a limit.
 
-**Test.** `tests/swarm/download/test_connection_pool.py` and `tests/swarm/download/test_trouble.py`.
+**Test.** `tests/swarm/download/test_connection_pool.py`, `tests/swarm/upload/test_failover.py`,
+`tests/rendezvous/service/test_lane_tester.py` and `tests/swarm/download/test_trouble.py`.
 
-**Cost.** None was measured.
+**Cost.** A surviving connection may exceed its path's rate for one round trip. A broken introduction circuit costs two
+more circuits, and shares a lane with another for 30 s. An introduction point that breaks it sees a second middle relay,
+as any downloader can.
 
 **Failed attempts.** Four spare circuits in place of two made 6 seeds of 240 miss, where 1 had. Suspecting connections
-after a shorter silence changed nothing.
+after a shorter silence changed nothing. Avoiding stalled lanes did not cure seed 14 by itself.

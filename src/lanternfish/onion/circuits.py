@@ -56,6 +56,8 @@ class CircuitManager:
         # For each open circuit, the time at which it opened and the value of `_turnover` at that time.
         self._open: dict[Circuit, tuple[float, float]] = {}
         self._delayed_links: dict[bytes, DelayedLink] = {}  # Keyed by the guard's id.
+        # By first hop, the builds that have started since a circuit last opened there, with their times.
+        self._unanswered_builds: dict[bytes, dict[Circuit, float]] = {}
         self.links = links
         links.on_unknown_circuit = UnknownCircuitResponder(links).answer_with_destroy
 
@@ -100,10 +102,16 @@ class CircuitManager:
             delayed_link=self._delayed_link_for(link, path),
         )
         self.budget.spend(now)
+        self._unanswered_builds.setdefault(path[0].id, {})[circuit] = now
         self.circuits_per_relay.update(relay.id for relay in self._counted_hops(path))
         return circuit
 
+    def stalled_first_hops(self, since: float) -> list[bytes]:
+        """Returns the first hops where a build has waited since this time, and no circuit has opened."""
+        return [id for id, builds in self._unanswered_builds.items() if next(iter(builds.values())) <= since]
+
     def on_circuit_opened(self, circuit: Circuit, now: float) -> None:
+        self._unanswered_builds.pop(circuit.path[0].id, None)
         self._open[circuit] = now, self._turnover
         self.paths.on_circuit_opened(circuit.path, now)
         self.budget.on_circuit_opened(circuit.path[0].id, now)
@@ -113,6 +121,9 @@ class CircuitManager:
         self.paths.on_rate_measured(circuit.path, rate, now)
 
     def on_circuit_ended(self, circuit: Circuit, why: CloseReason | None, now: float) -> None:
+        builds = self._unanswered_builds.get(circuit.path[0].id, {})
+        if builds.pop(circuit, None) is not None and not builds:
+            del self._unanswered_builds[circuit.path[0].id]
         opened_at, turnover_then = self._open.pop(circuit, (now, 0))
         if why is None and now > opened_at + SHORT_LIVED_CIRCUIT_S:
             part = 1 / (1 + len(self._open))

@@ -13,6 +13,7 @@ from lanternfish.host import no_op_callback
 from lanternfish.onion import CloseReason
 from lanternfish.relay.admission import CircuitRefusal
 from lanternfish.rendezvous.service import announcer
+from lanternfish.rendezvous.service.intro_circuits import SHARED_LANE_TOLERATED_S
 
 
 def seeded(seed: int):
@@ -96,3 +97,36 @@ def test_new_connections_avoid_a_lane_whose_middle_has_become_slow():
         circuits.paths.path_to_rendezvous(slow, sim.now, circuits.circuits_per_relay)[1].id != slow.id
         for _ in range(20)
     )
+
+
+def test_a_seeder_does_not_answer_along_a_lane_where_a_build_has_stalled():
+    world, seeder, _ = seeded(1)
+    circuits, sim = seeder.circuits, world.sim
+    stalled, *others = circuits.paths.refresh_guards(sim.now)
+    circuits.circuits_per_relay.update({guard.id: 20 for guard in others})
+    path = circuits.paths.path_from_guard(stalled, sim.now)
+    machine_of(world, path[1].id).pause()
+    circuits.build(
+        path, b"", sim.now, on_open=no_op_callback, on_cell=no_op_callback, on_close=no_op_callback
+    )
+    assert seeder.listener._path_to(path[2], sim.now)[0] == stalled
+    sim.run(1.5)
+    assert seeder.listener._path_to(path[2], sim.now)[0] in others
+
+
+def test_a_broken_introduction_circuit_returns_to_its_lane_only_after_a_while():
+    def lanes() -> set[bytes]:
+        return {member.circuit.path[0].id for member in members if member.circuit}
+
+    for seed in range(1, 20):  # In so small a network, the three circuits often share a relay.
+        world, _, offer = seeded(seed)
+        members = offer._intro_circuits._members
+        if len({relay.id for member in members for relay in member.circuit.path}) == 9:
+            break
+    assert len(before := lanes()) == 3
+    members[0].circuit.abort(CloseReason.DESTROYED, world.sim.now)
+    world.sim.run_until(lambda: members[0].is_open, 5)
+    assert len(lanes()) == 2
+    world.sim.run(SHARED_LANE_TOLERATED_S + 5)
+    assert lanes() == before
+    assert all(member.is_open for member in members)

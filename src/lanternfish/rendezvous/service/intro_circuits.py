@@ -34,6 +34,9 @@ NO_PATH_BACKOFF_S = 5.0
 # The minimum time between builds of one introduction circuit, so that a relay that closes each circuit
 # immediately cannot cause a tight loop.
 MIN_REBUILD_INTERVAL_S = 1.0
+# A circuit that broke, and was rebuilt on another circuit's lane, looks for a free lane after this long.
+# By then, its old lane has passed a test or has been replaced by a backup.
+SHARED_LANE_TOLERATED_S = 30.0
 
 
 class IntroCircuitSet:
@@ -128,8 +131,10 @@ class _OwnIntroCircuit:
         # The introduction point has confirmed that it registered the current circuit.
         self._confirmed = False
         self._failures = 0  # Consecutive failures at the current introduction point.
+        self._is_displaced = False  # Whether the circuit may have left its lane because of a failure.
         self._built_at = now
         self._timer = owner._host.timer(self._build, now)
+        self._spread_timer = owner._host.timer(self._move_to_free_lane)
 
     @property
     def is_open(self) -> bool:
@@ -142,6 +147,7 @@ class _OwnIntroCircuit:
 
     def close(self, now: float) -> None:
         self._timer.cancel()
+        self._spread_timer.cancel()
         if self.circuit is not None:
             self.circuit.close(now)
             self.circuit = None
@@ -188,10 +194,20 @@ class _OwnIntroCircuit:
         owner = self._owner
         self._confirmed = True
         self._failures = 0
+        if self._is_displaced:
+            self._is_displaced = False
+            self._spread_timer.set(now + SHARED_LANE_TOLERATED_S)
         owner.times_became_reachable += not any(
             member.is_open for member in owner._members if member is not self
         )
         owner._on_change(owner, now)
+
+    def _move_to_free_lane(self, now: float) -> None:
+        """Rebuilds the circuit if it shares its lane, so that one relay's failure does not break both."""
+        others = [each.circuit for each in self._owner._members if each is not self and each.is_open]
+        if self.circuit and any(other and other.path[0] == self.circuit.path[0] for other in others):
+            self.close(now)
+            self._timer.set(now)
 
     def _receive(self, command: int, payload: bytes, now: float) -> None:
         reader = Reader(payload)
@@ -212,5 +228,9 @@ class _OwnIntroCircuit:
             self._failures = MAX_ATTEMPTS_PER_INTRO_POINT
         elif why is not CloseReason.GUARD_LOST:
             self._failures += 1
+        if self.circuit.has_opened and len(self.circuit.path) > 1:
+            # The lane may be failing, so the circuit is rebuilt along another while this one is tested.
+            self._owner._circuits.paths.on_failure_beyond_guard(self.circuit.path[0], now)
+            self._is_displaced = True
         self.circuit = None
         self._timer.set(max(now, self._built_at + MIN_REBUILD_INTERVAL_S))

@@ -1,5 +1,6 @@
 """Offers a seeder's collections on the network, and answers the introductions that arrive for them."""
 
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -33,6 +34,9 @@ MAX_INTRO_CIRCUIT_SETS = 4
 REPLAY_CACHE_INTRODUCTIONS = 32_768
 # While this many circuits to rendezvous points are being built, further introductions are ignored.
 MAX_PENDING_JOINS = 1024
+# A lane on which a build has waited this long, while no other circuit has opened, counts as carrying this
+# many more circuits. A choked lane would otherwise look like the emptiest, because its circuits have closed.
+STALLED_LANE_AFTER_S, STALLED_LANE_PENALTY_CIRCUITS = 1.4, 1000
 
 AdmitCallback = Callable[[bytes, float], bytes | None]
 
@@ -188,9 +192,11 @@ class SeederListener:
     def _path_to(self, rendezvous_point: Relay, now: float) -> tuple[Relay, ...] | None:
         if self._public:
             return (rendezvous_point,)
-        return self._circuits.paths.path_to_rendezvous(
-            rendezvous_point, now, self._circuits.circuits_per_relay
+        stalled = self._circuits.stalled_first_hops(since=now - STALLED_LANE_AFTER_S)
+        busy = self._circuits.circuits_per_relay + Counter(
+            dict.fromkeys(stalled, STALLED_LANE_PENALTY_CIRCUITS)
         )
+        return self._circuits.paths.path_to_rendezvous(rendezvous_point, now, busy)
 
     def _joined(self, join: RendezvousJoin, connection: Connection | None, now: float) -> None:
         offer = self._joins.pop(join)
