@@ -2,6 +2,8 @@
 
 import bz2
 import json
+import subprocess
+import sys
 import tracemalloc
 
 import bagit
@@ -68,6 +70,9 @@ def test_names_and_subjects_are_limited_over_the_whole_catalogue(monkeypatch):
         {"bagit.txt": DECLARATION.format("\n bz2").encode()},
         {"bagit.txt": (DECLARATION.format("UTF-8") + DECLARATION.format("zlib")).encode()},
         {"bag-info.txt": bytes(5 << 20)},
+        {"bagit.txt": (DECLARATION.format("UTF-8") + "\u0100\n" * 100_000).encode()},
+        {"manifest-md5.txt": b"\n" * 1_000_000},
+        {"fetch.txt": b"\n" * 1_000_000},
         {"manifest-md5.txt": b"0 " + b"a/" * 100_000},
         {"manifest-md5.txt": b"".join(b"0 %d\n" % n for n in range(10_000))},
         {"tagmanifest-md5.txt": "0 a\u2028".encode() * 1500},
@@ -88,6 +93,31 @@ def test_a_bag_in_any_usual_character_set_is_valid(tmp_path, encoding):
     listing = "0cc175b9c0f1b6a831c399e269772661  data/caf\xe9\n"
     files = {"bagit.txt": DECLARATION.format(encoding).encode(), "manifest-md5.txt": listing.encode(encoding)}
     bags.validate_bag(put(tmp_path / "gift", files | {"data/caf\xe9": b"a"}))
+
+
+@pytest.mark.parametrize("ending", ["\n\n", "\r\r\n"])
+def test_a_large_bag_may_have_blank_lines_and_long_urls(tmp_path, monkeypatch, ending):
+    monkeypatch.setattr(bags, "MAX_SPARE_BAG_LINES", 1)
+    names = [f"data/{n}" for n in range(20)]
+    lists = {
+        "bagit.txt": DECLARATION.format("UTF-8"),
+        "manifest-md5.txt": "".join(f"0cc175b9c0f1b6a831c399e269772661  {name}{ending}" for name in names),
+        "fetch.txt": "".join(f"https://example.org/?signature={'s' * 900} 1 {name}\n" for name in names),
+    }
+    files = {name: text.encode() for name, text in lists.items()} | dict.fromkeys(names, b"a")
+    bags.validate_bag(put(tmp_path / "gift", files))
+
+
+def test_a_description_with_a_million_blank_lines_is_read():
+    # A regular expression holds the interpreter's lock, so only another process can be stopped in time. This
+    # takes a fraction of a second, and would take hours if the time grew with the square of the length.
+    program = (
+        "from lanternfish.archive import bags\n"
+        "text = b'Title: Sea' + b'\\n' * 1_000_000 + b' songs\\r\\n\\r\\nDate: 1920'\n"
+        "about = bags.read_bag_metadata(lambda name, limit: text if name == bags.BAG_INFO_FILE else b'')\n"
+        "assert (about.title, about.date) == ('Sea songs', '1920')"
+    )
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
 
 
 def test_the_users_of_a_stored_edition_share_one_copy(tmp_path):

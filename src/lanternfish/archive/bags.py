@@ -36,7 +36,8 @@ from lanternfish.store.selection import FileSelection, join_truncated
 BAGIT_DECLARATION_FILE = "bagit.txt"
 BAG_INFO_FILE = "bag-info.txt"
 MAX_BAG_INFO_BYTES = 1 << 20  # A `bag-info.txt` larger than this many bytes describes nothing.
-MAX_TAG_FILE_BYTES = 4 << 20  # A bag with a larger `bag-info.txt` or `bagit.txt` is refused.
+MAX_TAG_FILE_BYTES = 4 << 20  # A bag with a larger `bag-info.txt` is refused.
+MAX_DECLARATION_BYTES = 64 << 10  # A bag with a larger `bagit.txt` is refused. A proper one has two lines.
 # The `bagit` library holds a bag's lists in memory, and its time grows with the square of a line's length. So
 # a bag is refused if a list has a longer line than this, or is far longer than the bag's own files explain.
 MAX_BAG_LINE_CHARACTERS = 8192
@@ -116,18 +117,22 @@ def _as_invalid_bag(path: Path) -> contextlib.AbstractContextManager[None]:
 def _check_tag_files(path: Path) -> None:
     """Raises ValueError unless the files that describe a bag can be parsed in modest time and memory."""
     for file in (path / name for name in (BAGIT_DECLARATION_FILE, BAG_INFO_FILE, "package-info.txt")):
-        if file.is_file() and file.stat().st_size > MAX_TAG_FILE_BYTES:
-            raise ValueError(f"{file.name} is larger than {MAX_TAG_FILE_BYTES:,} bytes")
+        most_bytes = MAX_DECLARATION_BYTES if file.name == BAGIT_DECLARATION_FILE else MAX_TAG_FILE_BYTES
+        if file.is_file() and file.stat().st_size > most_bytes:
+            raise ValueError(f"{file.name} is larger than {most_bytes:,} bytes")
     encoding = _declared_encoding((path / BAGIT_DECLARATION_FILE).read_bytes())
     lengths = [len("/".join(parts)) for parts, _ in walk_folder_tree(LOCAL_DISK, path)]
     most_lines = len(lengths) + MAX_SPARE_BAG_LINES
     listed: set[str] = set()  # The library keeps the names from all the lists in one table.
     for file in [*_lists(path, "manifest"), *_lists(path, "tagmanifest"), *path.glob("fetch.txt")]:
         room = 3 * sum(lengths) + most_lines * MAX_CHECKSUM_CHARACTERS  # Escaping may triple a name.
-        for number, line in enumerate(_lines(file, encoding)):
-            name = "".join(line.split(None, 2 if file.name == "fetch.txt" else 1)[-1:]).strip().lstrip("*")
+        number, has_urls = 0, file.name == "fetch.txt"
+        for line in _lines(file, encoding):
+            name = "".join(line.split(None, 2 if has_urls else 1)[-1:]).strip().lstrip("*")
             listed.add(name)
-            room -= len(line)
+            number += bool(name)  # Some tools leave a blank line after each entry.
+            # A signed URL can be long, and the library keeps none in memory.
+            room -= len(name if has_urls and name else line)
             if len(line) > MAX_BAG_LINE_CHARACTERS or room < 0 or max(number, len(listed) // 2) > most_lines:
                 raise ValueError(f"{file.name} lists far more than the bag holds")
             if os.path.normpath(name).split(os.sep)[0] == os.pardir:
@@ -185,9 +190,9 @@ def read_bag_metadata(read: Callable[[str, int], bytes]) -> DublinCore:
         text = content.decode(_declared_encoding(read(BAGIT_DECLARATION_FILE, MAX_BAG_INFO_BYTES)), "replace")
     except (ValueError, OSError):
         text = content.decode(errors="replace")
-    lines = re.split(
-        r"[\r\n]+(?![ \t\r\n])", text.removeprefix("\N{BYTE ORDER MARK}")
-    )  # An indented line continues the previous tag.
+    # An indented line continues the previous tag. The pattern matches one character, because one that matched
+    # a run of line breaks would take time that grows with the square of the run's length.
+    lines = re.split(r"[\r\n](?![ \t\r\n])", text.removeprefix("\N{BYTE ORDER MARK}"))
     tags = (line.partition(":") for line in lines)
     return DublinCore.from_labels((label, " ".join(value.split())) for label, _, value in tags)
 
