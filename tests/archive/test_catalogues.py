@@ -242,6 +242,17 @@ def test_a_mirror_follows_editions_and_stands_in_for_the_publisher(world):
     world.sim.run_until(lambda: reader.saved_at, 90)
 
 
+def test_a_mirror_starts_tasks_for_few_collections_at_a_time_and_reaches_them_all(world, monkeypatch):
+    monkeypatch.setattr("lanternfish.client.tasks.mirror.MAX_QUEUED_MIRROR_DOWNLOADS", 2, raising=False)
+    boxes = [Original.make(f"box {n}", [n + 1]) for n in range(4)]
+    world.seeder(*boxes)
+    Person(world).announce(*signed(100, listing(*LOST, *boxes)))
+    mirror = Person(world).mirror()
+    world.sim.run_until(lambda: len(mirror.role.started) == len(LOST), 90)
+    assert [box.uri in mirror.role._keepers for box in boxes] == [True, True, False, False]
+    world.sim.run_until(lambda: all(map(mirror.has, boxes)), 300)
+
+
 def test_a_mirror_with_a_limit_keeps_one_edition_of_the_catalogue_and_counts_it(world):
     publisher, mirror = Person(world), Person(world).mirror(limit=100_000)
     for number in 1, 2, 3:
@@ -304,6 +315,22 @@ def test_a_publisher_cannot_pass_off_junk_or_bulk_as_an_edition(world, monkeypat
     reader = Person(world).subscribe()
     world.sim.run_until(lambda: reader.machine.reported("failed"), 60)
     assert reader.subscriptions.get(URI).catalogue is None
+
+
+def test_an_edition_of_many_empty_files_is_refused_before_any_is_made(world):
+    disk = MemoryDisk()
+    disk.put(HOME / "litter", {f"{n}/empty": b"" for n in range(300)} | {"one": b"1"})
+    litter = SharedPath.open(HOME / "litter", disk=disk)
+    Person(world).announce(SignedEditionPointer.sign(SECRET, 100, litter.manifest.uri), litter)
+    reader = Person(world).subscribe()
+    world.sim.run_until(lambda: reader.machine.reported("failed"), 60)
+    assert "not a catalogue" in reader.role.refusal
+    assert not reader.disk.contents(HOME)
+
+
+def test_the_largest_editions_manifest_is_accepted():
+    largest = signing.InMemoryEditionSource(bytes(documents.MAX_CATALOGUE_BYTES))
+    assert largest.manifest.uri.manifest_size <= documents.MAX_EDITION_MANIFEST_BYTES
 
 
 def test_a_new_edition_is_made_only_by_a_change_and_outranks_the_last_whatever_the_clock_says():

@@ -18,6 +18,9 @@ from lanternfish.wire import Malformed
 CATALOGUE_FILE_NAME = "catalogue.json"
 # The largest catalogue, in bytes. That fits about 40,000 collections with a short description of each.
 MAX_CATALOGUE_BYTES = 16 << 20
+# An edition is one file, whose manifest has about 200 bytes. One with a larger manifest is not fetched, since
+# empty files and folders would take memory and disk space without counting towards its size.
+MAX_EDITION_MANIFEST_BYTES = 512
 # The most bytes that lists of file names may take in a whole catalogue, and for one collection. The names are
 # included only so that users can search for files.
 MAX_FILE_NAMES_BYTES = 8 << 20

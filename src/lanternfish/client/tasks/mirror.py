@@ -7,6 +7,7 @@ seeded.
 
 import contextlib
 import math
+from collections import deque
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from pathlib import Path
@@ -45,6 +46,9 @@ if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
 MAX_CONCURRENT_MIRROR_DOWNLOADS = 3
+# The most tasks that wait for their first slot. Further collections wait without a task, since one takes
+# 4 kB, and a stranger's catalogue can list 150,000 collections.
+MAX_QUEUED_MIRROR_DOWNLOADS = 2000
 # A download that receives nothing for this long yields its slot to a waiting download.
 MIRROR_STALL_TIMEOUT_S = 60.0
 MIRROR_REVIEW_INTERVAL_S = 5.0
@@ -96,6 +100,9 @@ class CatalogueMirror:
         self._unchecked: set[ShareUri] = set()
         self._items: dict[ShareUri, CatalogueEntry] = {}
         self._wanted: dict[ShareUri, None] = {}
+        # The wanted collections that have no task yet, and those whose task has never had a slot.
+        self._without_keeper: deque[ShareUri] = deque()
+        self._before_first_turn: dict[ShareUri, None] = {}
         self._copies = MirrorFolder(disk, folder, uri, limit=limit)
         self._editions = MirrorEditionDeduplicator(disk, folder, uri)
         self._curator = (
@@ -146,10 +153,15 @@ class CatalogueMirror:
         self._keepers.cancel_all_except(self._wanted)
         self._sizes = {uri: size for uri, size in self._sizes.items() if uri in self._wanted}
         self.places = {uri: path for uri, path in self.places.items() if uri in self._wanted}
-        for uri in self._wanted:
-            if uri not in self._keepers:
-                self._keepers.spawn(uri, self._keep_copy(uri))
+        self._before_first_turn = {uri: None for uri in self._before_first_turn if uri in self._wanted}
+        self._without_keeper = deque(uri for uri in self._wanted if uri not in self._keepers)
+        self._start_keepers()
         self._news.notify()
+
+    def _start_keepers(self) -> None:
+        while self._without_keeper and len(self._before_first_turn) < MAX_QUEUED_MIRROR_DOWNLOADS:
+            self._before_first_turn[uri := self._without_keeper.popleft()] = None
+            self._keepers.spawn(uri, self._keep_copy(uri))
 
     def _edition(self) -> tuple[int, Catalogue] | None:
         """Returns the version and contents of the latest edition that has been downloaded, or None.
@@ -174,11 +186,9 @@ class CatalogueMirror:
 
         self.title = catalogue.title[:MAX_TITLE_CHARS]
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
-        self.links = frozenset(map(str, self._items))
-        self.skipped = {
-            str(uri): item.name for uri, item in self._items.items() if self._is_private(str(uri))
-        }
-        self._items = {uri: item for uri, item in self._items.items() if str(uri) not in self.skipped}
+        self.links = frozenset(item.link for item in self._items.values())
+        self.skipped = {item.link: item.name for item in self._items.values() if self._is_private(item.link)}
+        self._items = {uri: item for uri, item in self._items.items() if item.link not in self.skipped}
         if self._curator:
             reserved = self._subscriber.edition_bytes or len(catalogue.encode())
             self._curator.set_candidate_collections(self._items, reserved=reserved)
@@ -238,6 +248,8 @@ class CatalogueMirror:
         with contextlib.ExitStack() as seeding:
             with await self._slots.acquire():
                 self.started.add(uri)
+                self._before_first_turn.pop(uri, None)
+                self._start_keepers()
                 # The curator has reserved only the size that the catalogue states, so a larger collection is
                 # refused.
                 largest = self._items[uri].bytes if self._curator else math.inf

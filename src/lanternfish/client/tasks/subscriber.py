@@ -11,7 +11,12 @@ from functools import partial
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.archive.catalogue import CATALOGUE_FILE_NAME, MAX_CATALOGUE_BYTES, Catalogue
+from lanternfish.archive.catalogue import (
+    CATALOGUE_FILE_NAME,
+    MAX_CATALOGUE_BYTES,
+    MAX_EDITION_MANIFEST_BYTES,
+    Catalogue,
+)
 from lanternfish.archive.edition_cache import EditionCache
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, format_version_date
 from lanternfish.client.events import Event, OutdatedEditionOffered, TaskFailed, WaitingEvent
@@ -159,6 +164,8 @@ class CatalogueSubscriber:
         claim = partial(self._cache.open_destination, uri)
         while True:
             try:
+                if uri.manifest_size > MAX_EDITION_MANIFEST_BYTES:
+                    raise Malformed("the edition lists more than one file")
                 with await AwaitableDownload.open_destination_and_start(
                     self._user, uri, claim, CATALOGUE_JOB_QUEUE, seed=self._seed, public=self._public
                 ) as fetching:
