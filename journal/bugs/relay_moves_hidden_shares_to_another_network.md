@@ -12,10 +12,16 @@ or a Python program, that names another network is refused. A relay or a directo
 leaves the user's file alone. Two files name the same network if the directories that they share are a majority of both,
 as after one replacement. The home then keeps its own file, so a series of such files cannot move it either.
 
-**Test.** `test_no_command_takes_a_user_to_another_network`, `test_a_relay_moves_its_own_home_to_another_network_but_not_a_users`
+The first fix left two gaps, in which `doctor --network` still moved a home. A Python program never saved its network, so
+its home had none to keep. It now saves it as a command does. And any command replaced a damaged file. Now only the daemon
+does, or `join --leave-network`, which used to fail on such a file.
+
+**Test.** `test_a_home_that_only_a_program_has_used_keeps_its_network`,
+`test_only_the_daemon_replaces_a_damaged_network_file`, `test_no_command_takes_a_user_to_another_network`, `test_a_relay_moves_its_own_home_to_another_network_but_not_a_users`
 and `tests/runtime/test_network_file.py`.
 
 **Cost.** Trying out another network needs another home. A script that names the newest file after two replacements of a
-directory is refused, until it leaves out `--network` or the home joins again.
+directory is refused, until it leaves out `--network` or the home joins again. So is one that names a file in which most
+directories have new addresses.
 
 **Failed attempts.** None.

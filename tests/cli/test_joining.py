@@ -128,3 +128,21 @@ def test_a_relay_moves_its_own_home_to_another_network_but_not_a_users(archivist
     ours = remembered_after_relay(reader)
     assert remembered_after_relay(archivist, "--network", other_network) == ours
     assert remembered_after_relay(reader, "--network", other_network) == other_network.read_text()
+
+
+def test_a_home_that_only_a_program_has_used_keeps_its_network(reader, network_file, other_network):
+    Lanternfish(reader.home, network_file).close()
+    reader.run("doctor", "--patience", 1, "--network", other_network)
+    assert (reader.home / "network.toml").read_text() == network_file.read_text()
+    with pytest.raises(Refused, match="another network"):
+        Lanternfish(reader.home, other_network).close()
+
+
+def test_only_the_daemon_replaces_a_damaged_network_file(archivist, network_file, other_network):
+    archivist.offer("notes", {"a": b"private"})
+    archivist.close()
+    (path := archivist.home / "network.toml").write_bytes(b"\0")
+    archivist.run("doctor", "--patience", 1, "--network", other_network)
+    assert path.read_bytes() == b"\0"
+    archivist.daemon()
+    archivist.wait_for(lambda: path.read_text() == network_file.read_text())

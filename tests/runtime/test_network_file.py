@@ -2,10 +2,18 @@
 
 import pytest
 
+from lanternfish.archive.invitation import Invitation
 from lanternfish.directory import Network
 from lanternfish.directory.keys import public_key_text
+from lanternfish.library.joining import join_by_invitation
+from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
-from lanternfish.runtime.network_file import NETWORK_FILE_NAME, network_for_user, remember_network
+from lanternfish.runtime.network_file import (
+    NETWORK_FILE_NAME,
+    load_network_file,
+    network_for_user,
+    remember_network,
+)
 
 
 def network(members, testing=True):
@@ -31,7 +39,19 @@ def test_a_file_without_a_common_majority_names_another_network(home, other):
         network_for_user(home, other)
 
 
-def test_a_damaged_file_is_replaced_by_the_one_that_is_named(home):
+def test_a_damaged_file_is_replaced_only_on_purpose(home):
     (home.path / NETWORK_FILE_NAME).write_bytes(b"\0")
     assert network_for_user(home, named := network([4])) == named
-    assert remember_network(home, named)
+    assert not remember_network(home, named)
+    with pytest.raises(Refused, match=r"damaged.*daemon --network"):
+        load_network_file(home)
+    assert remember_network(home, named, repair=True) and load_network_file(home) == named
+
+
+def test_an_invitation_replaces_a_damaged_file_if_the_user_leaves_its_network(home):
+    (home.path / NETWORK_FILE_NAME).write_bytes(b"\0")
+    invitation = Invitation.create("Driftwood", network([4]), {})
+    with pytest.raises(Refused, match="damaged"):
+        join_by_invitation(Library(home), invitation)
+    join_by_invitation(Library(home), invitation, leave=True)
+    assert load_network_file(home) == network([4])

@@ -23,6 +23,7 @@ from lanternfish.runtime.network_file import (
     load_network_file,
     network_for_user,
     reaches_by_ipv4,
+    remember_network,
     require_network,
 )
 
@@ -63,6 +64,8 @@ class Lanternfish:
             join_by_invitation(library, open_invitation(invitation), named)
         joined = named or require_network(load_network_file(library.home))
         library.home.write_format_version()
+        with contextlib.suppress(OSError):  # On a full disk, the next start tries again.
+            remember_network(library.home, joined)
         with contextlib.ExitStack() as undo:
             udp = undo.enter_context(contextlib.closing(UdpSockets(None, None)))
             self._driver = driver = undo.enter_context(

@@ -115,7 +115,8 @@ class NodeProcess(contextlib.ExitStack):
         self.driver.run(node)
 
     def _remember_network(self) -> None:
-        if self._network and not remember_network(self._common.home, self._network):
+        is_daemon = self._command == "daemon"
+        if self._network and not remember_network(self._common.home, self._network, repair=is_daemon):
             log.warning("This home's user keeps its own network file, so give --network at every start.")
 
     def schedule_shutdown(self, now: float) -> None:

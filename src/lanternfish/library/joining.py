@@ -17,7 +17,7 @@ from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library, add_subscription
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.network_file import NETWORK_FILE_NAME, load_network_file
+from lanternfish.runtime.network_file import NETWORK_FILE_NAME, load_network_file, remembered_network
 
 OTHER_NETWORK_MESSAGE = (
     "This invitation is to another network than the one that you have joined, so nothing was changed."
@@ -52,7 +52,7 @@ def join_by_invitation(
     written, before = False, None
     try:
         with errors_as_refusals(), library.database.transaction() as draft:
-            current = load_network_file(home)
+            current = remembered_network(home) if leave else load_network_file(home)
             if {current, running_on} - {None, network} and not leave:
                 raise Refused(OTHER_NETWORK_MESSAGE)
             for uri in invitation.catalogues:

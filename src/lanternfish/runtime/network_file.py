@@ -32,7 +32,7 @@ def network_for_user(home: Home, named: Network) -> Network:
     A file from before or after the replacement of a directory names the same network. The home then keeps to
     its own file, from which the signed lists lead to the present directories.
     """
-    if not (own := _remembered_network(home)):
+    if not (own := remembered_network(home)):
         return named
     shared = len({*own.authorities} & {*named.authorities})
     if own.testing != named.testing or shared < max(own.majority_size, named.majority_size):
@@ -43,18 +43,23 @@ def network_for_user(home: Home, named: Network) -> Network:
     return own
 
 
-def remember_network(home: Home, network: Network) -> bool:
-    """Saves a network file in the home, and returns True, unless that would move a user to it. Blocks."""
-    if (own := _remembered_network(home)) == network:
+def remember_network(home: Home, network: Network, *, repair: bool = False) -> bool:
+    """Saves a network file in the home, and returns True, unless that could move a user to it. Blocks.
+
+    A user's damaged file may have named another network, so it is replaced only if `repair` is set. The
+    daemon sets it, because the daemon has been told to take the home's shares to `network` in any case.
+    """
+    if (own := remembered_network(home)) == network:
         return True
-    if own and home.has_had_a_user():
+    is_kept = own or (not repair and (home.path / NETWORK_FILE_NAME).exists())
+    if is_kept and home.has_had_a_user():
         return False
     home.write_file_atomically(NETWORK_FILE_NAME, network.to_toml())
     return True
 
 
-def _remembered_network(home: Home) -> Network | None:
-    """Returns the home's own network, or None if its file is absent, or damaged and so may be replaced."""
+def remembered_network(home: Home) -> Network | None:
+    """Returns the home's own network, or None if its file is absent or damaged."""
     with contextlib.suppress(FileNotFoundError, NotADirectoryError, ValueError):
         return _parse_file(home.path / NETWORK_FILE_NAME)
     return None
@@ -77,6 +82,11 @@ def load_network_file(home: Home, named: Path | None = None) -> Network | None:
             f"Cannot read the network file {describe_os_error(error)}. Name it with --network."
         ) from None
     except ValueError as error:
+        if named is None and path != BUNDLED_NETWORK_FILE_PATH:
+            raise Refused(
+                f"{path} is damaged: {error}. To replace it, run `lanternfish daemon --network FILE` or"
+                " `lanternfish join --leave-network INVITATION`."
+            ) from None
         raise Refused(f"{path}: {error}") from None
 
 
