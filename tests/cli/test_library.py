@@ -6,6 +6,7 @@ import os
 import pytest
 from playwright.sync_api import expect
 
+from lanternfish.daemon.remote import DaemonClient
 from lanternfish.library.choices import ResumeData, Transfer
 from lanternfish.library.database import Database
 from lanternfish.library.requests import DownloadRequest
@@ -114,15 +115,30 @@ def test_settings_are_saved_as_they_are_changed(page, reader):
     assert (node["download_limit"], node["month"]["limit_bytes"]) == (1_000_000, 50_000_000_000)
 
 
-def test_a_switch_does_not_spring_back_while_the_saved_settings_are_read_again(page, reader):
+def open_seeding_switch(page, reader):
     calls = Calls(page)
     visit(page, reader)
     click(page, "Settings")
     expect(switch := page.get_by_label("Share what I download")).not_to_be_checked()
+    return calls, switch
+
+
+def test_a_switch_does_not_spring_back_while_the_saved_settings_are_read_again(page, reader):
+    calls, switch = open_seeding_switch(page, reader)
     calls.hold("settings")
     switch.click()
     expect(page.get_by_text("Your change has been saved")).to_be_visible()
     assert switch.is_checked()
+
+
+def test_a_switch_that_was_turned_on_and_off_again_still_follows_the_daemon(page, reader):
+    calls, switch = open_seeding_switch(page, reader)
+    calls.hold("configure")
+    switch.check()
+    switch.uncheck()
+    DaemonClient(Home(reader.home)).call("configure", seed=True)
+    page.evaluate("dispatchEvent(new Event('focus'))")  # This makes the tab read the settings again.
+    expect(switch).to_be_checked()
 
 
 def test_a_reader_filters_by_the_descriptions_and_sees_what_is_new(page, archivist, reader, holdings):

@@ -105,7 +105,7 @@ def test_a_tab_tells_the_ports_next_holder_nothing_about_what_it_showed(tab, rea
         assert secret not in repr([neighbour.heard, found, addresses])
 
 
-def test_the_browsers_profile_keeps_neither_a_clicked_link_nor_a_token_that_works(
+def test_the_browsers_profile_keeps_no_clicked_link_and_its_history_no_live_token(
     reader, archivist, tmp_path
 ):
     link = archivist.offer("letters", {"first.txt": b"Dear"})

@@ -71,7 +71,7 @@ export function SettingsPage({ node }) {
 // `onChange` receives the new state, and a function to call if the daemon refuses it.
 function Switch({ value, onChange, ...attributes }) {
   const [asked, setAsked] = useState(null);
-  useEffect(() => setAsked((latest) => (latest === value ? null : latest)), [value]);
+  useEffect(() => setAsked((latest) => (latest === value ? null : latest)), [value, asked]);
   function change({ target: { checked } }) {
     setAsked(checked);
     onChange(checked, () => setAsked(null));
