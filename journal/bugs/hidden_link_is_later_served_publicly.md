@@ -3,15 +3,18 @@
 **How it showed.** In `hidden_link_is_later_served_publicly`, a stopped daemon had an unfinished public request for a
 folder. The folder was shared as hidden, and the daemon's next start served the same link publicly.
 
-**Cause.** A command checked the stopped daemon's transfers only if the command itself was public.
+**Cause.** A home's kind was worked out from the transfers that it had at the time, and a command checked the stopped
+daemon's transfers only if the command itself was public.
 
-**Fix.** One function refuses any seeding request whose kind differs from a transfer that the home has stored, in both
-directions, for commands and for the daemon. Running commands are kept apart by locks, as before.
+**Fix.** Public or hidden is stored in the home, as an empty file named `seeds-public` or `seeds-hidden`. Everything that
+seeds takes its role lock first, and is refused there if the home is of the other kind. The first request to seed
+decides. A home from an earlier release takes the kind of the transfers that its daemon has begun, or else of its latest
+links, and is hidden if they differ. Only its owner changes the kind, by renaming the file.
 
-**Test.** `test_a_home_whose_stopped_daemon_has_a_public_request_shares_nothing_as_hidden` in
-`tests/client/test_confirming.py`.
+**Test.** `tests/client/test_public_or_hidden.py`.
 
-**Cost.** A hidden command, including `get --seed`, is refused until the daemon's public transfers have been removed. A
-home with no transfers may still change its kind, on an explicit request.
+**Cost.** A home that has seeded one way refuses the other, even when it has no transfers, until the file is renamed.
+That includes `get --seed` in a public home, and a public command in an upgraded home that has a hidden link.
 
-**Failed attempts.** None.
+**Failed attempts.** Checking the stored transfers in both directions passed the scene. But once the hidden share had
+ended, `--public` served the same link publicly, and a home that was upgraded in the middle of the scene still leaked.

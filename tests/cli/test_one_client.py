@@ -43,6 +43,9 @@ def test_a_repair_and_a_listing_are_the_daemons_work(archivist, reader):
 def test_commands_in_one_home_do_not_mix_public_and_hidden_shares(archivist):
     link = archivist.offer("hidden", {"tape": os.urandom(100)})
     assert "--home" in archivist.refusal("share", "hidden/tape", "--public")
+    # Even a deliberate change of the home's kind waits until the hidden command has ended.
+    (archivist.home / "seeds-hidden").rename(archivist.home / "seeds-public")
+    assert "--home" in archivist.refusal("share", "hidden/tape", "--public")
     archivist.close()
     archivist.start("share", archivist.folder / "hidden/tape", "--public").wait_for("sharing")
     assert "--home" in archivist.refusal("get", link, "--seed", "--to", "copy")

@@ -12,7 +12,7 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import FileSelectionRules
-from tests.library.rig import share, with_whole_paths
+from tests.library.rig import change_kind, share, with_whole_paths
 from tests.store.rig import put
 
 VOICES = {"tape": b"public", "interviews/names.csv": b"private", "interviews/notes": b"public"}
@@ -294,11 +294,11 @@ def test_an_abandoned_request_is_not_signed_over_a_later_edition(owner, voices, 
     assert settle(owner) == {"map"} and "another edition" in owner.call("summary", id="Harbour")["notice"]
 
 
-def test_a_hidden_edition_is_not_served_by_a_public_publication(owner, voices, monkeypatch):
-    # An earlier release allowed a hidden command in a home whose daemon had public transfers.
-    monkeypatch.setattr(Library, "_refuse_to_unmask_daemon", lambda *_: None)
+def test_a_hidden_edition_is_not_served_by_a_public_publication(owner, voices):
     owner.do("publish", paths=[voices], title="Harbour", public=True)
+    change_kind(owner.home, "hidden")
     publish_without_the_daemon(owner, str(put(owner.folder / "maps", {"map": b"map"})))
+    change_kind(owner.home, "public")
     owner.sim.run(20)
     assert all(seeding.closed for seeding in owner.client.user_node._shares)
     assert "hidden" in owner.call("summary", id="Harbour")["error"]

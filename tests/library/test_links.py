@@ -95,11 +95,14 @@ def test_an_exclusion_that_would_break_a_bag_issues_no_link_but_withdraws_the_fi
 def test_a_hidden_link_is_not_served_beside_a_public_one_and_a_withdrawn_one_stays_away(folder, home):
     sharing.offer(folder, home, False)
     (folder / "new").touch()
+    sharing.change_kind(home, "public")
     public = sharing.offer(folder, home, True)
     assert public.earlier == [] and "no longer served" in public.notice
+    sharing.change_kind(home, "hidden")
     assert [one.public for one in sharing.offer(folder, home, False).earlier] == [False]
     daemon = Library(Home(home), for_daemon=True)
     daemon.change_transfer(RemoveTransfer(sharing.share(daemon, folder)[0]))
+    sharing.change_kind(home, "public")
     assert sharing.offer(folder, home, True).earlier == []
 
 

@@ -47,9 +47,8 @@ from lanternfish.library.requests import (
     TransferRequest,
     UnsubscribeFromCatalogue,
     exclusion_rules_by_path,
-    seeder_visibility_of,
 )
-from lanternfish.library.roles import MIXED_PUBLIC_AND_HIDDEN_MESSAGE, SeedingRoleLocks, seeding_roles_of
+from lanternfish.library.roles import SeedingRoleLocks, seeding_roles_of
 from lanternfish.library.validation import (
     absolute_path,
     errors_as_refusals,
@@ -127,7 +126,7 @@ class Library:
     def __init__(self, home: Home, *, for_daemon: bool = False) -> None:
         self.home = home
         self.database = Database(home, for_daemon=for_daemon)
-        self.roles = SeedingRoleLocks(home)
+        self.roles = SeedingRoleLocks(home, self.snapshot_with_daemon_transfers)
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`
         # writes it to the database.
         self.resume_data = dict(self.database.read_snapshot().resume_data) if for_daemon else {}
@@ -190,7 +189,6 @@ class Library:
             stack.callback(
                 self.roles.acquire(*(role for one in validated for role in seeding_roles_of(one.request)))
             )
-            self._refuse_to_unmask_daemon(requests)
             staged = [
                 not isinstance(one.request, DownloadRequest) or has_staging_folder(one.request)
                 for one in validated
@@ -503,23 +501,12 @@ class Library:
             raise review.question.to_refusal_error()
         return review
 
-    def _refuse_to_unmask_daemon(self, requests: Sequence[TransferRequest]) -> None:
-        """Refuses to seed publicly in a home whose daemon has hidden transfers stored, and the reverse.
-
-        A stopped daemon holds no role lock, but what it has stored is served again at its next start.
-        """
-        if not self.database.for_daemon and any(map(seeder_visibility_of, requests)):
-            stored = self.snapshot_with_daemon_transfers()
-            for request in requests:
-                _refuse_to_mix_visibility(request, stored)
-
     # Methods that apply a validated request inside the transaction.
 
     def _add(self, draft: LibrarySnapshot, new: Transfer, staged: bool) -> str:
         request = new.request
         if isinstance(request, PublishCatalogueRequest) and draft.published_edition:
             new = replace(new, follows=draft.published_edition.number)
-        _refuse_to_mix_visibility(request, draft)
         if (id := _same_as(draft, request)) is None:
             id = new_transfer_id(draft.transfers)
             if isinstance(request, DownloadRequest):
@@ -649,13 +636,6 @@ class Library:
 
     def _is_saved(self, id: str) -> bool:
         return bool((resume_data := self.resume_data.get(id)) and resume_data.saved)
-
-
-def _refuse_to_mix_visibility(request: TransferRequest, choices: LibrarySnapshot) -> None:
-    ours = seeder_visibility_of(request)
-    for other in choices.transfers.values() if ours else ():
-        if (theirs := seeder_visibility_of(other.request)) not in (None, ours):
-            raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(theirs))
 
 
 def _without_consent(request: TransferRequest) -> TransferRequest:

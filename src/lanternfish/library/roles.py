@@ -1,6 +1,9 @@
-"""File locks that stop the commands in one home from taking conflicting roles.
+"""Stops the commands in one home from taking conflicting roles.
 
-A home must not seed both publicly and anonymously, and only one command may publish its catalogue.
+Only one command may publish a home's catalogue. A home seeds either publicly or hidden, because a public link
+gives away the address behind every hidden link that the home serves or once served. The first request to seed
+decides which, and leaves an empty file, `seeds-public` or `seeds-hidden`. Its name survives damage to the
+database, and needs no room on a full disk.
 """
 
 import contextlib
@@ -11,6 +14,8 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Literal
 
+from lanternfish import system
+from lanternfish.library.choices import LibrarySnapshot
 from lanternfish.library.requests import (
     PublishCatalogueRequest,
     SeederVisibility,
@@ -23,8 +28,8 @@ from lanternfish.runtime.home import Home
 SeedingRole = SeederVisibility | Literal["catalogue"]
 
 MIXED_PUBLIC_AND_HIDDEN_MESSAGE = (
-    "This home already has {} shares. It cannot have both kinds, because a public share would give away the"
-    " address of a hidden one. Remove those first, or keep the two apart with --home, best on another machine"
+    "This home is for {} shares. It cannot have both kinds, because a public share would give away the"
+    " address of a hidden one, past or present. Keep the two apart with --home, best on another machine"
 )
 
 
@@ -34,11 +39,22 @@ def seeding_roles_of(request: TransferRequest) -> list[SeedingRole]:
     return [*roles, visibility] if visibility else roles
 
 
+def _visibility_so_far(choices: LibrarySnapshot) -> SeederVisibility | None:
+    """Returns how a home has seeded under an earlier release, which left no file to say so."""
+    begun = (one for one in choices.transfers.values() if one.answered or not one.roots)
+    kinds = {seeder_visibility_of(one.request) for one in begun} - {None} or {
+        "public" if path.links[0].public else "hidden" for path in choices.paths.values() if path.links
+    }
+    return "hidden" if "hidden" in kinds else "public" if kinds else None
+
+
 class SeedingRoleLocks:
     """Holds the role locks of one node. Each lock is held while any of the node's transfers claims it."""
 
-    def __init__(self, home: Home) -> None:
+    def __init__(self, home: Home, read_choices: Callable[[], LibrarySnapshot]) -> None:
+        """`read_choices` returns the stored choices, including the transfers of a daemon that is stopped."""
         self._home = home
+        self._read_choices = read_choices
         self._name = os.urandom(4).hex()
         self._claims: Counter[SeedingRole] = Counter()
         self._locks: dict[SeedingRole, contextlib.ExitStack] = {}
@@ -47,7 +63,7 @@ class SeedingRoleLocks:
     def acquire(self, *roles: SeedingRole) -> Callable[[], None]:
         """Claims the roles, and returns a function that releases them.
 
-        Raises Refused if another command holds a conflicting role.
+        Raises Refused if another command holds a conflicting role, or the home is of the other kind.
         """
         with contextlib.ExitStack() as claims:
             for role in roles:
@@ -82,7 +98,7 @@ class SeedingRoleLocks:
             with self._home.lock_role(role):
                 yield
             return
-        other = "hidden" if role == "public" else "public"
+        other: SeederVisibility = "hidden" if role == "public" else "public"
         with self._home.lock_role(f"{role}-{self._name}"):
             try:
                 for path in self._home.ensure_folder("run").glob(f"{other}-*.lock"):
@@ -92,9 +108,23 @@ class SeedingRoleLocks:
                             self._forget(path.stem)
                     except Refused:
                         raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other)) from None
+                self._require_kind_of_home(role, other)
                 yield
             finally:
                 self._forget(f"{role}-{self._name}")
+
+    def _require_kind_of_home(self, wanted: SeederVisibility, other: SeederVisibility) -> None:
+        """Records the home's kind if it has none yet, and raises Refused unless it is the wanted one."""
+        files = {kind: self._home.path / f"seeds-{kind}" for kind in (wanted, other)}
+        if not any(file.exists() for file in files.values()):
+            system.ensure_owner_only_file(files[_visibility_so_far(self._read_choices()) or wanted])
+            system.fsync_path(self._home.path.resolve())
+        if files[other].exists():
+            raise Refused(
+                f"{MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other)}. If it does no harm that this home's"
+                f" address becomes known to anybody with any of its links, remove its {other} transfers and"
+                f" rename {files[other]} to {files[wanted].name}"
+            )
 
     def _forget(self, name: str) -> None:
         with contextlib.suppress(OSError):
