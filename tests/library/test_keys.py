@@ -11,7 +11,7 @@ from lanternfish.library.keys import (
     rotate_working_key,
 )
 from lanternfish.library.library import Library
-from lanternfish.library.requests import BackUpCatalogueKey
+from lanternfish.library.requests import BackUpCatalogueKey, SubscribeToCatalogue
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.runtime import Home, Refused
 from lanternfish.store import LOCAL_DISK
@@ -151,3 +151,15 @@ def test_a_looping_symbolic_link_is_refused(tmp_path):
             rekey(home, path)
     with pytest.raises(Refused):
         back_up_master_key(Library(home), BackUpCatalogueKey(str(loop)))
+
+
+def test_a_key_without_a_fingerprint_is_checked_against_the_catalogues_that_the_home_follows(tmp_path):
+    uri, home = load_or_create_signer(Home(tmp_path / "old")).uri, Home(tmp_path / "new")
+    sound = (tmp_path / "old" / "catalogue.key").read_bytes()
+    put(tmp_path, {"sound": sound, "rotten": (b"1" if sound.startswith(b"0") else b"0") + sound[1:]})
+    with pytest.raises(Refused, match="subscribe"):
+        rekey(home, tmp_path / "rotten")
+    Library(home).change_subscription(SubscribeToCatalogue(str(uri)))
+    with pytest.raises(Refused, match="damaged"):
+        rekey(home, tmp_path / "rotten")
+    assert rekey(home, tmp_path / "sound") == uri

@@ -185,6 +185,14 @@ def rotate_working_key(
     links = [current and str(current.uri), choices.published_edition and choices.published_edition.link]
     if not master_key or {*filter(None, links)} - {str(CatalogueUri.from_secret_key(master_key))}:
         raise Refused(f"{path} is not the master key of this home's catalogue. Name the file that is.")
+    # With neither a fingerprint nor an earlier key to compare it with, only a subscription can vouch for it.
+    is_vouched_for = any(links) or _FINGERPRINT.search(_read_text(path)) or _BACKUP_NAME.fullmatch(path.name)
+    if not (is_vouched_for or str(CatalogueUri.from_secret_key(master_key)) in choices.catalogues):
+        raise Refused(
+            f"{path} has no fingerprint, and is not the key of any catalogue that this home follows. Give"
+            " your catalogue's link to `lanternfish catalogue subscribe` first. If you have, this copy is"
+            " damaged, so use another."
+        )
     known = subscriptions.get(CatalogueUri.from_secret_key(master_key))
     last = max(
         current.generation if current else 0, key_generation_of_version(known.newest.version) if known else 0
