@@ -8,9 +8,9 @@ no list of approved files.
 **Fix.** Such a request may only issue a link that the path has had, or one whose files were all in its earlier links.
 Otherwise it fails, and says to share the folder again.
 
-**Test.** `test_an_old_share_whose_link_must_be_made_again_gives_out_nothing_new` in `tests/library/test_migration.py`.
+**Test.** `test_an_old_share_whose_link_must_be_made_again_gives_out_nothing_new` and
+`test_an_old_request_that_never_issued_a_link_gives_out_nothing` in `tests/library/test_migration.py`.
 
-**Cost.** Such a share is not served until its owner repeats it. An old request that had never issued a link still gives
-out the folder as it is at the upgrade.
+**Cost.** Such a share is not served until its owner repeats it. Nor is an old request that had never issued a link.
 
 **Failed attempts.** None.

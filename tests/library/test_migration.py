@@ -134,3 +134,11 @@ def test_an_old_share_whose_link_must_be_made_again_gives_out_nothing_new(tmp_pa
     library = Library(Home(home), for_daemon=True)
     with pytest.raises(Refused, match="added since") if is_changed else contextlib.nullcontext():
         scan_path(library, "a", library.database.choices.transfers["a"], str(folder))
+
+
+def test_an_old_request_that_never_issued_a_link_gives_out_nothing(tmp_path):
+    folder, home = put(tmp_path / "voices", {"added since": b"private"}), tmp_path / "home"
+    put(home, {"library.json": json.dumps([{"kind": "share", "path": str(folder), "id": "a"}]).encode()})
+    library = Library(Home(home), for_daemon=True)
+    with pytest.raises(Refused, match="added since"):
+        scan_path(library, "a", library.database.choices.transfers["a"], str(folder))

@@ -149,16 +149,12 @@ def _require_nothing_new(
     path: SharedPathRecord | None, earlier: Iterable[SharedPath], found: SharedPath
 ) -> None:
     """Holds an earlier release's request, which has no list of approved files, to what it had given out."""
-    if (
-        path
-        and (path.links or path.past_links)
-        and hashed_record_key(str(found.manifest.uri)) not in path.past_links
-    ):
+    if not (path and hashed_record_key(str(found.manifest.uri)) in path.past_links):
         known = {file for one in earlier for file in one.manifest.files}
         if new := [file.path for file in found.manifest.files if file not in known]:
             raise Refused(
-                f"{shown(found.path)} has changed since an earlier release shared it, so these files were not"
-                f" given out: {_some(new)}. Share or publish it again"
+                f"{shown(found.path)} may have changed since an earlier release was asked to share it, so"
+                f" these files were not given out: {_some(new)}. Share or publish it again"
             )
 
 
