@@ -10,11 +10,16 @@ a newer edition.
 own is known, the publication's links are not served, and a new edition is signed only if its request was confirmed with
 a list of all its files, or waived the question. From then on the home counts as having excluded something.
 
-**Test.** The first two tests in `tests/client/test_other_editions.py`.
+A daemon also asks at each start, before it serves any link of a path that is, contains or lies inside one of its
+collections. While a newer edition is known, a plain share of such a path is not served either, until it is repeated and
+all its files are confirmed.
+
+**Test.** The tests of restored homes and daemons in `tests/client/test_other_editions.py`.
 
 **Cost.** An edition is no longer signed while the network is unreachable. The lookup replaces the one after signing, so
 it adds no time. A thief's edition stops the owner's own seeding of the catalogue's collections until the owner
-publishes again. A restored daemon still serves its old links for the seconds that the lookup takes, and its plain
-shares are not stopped.
+publishes again. After each start, a publisher's collections wait for the lookup, which takes four seconds more than the
+first answer from the ring. A path's record has one more optional field.
 
-**Failed attempts.** None.
+**Failed attempts.** Stopping only the publication's links, once the lookup had ended, still served the withdrawn file
+during the lookup, and for ever through a share of the same folder.

@@ -119,3 +119,41 @@ def test_a_mirror_offers_the_newest_edition_in_its_folder(world, owner, reader, 
     world.sim.run(60)
     reader.stream("update_catalogues", links=[link])
     assert reader.call("catalogues")[0]["title"] == ("Second" if trouble == "restored" else "First")
+
+
+@pytest.mark.parametrize("shared", [".", "interviews", ".."])
+def test_a_restored_daemon_never_serves_what_a_newer_edition_withdrew(owner, voices, shared):
+    path = str(Path(voices, shared).resolve())
+    owner.do("share", path=str(put(owner.folder / "maps", {"sheet": b"sheet"})))
+    id = owner.do("share", path=path)["id"]
+    owner.do("publish", paths=[voices], title="Harbour")
+    backup = back_up(owner)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    restore(owner, backup)
+    for _ in range(300):
+        assert served(owner) <= {"sheet"}
+        owner.sim.run(0.1)
+    assert served(owner) == {"sheet"} and "newer edition" in owner.call("summary", id=id)["error"]
+    text, _ = question(owner, "share", path=path)
+    assert "newer edition" in text and "names.csv" in text
+    confirm(owner, "share", path=path, exclude=["*.csv"])
+    owner.start()
+    assert settle(owner) - {"tape"} == {"sheet", "notes"}
+    owner.do("share", path=path)
+
+
+def test_a_share_does_not_wait_for_a_publication_that_is_paused_while_it_looks(owner, voices):
+    owner.do("share", path=voices)
+    id = owner.do("publish", paths=[voices], title="Harbour")["id"]
+    owner.start()
+    owner.call("pause", id=id)
+    assert "tape" in settle(owner)
+
+
+@pytest.mark.xfail(strict=True, reason="Nothing outside the home records that a share's file was excluded.")
+def test_a_restored_home_without_a_catalogue_does_not_serve_what_it_had_excluded(owner, voices):
+    owner.do("share", path=voices)
+    backup = back_up(owner)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    restore(owner, backup)
+    assert "names.csv" not in settle(owner)

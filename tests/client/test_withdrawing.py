@@ -1,5 +1,6 @@
 """Content that a home gave out and has since excluded is served by none of its transfers."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -107,3 +108,26 @@ def test_an_exclusion_touches_no_other_path(owner, voices, monkeypatch):
         )
     owner.do("share", path=voices, exclude=["*.csv"])
     assert touched and not any(path.is_relative_to(away.parent) for path in touched)
+
+
+def test_a_file_that_has_been_deleted_can_still_be_withdrawn(owner, voices):
+    owner.do("share", path=voices)
+    owner.do("share", path=str(put(owner.folder / "reprints", {"list": b"private"})))
+    Path(voices, "interviews/names.csv").unlink()
+    owner.do("share", path=voices)
+    owner.do("share", path=voices, exclude=[f"{voices}/interviews/names.csv"])
+    assert settle(owner) == {"tape", "notes"}
+
+
+def test_a_first_exclusion_of_a_file_that_has_gone_asks_about_what_has_come(owner, voices):
+    owner.do("share", path=voices)
+    Path(voices, "interviews/names.csv").rename(Path(voices, "2027.txt")).write_bytes(b"one more name")
+    assert "2027.txt" in question(owner, "share", path=voices, exclude=["names.csv"])[0]
+
+
+def test_a_second_copy_that_has_been_redacted_does_not_keep_content_from_being_withdrawn(owner, voices):
+    owner.do("share", path=str(put(Path(voices), {"copy": b"private"})))
+    owner.do("share", path=str(put(owner.folder / "reprints", {"list": b"private"})))
+    os.utime(put(Path(voices), {"copy": b"XXXXXXX"}) / "copy", (1, 1))
+    owner.do("share", path=voices, exclude=["names.csv"])
+    assert "list" not in settle(owner)

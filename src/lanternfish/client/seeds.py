@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from lanternfish.client.task import close_on_exit, user_message_for_error
 from lanternfish.host import ConditionVariable, Semaphore
 from lanternfish.library.choices import ServableLink
+from lanternfish.library.requests import PublishCatalogueRequest
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
@@ -50,6 +51,7 @@ class Seed:
         return bool(self.seeding and self.seeding.findable)
 
     async def _run(self) -> None:
+        await self._client.seeds.wait_for_edition_lookup(self.offer.root)
         while True:
             try:
                 with await self._client.lock_seeding_roles("public" if self.offer.public else "hidden"):
@@ -107,6 +109,10 @@ class SeedManager:
         self._links: dict[str, list[str]] = {}  # The links that are served from each shared path.
         self._offers: Mapping[tuple[str, str], ServableLink] = {}
         self._withdrawn: frozenset[bytes] = frozenset()  # The withdrawn content at the last reconciliation.
+        # Whether this process has asked the ring for a newer edition of the user's catalogue.
+        self.has_looked_up_edition = False
+        self._lookup_news = ConditionVariable(client.host)
+        self._is_publishing = False
         # For each shared path, the signals to notify when one of its seeds changes.
         self.watchers: dict[str, list[ConditionVariable]] = {}
 
@@ -125,11 +131,29 @@ class SeedManager:
         seeds = (self._seeds[root, link] for root in self._roots.get(link, ()))
         return next((seed.shared_path for seed in seeds if seed.shared_path), None)
 
+    async def wait_for_edition_lookup(self, root: str) -> None:
+        """Holds back a published path's links until the publication has looked for a newer edition.
+
+        The home may have been restored from a backup that lacks the newer edition's exclusions.
+        """
+        if not self.has_looked_up_edition and self._client.choices.overlaps_edition(root):
+            await self._lookup_news.wait_until(lambda: self.has_looked_up_edition or not self._is_publishing)
+
+    def note_edition_lookup(self) -> None:
+        """Releases those links. Call this once the seeds have been reconciled with the lookup's result."""
+        self.has_looked_up_edition = True
+        self._lookup_news.notify()
+
     def reconcile_seeds(self, offers: Mapping[tuple[str, str], ServableLink], now: float) -> None:
         if offers is self._offers:
             return
         self._offers = offers
         choices = self._client.choices
+        self._is_publishing = any(
+            isinstance(one.request, PublishCatalogueRequest) and one.answered and not one.paused
+            for one in choices.transfers.values()
+        )
+        self._lookup_news.notify()
         is_changed, self._withdrawn = (
             choices.withdrawn_contents != self._withdrawn,
             choices.withdrawn_contents,

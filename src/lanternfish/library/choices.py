@@ -135,6 +135,8 @@ class SharedPathRecord(StoredRecord, frozen=True):
     given_out: str | None = None
     withdrawn: bytes = b""
     agreed: str | None = None  # A hash of the new files of an approved request that has not issued its link.
+    # The version of the newest edition from elsewhere in spite of which the user has shared this path.
+    shared_despite: int = 0
     # Whether the first release left a link for this path in the hash cache. See `links.early_link`.
     has_early_link: bool = False
     # The new target of a redirected symbolic link, once the exclusions have been copied to that target.
@@ -291,13 +293,27 @@ class LibrarySnapshot:
         return self.editions.get(SINGLE_ROW_KEY)
 
     @property
-    def is_edition_outdated(self) -> bool:
-        """Whether a newer edition of the user's catalogue is known than the last that this home signed."""
+    def outdating_version(self) -> int:
+        """The version of a known edition that is newer than the last that this home signed, or else 0."""
         edition = self.published_edition
         followed = edition and self.catalogues.get(edition.link)
         if not (edition and followed and followed.newest):
-            return False
-        return followed.newest[:EDITION_VERSION_BYTES] > edition.pointer[:EDITION_VERSION_BYTES]
+            return 0
+        newest, own = (one[:EDITION_VERSION_BYTES] for one in (followed.newest, edition.pointer))
+        return int.from_bytes(newest) if newest > own else 0
+
+    @cached_property
+    def _listed_roots(self) -> frozenset[str]:
+        return frozenset(one.root for edition in self.editions.values() for one in edition.listings)
+
+    def overlaps_edition(self, root: str) -> bool:
+        """Whether a path is, contains or lies inside a collection of the last edition."""
+        return root in self._listed_roots or not self._listed_roots.isdisjoint(self.related_paths(root))
+
+    def may_lack_exclusions(self, root: str) -> bool:
+        """Whether an edition that this home did not sign may have withdrawn some of a shared path's files."""
+        path = self.paths.get(hashed_record_key(root), SharedPathRecord())
+        return self.outdating_version > path.shared_despite and self.overlaps_edition(root)
 
     @property
     def current_settings(self) -> Settings:
@@ -484,6 +500,8 @@ class LibrarySnapshot:
         """Returns the reason, in words for the user, why one of a transfer's links is not being served."""
         if (path := self.paths.get(hashed_record_key(root))) is None or path.rules is None or path.doubted:
             return "a record of exclusions has been lost to damage"
+        if self.may_lack_exclusions(root):
+            return "a newer edition of your catalogue, which this home did not sign, may have withdrawn files"
         if any(one.link == link and not one.public for one in path.links):
             return "its link was last given out as a hidden one"
         return "its link has been ended by an exclusion or a removal"
@@ -516,11 +534,11 @@ class LibrarySnapshot:
                 request := transfer.request, ShareRequest | PublishCatalogueRequest
             ):
                 continue
-            if isinstance(request, PublishCatalogueRequest) and self.is_edition_outdated:
+            if isinstance(request, PublishCatalogueRequest) and self.outdating_version:
                 continue  # The newer edition may have withdrawn files that these links have.
             for root, link in self.current_paths_and_links(transfer):
                 path = self.paths.get(hashed_record_key(root))
-                if path is None or path.rules is None or path.doubted:
+                if path is None or path.rules is None or path.doubted or self.may_lack_exclusions(root):
                     continue
                 exclusions = self.effective_rules(root, FileSelectionRules(exclude=path.rules.exclude), id)
                 # A link that was issued for anonymous seeding is never seeded publicly, because its holders

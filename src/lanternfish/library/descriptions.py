@@ -130,7 +130,7 @@ def _unsigned_request(
     number = choices.published_edition.number if choices.published_edition else 0
     for transfer in choices.transfers.values():
         if isinstance(transfer.request, PublishCatalogueRequest) and transfer.follows == number:
-            if request.keep and transfer.has_pending_request and not choices.is_edition_outdated:
+            if request.keep and transfer.has_pending_request and not choices.outdating_version:
                 raise Refused(
                     "The edition that you asked for last has not been signed yet. Let the daemon finish it,"
                     " or remove it."

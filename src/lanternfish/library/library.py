@@ -186,9 +186,8 @@ class Library:
         with errors_as_refusals(), contextlib.ExitStack() as stack:
             validated = [self._validated(request) for request in requests]
             review = self._require_shareable(validated) if any(one.roots for one in validated) else None
-            stack.callback(
-                self.roles.acquire(*(role for one in validated for role in seeding_roles_of(one.request)))
-            )
+            roles = [role for one in validated for role in seeding_roles_of(one.request)]
+            stack.callback(self.roles.acquire(*roles, tentatively=True))
             staged = [
                 not isinstance(one.request, DownloadRequest) or has_staging_folder(one.request)
                 for one in validated
@@ -197,7 +196,10 @@ class Library:
                 ids = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
                 if review:
                     review.record_approval(self, draft, ids)
-                return ids
+            # The request is committed, so it must not fail here. Its task claims the roles again to seed.
+            with contextlib.suppress(OSError, Refused):
+                stack.callback(self.roles.acquire(*roles))
+            return ids
 
     def exclude_files(self, request: ExcludeFiles) -> None:
         """Stores more exclusions for a path. It removes none, and gives out nothing."""
@@ -403,13 +405,21 @@ class Library:
         """Converts typed exclusions into rules for each path. Refuses an exclusion that matches nothing."""
         if not asked.exclude:
             return dict.fromkeys(paths, asked)
+        from lanternfish.library.withdrawals import names_given_out
+
         with errors_as_refusals():
             choices = self.database.read_snapshot()
             remembered = {
                 Path(path): choices.own_exclusion_patterns(str(LOCAL_DISK.resolve(Path(path))))
                 for path in paths
             }
-            patterns = resolve_exclusions([*map(Path, paths)], asked.exclude, cwd=cwd, remembered=remembered)
+            patterns = resolve_exclusions(
+                [*map(Path, paths)],
+                asked.exclude,
+                cwd=cwd,
+                remembered=remembered,
+                given_out=lambda path: names_given_out(self, choices, str(LOCAL_DISK.resolve(path))),
+            )
         return {path: dataclasses.replace(asked, exclude=patterns.get(Path(path))) for path in paths}
 
     # Methods that validate a request before the transaction begins.

@@ -31,7 +31,7 @@ def last_published_catalogue(library: Library) -> Catalogue | None:
 
 def find_newer_edition(library: Library, choices: LibrarySnapshot) -> SignedEditionPointer | None:
     """Returns the newest known pointer of the home's catalogue, if this home did not sign it."""
-    if not has_catalogue_key(library.home) or (choices.published_edition and not choices.is_edition_outdated):
+    if not has_catalogue_key(library.home) or (choices.published_edition and not choices.outdating_version):
         return None
     try:
         uri = load_or_create_signer(library.home).uri

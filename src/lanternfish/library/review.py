@@ -128,6 +128,8 @@ class SharingReview(NamedTuple):
                 approvals={root: one.approval for root, one in found.items()},
                 released=b"".join(content for one in found.values() for content in one.released),
             )
+            for key in map(hashed_record_key, found) if isinstance(request, ShareRequest) else ():
+                draft.paths[key] = replace(draft.paths[key], shared_despite=self.supersedes)
             for root, one in found.items() if self.has_excluded and not request.all_new_files else ():
                 key = hashed_record_key(root)
                 draft.paths[key] = replace(draft.paths[key], agreed=one.digest)
@@ -156,13 +158,18 @@ def review_files_to_share(
     requests = [draft.transfers[id].request for id in {*transfers.values()}]
     publication = next((one for one in requests if isinstance(one, PublishCatalogueRequest)), None)
     newer = lineage.find_newer_edition(library, before)
-    is_strict = before.has_excluded or library.database.were_exclusions_lost or newer is not None
+    doubted = {*filter(before.may_lack_exclusions, selections)}
+    is_strict = before.has_excluded or library.database.were_exclusions_lost or bool(newer or doubted)
+    # A file that is excluded after it has gone may be back under another name.
+    is_strict = is_strict or any(
+        withdrawals.excludes_only_what_has_gone(library, before, draft, root) for root in selections
+    )
     has_excluded = is_strict or draft.has_excluded or bool(publication and publication.left_out)
     if only_excluding:
         return SharingReview(selections, None, {}, withdrawn, has_excluded)
     listings = _listings_by_root(before, [draft.transfers[id] for id in {*transfers.values()}])
     # The newer edition may have withdrawn any file, so none counts as having been given out already.
-    warning = f"{lineage.describe_newer_edition(newer)} " if newer and publication else ""
+    warning = f"{lineage.describe_newer_edition(newer)} " if newer and (publication or doubted) else ""
     comparer = _Comparer(library, draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
     comparisons, unconfirmed = {}, []
     for root, selected in selections.items():
@@ -173,7 +180,7 @@ def review_files_to_share(
             document = next((one.document for one in before.issued_links_of_path(root)), None)
         else:
             document = before.document_of_listing(listings[root]) if root in listings and not newer else None
-        previous = library.file_hashes_of_link(document) if document else {}
+        previous = library.file_hashes_of_link(document) if document and root not in doubted else {}
         comparisons[root] = found = comparer.compare(transfers[root], root, selected.selection, previous)
         if found.digest != before.paths.get(hashed_record_key(root), SharedPathRecord()).agreed:
             unconfirmed += [
@@ -183,9 +190,8 @@ def review_files_to_share(
                 if file.remark in (_WAS_WITHDRAWN, _WAS_REPLACED) or (is_strict and not request.all_new_files)
             ]
     question = _question(warning, unconfirmed) if unconfirmed else None
-    return SharingReview(
-        selections, question, comparisons, withdrawn, has_excluded, newer.version if newer else 0
-    )
+    supersedes = newer.version if newer else before.outdating_version
+    return SharingReview(selections, question, comparisons, withdrawn, has_excluded, supersedes)
 
 
 def _listings_by_root(

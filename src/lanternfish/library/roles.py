@@ -60,9 +60,10 @@ class SeedingRoleLocks:
         self._locks: dict[SeedingRole, contextlib.ExitStack] = {}
         self._changing = threading.Lock()
 
-    def acquire(self, *roles: SeedingRole) -> Callable[[], None]:
+    def acquire(self, *roles: SeedingRole, tentatively: bool = False) -> Callable[[], None]:
         """Claims the roles, and returns a function that releases them.
 
+        A request that may yet be refused claims them `tentatively`, so that it decides no home's kind.
         Raises Refused if another command holds a conflicting role, or the home is of the other kind.
         """
         with contextlib.ExitStack() as claims:
@@ -73,6 +74,8 @@ class SeedingRoleLocks:
                         lock.enter_context(self._locked(role))
                     self._claims[role] += 1
                 claims.callback(partial(self._release, role))
+                if role != "catalogue":
+                    self._require_kind_of_home(role, tentatively)
             return claims.pop_all().close
 
     def release_all(self) -> None:
@@ -98,7 +101,7 @@ class SeedingRoleLocks:
             with self._home.lock_role(role):
                 yield
             return
-        other: SeederVisibility = "hidden" if role == "public" else "public"
+        other = "hidden" if role == "public" else "public"
         with self._home.lock_role(f"{role}-{self._name}"):
             try:
                 for path in self._home.ensure_folder("run").glob(f"{other}-*.lock"):
@@ -108,16 +111,18 @@ class SeedingRoleLocks:
                             self._forget(path.stem)
                     except Refused:
                         raise Refused(MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other)) from None
-                self._require_kind_of_home(role, other)
                 yield
             finally:
                 self._forget(f"{role}-{self._name}")
 
-    def _require_kind_of_home(self, wanted: SeederVisibility, other: SeederVisibility) -> None:
+    def _require_kind_of_home(self, wanted: SeederVisibility, tentatively: bool) -> None:
         """Records the home's kind if it has none yet, and raises Refused unless it is the wanted one."""
+        other = "hidden" if wanted == "public" else "public"
         files = {kind: self._home.path / f"seeds-{kind}" for kind in (wanted, other)}
-        if not any(file.exists() for file in files.values()):
-            system.ensure_owner_only_file(files[_visibility_so_far(self._read_choices()) or wanted])
+        if not any(file.exists() for file in files.values()) and (
+            kind := _visibility_so_far(self._read_choices()) or (None if tentatively else wanted)
+        ):
+            system.ensure_owner_only_file(files[kind])
             system.fsync_path(self._home.path.resolve())
         if files[other].exists():
             raise Refused(

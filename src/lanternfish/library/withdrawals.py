@@ -8,6 +8,7 @@ Only the request's own paths are read, so that no other disk can hold up a withd
 """
 
 import contextlib
+import os
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path, PurePath
@@ -49,13 +50,20 @@ def find_withdrawals(
     if not draft.exclusion_rules_by_path:
         return {}
     found: dict[str, set[ContentId]] = defaultdict(set)
-    kept = {
-        content_of_hashed(file)
-        for root, (_, selection) in selections.items()
-        for issued in before.issued_links_of_path(root)[:1]
-        for name, file in library.file_hashes_of_link(issued.document).items()
-        if (stat := selection.files.get(_parts(name))) and stat.size == file.size
-    }
+    staying: dict[ContentId, list[tuple[Path, FileStat, int]]] = defaultdict(list)
+    for root, (_, selection) in selections.items():
+        for issued in before.issued_links_of_path(root)[:1]:
+            for name, old in library.file_hashes_of_link(issued.document).items():
+                if (now := selection.files.get(_parts(name))) and now.size == old.size:
+                    place = join_manifest_path(Path(root), *_parts(name))
+                    staying[content_of_hashed(old)].append((place, now, old.modified))
+
+    def is_kept(content: ContentId) -> bool:
+        return any(
+            stat.modified == modified or read_content(file, stat) == content
+            for file, stat, modified in staying.get(content, ())
+        )
+
     added = {
         root: FileSelectionRules(exclude=tuple(patterns))
         for root in selections
@@ -77,7 +85,7 @@ def find_withdrawals(
         own = _load_given_out(library, before.paths.get(hashed_record_key(root), SharedPathRecord()))
         found[root] |= {content for name, content in own if name and rules.excludes(_parts(name))}
         # An excluded file may have been given out under another name, or from the folder's earlier place.
-        gone = {content for _, content in own} - kept - found[root]
+        gone = {content for _, content in own} - staying.keys() - found[root]
         sizes = {*map(size_of, gone)}
         for name, file, stat in _excluded_files(Path(root), selection) if gone or root in added else ():
             namesakes = elsewhere.get(name, set()) - found[root] if root in added else set()
@@ -85,11 +93,26 @@ def find_withdrawals(
                 found[root] |= {
                     one for one in [read_content(file, stat)] if one and (one in gone or one in namesakes)
                 }
-    return {
-        root: {one for one in contents - kept if size_of(one)}
-        for root, contents in found.items()
-        if any(map(size_of, contents - kept)) or (contents and added)
-    }
+    lost = {root: {one for one in found[root] if size_of(one) and not is_kept(one)} for root in found}
+    return {root: contents for root, contents in lost.items() if contents or (found[root] and added)}
+
+
+def names_given_out(library: Library, choices: LibrarySnapshot, root: str) -> set[PathComponents]:
+    """Returns the files that a folder has given out and not withdrawn, even those that have gone since."""
+    path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
+    return {_parts(name) for name, _ in _load_given_out(library, path) if name}
+
+
+def excludes_only_what_has_gone(
+    library: Library, before: LibrarySnapshot, draft: LibrarySnapshot, root: str
+) -> bool:
+    """Whether a new exclusion of a path matches files that it gave out, none of which is still there."""
+    for pattern in draft.own_exclusion_patterns(root) - before.own_exclusion_patterns(root):
+        rules = FileSelectionRules(exclude=(pattern,))
+        names = [*filter(rules.excludes, names_given_out(library, before, root))]
+        if names and not any(os.path.lexists(join_manifest_path(Path(root), *parts)) for parts in names):
+            return True
+    return False
 
 
 def record_withdrawals(

@@ -8,7 +8,7 @@ way is refused, because the user wrongly believes that it keeps something privat
 import contextlib
 import os
 from collections import deque
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path
 
@@ -24,12 +24,14 @@ def resolve_exclusions(
     *,
     cwd: Path | None = None,
     remembered: Mapping[Path, Collection[str]] | None = None,
+    given_out: Callable[[Path], Iterable[PathComponents]] = lambda _: (),
 ) -> dict[Path, tuple[str, ...]]:
     """Returns the exclusion patterns for each shared path that has any.
 
     Raises StoreError for a pattern that matches nothing, or that matches a whole shared path. Without `cwd`,
     only absolute patterns are interpreted as paths on this machine. A `remembered` pattern was accepted
     earlier for the same path, so it may be repeated even after the files that it matched have been deleted.
+    A pattern may also match a file that was `given_out` and has been deleted, whose copies it withdraws.
     """
     resolved: dict[Path, list[str]] = {}
     for pattern in typed:
@@ -39,7 +41,11 @@ def resolve_exclusions(
         )
         if pattern and len(roots) > 1:
             _refuse_whole_root(roots, pattern, cwd)
-        if pattern and is_new and not any(_matches(root, interpretations[root]) for root in interpretations):
+        matches = (
+            _matches(root, patterns) or any(map(_rules(patterns).excludes, given_out(root)))
+            for root, patterns in interpretations.items()
+        )
+        if pattern and is_new and not any(matches):
             where = shown(roots[0]) if len(roots) == 1 else "any of the folders to share"
             raise StoreError(
                 f"The exclusion '{shown(pattern)}' matches nothing inside {where}, so nothing was changed."
@@ -119,7 +125,11 @@ def _refuse_whole_root(roots: Sequence[Path], pattern: str, cwd: Path | None) ->
 
 
 def _matches(root: Path, patterns: Sequence[str]) -> bool:
-    return any(map(FileSelectionRules(exclude=tuple(patterns)).excludes, _contents(root)))
+    return any(map(_rules(patterns).excludes, _contents(root)))
+
+
+def _rules(patterns: Sequence[str]) -> FileSelectionRules:
+    return FileSelectionRules(exclude=tuple(patterns))
 
 
 def _contents(root: Path) -> Iterator[PathComponents]:

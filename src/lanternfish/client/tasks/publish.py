@@ -55,6 +55,8 @@ class PublishTask(SeedingTask):
             await client.run_library_transaction(client.library.database.read_snapshot)
             while self.transfer.has_pending_request and self._is_superseded:
                 await self._record_refusal("another edition was signed before it could be carried out")
+            if self._edition and not client.seeds.has_looked_up_edition:
+                await self._look_for_newer_edition(CatalogueUri.parse(self._edition.link))
             # Keep announcing the previous edition, because hashing the files for the next one may take hours.
             if self.transfer.has_pending_request and self._edition:
                 group.spawn("announcing", self._announce_previous_edition(self._edition))
@@ -77,6 +79,13 @@ class PublishTask(SeedingTask):
                 await host.sleep(PUBLISH_POLL_INTERVAL_S)
             await host.sleep(POINTER_LOOKUP_GRACE_S)
         return max(heard, key=lambda pointer: pointer.version, default=None)
+
+    async def _look_for_newer_edition(self, uri: CatalogueUri) -> None:
+        newest, edition = await self._look_up_newest_pointer(uri), self.client.choices.published_edition
+        if newest and not (edition and edition.pointer == newest.encode()):
+            await self._remember_pointer(newest)
+        self._has_looked_up = True
+        self.client.seeds.note_edition_lookup()
 
     async def _remember_pointer(self, pointer: SignedEditionPointer) -> None:
         """Records a pointer from the ring, so that no edition is signed over it without consent."""
@@ -135,9 +144,9 @@ class PublishTask(SeedingTask):
         dropped = [shown(one.path) for one in before if roots.isdisjoint((one.path, one.root))]
         # A home without a key begins a new catalogue, of which nobody can have an edition.
         if uri := await host.await_blocking_job("covers", partial(keys.catalogue_uri_if_any, library.home)):
-            if newest := await self._look_up_newest_pointer(uri):
-                await self._remember_pointer(newest)
-            self._has_looked_up = True
+            await self._look_for_newer_edition(uri)
+        else:
+            self.client.seeds.note_edition_lookup()
         draft = await host.await_blocking_job(
             "covers", partial(editions.draft_edition, library, self.request, readings)
         )

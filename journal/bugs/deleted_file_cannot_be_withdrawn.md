@@ -1,0 +1,18 @@
+# A file that had been deleted, or whose second copy had been redacted, could not be withdrawn
+
+**How it showed.** An owner deleted a private file that had gone out, and then excluded it. The exclusion was refused,
+and the home's other collections went on serving the same bytes. In a second scene, the folder had two copies, of which
+one was excluded and one was overwritten with as many bytes. The exclusion was accepted, but withdrew nothing.
+
+**Cause.** A new pattern had to match something on the disk. Content counted as still given out, and so was spared, if a
+file had the old name and size.
+
+**Fix.** A pattern may also match a file that the folder has given out. If all such files have gone, the request's new
+files must be confirmed even at a first exclusion, since one may be the private file under another name. Content is
+spared only if the file that stays has its old date, or is read and has the same bytes.
+
+**Test.** The last three tests in `tests/client/test_withdrawing.py`.
+
+**Cost.** Such a first exclusion asks about new files.
+
+**Failed attempts.** None.
