@@ -293,7 +293,7 @@ def refused_publish_takes_archive_down():
             else transfer
         )
 
-    return [around(Library, "_asked_again", asked_again)]
+    return [around(library, "asked_again", asked_again)]
 
 
 @bug(

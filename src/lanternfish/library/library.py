@@ -30,6 +30,7 @@ from lanternfish.library.choices import (
 )
 from lanternfish.library.database import EXCLUSIONS_LOST_MARKER_FILE, Database
 from lanternfish.library.moves import follow_moves, locate_inner_paths
+from lanternfish.library.repeats import asked_again, find_repeated_transfer, union_of_files, widened
 from lanternfish.library.requests import (
     AddFilesToDownload,
     DownloadRequest,
@@ -53,6 +54,7 @@ from lanternfish.library.validation import (
     absolute_path,
     errors_as_refusals,
     format_as_sentence,
+    has_staging_folder,
     normalise_catalogue_link,
     normalise_share_link,
     require_readable_path,
@@ -64,11 +66,9 @@ from lanternfish.runtime.home import Home
 from lanternfish.store import (
     KEEP_STORED_RULES,
     LOCAL_DISK,
-    STAGING_FOLDER,
     DownloadDestination,
     FileSelectionRules,
     mount_point,
-    staging_folder_name,
 )
 from lanternfish.store.exclusions import resolve_exclusions
 from lanternfish.store.hashes import HashesByPath
@@ -94,22 +94,6 @@ def new_transfer_id(taken: Collection[str]) -> str:
     while (id := os.urandom(3).hex()) in taken:
         pass
     return id
-
-
-def has_staging_folder(request: DownloadRequest) -> bool:
-    """Whether a download's staging folder exists in its destination."""
-    return system.to_long_path_form(
-        Path(request.to, STAGING_FOLDER, staging_folder_name(ShareUri.parse(request.link)))
-    ).exists()
-
-
-def refuse_if_excluded_by_parent(root: str, rules: EffectiveExclusionRules) -> None:
-    """Raises Refused if the whole path is covered by an exclusion of a shared folder that contains it."""
-    for outer, pattern in rules.barred_by:
-        raise Refused(
-            f"{shown(root)} is excluded from {shown(outer)}, by '{shown(pattern)}'. Leave it off the list of"
-            " paths. To share it anyway, state its own exclusions again, beginning with --exclude ''"
-        )
 
 
 def add_subscription(draft: LibrarySnapshot, link: str) -> None:
@@ -232,7 +216,7 @@ class Library:
         draft = before.copy()
         ids: dict[str, str] = {}
         for transfer in transfers:
-            id = _same_as(draft, transfer.request) or new_transfer_id(draft.transfers)
+            id = find_repeated_transfer(draft, transfer.request) or new_transfer_id(draft.transfers)
             draft.transfers[id] = transfer
             self._propose_all(draft, id, transfer)
             ids |= dict.fromkeys(transfer.roots.values(), id)
@@ -275,7 +259,7 @@ class Library:
                 case ResumeTransfer(), _:
                     transfer = replace(transfer, paused=False)
                 case AddFilesToDownload(files=files), DownloadRequest() as old:
-                    transfer = _widened(transfer, replace(old, files=_union(old.files, files)))
+                    transfer = widened(transfer, replace(old, files=union_of_files(old.files, files)))
                 case AddFilesToDownload(), _:
                     raise Refused("Files can be chosen only in a download.")
                 case RemoveTransfer(), _:
@@ -335,7 +319,7 @@ class Library:
                 only = [pattern for pattern in get.only if pattern not in patterns]
                 draft.transfers[id] = replace(
                     transfer,
-                    request=replace(get, files=_union(get.files, files), only=only),
+                    request=replace(get, files=union_of_files(get.files, files), only=only),
                     refusal=refusal or transfer.refusal,
                 )
 
@@ -459,7 +443,7 @@ class Library:
             self.reload_from_database()
         # Only the daemon checks the destination in advance. A command that runs by itself meets the same
         # errors immediately, and waits for a disconnected disk instead of refusing.
-        if self.database.for_daemon and not _same_as(self.database.choices, request):
+        if self.database.for_daemon and not find_repeated_transfer(self.database.choices, request):
             try:
                 if cause := missing_disk_message(self.home, Path(request.to)):
                     raise Refused(format_as_sentence(cause))
@@ -517,60 +501,17 @@ class Library:
         request = new.request
         if isinstance(request, PublishCatalogueRequest) and draft.published_edition:
             new = replace(new, follows=draft.published_edition.number)
-        if (id := _same_as(draft, request)) is None:
+        if (id := find_repeated_transfer(draft, request)) is None:
             id = new_transfer_id(draft.transfers)
             if isinstance(request, DownloadRequest):
                 draft.resume_data[id] = ResumeData(mount=mount_point(Path(request.to)))
             draft.transfers[id] = new
         else:
-            draft.transfers[id] = replace(
-                self._asked_again(id, draft.transfers[id], new, staged), paused=False, refusal=None
-            )
+            merged = asked_again(id, draft.transfers[id], new, self.resume_data.get(id, ResumeData()), staged)
+            draft.transfers[id] = replace(merged, paused=False, refusal=None)
         if new.roots:
             self._propose_all(draft, id, new)
         return id
-
-    def _asked_again(self, id: str, old: Transfer, new: Transfer, staged: bool) -> Transfer:
-        match old.request, new.request:
-            case (ShareRequest(), ShareRequest()) | (PublishCatalogueRequest(), PublishCatalogueRequest()):
-                is_repeated = _without_consent(old.request) == _without_consent(new.request)
-                replaced_in = old.replaced_in if is_repeated else old.round + 1
-                return replace(new, round=old.round + 1, answered=old.answered, replaced_in=replaced_in)
-            case MirrorCatalogueRequest() as before, MirrorCatalogueRequest() as again if (
-                before.to == again.to
-            ):
-                return replace(new, round=old.round + 1)  # A new round checks every copy again.
-            case DownloadRequest() as before, DownloadRequest() as again if before.to == again.to:
-                # The new request asks only for the file list, which the existing download already covers.
-                if again.files == [] and not again.only:
-                    return old
-                files, only = _union(before.files, again.files), before.only + again.only
-                merged = replace(again, files=files, only=only, seed=before.seed or again.seed)
-                name = self.resume_data.get(id, ResumeData()).name
-                if name and again.replace not in (None, name):
-                    raise Refused(
-                        f"This link is to {name}, and not to an edition of {shown(again.replace)}."
-                        " Check the link, or download it without --update or --replace."
-                    )
-                # A repeated request without `replace` does not cancel an update that is in progress.
-                if not again.replace and name in (None, before.replace):
-                    merged = replace(merged, replace=before.replace)
-                is_new_update = bool(again.replace) and new.replaces_edition != old.replaces_edition
-                if is_new_update:
-                    old = replace(old, replaces_edition=new.replaces_edition)
-                # Restart the task, which also verifies again any files that were saved.
-                if is_new_update or not staged or self._is_saved(id):
-                    return replace(old, request=merged, round=old.round + 1)
-                return _widened(old, merged)
-        place = (
-            old.request.to
-            if isinstance(old.request, DownloadRequest | MirrorCatalogueRequest)
-            else next(iter(old.roots))
-        )
-        raise Refused(
-            f"That collection is already in {place}. To put it somewhere else, first run: lanternfish"
-            f" remove {id}"
-        )
 
     def _propose_all(self, draft: LibrarySnapshot, id: str, transfer: Transfer) -> None:
         assert isinstance(transfer.request, ShareRequest | PublishCatalogueRequest)
@@ -648,41 +589,5 @@ class Library:
         return bool((resume_data := self.resume_data.get(id)) and resume_data.saved)
 
 
-def _without_consent(request: TransferRequest) -> TransferRequest:
-    return replace(request, confirm=None, all_new_files=False)
-
-
 def _roots_of(request: ShareRequest | PublishCatalogueRequest) -> dict[str, str]:
     return {path: str(LOCAL_DISK.resolve(Path(path))) for path in exclusion_rules_by_path(request)}
-
-
-def _same_as(choices: LibrarySnapshot, request: TransferRequest) -> str | None:
-    """Returns the id of the existing transfer that a request repeats or conflicts with, if any."""
-    for id, transfer in choices.transfers.items():
-        match request, transfer.request:
-            case PublishCatalogueRequest(), PublishCatalogueRequest():
-                return id
-            case ShareRequest(path=path), ShareRequest(path=other) if path == other:
-                return id
-            case DownloadRequest(link=link) | MirrorCatalogueRequest(link=link), _ if (
-                link == choices.link_of_transfer(transfer)
-            ):
-                return id
-    return None
-
-
-def _union(files: Sequence[int] | None, more: Sequence[int] | None) -> list[int] | None:
-    return None if files is None or more is None else sorted({*files, *more})
-
-
-def _widened(transfer: Transfer, request: DownloadRequest) -> Transfer:
-    """Updates a download's request, and restarts its task if necessary.
-
-    A download that has fetched only its file list takes its first selection of files without restarting.
-    """
-    before = transfer.request
-    assert isinstance(before, DownloadRequest)
-    goes_on = request == (
-        replace(before, files=request.files) if before.files == [] and not before.only else before
-    )
-    return replace(transfer, request=request, round=transfer.round + (not goes_on))

@@ -28,7 +28,7 @@ from lanternfish.library.choices import (
 )
 from lanternfish.library.contents import content_id, split_ids
 from lanternfish.library.database import Database
-from lanternfish.library.library import Library, refuse_if_excluded_by_parent
+from lanternfish.library.library import Library
 from lanternfish.library.requests import (
     DownloadRequest,
     MirrorCatalogueRequest,
@@ -36,6 +36,7 @@ from lanternfish.library.requests import (
     exclusion_rules_for_path,
 )
 from lanternfish.library.review import require_files_unchanged_since_review
+from lanternfish.library.validation import refuse_if_excluded_by_parent
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import file_name_collision_key
 from lanternfish.runtime.errors import Refused

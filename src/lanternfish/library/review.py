@@ -33,8 +33,9 @@ from lanternfish.library.choices import (
 )
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of
 from lanternfish.library.keys import refuse_to_share_secrets
-from lanternfish.library.library import Library, refuse_if_excluded_by_parent
+from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
+from lanternfish.library.validation import refuse_if_excluded_by_parent
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.store import LOCAL_DISK, FileSelectionRules, StoreError, join_manifest_path

@@ -1,4 +1,4 @@
-"""Validates the paths and links in a request before anything is changed. Each check raises Refused."""
+"""Validates the paths and links in a request before anything is changed. A failed check raises Refused."""
 
 import contextlib
 import os
@@ -8,10 +8,12 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from lanternfish.library.requests import FixityCheckOptions
-from lanternfish.manifest import ShareUri
+from lanternfish import system
+from lanternfish.library.choices import EffectiveExclusionRules
+from lanternfish.library.requests import DownloadRequest, FixityCheckOptions
+from lanternfish.manifest import ShareUri, shown
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.store import StoreError
+from lanternfish.store import STAGING_FOLDER, StoreError, staging_folder_name
 
 FixityOptionsT = TypeVar("FixityOptionsT", bound=FixityCheckOptions)
 
@@ -66,3 +68,19 @@ def _spelled(parse: Callable[[str], object], text: str) -> str:
         return str(parse(text))
     except ValueError as error:
         raise Refused(format_as_sentence(str(error))) from None
+
+
+def refuse_if_excluded_by_parent(root: str, rules: EffectiveExclusionRules) -> None:
+    """Raises Refused if the whole path is covered by an exclusion of a shared folder that contains it."""
+    for outer, pattern in rules.barred_by:
+        raise Refused(
+            f"{shown(root)} is excluded from {shown(outer)}, by '{shown(pattern)}'. Leave it off the list of"
+            " paths. To share it anyway, state its own exclusions again, beginning with --exclude ''"
+        )
+
+
+def has_staging_folder(request: DownloadRequest) -> bool:
+    """Whether a download's staging folder exists in its destination."""
+    return system.to_long_path_form(
+        Path(request.to, STAGING_FOLDER, staging_folder_name(ShareUri.parse(request.link)))
+    ).exists()

@@ -19,9 +19,9 @@ from lanternfish.client.tasks.stored_download import (
 )
 from lanternfish.host import no_op_callback
 from lanternfish.library.choices import ResumeData, Transfer
-from lanternfish.library.library import has_staging_folder
 from lanternfish.library.requests import DownloadRequest, seeder_visibility_of
 from lanternfish.library.roles import seeding_roles_of
+from lanternfish.library.validation import has_staging_folder
 from lanternfish.manifest import Manifest, ShareUri
 from lanternfish.runtime.disks import missing_disk_message, remember_mount_point
 from lanternfish.runtime.errors import Refused

@@ -1,0 +1,96 @@
+"""Recognises a request that repeats a stored transfer, and merges the two. Nothing here performs I/O."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
+from lanternfish.library.requests import (
+    DownloadRequest,
+    MirrorCatalogueRequest,
+    PublishCatalogueRequest,
+    ShareRequest,
+    TransferRequest,
+)
+from lanternfish.manifest import shown
+from lanternfish.runtime.errors import Refused
+
+
+def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, staged: bool) -> Transfer:
+    """Merges a request into the transfer that it repeats, or raises Refused if the two conflict.
+
+    `staged` is False for a download whose staging folder has gone.
+    """
+    match old.request, new.request:
+        case (ShareRequest(), ShareRequest()) | (PublishCatalogueRequest(), PublishCatalogueRequest()):
+            is_repeated = _without_consent(old.request) == _without_consent(new.request)
+            replaced_in = old.replaced_in if is_repeated else old.round + 1
+            return replace(new, round=old.round + 1, answered=old.answered, replaced_in=replaced_in)
+        case MirrorCatalogueRequest() as before, MirrorCatalogueRequest() as again if before.to == again.to:
+            return replace(new, round=old.round + 1)  # A new round checks every copy again.
+        case DownloadRequest() as before, DownloadRequest() as again if before.to == again.to:
+            # The new request asks only for the file list, which the existing download already covers.
+            if again.files == [] and not again.only:
+                return old
+            files, only = union_of_files(before.files, again.files), before.only + again.only
+            merged = replace(again, files=files, only=only, seed=before.seed or again.seed)
+            name = progress.name
+            if name and again.replace not in (None, name):
+                raise Refused(
+                    f"This link is to {name}, and not to an edition of {shown(again.replace)}."
+                    " Check the link, or download it without --update or --replace."
+                )
+            # A repeated request without `replace` does not cancel an update that is in progress.
+            if not again.replace and name in (None, before.replace):
+                merged = replace(merged, replace=before.replace)
+            is_new_update = bool(again.replace) and new.replaces_edition != old.replaces_edition
+            if is_new_update:
+                old = replace(old, replaces_edition=new.replaces_edition)
+            # Restart the task, which also verifies again any files that were saved.
+            if is_new_update or not staged or progress.saved:
+                return replace(old, request=merged, round=old.round + 1)
+            return widened(old, merged)
+    place = (
+        old.request.to
+        if isinstance(old.request, DownloadRequest | MirrorCatalogueRequest)
+        else next(iter(old.roots))
+    )
+    raise Refused(
+        f"That collection is already in {place}. To put it somewhere else, first run: lanternfish remove {id}"
+    )
+
+
+def find_repeated_transfer(choices: LibrarySnapshot, request: TransferRequest) -> str | None:
+    """Returns the id of the existing transfer that a request repeats or conflicts with, if any."""
+    for id, transfer in choices.transfers.items():
+        match request, transfer.request:
+            case PublishCatalogueRequest(), PublishCatalogueRequest():
+                return id
+            case ShareRequest(path=path), ShareRequest(path=other) if path == other:
+                return id
+            case DownloadRequest(link=link) | MirrorCatalogueRequest(link=link), _ if (
+                link == choices.link_of_transfer(transfer)
+            ):
+                return id
+    return None
+
+
+def union_of_files(files: Sequence[int] | None, more: Sequence[int] | None) -> list[int] | None:
+    return None if files is None or more is None else sorted({*files, *more})
+
+
+def widened(transfer: Transfer, request: DownloadRequest) -> Transfer:
+    """Updates a download's request, and restarts its task if necessary.
+
+    A download that has fetched only its file list takes its first selection of files without restarting.
+    """
+    before = transfer.request
+    assert isinstance(before, DownloadRequest)
+    goes_on = request == (
+        replace(before, files=request.files) if before.files == [] and not before.only else before
+    )
+    return replace(transfer, request=request, round=transfer.round + (not goes_on))
+
+
+def _without_consent(request: TransferRequest) -> TransferRequest:
+    return replace(request, confirm=None, all_new_files=False)
