@@ -78,7 +78,7 @@ def test_an_exclusion_stored_by_an_earlier_release_applies_to_parent_and_child_f
     if record == "damaged":
         rules_file.write_bytes(b"rot")
     try:
-        manifest = offer(tmp_path / shared, tmp_path / "home").shared_path.manifest
+        manifest = offer(tmp_path / shared, tmp_path / "home", all_new_files=True).shared_path.manifest
     except Refused:
         assert record == "damaged" and shared != "holdings"
     else:

@@ -130,13 +130,14 @@ def test_after_the_loss_of_the_library_a_path_is_shared_only_with_its_exclusions
     for _ in range(2):
         with pytest.raises(Refused, match="--exclude"):
             offer(folder, home)
-    assert offer(folder, home, rules=FileSelectionRules(exclude=("names",))).shared_path.manifest.uri == link
+    restated = offer(folder, home, rules=FileSelectionRules(exclude=("names",)), all_new_files=True)
+    assert restated.shared_path.manifest.uri == link
     assert offer(folder, home).shared_path.manifest.uri == link
     other = put(tmp_path / "maps", {"map": b"public"})
     with pytest.raises(Refused, match=EXCLUSIONS_LOST_MARKER_FILE):
         offer(other, home)
     (home / EXCLUSIONS_LOST_MARKER_FILE).unlink()
-    assert offer(other, home)
+    assert offer(other, home, all_new_files=True)
 
 
 @pytest.mark.parametrize("bad", [{"link": "junk"}, {"link": None}, {"kind": "gut"}, {"path": "/a\0"}])

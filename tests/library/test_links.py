@@ -89,7 +89,8 @@ def test_an_exclusion_that_would_break_a_bag_issues_no_link_but_withdraws_the_fi
         sharing.offer(folder, home, rules=FileSelectionRules(exclude=("tape",)))
     with pytest.raises(Refused, match="which you have excluded"):
         sharing.resume(folder, home)
-    assert links(sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)))) == before
+    lifted = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)), all_new_files=True)
+    assert links(lifted) == before
 
 
 def test_a_hidden_link_is_not_served_beside_a_public_one_and_a_withdrawn_one_stays_away(folder, home):
@@ -177,14 +178,14 @@ def test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted(folder, h
 def test_a_flag_of_the_wrong_type_does_not_damage_the_library(folder, home):
     with pytest.raises(msgspec.ValidationError):
         sharing.offer(folder, home, 1)
-    assert sharing.offer(folder, home).shared_path and not list(home.glob("*damaged*"))
+    assert sharing.offer(folder, home, True).shared_path and not list(home.glob("*damaged*"))
 
 
 def test_rot_in_a_file_that_was_excluded_for_a_while_is_noticed(folder, home):
     before = links(sharing.offer(folder, home))
     sharing.offer(folder, home, rules=FileSelectionRules(exclude=("reel",)))
     rot(folder / "reel/tape")
-    offering = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)))
+    offering = sharing.offer(folder, home, rules=FileSelectionRules(exclude=("",)), all_new_files=True)
     assert links(offering)[:1] == before and "cannot finish: reel/tape" in offering.notice
 
 
