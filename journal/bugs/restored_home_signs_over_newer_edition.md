@@ -22,4 +22,6 @@ publishes again. After each start, a publisher's collections wait for the lookup
 first answer from the ring. A path's record has one more optional field.
 
 **Failed attempts.** Stopping only the publication's links, once the lookup had ended, still served the withdrawn file
-during the lookup, and for ever through a share of the same folder.
+during the lookup, and for ever through a share of the same folder. Holding back only the seeds let a share that was
+requested during the lookup issue a link and then fail. The model found that this link's files later counted as given
+out, so such a request now waits for the lookup before it issues one.

@@ -157,3 +157,14 @@ def test_a_restored_home_without_a_catalogue_does_not_serve_what_it_had_excluded
     owner.do("share", path=voices, exclude=["*.csv"])
     restore(owner, backup)
     assert "names.csv" not in settle(owner)
+
+
+def test_a_share_that_is_requested_while_a_restored_daemon_looks_issues_no_link(owner, voices):
+    before = owner.do("share", path=voices)["link"]
+    owner.do("publish", paths=[voices], title="Harbour")
+    backup = back_up(owner)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    restore(owner, backup)
+    with pytest.raises(Refused, match="newer edition"):
+        owner.do("share", path=str(put(Path(voices), {"more.csv": b"secret"})))
+    assert owner.call("summary", id="voices")["link"] == before

@@ -220,6 +220,11 @@ def request_completion_transaction(
 
 def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:
     with request_completion_transaction(library, id, transfer, reading) as draft:
+        if draft.may_lack_exclusions(reading.root):
+            raise Refused(
+                f"A newer edition of your catalogue, which this home did not sign, may have withdrawn files"
+                f" from {shown(reading.root)}. Share it again, to see the files and confirm them"
+            )
         link = issue_share_link(library, draft, id, reading)
         for other_id, other in draft.transfers.items():
             if other_id != id and draft.link_of_transfer(other) == link:

@@ -235,6 +235,7 @@ class ShareTask(SeedingTask):
             await self._report_seed_changes()
 
     async def _issue(self, transfer: Transfer, readings: dict[str, links.ScannedPath]) -> None:
+        await self.client.seeds.wait_for_edition_lookup(*transfer.roots.values())
         await self.client.run_library_transaction(
             partial(links.commit_share, self.client.library, self.id, transfer, *readings.values())
         )
