@@ -24,4 +24,4 @@ first answer from the ring. A path's record has one more optional field.
 **Failed attempts.** Stopping only the publication's links, once the lookup had ended, still served the withdrawn file
 during the lookup, and for ever through a share of the same folder. Holding back only the seeds let a share that was
 requested during the lookup issue a link and then fail. The model found that this link's files later counted as given
-out, so such a request now waits for the lookup before it issues one.
+out, so such a request now waits for the lookup before it issues one, and its approval lapses with the next edition.

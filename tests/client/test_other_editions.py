@@ -168,3 +168,15 @@ def test_a_share_that_is_requested_while_a_restored_daemon_looks_issues_no_link(
     with pytest.raises(Refused, match="newer edition"):
         owner.do("share", path=str(put(Path(voices), {"more.csv": b"secret"})))
     assert owner.call("summary", id="voices")["link"] == before
+
+
+def test_what_a_restored_home_approved_before_it_noticed_is_asked_about_afterwards(owner, voices):
+    owner.do("share", path=voices)
+    owner.do("publish", paths=[voices], title="Harbour")
+    backup = back_up(owner)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    restore(owner, backup)
+    with pytest.raises(Refused, match="newer edition"):
+        owner.do("share", path=str(put(Path(voices), {"more.csv": b"secret"})), exclude=["tape"])
+    confirm(owner, "publish", paths=[str(put(owner.folder / "maps", {"sheet": b"sheet"}))])
+    assert "more.csv" in question(owner, "share", path=voices)[0]

@@ -41,6 +41,7 @@ def test_a_download_that_was_seeded_is_not_shared_publicly(owner, reader, voices
 
 
 def test_a_hidden_link_of_an_earlier_release_is_not_served_by_a_waiting_public_request(owner, voices):
+    owner.sim.run(1)
     owner.kill()
     Library(Home(owner.home), for_daemon=True).add_transfers(ShareRequest(voices, public=True))
     as_an_earlier_release_left_it(owner.home)
@@ -51,6 +52,7 @@ def test_a_hidden_link_of_an_earlier_release_is_not_served_by_a_waiting_public_r
 
 
 def test_an_earlier_releases_public_daemon_goes_on_although_its_home_was_once_hidden(owner, voices):
+    owner.sim.run(1)
     owner.kill()
     offer(Path(voices, "tape"), owner.home)
     change_kind(owner.home, "public")

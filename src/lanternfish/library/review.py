@@ -250,9 +250,9 @@ class _Comparer:
                 remark = None
             stamps.append(_stamp(name, stat.size, stat.modified))
             new_files.append(_NewFile(path, stat, remark))
-        # An agreement to share is no agreement to publish, and one to publish lapses with the next edition.
+        # An agreement to share is no agreement to publish, and either lapses with the next edition.
         is_share, edition = isinstance(draft.transfers[id].request, ShareRequest), draft.published_edition
-        kind = "share" if is_share else f"after edition {edition.number if edition else 0}"
+        kind = f"{'share' if is_share else 'publish'} after edition {edition.number if edition else 0}"
         digest = _digest(kind + self._warning, new_files) if new_files else None
         return _Comparison(b"".join(stamps), new_files, released, digest)
 
