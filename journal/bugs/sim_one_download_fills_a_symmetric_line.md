@@ -7,7 +7,7 @@
 cells.
 
 **Fix.** When at least three neighbours, and over three quarters of all, see a standing queue on the way in while the
-relay's uplink is busy, the arrival rate is the downlink's capacity. For the next five minutes the relay sends at most
+relay's uplink is busy, the arrival rate is the downlink's capacity. For [up to five minutes](one_flood_slows_a_relay_for_minutes.md) the relay sends at most
 60% of that, so bursts pass the downlink and wait in the fair queue. The downlink is never taken to be slower than the
 uplink, so no measurement costs more than 40%. The download now adds 2 to 6 ms (three seeds), once [its
 start](bursts_fill_a_relays_downlink.md) is over.

@@ -15,7 +15,15 @@ second if the accusers are not a majority of the neighbours that have reported i
 so few that three other neighbours, which it then pings, could outvote them. During that wait the votes are counted at
 every step, from the onset that was first claimed.
 
-**Test.** `test_near_liars_cannot_cut_before_the_others_have_disagreed` and `test_liars_cannot_slow_an_idle_relay` in
+That still counted addresses as parties. Twelve addresses cut an idle relay at once, and forty a busy one, since they
+were both many and a majority. Thirty could feign a full downlink. The listed relays among the neighbours therefore also
+vote by themselves: there is no cut if more of them deny the queue than see it, evidence is weak unless two of them give
+it, and other neighbours cannot use up the limits on their reports. A party that runs most of the listed relays that a
+relay is talking to can still cut it.
+
+**Test.** `test_a_liar_with_many_addresses_cannot_feign_a_full_downlink` in `tests/link/test_relay_lines.py`, and
+`test_a_liar_with_many_addresses_cannot_outvote_the_relays`,
+`test_near_liars_cannot_cut_before_the_others_have_disagreed` and `test_liars_cannot_slow_an_idle_relay` in
 `tests/link/test_false_reports.py`.
 
 **Cost.** A relay follows a real fall in its line later, by up to a second, since it waits for half of its neighbours.

@@ -70,6 +70,20 @@ def test_liars_cannot_slow_an_idle_relay(liars, idle_neighbours):
     assert relay.node.links.uplink.estimator.cuts == 0
 
 
+@pytest.mark.parametrize(("addresses", "busy"), [(12, False), (40, False), (40, True), (200, True)])
+def test_a_liar_with_many_addresses_cannot_outvote_the_relays(addresses, busy):
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(50, up=50 * MBIT)
+    for other in neighbours(rig, relay, 6):
+        if busy:
+            rig.bulk(relay, other)
+    for number in range(addresses):
+        rig.after(number / addresses, lambda: add_liar(rig, relay, [0], 0.11))
+    for _ in range(90):
+        rig.run(0.1)
+        assert relay.node.links.uplink.estimator.cuts == 0
+
+
 def test_an_echo_from_before_the_clock_wrapped_does_not_pass_for_news():
     ours, theirs = DelayMeter(Random(1)), DelayMeter(Random(2))
     for now in 0, 0.3, 0.6:

@@ -78,6 +78,40 @@ def test_other_delays_on_the_way_in_do_not_slow_a_relay(trouble):
     assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
 
 
+@pytest.mark.parametrize(
+    "down_mbit",
+    [6.5, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="its traffic seems to need the room"))],
+)
+def test_a_brief_flood_slows_a_busy_relay_for_seconds_only(down_mbit):
+    rig, relay, senders = relay_with_senders(down_mbit)
+    rig.steady(rig.relay(100), relay, cells_per_second(2))  # With the senders' cells, this makes 3 Mbit/s.
+    send_for_a_second(rig, senders[0], relay, 10)
+    rig.run(13)
+    assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
+
+
+def test_a_relay_leaves_room_for_as_long_as_bursts_need_it():
+    rig, relay, senders = relay_with_senders(6)
+    send_for_a_second(rig, senders[0], relay, 10)
+    for _ in range(5):
+        rig.run(3)
+        assert relay.node.links.uplink.rate < 4 * MBIT
+        send_for_a_second(rig, senders[0], relay, 5)
+
+
+def test_a_liar_with_many_addresses_cannot_feign_a_full_downlink():
+    rig, relay, senders = relay_with_senders(50)
+    rig.steady(senders[0], relay, cells_per_second(1))
+    liars = [rig.user() for _ in range(30)]
+    ends = [rig.steady(liar, relay, 8) for liar in liars]
+    relay.node.links.is_relay = {sender.address for sender in senders}.__contains__
+    rig.run(3)
+    for end in ends:
+        end.link.meter._zero -= 200
+    rig.run(2)
+    assert relay.node.links.uplink.rate > 0.97 * 5 * MBIT
+
+
 def test_a_pause_of_every_process_is_not_taken_for_a_full_downlink():
     rig = LinkTestbed(rtt=0.45)
     relay = rig.relay(5, up=5 * MBIT)

@@ -7,6 +7,7 @@ long.
 
 import math
 from abc import abstractmethod
+from collections.abc import Callable
 from typing import Protocol
 
 from lanternfish.host import TokenBucket
@@ -82,6 +83,8 @@ class LinkTable(LinkDispatcher, Protocol):
     uplink: Uplink
     downlink: DownlinkMeter
     is_user: bool
+    is_relay: Callable[[Address], bool]
+    is_outbound_relay: Callable[[bytes], bool]
     by_index: dict[bytes, tuple["SealedLink", Session]]
     testing: bool
 
@@ -248,6 +251,11 @@ class SealedLink(Link):
         self.meter.write_timestamp(self._uplink.sent_cells, now)
         return TIMESTAMP_FLAG | self._losses.inward << LOSS_SHIFT
 
+    @property
+    def _is_with_relay(self) -> bool:
+        table, key = self._table, self.neighbour_key
+        return self.outgoing or table.is_relay(self.address) or bool(key and table.is_outbound_relay(key))
+
     def _read_report(self, report: int, head: int, now: float) -> None:
         self._their_report = report
         if stamped := head >= TIMESTAMP_FLAG:
@@ -256,7 +264,7 @@ class SealedLink(Link):
         echo = self.meter.read(report, stamped, now)
         if stamped and not self._table.is_user:
             inward_s = self.meter.inward_s - LOOP_LAG_CORRECTION_FACTOR * self._host.lag
-            self._table.downlink.on_delay(self.netblock, inward_s, now)
+            self._table.downlink.on_delay(self.netblock, self._is_with_relay, inward_s, now)
         if echo:
             sent_at, sent_cells, queued_s = echo
             # The echoed timestamp had to wait for a cell to carry it, so the sample is only an upper bound on
@@ -265,9 +273,8 @@ class SealedLink(Link):
             if queued_s is not None:
                 own_delay_s = self._host.send_delay_s(sent_at) + LOOP_LAG_CORRECTION_FACTOR * self._host.lag
                 queued_s = max(0.0, queued_s - own_delay_s)
-                sample = DelaySample(
-                    sent_at, sent_cells, queued_s, self.netblock, self._losses.delivery_fraction
-                )
+                arriving, is_relay = self._losses.delivery_fraction, self._is_with_relay
+                sample = DelaySample(sent_at, sent_cells, queued_s, self.netblock, arriving, is_relay)
                 self._uplink.estimator.on_delay_sample(sample, now)
                 if queued_s < DEEP_QUEUE_DELAY_S and sample.arriving > HEAVY_LOSS_DELIVERY_FRACTION:
                     self.healthy_at = now

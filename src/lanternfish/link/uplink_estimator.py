@@ -8,7 +8,8 @@ and raises the rate ever faster until a queue forms again. The modem is thus nea
 is often empty, which keeps the delay meters' base delays accurate.
 
 Anybody can become a relay's neighbour, and the nearest neighbours report first. A relay therefore never acts
-on one neighbour's word, and acts on a minority's only after the others have had time to disagree.
+on one neighbour's word, and acts on a minority's only after the others have had time to disagree. One
+party can have any number of addresses, so the listed relays among the neighbours also vote by themselves.
 
 Rates are in bytes per second, and durations in seconds. journal/uplink-estimator.md has the measurements
 behind the constants.
@@ -62,6 +63,8 @@ NEIGHBOURS_PINGED_FOR_DELAY = 3  # Weak evidence is put to this many other neigh
 # A relay does not choose its neighbours, so its evidence is weak for as long as those that it asks could
 # outvote it.
 MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE_AT_RELAY = REPORTS_OUTVOTED_BY_A_DENIAL * NEIGHBOURS_PINGED_FOR_DELAY
+# It is also weak, however many neighbours give it, unless this many of them are listed relays.
+MIN_RELAYS_FOR_STRONG_EVIDENCE = 2
 # A neighbour is expected to report again if it has reported within this many seconds.
 REPORTER_LIFETIME_S = 2.0
 MAX_REPORTERS = 512  # Beyond this many, the neighbour that has been silent for longest is forgotten.
@@ -117,6 +120,7 @@ class DelaySample(NamedTuple):
     queued_s: float
     neighbour: str
     arriving: float = 1.0  # The fraction of this node's cells that reach the neighbour, rounded up.
+    is_relay: bool = False  # Whether the neighbour is a listed relay.
 
 
 class UplinkEstimator:
@@ -143,7 +147,8 @@ class UplinkEstimator:
         self._samples: deque[DelaySample] = deque(maxlen=MAX_STORED_DELAY_SAMPLES)
         # Samples for cells that were sent during the last drain.
         self._drain_samples: deque[DelaySample] = deque(maxlen=MAX_STORED_DELAY_SAMPLES)
-        self._intake = TokenBucket(DELAY_SAMPLE_BURST)
+        # A relay has a separate limit on the samples from other relays, so that users cannot crowd them out.
+        self._intake = TokenBucket(DELAY_SAMPLE_BURST), TokenBucket(DELAY_SAMPLE_BURST)
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
         # While other neighbours are given time to deny a queue: when that time began, and when the queue was
@@ -173,6 +178,10 @@ class UplinkEstimator:
         if capacity != self._downlink:
             self._downlink = capacity
             self._set(self.rate)
+
+    @property
+    def rate_without_downlink_limit(self) -> float:
+        return min(self._capacity or self._best, USABLE_FRACTION_OF_RATE_LIMIT * self._best)
 
     @property
     def proven_rate(self) -> float | None:
@@ -208,7 +217,7 @@ class UplinkEstimator:
             self._set(self._capacity * RATE_FRACTION_AFTER_CUT)
 
     def on_delay_sample(self, sample: DelaySample, now: float) -> None:
-        if not self._accepts_report(sample.neighbour, now):
+        if not self._accepts_report(sample.neighbour, sample.is_relay, now):
             return
         self._reported_at, self._queued_s = now, sample.queued_s
         self._report_delay += (min(now - sample.sent_at, 1.0) - self._report_delay) / 16
@@ -220,12 +229,12 @@ class UplinkEstimator:
             self._drain_samples.append(sample)
         self._step(now)
 
-    def _accepts_report(self, neighbour: str, now: float) -> bool:
+    def _accepts_report(self, neighbour: str, is_relay: bool, now: float) -> bool:
         reporters, per_second = self._reporters, 2 * DELAY_SAMPLES_PER_S
         while reporters and reporters[oldest := next(iter(reporters))] < now - REPORTER_LIFETIME_S:
             del reporters[oldest]
         too_soon = now - reporters.get(neighbour, -math.inf) < (len(reporters) + 1) / per_second
-        if too_soon or not self._intake.try_take(per_second, now):
+        if too_soon or not self._intake[is_relay and self._at_relay].try_take(per_second, now):
             return False
         reporters.pop(neighbour, None)
         reporters[neighbour] = now
@@ -294,7 +303,7 @@ class UplinkEstimator:
         # For each neighbour that reports a queue, the time at which that queue began.
         onsets: dict[str, float] = {}
         calm: dict[str, float] = {}  # For each other neighbour, the latest time at which it saw no queue.
-        for sent_at, _, queued_s, neighbour, arriving in recent:
+        for sent_at, _, queued_s, neighbour, arriving, _ in recent:
             if queued_s > MIN_QUEUE_DELAY_S:
                 onsets.setdefault(neighbour, sent_at)
                 calm.pop(neighbour, None)
@@ -307,7 +316,8 @@ class UplinkEstimator:
             self._doubt = None
             return []
         onset = median(onsets.values())
-        if not self._is_agreed(onsets, calm, onset, now):
+        relays = {sample.neighbour for sample in recent if sample.is_relay}
+        if not self._is_agreed(onsets, calm, relays, onset, now):
             return []
         # The rate is cut only for a queue that persists, unless loss is heavy. An overflowing modem drops so
         # many timestamped cells that the reports could not show persistence.
@@ -320,7 +330,9 @@ class UplinkEstimator:
             [each for each in recent if each.neighbour in onsets and each.queued_s > MIN_QUEUE_DELAY_S / 2]
         )
 
-    def _is_agreed(self, onsets: dict[str, float], calm: dict[str, float], onset: float, now: float) -> bool:
+    def _is_agreed(
+        self, onsets: dict[str, float], calm: dict[str, float], relays: set[str], onset: float, now: float
+    ) -> bool:
         """Whether the neighbours agree on a queue that began at `onset`, or have had time to deny it."""
         doubt, self._doubt = self._doubt, None
         if doubt is None or now - doubt[0] > 2 * CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S:
@@ -328,13 +340,17 @@ class UplinkEstimator:
         # Denials count from the onset that was first claimed. Otherwise a near neighbour could keep claiming
         # a queue that is too new for anybody else to have seen.
         doubted_at, first_onset = doubt
-        denials = sum(at >= min(onset, first_onset) for at in calm.values())
-        if len(onsets) <= REPORTS_OUTVOTED_BY_A_DENIAL * denials:
+        deniers = {neighbour for neighbour, at in calm.items() if at >= min(onset, first_onset)}
+        if len(onsets) <= REPORTS_OUTVOTED_BY_A_DENIAL * len(deniers):
+            return False
+        accusing_relays = len(relays & onsets.keys())
+        if self._at_relay and accusing_relays < len(relays & deniers):
             return False
         few = (
             MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE_AT_RELAY if self._at_relay else MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE
         )
-        is_weak = len(onsets) <= few and self._ask_others(onsets, now)
+        is_weak = len(onsets) <= few or (self._at_relay and accusing_relays < MIN_RELAYS_FOR_STRONG_EVIDENCE)
+        is_weak = is_weak and self._ask_others(onsets, now)
         is_minority = 2 * len(onsets) <= len(self._reporters)
         if is_weak or is_minority:
             self._doubt = doubt
