@@ -50,6 +50,56 @@ def test_a_replacement_never_founds_a_network_and_says_what_it_needs():
     assert is_fresh(federation, federation.d) and len(directory_client(federation.d).current.relays) == 4
 
 
+@pytest.mark.parametrize("c_still_runs", [False, True])
+@pytest.mark.parametrize("failing", "ab")
+def test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover(failing, c_still_runs):
+    federation = production_federation(relays=4)
+    sim, successors = federation.sim, replace_c(federation)
+    if c_still_runs:
+        federation.c.restart()
+    remaining = federation.a, federation.b
+    sim.run_until(lambda: all(directory_client(one).network == successors for one in remaining), HOUR, 1)
+    federation.machines[failing].kill()
+    sim.run(30 * MINUTE)
+    assert is_fresh(federation, federation.d) and is_fresh(federation, federation.relays[0])
+    held = directory_client(federation.d).consensus
+    assert held.header.network == successors and not held.lacks_handovers and held.handovers
+
+
+def test_an_authority_that_withholds_its_signature_cannot_hold_up_a_handover_that_it_voted_for():
+    federation = production_federation(relays=4)
+    successors = replace_c(federation)
+    federation.c.restart()
+    federation.b.node.authority.voting._sign = lambda *_: None
+    federation.sim.run_until(lambda: directory_client(federation.a).network == successors, 30 * MINUTE, 1)
+
+
+def test_a_handover_introduces_a_set_only_if_a_majority_of_that_set_signed_it():
+    successors = network_of("abd")
+    genuine = consensus_of(RELAYS, by="ab", successor=successors)
+    assert Consensus.empty(successors).parse_and_verify_next(genuine.encode_document()) == genuine
+    for other in (
+        consensus_of(RELAYS, by="axy", network=network_of("axy"), successor=successors),
+        consensus_of(RELAYS, by="ab", successor=network_of("abe")),
+        consensus_of(RELAYS, by="ab"),
+    ):
+        with pytest.raises(Malformed):
+            Consensus.empty(successors).parse_and_verify_next(other.encode_document())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member's word cannot introduce a list")
+def test_lists_go_on_if_a_hostile_authority_leaves_its_signature_out_of_the_handover():
+    federation = production_federation(relays=4)
+    successors, held = replace_c(federation), directory_client(federation.a).consensus
+    federation.b.kill()
+    handover = consensus_of(
+        [], held.serial + 600, by="ac", network=federation.network, successor=successors, after=held
+    )
+    directory_client(federation.a).adopt_consensus(handover, federation.sim.now)
+    federation.sim.run(HOUR)
+    assert is_fresh(federation, federation.a)
+
+
 def test_a_new_network_is_founded_without_an_authority_that_never_starts():
     federation = production_federation(relays=0)
     federation.c.kill()

@@ -155,6 +155,15 @@ class SignedHeader:
         signatures = (bytes([seat]) + signature for seat, signature in sorted(self.signatures.items()))
         return self.header.encode() + bytes([len(self.signatures)]) + b"".join(signatures)
 
+    @property
+    def is_signed_by_successor(self) -> bool:
+        """Whether this is a handover whose signers include a majority of the set that takes over."""
+        successor, members = self.header.successor, self.header.network.authorities
+        signers = [member.key for seat, member in enumerate(members) if seat in self.signatures]
+        return successor is not None and (
+            sum(member.key in signers for member in successor.authorities) >= successor.majority_size
+        )
+
     def verify_signatures(self, trusted: Network) -> None:
         members, signed = trusted.authorities, self.header.bytes_to_sign
         if self.header.network != trusted or len(self.signatures) < trusted.majority_size:
@@ -265,7 +274,11 @@ class Consensus:
                 trusted = header.successor
                 followed.add(header.digest)
                 handovers.append(handover)
-        signed.verify_signatures(trusted)
+        # A node that joins with the new network file cannot check the old set, and takes the new set's word.
+        is_introduction = (
+            not self.serial and signed.header.successor == trusted and signed.is_signed_by_successor
+        )
+        signed.verify_signatures(signed.header.network if is_introduction else trusted)
         if handovers and signed.header.recency_key[:2] <= handovers[-1].header.recency_key[:2]:
             raise Malformed("consensus is older than the handover to the authorities that signed it")
         if signed.header.digest in followed:

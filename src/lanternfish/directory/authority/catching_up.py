@@ -87,7 +87,7 @@ class CatchUp:
         if self._earlier_signer and not self._directory_client.consensus.serial:
             return (
                 "this network already has a list, signed by an earlier set of directories, which must hand"
-                " over to this set. If this directory is in that set too and has lost its saved state, start"
+                " over to this set. If this directory goes on waiting, start"
                 " it with the earlier network file until `status` shows relays, and then with this one. If"
                 f" the network is new, make a file without directory {self._earlier_signer.key.as_text[:12]},"
                 " which signed that list"

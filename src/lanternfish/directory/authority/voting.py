@@ -71,6 +71,7 @@ class VotingRound:
         self.network = network
         self.step = 0
         self.has_moved = False  # Whether the serial was changed for another authority's sake.
+        self.has_waited_for_signatures = False
         self.base: Consensus | None = None
         # Signed messages by subject and author. Two different messages under one key prove that the author
         # equivocated.
@@ -176,7 +177,7 @@ class Voting:
             if voting_round.leader in (None, voting_round.network.authority_index(self._secret.public)):
                 self._sign(voting_round, voting_round.unequivocal_messages(SignatureSubject.VOTE), now)
             self._host.timer(
-                lambda now: self._fetch_missed_consensus(voting_round.serial, now),
+                lambda now: self._stop_waiting_for_signatures(voting_round, now),
                 now + step * SIGNATURE_WAIT_STEP_FRACTION,
             )
         until = self._periods.consensus if voting_round.step == 3 else voting_round.step * step
@@ -270,12 +271,14 @@ class Voting:
             seats = bytes(votes.keys()) if is_leading else b""
             self._sign_and_broadcast(voting_round, SignatureSubject.LIST, header.digest, seats, now)
 
-    def _fetch_missed_consensus(self, serial: int, now: float) -> None:
-        """Fetches the consensus if the other authorities signed one without this authority.
+    def _stop_waiting_for_signatures(self, voting_round: VotingRound, now: float) -> None:
+        """Settles for any majority, or fetches the consensus in case the others signed one without us.
 
         Its next vote would otherwise be based on an outdated consensus.
         """
-        if self._directory_client.consensus.serial != serial:
+        voting_round.has_waited_for_signatures = True
+        self._count_signatures(voting_round, now)
+        if self._directory_client.consensus.serial != voting_round.serial:
             self._directory_client.refresh_soon(now)
 
     def _sign_and_broadcast(
@@ -354,11 +357,11 @@ class Voting:
             for signed_message in heard
             if signed_message.subject is SignatureSubject.LIST and signed_message.digest == header.digest
         }
-        held = self._directory_client.consensus
+        held, signed = self._directory_client.consensus, SignedHeader(header, signatures)
+        if header.successor and not (signed.is_signed_by_successor or voting_round.has_waited_for_signatures):
+            return  # A new member could not verify this handover, and so could not vote on it.
         if len(signatures) >= header.network.majority_size and held.header == voting_round.base.header:
-            self._directory_client.adopt_consensus(
-                held.build_successor(SignedHeader(header, signatures), records), now
-            )
+            self._directory_client.adopt_consensus(held.build_successor(signed, records), now)
 
     def _report_equivocation(self, both: list[SignedMessage]) -> None:
         network, first = self._directory_client.network, both[0]
