@@ -18,8 +18,7 @@ parcels held up by fakes. A full list of peers now gives up banned peers first, 
 `tests/swarm/test_late_honest_seeder.py`.
 
 **Cost.** A download builds up to one more connection every 8 s, and no more than one for each peer every 40 s. A
-congested download repeats its lookup every 30 s, where it was 120 s. When a turn at a failed parcel ends, what the
-peer sent of it is discarded.
+congested download repeats its lookup every 30 s, where it was 120 s.
 
 **Failed attempts.** With a trial of 2.5 s, starting from the slow peers' rate, the fast seeder was dropped before it
 had sped up. Counting an abandoned turn as twice the successor's time let two liars earn unbounded turns. Liars that

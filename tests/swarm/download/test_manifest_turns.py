@@ -73,6 +73,16 @@ def test_the_unfinished_copies_are_bounded_and_the_slowest_peer_loses_its_own(pe
     assert sum(chunks) <= 310 and chunks[-1] > 150
 
 
+def test_fast_peers_that_have_left_do_not_cost_a_slow_peer_its_copy(peer, monkeypatch):
+    monkeypatch.setattr(manifest_turns, "MAX_CHUNKS_IN_COPIES", 2000)
+    slow, silent, fast = peer(), peer(), peer()
+    turns, received = ManifestSourceRotation(CHUNKS), 0
+    for tick in range(1000):
+        holder = turns.choose_current_peer([fast] if tick < 40 else [slow, silent], received, tick * TICK)
+        received += {fast: 50, slow: 1, silent: 0}[holder]
+    assert turns._copies[slow].chunks >= received - 2001 > 400
+
+
 def test_a_peer_without_a_rival_keeps_its_turn(peer):
     turns, only = ManifestSourceRotation(CHUNKS), peer()
     assert [turns.choose_current_peer([only], 0, now) for now in (0, 100, 10_000)] == [only] * 3

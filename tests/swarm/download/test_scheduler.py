@@ -300,3 +300,28 @@ def test_an_idle_connection_takes_over_an_overdue_parcel_whatever_its_holder_cla
     assert not honest.outstanding
     scheduler.assign([withholder, honest], NOW + 10)
     assert honest.outstanding == 200
+
+
+@pytest.mark.parametrize("new_key_every_s", [2, 8])
+@pytest.mark.parametrize("parcels", [1, 3])
+def test_a_slow_peer_finishes_failed_parcels_although_new_identities_keep_arriving(
+    parcels, new_key_every_s, connect
+):
+    table, scheduler = wanting(parcels, chunks=30)
+    for number in range(parcels):
+        table.start(number).failed_verification = True
+    fakes, honest, finished = [], connect(100), []
+    for second in range(400 * parcels):
+        if second % new_key_every_s == 0:
+            fakes.append(connect(500))
+            if len(fakes) > 4:
+                table.forget_connection(fakes.pop(0))
+        for connection in *fakes, honest:
+            connection.receiver.rtt = 60
+        scheduler.assign([*fakes, honest], NOW + second)
+        for connection in *fakes, honest:
+            for number, chunks in list(connection.asked.items())[:1]:
+                chunk = b"right" if connection is honest else b"wrong"
+                if connection is honest or chunks.bit_count() > 1:
+                    finished.append(table.receive(connection, number, chunks.bit_length() - 1, chunk))
+    assert [piece.chunks for piece in finished if piece] == [[b"right"] * 30] * parcels

@@ -130,9 +130,14 @@ def _steal_work(
         lead = slowest.time_to_finish_s() - connection.time_to_finish_s(1) - connection.receiver.rtt / 2
         count = lead / (1 / connection.rate + 1 / slowest.rate)
         # A parcel that failed verification must come from one peer, so it moves either entirely or not at
-        # all. It moves only before that peer has sent any of it, and only to a peer that has had no turn.
+        # all. It moves only before that peer has sent any of it, only in that peer's first turn, and only to
+        # a peer that has had no turn.
         if partial_piece.failed_verification:
-            if partial_piece.missing != partial_piece.refetched or connection.peer in partial_piece.turns:
+            turns = partial_piece.turns
+            is_untouched = (
+                partial_piece.missing == partial_piece.refetched and turns.get(slowest.peer, 0) <= 1
+            )
+            if not is_untouched or turns.get(connection.peer):
                 continue
             count = chunks.bit_count() * (count > PARCEL_MAJORITY_FRACTION * chunks.bit_count())
         count = int(min(count, connection.max_outstanding_chunks - connection.outstanding))

@@ -21,8 +21,8 @@ MANIFEST_TURN_S = 8.0
 LEADERS_TURN_S = 40.0
 # A peer's first turn ends after this long without a chunk. Later turns allow for a longer round trip.
 FIRST_TURN_SILENCE_S = 3.0
-# The unfinished copies hold at most this many chunks together. At the limit, the copy of the peer that was
-# slowest in its last turn is discarded.
+# The unfinished copies hold at most this many chunks together. At the limit, the oldest copy of a peer that
+# has left is discarded, or else the copy of the peer that was slowest in its last turn.
 MAX_CHUNKS_IN_COPIES = 9 * MAX_MANIFEST_BYTES // CHUNK_SIZE
 
 
@@ -109,8 +109,10 @@ class ManifestSourceRotation:
     def _trim(self, connected: Sequence[PeerState]) -> None:
         self._copies = {peer: copy for peer, copy in self._copies.items() if not peer.banned}
         while sum(copy.chunks for copy in self._copies.values()) > MAX_CHUNKS_IN_COPIES:
-            slowest = min((copy for copy in self._copies.values() if copy.chunks), key=lambda c: c.rate or 0)
-            slowest.parts, slowest.chunks = [], 0
+            begun = {peer: copy for peer, copy in self._copies.items() if copy.chunks}
+            left = next((copy for peer, copy in begun.items() if peer not in connected), None)
+            discarded = left or min(begun.values(), key=lambda copy: copy.rate or 0)
+            discarded.parts, discarded.chunks = [], 0
         absent = [peer for peer in self._copies if peer not in connected]
         for peer in sorted(absent, key=lambda peer: -self._copies[peer].chunks)[MAX_KNOWN_PEERS:]:
             del self._copies[peer]

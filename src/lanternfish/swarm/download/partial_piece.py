@@ -1,6 +1,7 @@
 """Reassembles one parcel from its chunks, and records which peer sent each chunk."""
 
 import math
+from collections.abc import Iterable
 
 from lanternfish.host import evict_oldest_entries
 from lanternfish.swarm import bits
@@ -67,7 +68,8 @@ class PartialPiece:
         self.refetched = self.missing
         self.holder: PeerState | None = None
         self.turn_s = 0.0  # How long the holder's turn has lasted.
-        self.turns: dict[PeerState, int] = {}  # How many turns each peer has had as the holder.
+        # How many turns each peer has had as the holder. The dictionary's order is the queue for turns.
+        self.turns: dict[PeerState, int] = {}
         self.suspects: list[tuple[int, PeerState, bytes]] = []
 
     @property
@@ -78,23 +80,40 @@ class PartialPiece:
             len(self.chunks)
         )
 
-    def is_turn_over(self, holder: PeerState, successor: PeerState) -> bool:
+    def next_in_line(self, peers: list[PeerState]) -> PeerState | None:
+        """Returns the one of these peers that has waited longest. Newcomers join the end of the queue."""
+        for peer in peers:
+            self.turns.setdefault(peer, 0)
+        evict_oldest_entries(self.turns, MAX_KNOWN_PEERS)
+        return next((peer for peer in self.turns if peer in peers), None)
+
+    def is_turn_over(self, holder: PeerState, waiting: Iterable[PeerState]) -> bool:
         """Whether the holder has had long enough to deliver this parcel.
 
-        Turns grow, so that slow peers can still finish. But no turn is longer than the successor's will be,
-        so a peer cannot earn a long turn by wasting short ones.
+        Turns grow, so that long round trips fit into them. But no turn is longer than that of any waiting
+        peer will be, so a peer cannot earn a long turn by wasting short ones.
         """
-        rounds = min(self.turns.get(holder, 1) - 1, self.turns.get(successor, 0), MAX_REFETCH_ROUNDS)
+        rounds = min(
+            self.turns.get(holder, 1) - 1, MAX_REFETCH_ROUNDS, *(self.turns.get(peer, 0) for peer in waiting)
+        )
         return bool(self.turn_s > INITIAL_REFETCH_TIMEOUT_S * REFETCH_TIMEOUT_GROWTH**rounds)
 
-    def start_turn(self, peer: PeerState) -> None:
-        """Makes `peer` the holder, and discards what any other holder sent."""
-        self.turns[peer], self.turn_s = self.turns.get(peer, 0) + 1, 0
+    def holders_chunks(self) -> dict[int, bytes]:
+        """Returns the chunks that the holder has sent again, by index."""
+        sent = self.refetched & ~self.missing
+        return {index: chunk for index, chunk in enumerate(self.chunks) if sent >> index & 1}
+
+    def start_turn(self, peer: PeerState, earlier: dict[int, bytes]) -> None:
+        """Makes `peer` the holder, and replaces what the last holder sent with its `earlier` chunks."""
+        self.turns[peer], self.turn_s = self.turns.pop(peer, 0) + 1, 0
         evict_oldest_entries(self.turns, MAX_KNOWN_PEERS)
-        if self.holder is not peer:
-            self.holder = peer
-            self.free = self.missing = self.refetched
-            self.lacking = self.missing.bit_count()
+        self.holder, self.missing = peer, self.refetched
+        for index, chunk in earlier.items():
+            # One chunk is always left to fetch, because only an arrival completes a parcel.
+            if self.missing >> index & 1 and self.missing.bit_count() > 1:
+                self.chunks[index], self.senders[index] = chunk, peer
+                self.missing ^= 1 << index
+        self.free, self.lacking = self.missing, self.missing.bit_count()
 
     def assemble_parcel(self) -> bytes:
         """Returns the parcel's unverified bytes.

@@ -5,7 +5,9 @@ connection belongs to a parcel that is open in this table.
 """
 
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
+from lanternfish.host import evict_oldest_entries
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
@@ -16,6 +18,17 @@ from lanternfish.wire.sizes import CHUNK_SIZE
 # At most this many parcels are in memory, counted from their first request until they are on disk. At the
 # limit no new parcel is started, which is also how a slow disk slows the download.
 MAX_PARTIAL_PIECES = 640
+# This many peers may each keep what they have sent of one parcel that failed verification, for their next
+# turn. That takes at most 16 MiB.
+MAX_UNFINISHED_COPIES = 64
+
+
+class _UnfinishedCopy(NamedTuple):
+    """The chunks of a failed parcel that one peer had sent when its turn ended."""
+
+    number: int
+    lacking: int
+    chunks: dict[int, bytes]
 
 
 class RequestTable:
@@ -33,6 +46,7 @@ class RequestTable:
         self.wasted_chunks = 0
         self._size_of = size_of
         self._in_memory = 0
+        self._unfinished: dict[PeerState, _UnfinishedCopy] = {}
 
     @property
     def parcels_left(self) -> int:
@@ -115,7 +129,11 @@ class RequestTable:
         if partial_piece.holder is not peer:
             for connection in partial_piece.connections:
                 connection.cancel(partial_piece.number, FULL_BITSET)
-            partial_piece.start_turn(peer)
+            self._set_aside_holders_chunks(partial_piece)
+            copy = self._unfinished.get(peer)
+            partial_piece.start_turn(
+                peer, copy.chunks if copy and copy.number == partial_piece.number else {}
+            )
             self.reopen(partial_piece)
 
     def forget_connection(self, connection: DownloadConnection) -> None:
@@ -163,6 +181,16 @@ class RequestTable:
             if partial_piece.lacking:
                 self._in_memory += 1
                 self.reopen(partial_piece)
+
+    def _set_aside_holders_chunks(self, piece: PartialPiece) -> None:
+        """Keeps the holder's work for its next turn, unless it is closer to finishing another parcel."""
+        if piece.holder is None or not (chunks := piece.holders_chunks()):
+            return
+        copy = self._unfinished.pop(piece.holder, None)
+        if copy is None or copy.number not in self.open or piece.lacking < copy.lacking:
+            copy = _UnfinishedCopy(piece.number, piece.lacking, chunks)
+        self._unfinished[piece.holder] = copy
+        evict_oldest_entries(self._unfinished, MAX_UNFINISHED_COPIES)
 
     def _set_free(self, partial_piece: PartialPiece, chunks: int, by: DownloadConnection) -> None:
         # Cancelled parity chunks are redundant, so they need not be requested from another peer.

@@ -109,7 +109,7 @@ class RequestScheduler:
     def _rotate_failed_parcel(
         self, piece: PartialPiece, connections: list[DownloadConnection], now: float
     ) -> None:
-        """Gives a parcel that failed verification to the peer that has had fewest turns, when a turn is over.
+        """Gives a parcel that failed verification to the peer that has waited longest, when a turn is over.
 
         Such a parcel gets no redundant requests, and the other timeouts depend on a round-trip time that the
         seeder can influence. Without this timeout, a malicious peer could hold the parcel for minutes.
@@ -118,14 +118,12 @@ class RequestScheduler:
         piece.turn_s += max(0, now - self._assigned_at)
         holding = next((each for each in able if each.peer is piece.holder), None)
         others = [each for each in able if each.peer is not piece.holder and each.takes_requests]
-        successor = min(others, key=lambda each: piece.turns.get(each.peer, 0), default=None)
+        waiting = [each.peer for each in others]
+        next_peer = piece.next_in_line(waiting)
+        successor = next((each for each in others if each.peer is next_peer), None)
         for connection in filter(None, (holding, successor)):
             connection.keep_for_turn(now)
-        if successor is None or (holding and not piece.is_turn_over(holding.peer, successor.peer)):
-            return
-        if holding and piece.turns.get(holding.peer, 0) < piece.turns.get(successor.peer, 0):
-            piece.start_turn(holding.peer)
-        else:
+        if successor and (holding is None or piece.is_turn_over(holding.peer, waiting)):
             self._table.hand_over(piece, successor.peer)
 
     def _reclaim_excess_requests(self, connection: DownloadConnection, timeout: float, now: float) -> None:
