@@ -1,12 +1,14 @@
 """What one dishonest ring relay, introduction point or rendezvous point can do to those who use it."""
 
 from dataclasses import replace
+from itertools import count
 
 import pytest
 
 from lab import Weather
 from lab.rigs.rendezvous import Downloader, Seeder, machine_of, ring_of
-from lab.world import World
+from lab.world import Original, World
+from lanternfish.relay.last_hop import LastHop
 from lanternfish.rendezvous.messages import AnnouncementReceipt
 from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWorkQuote
 from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
@@ -52,3 +54,28 @@ def test_a_ring_relay_that_keeps_changing_its_salt_does_not_keep_a_seeder_announ
     world.sim.run(120)
     assert seeder.findable
     assert len(announced) <= 8
+
+
+@pytest.mark.parametrize("mischief", ["swallow", "trickle", "repeat", "garble", "reflect"])
+def test_dishonest_rendezvous_points_cost_time_but_get_no_seeder_banned(mischief, monkeypatch):
+    world, atlas = World(1, LOSSY), Original.make("atlas", [1_500_000])
+    world.seeder(atlas)
+    world.settle()
+    liars, forward, cells = [relay.host for relay in world.relays[::2]], LastHop._forward, count()
+
+    def meddle(self, inner, now):
+        is_honest = self.partner is None or self._table.host not in liars
+        if is_honest or (next(cells) % 20 == 0 and mischief == "trickle"):
+            forward(self, inner, now)
+        elif mischief == "repeat":
+            for _ in range(2):
+                forward(self, inner, now)
+        elif mischief == "garble":
+            forward(self, inner[:50] + bytes([inner[50] ^ 1]) + inner[51:], now)
+        elif mischief == "reflect":
+            self.send_to_originator(inner, now)
+
+    monkeypatch.setattr(LastHop, "_forward", meddle)
+    reader = world.downloader(atlas)
+    world.sim.run_until(lambda: reader.saved_at, 60)
+    assert next(cells) and not reader.machine.host.drops["lying seeder"]
