@@ -75,3 +75,16 @@ def test_chunks_that_are_never_verified_do_not_keep_the_alarm_from_ringing():
     assert rings_during(range(50, 100))
     alarm.on_verified()
     assert not rings_during(range(100, 150))
+
+
+def test_earlier_peers_are_left_to_their_turns_while_a_connection_that_seems_sound_withholds(monkeypatch):
+    monkeypatch.setattr(stall_recovery, "RendezvousCircuit", MagicMock())
+    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": False})
+    recovery = StallRecovery(Mock(), circuits, 0, invite=Mock(), on_unanswered=None)
+    earlier = [PeerState(Mock(complete=True), last_rate=50) for _ in range(20)]
+    untried = PeerState(Mock(complete=True))
+    withholder = Idle(peer=PeerState(Mock()), opened_at=0, delivered=1000, state=ConnectionState.ACTIVE)
+    withholder.peer.connections.append(withholder)
+    for second in range(60):
+        recovery.check_for_stall([withholder.peer, *earlier, untried], [withholder], second)
+    assert [peer for peer in [*earlier, untried] if peer.tried_at > 0] == [untried]
