@@ -6,7 +6,8 @@ it took 758 MiB, and on a busy machine did not answer `list` for 11 s.
 **Cause.** The mirror started a task for every collection at once, although only three download at a time.
 
 **Fix.** At most 2,000 tasks wait for their first turn, and the next one starts when one of those gets it
-(`client/tasks/mirror.py`). The same daemon now takes 338 MiB, and answers within 2 s.
+(`client/tasks/mirror.py`). The same daemon now takes 338 MiB, and answers within 2 s. Further editions
+[still add to that](several_large_catalogues_add_up.md).
 
 **Test.** `test_a_mirror_starts_tasks_for_few_collections_at_a_time_and_reaches_them_all`.
 
