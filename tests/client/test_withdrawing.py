@@ -110,6 +110,22 @@ def test_an_exclusion_touches_no_other_path(owner, voices, monkeypatch):
     assert touched and not any(path.is_relative_to(away.parent) for path in touched)
 
 
+@pytest.mark.xfail(strict=True, reason="A request to publish reads all its collections before it commits.")
+def test_a_publication_withdraws_a_file_before_it_reads_its_other_collections(owner, voices, monkeypatch):
+    away = put(owner.folder / "nas" / "maps", {"sheet": b"sheet"})
+    owner.do("publish", paths=[voices, str(away)], title="Harbour")
+    library, real, exclusions = owner.client.library, LocalDisk.list_folder, []
+
+    def list_folder(disk, path):
+        if path == away:  # On a disk that hangs, the request would get no further.
+            exclusions.append(library.database.choices.own_exclusion_patterns(voices))
+        return real(disk, path)
+
+    monkeypatch.setattr(LocalDisk, "list_folder", list_folder)
+    owner.call("publish", keep=True, choices={voices: {"exclude": ["*.csv"]}})
+    assert all(exclusions)
+
+
 def test_a_file_that_has_been_deleted_can_still_be_withdrawn(owner, voices):
     owner.do("share", path=voices)
     owner.do("share", path=str(put(owner.folder / "reprints", {"list": b"private"})))
