@@ -209,3 +209,15 @@ def test_copies_are_sent_at_the_end_only_where_relays_have_room(rig):
     assert rig.pool.allows_redundant_requests(0)
     rig.pool.multipath.typical_rate = 20
     assert not rig.pool.allows_redundant_requests(0)
+
+
+@pytest.mark.parametrize("searching", [True, False])
+def test_a_search_does_not_replace_the_one_connection_that_delivers_with_untested_ones(
+    searching, rig, connect
+):
+    real = rig.add(connect(2))
+    for _ in range(8):
+        rig.add(connect(100)).delivered = 0
+    rig.pool._stall_recovery.searching = searching
+    rig.review(0)
+    assert (real in rig.pool.connections) == searching

@@ -263,6 +263,10 @@ class ConnectionPool:
             surplus += self._in_state(ConnectionState.SUSPECT)
         if worst := self.multipath.connection_to_drop(active, bool(self._candidates(now)), now):
             surplus.append(worst)
+        best = max(self.connections, key=lambda connection: connection.delivered, default=None)
+        if self._stall_recovery.searching and best and best.delivered:
+            # The peers that a search tries count as active, with guessed rates, before they send anything.
+            surplus = [connection for connection in surplus if connection is not best]
         longest_idle = min(idle, key=lambda connection: connection.had_work_at, default=None)
         if longest_idle and self._should_evict_idle(longest_idle, now):
             longest_idle.peer.on_evicted_as_idle(now)
