@@ -256,6 +256,19 @@ def test_an_error_that_cannot_pass_ends_a_download_with_its_cause(reader, get, f
     assert contents(folder) == VOICES
 
 
+def test_a_download_waits_for_room_to_make_its_folder(world, reader, get, folder, monkeypatch):
+    def full(disk, path):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(LocalDisk, "make_folder", full)
+        id = reader.call("get", **get)["id"]
+        world.sim.run(10)
+        assert reader.call("summary", id=id)["waiting"]["stage"] == "disk"
+    world.sim.run_until(lambda: reader.client.transfers[id].is_finished, 120)
+    assert contents(folder) == VOICES
+
+
 def test_scheduled_checks_go_on_after_the_clock_was_ahead(world, owner, voices, monkeypatch):
     owner.do("share", path=voices)
     owner.call("verify", id="voices", every=30, repair=False)

@@ -73,6 +73,7 @@ from lanternfish.store import (
 from lanternfish.store.exclusions import resolve_exclusions
 from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.place import edition_saved_as
+from lanternfish.store.source import FULL_DISK_ERRORS
 
 if TYPE_CHECKING:
     from lanternfish.library.review import SharingReview
@@ -449,9 +450,10 @@ class Library:
                     raise Refused(format_as_sentence(cause))
                 DownloadDestination(ShareUri.parse(request.link), Path(request.to)).close()
             except OSError as error:
-                raise Refused(
-                    f"Cannot save in that folder: {describe_os_error(error)}. Choose another folder."
-                ) from None
+                if error.errno not in FULL_DISK_ERRORS:  # The download waits for room.
+                    raise Refused(
+                        f"Cannot save in that folder: {describe_os_error(error)}. Choose another folder."
+                    ) from None
         return request
 
     def _validated_publish(self, request: PublishCatalogueRequest) -> PublishCatalogueRequest:

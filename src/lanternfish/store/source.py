@@ -10,6 +10,7 @@ from lanternfish.store.disk import Disk, EntryKind
 from lanternfish.store.retrying_reader import RetryingReader
 
 # Unfinished downloads and their records live in a folder of this name, beside the finished ones.
+FULL_DISK_ERRORS = errno.ENOSPC, errno.EDQUOT
 STAGING_FOLDER = ".lanternfish"
 # The subfolder of the staging folder that keeps the old versions of files that were repaired or replaced.
 REPLACED_FILES_FOLDER = "replaced"

@@ -39,6 +39,7 @@ from lanternfish.store import (
 )
 from lanternfish.store.place import edition_saved_as, settle_places_in
 from lanternfish.store.saved import DownloadRecord
+from lanternfish.store.source import FULL_DISK_ERRORS
 from lanternfish.store.update import edition_named_by_marker
 from lanternfish.swarm.download import Download, disk_job_queue_name
 
@@ -145,14 +146,19 @@ class DownloadTask(TransferTask):
                     await self._until_saved(download)
 
     async def _claim_destination(self) -> DownloadDestination:
-        """Locks the download's destination, waiting for as long as its disk or folder is missing."""
+        """Locks the download's destination, waiting for as long as its disk is full or missing."""
         self._close_playback_store(self.host.now)
         while True:
             # An emptied folder looks the same as a different disk mounted in the same place. The download
             # therefore starts again from nothing only if the user has repeated the request.
             asked_again = self.resume_data.round != self.transfer.round
             attempt = partial(self._claim_or_explain, self.request, self.resume_data, asked_again)
-            found = await self.host.await_blocking_job(self._queue, attempt, undo=_release_claim)
+            try:
+                found = await self.host.await_blocking_job(self._queue, attempt, undo=_release_claim)
+            except OSError as error:
+                if error.errno not in FULL_DISK_ERRORS:
+                    raise
+                found = f"{error.strerror}. Nothing is lost: make room"
             if isinstance(found, _Claim):
                 break
             if (
