@@ -238,7 +238,8 @@ class UserNode:
             own = self._seed_guards
             # A request for the consensus must not be what takes a relay away from a download.
             guards += own.claimed_guards if guards and own.is_hidden else own.paths.refresh_guards(now)
-            if not guards and own.paths.are_all_guards_refused:
+            # A download needs newer lists, even if it has to ask the authorities for them.
+            if not guards and own.paths.are_all_guards_refused and Side.DOWNLOAD not in sides:
                 return None
         return guards if sides or self._sides is None else None
 
