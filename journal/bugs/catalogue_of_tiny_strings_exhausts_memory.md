@@ -20,3 +20,7 @@ lose theirs. A publisher is told to split an edition of more than 1.2 million va
 **Failed attempts.** With the limits alone, 40,000 collections of 44 one-character strings each still took 557 MiB,
 because the daemon decoded the stored edition several times over. With one copy, a second such edition took 545 MiB while
 both indexes existed, and 529 MiB until the limit on values was lowered from 2.1 to 1.2 million.
+
+**A bug in the fix.** The upgrade of a c5145e2 home took one refused catalogue for a damaged database, and dropped the
+subscriptions after it. It now keeps that catalogue's pointer without its edition
+(`test_a_refused_catalogue_in_an_old_home_costs_no_subscription`).

@@ -1,7 +1,9 @@
 """A stranger's catalogue or bag is limited once, when it is decoded."""
 
 import bz2
+import contextlib
 import json
+import sqlite3
 import subprocess
 import sys
 import tracemalloc
@@ -126,3 +128,18 @@ def test_the_users_of_a_stored_edition_share_one_copy(tmp_path):
     decoded = Catalogue.decode(content := document())
     table.store_if_newer(sign_edition(signer, content, None, 1e9), decoded)
     assert table.get(signer.uri).catalogue is decoded
+
+
+def test_a_refused_catalogue_in_an_old_home_costs_no_subscription(tmp_path):
+    documents = document(about={"subject": ["a"] * (catalogue.MAX_CATALOGUE_VALUES + 1)}), document()
+    signers = [load_or_create_signer(Home(tmp_path / name)) for name in ("stranger", "archive")]
+    (home := tmp_path / "reader").mkdir()
+    with contextlib.closing(sqlite3.connect(home / "catalogues.db")) as old, old:
+        old.execute("CREATE TABLE catalogues (key, pointer, held, document)")
+        for signer, content in zip(signers, documents, strict=True):
+            pointer = sign_edition(signer, content, None, 1e9)
+            row = pointer.key, pointer.encode(), pointer.version, content
+            old.execute("INSERT INTO catalogues VALUES (?, ?, ?, ?)", row)
+    table = SubscriptionTable(Library(Home(home)).database)
+    followed = [table.get(signer.uri) for signer in signers]
+    assert [one and one.has_newest_edition for one in followed] == [False, True]

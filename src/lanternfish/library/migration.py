@@ -205,7 +205,10 @@ class _LegacyImporter:
                 query = "SELECT key, pointer, held, document FROM catalogues"
                 for key, pointer, held, document in database.execute(query) if "catalogues" in tables else ():
                     link = str(CatalogueUri(SignedEditionPointer.decode(CatalogueUri(key), pointer).key))
-                    digest = document and self._add_document(Catalogue.decode(document).encode())
+                    digest = None
+                    # One catalogue that this release refuses must not cost the other subscriptions.
+                    with contextlib.suppress(Malformed):
+                        digest = document and self._add_document(Catalogue.decode(document).encode())
                     awaited = link in self.choices.catalogues
                     self.choices.catalogues[link] = SubscriptionRecord(
                         pointer, int(held) if digest else None, digest, awaited
