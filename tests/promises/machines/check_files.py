@@ -58,7 +58,8 @@ def looks_at_updates(r):
 
 def forge_mixture(r):
     look = looks_at_updates(r)[0]
-    look["files"] |= r.candidates(look["folder"])[-1]
+    for edition in r.candidates(look["folder"]):
+        look["files"] |= edition
 
 
 @check("P27", forge_mixture)
