@@ -1,13 +1,89 @@
 # The storm over whole machines
 
-The older storms held at e2e0ed49, although that commit had over a hundred [bugs](bugs/README.md). They used one command
-for each person, honest neighbours, right clocks and one disk for everybody. `tests/promises/machines/` was written by
-somebody who did not write the code, to check [the list of promises](../docs/promise-list.md) without those limits.
+The older storms held at e2e0ed49, although that commit had over a hundred [bugs](bugs/README.md). They used honest
+neighbours, right clocks and one disk for everybody. `tests/promises/machines/` was written by somebody who did not
+write the code, to check [the list of promises](../docs/promise-list.md) without those limits.
 [docs/promises.md](../docs/promises.md#the-storm-over-whole-machines) says what it does.
 
-## Can its checks fail?
+## The runs
+
+Every run up to the last commit in the table is here, and no seed was run twice. The **first** form of the storm had
+only crashes, pauses, cuts, power cuts, old and empty homes and full disks, on 16 relays. The **full** form is the one
+in the repository. "Minutes" is how long the faults lasted, and "saved" counts downloads. Each run had four cores of a
+machine with 32, and "load" is that machine's load average over the run's last five minutes. The machine was busy with
+other work, so no time here is a measurement.
+
+| commit | seed | form | minutes | load | faults | saved | result |
+|---|---|---|---|---|---|---|---|
+| e2e0ed49 | 38001 | first | 5 | 17 | 211 | 120 | held |
+| e2e0ed49 | 38002 | first | 5 | 17 | 182 | 83 | broke `progress_never_falls`, `full_disk_is_waited_out`, `no_machine_between_both_ends` |
+| e2e0ed49 | 38003 | first | 5 | 34 | 213 | 129 | broke `saved_stays`, `progress_never_falls` |
+| e2e0ed49 | 38004 | first | 5 | 35 | 206 | 113 | broke `saved_stays` |
+| e2e0ed49 | 38005 | full | 3 | 49 | 174 | 96 | broke `a_partial_copy_hides_no_seeder`, `exit_status_is_true`, `two_commands_never_mix`, `floods_cost_only_their_bytes`, `no_relay_between_both_ends`, `no_machine_between_both_ends`, `own_guard_meets_no_seeder`, `no_machine_sees_both_kinds`. Two of these were mistakes in the storm, since corrected: `exit_status_is_true` and `no_relay_between_both_ends`. It did not reach its end |
+| e2e0ed49 | 38006 | full | 3 | 49 | 199 | 78 | broke `a_partial_copy_hides_no_seeder`, `exit_status_is_true`, `two_commands_never_mix`, `own_guard_meets_no_seeder`, `no_machine_sees_both_kinds`, `moved_secret_never_arrives`. `exit_status_is_true` was the same mistake in the storm. It did not reach its end |
+| e2e0ed49 | 38009 | full | 3 | 88 | 177 | 76 | broke `a_partial_copy_hides_no_seeder`, `saved_stays`, `old_home_catches_up`, `two_commands_never_mix`, `floods_cost_only_their_bytes`, `strangers_delay_nobody`, `own_guard_meets_no_seeder`, `no_machine_sees_both_kinds`. It did not reach its end |
+| e2e0ed49 | 39010 | full | 1 | 50 | 80 | 45 | broke `a_partial_copy_hides_no_seeder`, `floods_cost_only_their_bytes`, `no_machine_between_both_ends`, `own_guard_meets_no_seeder`, `no_machine_sees_both_kinds`, `moved_secret_never_arrives`. It did not reach its end, and one forgery was faulty |
+| b49e894d | 38007 | first | 5 | 74 | 213 | 97 | held |
+| b49e894d | 38008 | full | 5 | 73 | 268 | 114 | broke `floods_cost_only_their_bytes`, `strangers_delay_nobody`, `no_machine_between_both_ends`, `own_guard_meets_no_seeder`, `no_machine_sees_both_kinds`, `moved_secret_never_arrives`. The fixes for addresses, exclusions and quiet circuits had not landed. `floods_cost_only_their_bytes` was a mistake in the check |
+| 3840b013 | 38010 | first | 5 | 74 | 222 | 125 | held |
+| 7e0dfabd | 38011 | first | 5 | 85 | 218 | 126 | held |
+| 459220fd | 39001 | full | 5 | 80 | 309 | 120 | broke `no_relay_between_both_ends`. This was a mistake in the check, described below |
+| 1428debc | 38012 | first | 5 | 82 | 185 | 100 | held |
+| e45b43f3 | 38013 | first | 5 | 73 | 204 | 87 | held |
+| bb680550 | 38014 | first | 5 | 72 | 202 | 99 | held |
+| bf4d25e5 | 39002 | full | 5 | 72 | 267 | 103 | held |
+| cce17a73 | 38015 | first | 5 | 67 | 172 | 75 | held |
+| b6939549 | 39003 | full | 5 | 87 | 247 | 91 | held |
+| b6939549 | 38016 | first | 5 | 84 | 196 | 78 | broke `work_finishes`. This is the first new bug below. It did not reach its end |
+| 2365f3f2 | 38017 | first | 5 | 73 | 201 | 115 | broke `full_disk_is_waited_out`. This is the second new bug below |
+| f5c72a4e | 39004 | full | 5 | 36 | 230 | 92 | broke `old_home_catches_up`. See below |
+| 9f50b93c | 38018 | first | 5 | 25 | 192 | 120 | held |
+| e5df7186 | 38019 | first | 5 | 35 | 160 | 76 | held |
+
+At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
+and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
+home's disk was full.
+
+The later runs found two bugs in the fixes:
+
+- **Seed 38016.** While most relays were down, a `get --seed` adopted a list with one relay. It had no download guard, and
+  its own download had claimed the only seed relay, so it concluded that it should contact nobody, and never fetched
+  another list. 1d790938 [fixed that](bugs/a_download_rests_on_a_shrunken_list.md).
+- **Seed 38017.** `get` beside a daemon had learnt to wait for a full home disk, but still exited if the destination's
+  disk was full when the daemon checked it. e5df7186 [fixed that](bugs/full_destination_refuses_a_download.md).
+
+**Seed 39004 is undecided.** An old home brought back a download whose edition the user had since replaced. Its
+`verified_bytes` fell from 12 MB to the 27,000 that were left of that edition, and the daemon said that another edition
+had taken its place. Nothing was lost or undone, so the check may be too literal here. It has not been changed.
+
+## Can the checks fail?
 
 Every check forges a violation in the record of every run, and must catch it. That shows that the check reads the
-record, but not that the storm reaches the bug. The runs against e2e0ed49 show that for most of the newer scenes.
+record, but not that the storm reaches the bug. The runs against e2e0ed49 show that for these newer checks:
+`two_commands_never_mix`, `moved_secret_never_arrives`, `a_partial_copy_hides_no_seeder`, `own_guard_meets_no_seeder`,
+`no_machine_sees_both_kinds`, `floods_cost_only_their_bytes` and `strangers_delay_nobody`. The last of those missed its
+bound by only 2 ms, on a busy machine. `bad_seeders_stop_nobody`, `wrong_clocks_work_or_are_reported` and
+`liars_throttle_no_relay` held at e2e0ed49 too, so they are weaker than the simulator's tests of the same bugs.
 
-## The runs
+## Mistakes in the checks
+
+- **A download's requests looked like seeding.** For somebody who both downloads and seeds, the direction of the data shows
+  which role a relay has. But a download with 36 circuits to lying seeders sent one guard 340 packets in two seconds and
+  received 108, while its status showed that it had served nothing. Such a user's flow now counts only if it is steady, both
+  ends are up, and most of that user's packets go the same way. The rule for everybody else is unchanged.
+- **A line that is cut carries nothing,** although the relay counts what it sends. Floods on such a line are not weighed.
+- **A list's date may go back** after most directories' clocks were ahead and are corrected, now that a counter orders the
+  lists. `lists_never_go_back` allows that only if the counter rose and at least two directories have had a wrong clock.
+
+## Tests that had become looser
+
+| test | what was done |
+|---|---|
+| `swarm/download/test_downloads.py`, rot during a wait | It runs with the earlier disk constant and with the later one. |
+| `attackers/test_side_channels.py` | `loss_rates` must again miss on its first seed, and may still hit only once in the next four. `rations` and `slow_handshakes` also attack a seeder with lanes. |
+| `rendezvous/client/test_backoff.py` | The earlier form cannot pass, because e272df03 deleted the rule that it tested: an undelivered invitation now counts as a failure after 10 s. The test is therefore not as strict about blame. It now watches for 9 s and not 1 s, and it bounds the harm, since the seeder must be kept for 150 s and be reached within 15 s of the end of the trouble. |
+| `rendezvous/client/test_finding.py` | It is unchanged. Its extra second covers one round trip, measured at 0.66 s, which the defence against replayed requests needs. The same commit added an assertion, so it is as strict as that design allows. |
+
+The everyday storm's `editions_never_go_back` could not fail: a reader who believed any edition passed it, apparently
+because the ring still held the newer one. `promises/test_everyday.py` now has a scene in which every relay has
+forgotten it, and a planted bug that the check catches there.
