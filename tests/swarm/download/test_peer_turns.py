@@ -82,3 +82,11 @@ def test_a_full_list_gives_up_banned_peers_first_and_never_one_that_awaits_its_f
     assert peers.add_from_descriptor(Mock(key=b"c"), 5) is None
     assert list(peers.peers) == [b"new", b"a", b"b"]
     forgotten.assert_called_with(b"c")
+
+
+def test_a_download_without_connections_tries_a_failed_peer_again_within_two_seconds():
+    peer = PeerState(Mock())
+    for now in range(100, 1100, 100):
+        peer.on_invited(now)
+        peer.on_invitation_timeout(now)
+    assert peer.is_available(True, now + 2) and not peer.is_available(False, now + 2)
