@@ -11,3 +11,7 @@ ahead, and `list` called a rotten file intact.
 `test_a_check_is_due_now_if_the_last_one_has_an_impossible_date`.
 
 **Cost.** Setting the clock back just after a check causes one more check.
+
+**A bug in the fix.** With two logs and a clock that was behind, damage seemed to be dated in the future, and so ranked
+below another log's earlier pass. Bad news now keeps its date, at the cost that damage which really is misdated outranks
+another log's later pass (`test_a_clock_that_is_behind_does_not_hide_damage_behind_another_logs_earlier_pass`).

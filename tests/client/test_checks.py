@@ -9,6 +9,8 @@ from pathlib import Path
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.daemon.checks import _read_logs
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get, later_edition  # noqa: F401
@@ -307,3 +309,12 @@ def test_an_acceptance_names_a_lost_file_that_was_published_since_the_last_check
     owner.do("share", path=voices)
     Path(voices, "later").unlink()
     assert checked(owner, voices, accept=True)["accepted"] == ["later"]
+
+
+@pytest.mark.parametrize("passed", ["2020", "8000"])
+def test_a_clock_that_is_behind_does_not_hide_damage_behind_another_logs_earlier_pass(tmp_path, passed):
+    logs = [FixityLog(tmp_path / name) for name in ("home", "other")]
+    entry = {"event": "checked", "path": "/voices", "damaged": [], "missing": []}
+    logs[1].append_entry(entry | {"time": f"{passed}-01-01T00:00:00+00:00", "intact": True})
+    logs[0].append_entry(entry | {"time": "9000-01-01T00:00:00+00:00", "intact": False})
+    assert _read_logs([log.path for log in logs])["/voices"]["state"] == "damaged"

@@ -219,8 +219,13 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
 
     results: dict[str, dict[str, Any]] = {}
     now = datetime.now(UTC).isoformat()
-    # An entry that is dated in the future must not outrank the later entries of another log.
-    for entry in heapq.merge(*map(entries, paths), key=lambda one: one["time"] if one["time"] <= now else ""):
+
+    def rank(entry: FixityLogEntry) -> str:
+        """A future date never favours a pass. Damage keeps its date, since this clock may be behind."""
+        is_bad_news = entry["event"] in ("failed", UNREADABLE_EVENT) or entry.get("intact") is False
+        return entry["time"] if is_bad_news or entry["time"] <= now else ""
+
+    for entry in heapq.merge(*map(entries, paths), key=rank):
         with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):
             if entry["event"] != UNREADABLE_EVENT:
                 datetime.fromisoformat(entry["time"])
