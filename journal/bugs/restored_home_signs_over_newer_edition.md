@@ -25,3 +25,7 @@ first answer from the ring. A path's record has one more optional field.
 during the lookup, and for ever through a share of the same folder. Holding back only the seeds let a share that was
 requested during the lookup issue a link and then fail. The model found that this link's files later counted as given
 out, so such a request now waits for the lookup before it issues one, and its approval lapses with the next edition.
+
+**A gap in the fix.** A share that a newer edition had put in doubt was served again, unasked, once the owner published
+something else or unsubscribed, because the doubt went with that edition. Such links now end first, and the owner must
+share again and confirm (`test_a_share_that_a_newer_edition_put_in_doubt_stays_in_doubt`).

@@ -180,3 +180,24 @@ def test_what_a_restored_home_approved_before_it_noticed_is_asked_about_afterwar
         owner.do("share", path=str(put(Path(voices), {"more.csv": b"secret"})), exclude=["tape"])
     confirm(owner, "publish", paths=[str(put(owner.folder / "maps", {"sheet": b"sheet"}))])
     assert "more.csv" in question(owner, "share", path=voices)[0]
+
+
+@pytest.mark.parametrize("then", ["publish something else", "unsubscribe"])
+def test_a_share_that_a_newer_edition_put_in_doubt_stays_in_doubt(owner, voices, then):
+    owner.do("share", path=voices)
+    published = owner.do("publish", paths=[voices], title="Harbour")
+    backup = back_up(owner)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    restore(owner, backup)
+    owner.sim.run(30)
+    assert not settle(owner)
+    if then == "unsubscribe":
+        owner.call("remove", id=published["id"])
+        owner.call("unsubscribe", link=published["link"])
+    else:
+        maps = str(put(owner.folder / "maps", {"sheet": b"sheet"}))
+        confirm(owner, "publish", paths=[maps], title="Harbour")
+    assert "names.csv" not in settle(owner)
+    assert "names.csv" in question(owner, "share", path=voices)[0]
+    confirm(owner, "share", path=voices, exclude=["*.csv"])
+    assert settle(owner) - {"sheet"} == {"tape", "notes"}

@@ -38,6 +38,7 @@ from lanternfish.library.lineage import (
 )
 from lanternfish.library.requests import PublishCatalogueRequest, seeder_visibility_of
 from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.library.withdrawals import end_links_in_doubt
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import SharedPath
@@ -117,6 +118,7 @@ def commit_published_edition(
             if newer.version > transfer.supersedes:
                 raise refusal_for_newer_edition(newer)
             draft.mark_as_having_excluded()
+        end_links_in_doubt(library, draft, [reading.root for reading in readings.values()])
         followed = draft.catalogues.get(str(signer.uri))
         newest = (
             SignedEditionPointer.decode(signer.uri, followed.newest) if followed and followed.newest else None

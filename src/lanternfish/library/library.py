@@ -304,6 +304,10 @@ class Library:
                     " then unsubscribe."
                 )
             else:
+                if draft.published_edition and draft.published_edition.link == link:
+                    from lanternfish.library.withdrawals import end_links_in_doubt
+
+                    end_links_in_doubt(self, draft)
                 draft.catalogues.pop(link, None)
 
     # Tasks call the next three methods to update a stored request as they carry it out.

@@ -97,6 +97,15 @@ def find_withdrawals(
     return {root: contents for root, contents in lost.items() if contents or (found[root] and added)}
 
 
+def end_links_in_doubt(library: Library, draft: LibrarySnapshot, confirmed: Collection[str] = ()) -> None:
+    """Ends the links that a newer edition puts in doubt. Call this before that edition is forgotten."""
+    for key, path in [*draft.paths.items()]:
+        if path.root and path.links and path.root not in confirmed and draft.may_lack_exclusions(path.root):
+            path = path if path.given_out else with_files_given_out(library, path, {})
+            draft.paths[key] = replace(path, links=(), agreed=None)
+            draft.mark_as_having_excluded()
+
+
 def names_given_out(library: Library, choices: LibrarySnapshot, root: str) -> set[PathComponents]:
     """Returns the files that a folder has given out and not withdrawn, even those that have gone since."""
     path = choices.paths.get(hashed_record_key(root), SharedPathRecord())
