@@ -8,9 +8,13 @@ counter had passed its earlier value. That takes as long as the backup is old.
 counter back from any relay, but nobody asks a user.
 
 **Fix.** A list that is dated three hours after another and all its predecessors cannot be one of those predecessors. A
-user whose own clock agrees with that date prefers that list, whatever the counters say. Relays and authorities go by the
-counter alone, as before.
+user prefers that list, whatever the counters say, unless its date is hours ahead of the user's own clock. Relays and
+authorities go by the counter alone, as before.
 
 **Test.** `test_a_user_follows_a_network_whose_authorities_and_relays_were_all_restored`, and the test after it.
 
-**Cost.** Such a user keeps the abandoned list until it is three hours old, and for longer if its clock is wrong by hours.
+**Cost.** Such a user keeps the abandoned list until it is three hours old, and for longer if its clock is hours behind.
+
+**Failed attempts.** The first form of the rule was applied only to a list that arrived, and only for three hours. A user
+went back to the abandoned list after a longer absence, or from the reserve after a restart, and that list could keep its
+replacement off the disk (`tests/directory/test_abandoned_lists.py`).

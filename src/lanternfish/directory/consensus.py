@@ -311,7 +311,8 @@ def is_later_document(document: bytes, other: bytes) -> bool:
         return Consensus.empty(signed.header.network).build_successor(signed, (), tuple(handovers))
 
     try:
-        return outline(document).supersedes(outline(other))
+        first, second = outline(document), outline(other)
+        return first.supersedes(second) and not second.outlasts(first)
     except Malformed:
         return False
 

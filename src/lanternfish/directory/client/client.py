@@ -259,9 +259,9 @@ class DirectoryClient:
 
     def _is_newer(self, offered: Consensus, now: float) -> bool:
         # A relay hands a higher counter back to the authorities. Nobody asks a user, who must instead follow
-        # the sequence that goes on, as judged by the user's own clock.
+        # the sequence that goes on, unless its date lies in the future by the user's own clock.
         for one, other in ((offered, self.consensus), (self.consensus, offered)) if self._caches else ():
-            if one.outlasts(other) and abs(self._host.unix_time(now) - one.serial) < STALE_CONSENSUS_AGE_S:
+            if one.outlasts(other) and one.serial - self._host.unix_time(now) < STALE_CONSENSUS_AGE_S:
                 return one is offered
         return offered.supersedes(self.consensus)
 
@@ -270,7 +270,7 @@ class DirectoryClient:
             # Nothing usable is saved at a first start, or if the saved consensus belongs to another network.
             with suppress(Malformed):
                 consensus = self.consensus.parse_and_verify_next(self._host.load_saved_value(key) or b"")
-                if consensus.supersedes(self.consensus):
+                if self._is_newer(consensus, now):
                     self._relays = decode_relay_records(consensus.records, {})
                     self.consensus = consensus
         if not self.consensus.serial:
