@@ -39,6 +39,8 @@ other work, so no time here is a measurement.
 | f5c72a4e | 39004 | full | 5 | 36 | 230 | 92 | broke `old_home_catches_up`. See below |
 | 9f50b93c | 38018 | first | 5 | 25 | 192 | 120 | held |
 | e5df7186 | 38019 | first | 5 | 35 | 160 | 76 | held |
+| 1d790938 | 38016 | first | 5 | 48 | | | `work_finishes` held. It broke `old_home_catches_up` and `requests_survive`, over [a revived download](bugs/old_home_revives_a_replaced_download.md) |
+| 1d790938 | 39005 | full | 5 | | | | broke `bad_seeders_stop_nobody` ([the bug](bugs/seeder_whose_clock_was_ahead_is_found_late.md)), and was stopped before the other checks |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the

@@ -369,3 +369,15 @@ def test_a_received_file_is_not_ticked_until_it_is_in_its_folder(world, owner, r
     read(reader, link, 0)
     first = reader.call("files", id=task.id)["files"][0]
     assert (first["verified_bytes"], first["saved"]) == (300_000, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old home still lists the replaced edition")
+def test_an_old_home_does_not_revive_a_download_that_an_update_has_replaced(world, reader, folder, tmp_path):
+    (_, first), (_, second) = (edition(world, tmp_path, number) for number in (1, 2))
+    saved = reader.do("get", link=first, to=str(folder.parent))
+    copy_home(reader, tmp_path / "backup")
+    reader.do("get", link=second, to=str(folder.parent), replace="voices")
+    restore_home(reader, tmp_path / "backup")
+    world.sim.run(60)
+    listed = [one for one in reader.call("list")["transfers"] if one["id"] == saved["id"]]
+    assert not listed, [(one["state"], one["verified_bytes"]) for one in listed]

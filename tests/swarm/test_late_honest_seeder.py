@@ -78,3 +78,41 @@ def play(seed: int, hostile: HostileSeeders) -> tuple[float, float]:
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_download_soon_receives_from_the_honest_seeder_and_finishes(seed, hostile):
     play(seed, hostile)
+
+
+@pytest.mark.parametrize(
+    "error_s",
+    [
+        0,
+        pytest.param(
+            365 * 86400, marks=pytest.mark.xfail(strict=True, reason="its old descriptor seems newer")
+        ),
+    ],
+)
+def test_a_restarted_seeder_is_soon_found_although_its_clock_was_once_ahead(hostile, error_s):
+    world, songs = World(5, Weather(rtt=(0.08, 0.3), loss=0.03)), Original.make("songs", [12_000_000, 900])
+    sim = world.sim
+    for _ in range(2):
+        world.seeder(songs, up=0.1 * MBIT)
+    for faults in {"wrong": range(200)}, {"wrong": range(200)}, {"gap_s": 1}:
+        hostile.add(world, songs, Hostile.having(**faults), public=False)
+    honest = world.seeder(songs)
+    world.settle()
+    sim.run(20)
+    honest.machine.kill()
+    honest.machine.clock_error = error_s
+    honest.machine.restart()
+    sim.run(6)
+    honest.machine.host.unix_offset -= error_s
+    honest.machine.clock_error = 0
+    sim.run(220)
+    honest.machine.kill()
+    reader = world.downloader(songs)
+    sim.run(25)
+    honest.machine.restart()
+
+    def is_receiving() -> bool:
+        connections, key = reader.download.fetch.pool.connections, honest.seedings[0].key
+        return any(each.delivered and each.peer.descriptor.key == key for each in connections)
+
+    sim.run_until(is_receiving, RECEIVING_WITHIN_S, step=2)

@@ -90,3 +90,13 @@ def test_a_download_without_connections_tries_a_failed_peer_again_within_two_sec
         peer.on_invited(now)
         peer.on_invitation_timeout(now)
     assert peer.is_available(True, now + 2) and not peer.is_available(False, now + 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="turns would add to the relays' overload")
+def test_a_peer_gets_its_turn_within_two_minutes_while_relays_refuse_circuits(monkeypatch):
+    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
+    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
+    turns, peers = PeerTurns(Mock(), circuits, 0, invite=None, on_unanswered=None), [PeerState(Mock())]
+    for second in range(121):
+        turns.give_turn_if_due(peers, second)
+    assert built.called
