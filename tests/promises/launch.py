@@ -2,14 +2,16 @@
 
     python -m tests.promises.launch FOLDER ARGUMENT...
 
-FOLDER/part.json says who this is. It is cut off while FOLDER/cut exists. It notes in FOLDER/sent each new
-address and size that it sends to, in FOLDER/sent_many how much it sends there, in FOLDER/ports each fresh
-port that it opens, and in FOLDER/writes each write and sync, for staging a power cut.
+FOLDER/part.json says who this is. It is cut off while FOLDER/cut exists, and does not finish a download while
+FOLDER/hold exists. It notes in FOLDER/sent each new address and size that it sends to, in FOLDER/sent_many
+how much it sends there, in FOLDER/ports each fresh port that it opens, and in FOLDER/writes each write and
+sync, for staging a power cut.
 """
 
 import json
 import os
 import sys
+import time
 from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
@@ -22,6 +24,7 @@ from lanternfish import cli
 from lanternfish.cli import process
 from lanternfish.runtime.driver import EventLoopDriver
 from lanternfish.runtime.udp import UdpSockets
+from lanternfish.store import PieceStore
 from tests.promises import bugs, flood
 from tests.promises.record import MANY_DATAGRAMS
 
@@ -77,6 +80,20 @@ def watch_writes(folder: Path) -> None:
     os.pwrite, os.fsync = write, sync
 
 
+def wait_for_harms(folder: Path):
+    """Holds a download that has outrun its harms, which happens if the storm is short of processor time.
+
+    Only the last disk job waits. The event loop must go on, to print the progress that the harms follow.
+    """
+
+    def publish(real, store):
+        while (folder / "hold").exists():
+            time.sleep(0.05)
+        return real(store)
+
+    return bugs.around(PieceStore, "verify_and_move_into_place", publish)
+
+
 def emulate_the_line(folder: Path, part: dict):
     member = Member(part["name"], part["role"], part["up_mbit"], part["down_mbit"])
     process.UdpSockets = lambda *_: EmulatedUdp(tuple(part["address"]), member, WEATHER, part["seed"])
@@ -101,7 +118,7 @@ if __name__ == "__main__":
     folder = Path(sys.argv.pop(1))
     part = json.loads((folder / "part.json").read_text())
     watch_writes(folder)
-    with watch_datagrams(folder), emulate_the_line(folder, part):
+    with watch_datagrams(folder), emulate_the_line(folder, part), wait_for_harms(folder):
         if part["bug"]:
             getattr(bugs, part["bug"])().__enter__()
         if part["role"] == "flooder":

@@ -83,6 +83,9 @@ class Command:
     def cut(self, off: bool) -> None:
         (self.folder / "cut").touch() if off else (self.folder / "cut").unlink()
 
+    def hold(self, held: bool) -> None:
+        (self.folder / "hold").touch() if held else (self.folder / "hold").unlink(missing_ok=True)
+
     def copy_disk(self) -> None:
         self.pause(True)
         shutil.copytree(self.disk, self.folder / "copy", True, ignore=shutil.ignore_patterns("run"))

@@ -64,6 +64,9 @@ class Node:
     def cut(self, off: bool) -> None:
         self.machine.is_cut = off
 
+    def hold(self, held: bool) -> None:
+        """The storm is never late in virtual time."""
+
     def copy_disk(self) -> None:
         self._memory = dict(self.machine.memory)
         self._disk = copy_of(self.user.disk) if self.part.role == "downloader" else None

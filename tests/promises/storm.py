@@ -14,6 +14,7 @@ from tests.promises.record import Part, Record, percentile
 HARMS = "kill", "pause", "cut", "old", "empty"
 DOWNLOADERS_HARMS = *HARMS, "power", "rot"
 STEP_TIME = 0.05
+LAST_HARM_FRACTION = 0.9  # A downloader's harms are all due before it has verified this much.
 
 
 class Victim(Protocol):
@@ -26,6 +27,9 @@ class Victim(Protocol):
     def pause(self, paused: bool) -> None: ...
 
     def cut(self, off: bool) -> None: ...
+
+    def hold(self, held: bool) -> None:
+        """A downloader that is held does not finish, so that no harm can come too late."""
 
     def copy_disk(self) -> None: ...
 
@@ -100,6 +104,8 @@ class Storm:
     def blow(self, rounds: int) -> None:
         for part in self._record.cast("directory", "relay", "seeder"):
             self._copy(part.name)
+        for name in self._pending:
+            self._stage.nodes[name].hold(True)
         for part in self._record.cast("downloader", "waiter", "pinger", "flooder"):
             self._stage.nodes[part.name].start()
         deck = [(role, harm) for role in ("directory", "relay", "seeder") for harm in HARMS] * rounds
@@ -144,10 +150,13 @@ class Storm:
 
     def _stalk(self, name: str) -> None:
         pending, done = self._pending[name], self._done[name]
+        due = LAST_HARM_FRACTION * (1 - len(pending) / (1 + len(self._record.parts[name].harms)))
         if done > 0 and name not in self._copied:
             self._copy(name)
-        elif pending and done > 0.9 * (1 - len(pending) / (1 + len(self._record.parts[name].harms))):
+        elif pending and done > due:
             self._harm(name, pending.pop(0))
+        if name in self._copied and not pending:
+            self._stage.nodes[name].hold(False)
 
     def _copy(self, name: str) -> None:
         self._stage.nodes[name].copy_disk()

@@ -41,6 +41,26 @@ def test_every_promise_holds_through_a_storm():
     assert record.find("flooded") and record.find("pong")
 
 
+def test_every_harm_lands_although_the_storm_falls_behind_a_download():
+    harms = "pause", "kill", "power"
+    cast = [
+        *(Part(f"directory{n}", "directory", 100) for n in range(3)),
+        *(Part(f"relay{n}", "relay", side=("download", "seed")[n % 2]) for n in range(6)),
+        Part("seeder", "seeder", 20, public=True),
+        Part("reader", "downloader", harms=harms),
+    ]
+    with network(cast, seed=1) as stage:
+        record, storm = stage.record, Storm(stage, Random(1), gap_s=1, longest_s=1)
+        storm.blow(rounds=0)
+        while not any(line["verified_bytes"] == line["total_bytes"] for line in record.find("progress")):
+            assert stage.now() < TIMEOUT
+            stage.wait(2)
+        stage.wait(2)
+        storm.wait(TIMEOUT, storm.is_over)
+    assert tuple(line["harm"] for line in record.find("harmed")) == harms
+    assert record.broken() == {}
+
+
 def test_each_planted_bug_is_caught_by_its_check():
     cast = [
         *(Part(f"directory{n}", "directory", 100) for n in range(3)),
