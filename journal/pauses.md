@@ -13,7 +13,7 @@ timer's callback. Operators see the ten longest in `lanternfish status`, and cou
 
     python -m lab.benchmarks.pauses --seed 1
 
-runs the judge's crowd unchanged, with an idle process on each core that only sleeps and notes when it wakes late. A
+runs the judge's crowd, with an idle process on each core that only sleeps and notes when it wakes late. A
 pause that an idle process saw too belongs to the machine.
 
 ## What was ours

@@ -21,6 +21,7 @@ from lab.options import new_parser
 AMPLE = {"count": 1, "up_mbit": 200, "down_mbit": 200, "public": True}
 IDLE, JOINING, LOADED_FROM, IMPAIRED_TIME = (15, 60), [60, 90], 130, 70
 FETCH_EVERY = 4
+INSTRUMENTED = (sys.executable, str(Path(__file__).with_name("instrumented.py")))
 Window = tuple[float, float]
 
 
@@ -57,12 +58,6 @@ class Crowd:
             self.net.wait(min(5, end - self.net.now()))
             self.memory.append((self.net.now(), max(map(resident_mib, self.net.of("relay")))))
 
-    def impair(self, victims: list[judge.Node]) -> None:
-        for victim in victims:
-            victim.host.shape(0.2, 0.2, 2000)
-            for relay in self.net.of("relay"):
-                self.net.wan.link(victim.host, relay.host, rtt_ms=1000, loss_pct=30)
-
     def quiet(self, window: Window) -> dict[str, float]:
         echoes = [event["rtt_ms"] for pinger in self.pingers for event in pinger.said("pong", *window)]
         fetchers = [node for node in self.fetchers if window[0] <= node.start_s < window[1]]
@@ -74,7 +69,7 @@ class Crowd:
         }
 
     def bulk(self, nodes: list[judge.Node], window: Window) -> dict[str, float]:
-        gaps = [gap for node in nodes for gap in self._gaps(node, window)]
+        gaps = [gap for node in nodes for each in gaps_by_circuit(self.net, node, window) for gap in each]
         verified = [
             sum(
                 max((e["verified_bytes"] for e in node.said("progress", until=t)), default=0)
@@ -87,12 +82,24 @@ class Crowd:
             "mbit_each_user": (verified[1] - verified[0]) * 8e-6 / (window[1] - window[0]) / len(nodes),
         }
 
-    def _gaps(self, node: judge.Node, window: Window) -> list[float]:
-        log, arrivals = (node.folder / "home.arrivals").read_bytes(), defaultdict(list)
-        for connection, at in ARRIVAL.iter_unpack(log[: len(log) - len(log) % ARRIVAL.size]):
-            arrivals[connection].append(at - self.net.epoch)
-        pairs = (pair for times in arrivals.values() for pair in itertools.pairwise(times))
-        return [later - earlier for earlier, later in pairs if window[0] <= later < window[1]]
+
+def impair(net: judge.Network, victims: list[judge.Node]) -> None:
+    """Gives users the judge's bad line: slow, lossy, and with a queue of two seconds."""
+    for victim in victims:
+        victim.host.shape(0.2, 0.2, 2000)
+        for relay in net.of("relay"):
+            net.wan.link(victim.host, relay.host, rtt_ms=1000, loss_pct=30)
+
+
+def gaps_by_circuit(net: judge.Network, node: judge.Node, window: Window) -> list[list[float]]:
+    """Returns the waits between cells that ended in a period, for each of a downloader's circuits."""
+    log, arrivals = (node.folder / "home.arrivals").read_bytes(), defaultdict(list)
+    for connection, at in ARRIVAL.iter_unpack(log[: len(log) - len(log) % ARRIVAL.size]):
+        arrivals[connection].append(at - net.epoch)
+    return [
+        [later - earlier for earlier, later in itertools.pairwise(times) if window[0] <= later < window[1]]
+        for times in arrivals.values()
+    ]
 
 
 def measure(net: judge.Network, circuits: int, flood: bool, seconds: float) -> dict[str, object]:
@@ -107,7 +114,7 @@ def measure(net: judge.Network, circuits: int, flood: bool, seconds: float) -> d
     quarter = len(crowd.honest) // 4
     impaired = loaded[1], loaded[1] + IMPAIRED_TIME
     if not flood:
-        crowd.impair(crowd.honest[:quarter])
+        impair(net, crowd.honest[:quarter])
     crowd.run_until(net.now() + 5 if flood else impaired[1] + 5)
     result = {"idle": crowd.quiet(IDLE), "loaded": crowd.quiet(loaded) | crowd.bulk(crowd.honest, loaded)}
     if not flood:
@@ -123,8 +130,7 @@ def main() -> None:
     parser.add_argument("--flood", action="store_true")
     parser.add_argument("--seconds", type=float, default=70, help="of full load")
     options = parser.parse_args()
-    command = [sys.executable, str(Path(__file__).with_name("instrumented.py"))]
-    with emulated(options.seed, command=command) as net:
+    with emulated(options.seed, command=INSTRUMENTED) as net:
         result = measure(net, options.circuits, options.flood, options.seconds)
     rounded = json.loads(json.dumps(result), parse_float=lambda text: round(float(text), 3))
     print(json.dumps(vars(options) | rounded))

@@ -24,7 +24,7 @@ def emulated(
     links: dict = TYPICAL_LINKS,
     *,
     command: Sequence[str] = LANTERNFISH,
-    network: type[judge.Network] = judge.Network,
+    network: Callable[..., judge.Network] = judge.Network,
 ) -> Iterator[judge.Network]:
     """Yields an empty emulated network. Its processes and files are removed afterwards."""
     with tempfile.TemporaryDirectory() as root, Wan(seed, **links) as wan:
