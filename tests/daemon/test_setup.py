@@ -14,7 +14,9 @@ from lanternfish.archive.pointer import CatalogueUri
 from lanternfish.daemon.folders import complete_folder_path
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home, Refused
+from lanternfish.runtime.network_file import load_network_file
 from lanternfish.system import desktop
+from tests.runtime.test_network_file import network
 from tests.store.rig import put
 
 TAPE = random.Random(1).randbytes(3_000_000)
@@ -78,6 +80,14 @@ def test_an_invitation_neither_replaces_nor_renames_the_network(newcomer, invita
     newcomer.call("join", text=str(Invitation.create("Impostor", world.network, {})))
     assert titles(newcomer) == ["Harbour"] and (newcomer.home / "network.toml").read_bytes() == before
     assert newcomer.call("list")["network"]["name"] == "Driftwood"
+
+
+def test_a_daemon_accepts_an_invitation_in_which_one_directory_differs(newcomer, invitation):
+    newcomer.call("join", text=str(Invitation.create("Driftwood", network([1, 2, 3]), {})))
+    later = str(Invitation.create("Driftwood", network([1, 2, 4]), Invitation.parse(invitation).catalogues))
+    assert newcomer.call("invitation", text=later)["network"] == "same"
+    assert newcomer.call("join", text=later)["catalogues"][0]["followed"]
+    assert newcomer.client.network == load_network_file(newcomer.client.library.home) == network([1, 2, 3])
 
 
 def test_an_invitation_that_cannot_be_recorded_leaves_no_network_behind(newcomer, invitation):

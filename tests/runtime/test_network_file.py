@@ -1,5 +1,8 @@
 """Which network files count as the home's own network."""
 
+import subprocess
+import sys
+
 import pytest
 
 from lanternfish.archive.invitation import Invitation
@@ -55,3 +58,19 @@ def test_an_invitation_replaces_a_damaged_file_if_the_user_leaves_its_network(ho
         join_by_invitation(Library(home), invitation)
     join_by_invitation(Library(home), invitation, leave=True)
     assert load_network_file(home) == network([4])
+
+
+@pytest.mark.parametrize("is_new_home", [False, True])
+def test_an_invitation_from_after_a_replacement_is_accepted_and_replaces_nothing(home, tmp_path, is_new_home):
+    def join(members):
+        invitation = Invitation.create("Driftwood", network(members), {})
+        command = [sys.executable, "-m", "lanternfish", "join", "--yes", str(invitation), "--home", home.path]
+        return subprocess.run([*command, *options], capture_output=True, text=True)
+
+    options = ["--network", home.path / NETWORK_FILE_NAME] if is_new_home else []
+    home = Home(tmp_path / "new") if is_new_home else home
+    assert "another network" in join([1, 4, 5]).stderr
+    assert join([1, 2, 4]).returncode == 0
+    assert load_network_file(home) == network([1, 2, 3])
+    settings = Library(home).database.read_snapshot().current_settings
+    assert settings.federation_name_for_network(network([1, 2, 3]).digest) == "Driftwood"

@@ -18,7 +18,7 @@ from lanternfish.cli.options import (
 from lanternfish.cli.output import print_json, print_notice
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.runtime import Refused
-from lanternfish.runtime.network_file import load_network_file
+from lanternfish.runtime.network_file import is_same_network, load_network_file
 
 if TYPE_CHECKING:
     from lanternfish.archive.invitation import Invitation
@@ -40,27 +40,32 @@ def join(
     common: CommonOptions, source: str, yes: bool, leave_network: bool, patience: float, limits: "Limits"
 ) -> None:
     """Accept an invitation, which is a link or a file: join its network, and follow its catalogues."""
+    from lanternfish.archive.invitation import Invitation
     from lanternfish.library import joining
     from lanternfish.library.library import Library
     from lanternfish.library.requests import JoinByInvitation
 
     invitation = joining.open_invitation(read_link_argument(source))
-    if common.network_file and common.named_network != invitation.network:
+    named = common.named_network if common.network_file else None
+    if named and not is_same_network(named, invitation.network):
         raise Refused(
             "This invitation is to another network than the one named with --network. Leave out"
             " --network to join the invitation's network."
         )
-    if not leave_network and load_network_file(common.home) not in (None, invitation.network):
+    own = None if leave_network else load_network_file(common.home)
+    if own and not is_same_network(own, invitation.network):
         raise Refused(joining.OTHER_NETWORK_MESSAGE)
     _present(invitation)
     if not yes and not (sys.stdin.isatty() and click.confirm("Join?", err=True)):
         raise Refused("Nothing was joined. To join without being asked, add --yes.")
+    # A file that the user has named is trusted before the invitation's.
+    accepted = Invitation.create(invitation.name, named, invitation.catalogues) if named else invitation
     daemon = DaemonClient(common.home)
     if leave_network or daemon.get_network_file_text() is None:
         with common.home.lock_role("daemon") if leave_network else contextlib.nullcontext():
-            joining.join_by_invitation(Library(common.home), invitation, leave=leave_network)
+            joining.join_by_invitation(Library(common.home), accepted, leave=leave_network)
     else:
-        daemon.send_request(JoinByInvitation(str(invitation)))
+        daemon.send_request(JoinByInvitation(str(accepted)))
     if common.json:
         print_json({"event": "joined", "name": invitation.name, "fingerprint": invitation.fingerprint})
     else:

@@ -12,7 +12,7 @@ from lanternfish.daemon.catalogues import CatalogueService
 from lanternfish.library import joining, settings
 from lanternfish.library.requests import ChangeSettings, JoinByInvitation
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.network_file import reaches_by_ipv4
+from lanternfish.runtime.network_file import is_same_network, reaches_by_ipv4
 from lanternfish.system import desktop
 
 
@@ -82,22 +82,23 @@ class SetupService:
         client, invitation = self._client, joining.parse_invitation(request.text)
         links = [*map(str, invitation.catalogues)]
         self._catalogues.require_update_capacity(links)
-        await client.run_library_transaction(
+        network = await client.run_library_transaction(
             partial(joining.join_by_invitation, client.library, invitation, client.network)
         )
         if client.network is None:
-            client.host.has_ipv4 = reaches_by_ipv4(invitation.network)
-            client.connect_to_network(invitation.network, client.host.now)
+            client.host.has_ipv4 = reaches_by_ipv4(network)
+            client.connect_to_network(network, client.host.now)
         self._catalogues.start_updates(links)
         return self._describe(invitation)
 
     def _describe(self, invitation: Invitation) -> dict[str, Any]:
         current, followed = self._client.network, self._client.choices.catalogues
+        is_same = current and is_same_network(current, invitation.network)
         return {
             "name": invitation.name,
             "fingerprint": invitation.fingerprint,
             "testing": invitation.network.testing,
-            "network": "none" if current is None else "same" if current == invitation.network else "other",
+            "network": "none" if current is None else "same" if is_same else "other",
             "catalogues": [
                 {"link": str(uri), "signer": uri.fingerprint, "title": title or None}
                 | {"followed": str(uri) in followed}

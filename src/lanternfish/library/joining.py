@@ -17,7 +17,12 @@ from lanternfish.library.choices import SINGLE_ROW_KEY
 from lanternfish.library.library import Library, add_subscription
 from lanternfish.library.validation import errors_as_refusals, format_as_sentence
 from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.network_file import NETWORK_FILE_NAME, load_network_file, remembered_network
+from lanternfish.runtime.network_file import (
+    NETWORK_FILE_NAME,
+    is_same_network,
+    load_network_file,
+    remembered_network,
+)
 
 OTHER_NETWORK_MESSAGE = (
     "This invitation is to another network than the one that you have joined, so nothing was changed."
@@ -41,11 +46,11 @@ def open_invitation(link_or_path: str | os.PathLike[str]) -> Invitation:
 
 def join_by_invitation(
     library: Library, invitation: Invitation, running_on: Network | None = None, *, leave: bool = False
-) -> None:
-    """Joins the invitation's network and subscribes to its catalogues.
+) -> Network:
+    """Joins the invitation's network, subscribes to its catalogues, and returns the home's network.
 
     Raises Refused if the home, or the running node (`running_on`), is on another network, unless `leave` is
-    set.
+    set. A home that is on the same network keeps its own file, even if the invitation's directories differ.
     """
     home, network = library.home, invitation.network
     path = home.path / NETWORK_FILE_NAME
@@ -53,8 +58,10 @@ def join_by_invitation(
     try:
         with errors_as_refusals(), library.database.transaction() as draft:
             current = remembered_network(home) if leave else load_network_file(home)
-            if {current, running_on} - {None, network} and not leave:
-                raise Refused(OTHER_NETWORK_MESSAGE)
+            if not leave:
+                if any(own and not is_same_network(own, network) for own in (current, running_on)):
+                    raise Refused(OTHER_NETWORK_MESSAGE)
+                network = current or running_on or network
             for uri in invitation.catalogues:
                 add_subscription(draft, str(uri))
             # A later invitation to the same network may add catalogues, but it does not rename the network.
@@ -75,3 +82,4 @@ def join_by_invitation(
                     NETWORK_FILE_NAME, before.to_toml()
                 ) if before else home.delete_file(NETWORK_FILE_NAME)
         raise
+    return network

@@ -26,16 +26,20 @@ def require_network(network: Network | None) -> Network:
     )
 
 
+def is_same_network(one: Network, other: Network) -> bool:
+    """Whether two files name one network, as they do before and after the replacement of a directory."""
+    shared = len({*one.authorities} & {*other.authorities})
+    return one.testing == other.testing and shared >= max(one.majority_size, other.majority_size)
+
+
 def network_for_user(home: Home, named: Network) -> Network:
     """Returns the network that a user of this home runs on. Raises Refused if `named` is a different one.
 
-    A file from before or after the replacement of a directory names the same network. The home then keeps to
-    its own file, from which the signed lists lead to the present directories.
+    The home keeps to its own file, from which the signed lists lead to the present directories.
     """
     if not (own := remembered_network(home)):
         return named
-    shared = len({*own.authorities} & {*named.authorities})
-    if own.testing != named.testing or shared < max(own.majority_size, named.majority_size):
+    if not is_same_network(own, named):
         raise Refused(
             "This home is on another network than the one that was named. Use another home for that one,"
             " with --home, or move this one with `lanternfish join --leave-network INVITATION`."
