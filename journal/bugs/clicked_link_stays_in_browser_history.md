@@ -6,9 +6,8 @@ in the home.
 **Cause.** Both were passed in the address, which a browser records before the page can change it.
 
 **Fix.** Every address has its own token, which the first tab spends (`daemon/page/tokens.py`). The daemon keeps a
-clicked link in memory, and gives it to that tab. A bookmark file is rewritten after each use. It necessarily holds one
-unspent token while the daemon runs, and only its owner can read it. A tab's own token is in its session storage, so that
-a reload works, and a browser may write that to its profile. Whoever can read that file can also use the daemon's socket.
+clicked link in memory, and gives it to that tab. The bookmark and the browser's profile still held live tokens, until [a later
+fix](bookmark_leads_to_a_neighbour.md).
 
 **Test.** `test_the_browsers_profile_keeps_no_clicked_link_and_its_history_no_live_token`, in Chromium, and
 `test_the_registered_commands_work_and_a_link_cannot_smuggle_an_option_in` for the file.

@@ -27,12 +27,14 @@ PHONE_WIDTH = 340
 
 
 @contextlib.contextmanager
-def chromium():
+def chromium(*options):
     program = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
     if not program:
         pytest.skip("no Chromium on the PATH")
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=program, args=["--disable-gpu", "--mute-audio"])
+        browser = playwright.chromium.launch(
+            executable_path=program, args=["--disable-gpu", "--mute-audio", *options]
+        )
         with contextlib.closing(browser):
             yield browser
 

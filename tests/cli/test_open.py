@@ -71,9 +71,10 @@ def test_the_registered_commands_work_and_a_link_cannot_smuggle_an_option_in(rea
     assert reader.run(*click[4:-1], link).returncode == 0
     assert (reader.home / "network.toml").read_bytes() == network
     # The token must not be in the browser's arguments, which other users of the machine can read.
-    assert (tmp_path / "browser.said").read_text().strip() == (reader.home / "run/open.html").as_uri()
-    redirect = (reader.home / "run/open.html").read_text()
-    assert link_behind(redirect.partition("url=")[2].partition('"')[0]) == link
+    given = (tmp_path / "browser.said").read_text().strip()
+    [handover] = [path for path in reader.home.glob("run/handover-*") if path.as_uri() == given]
+    redirect = handover.read_text()
+    assert link_behind(redirect.partition('location.replace("')[2].partition('"')[0]) == link
     assert link.partition(":")[2] not in redirect
 
     assert reader.run("open", "--no-handle-links", "--no-at-login").returncode == 0

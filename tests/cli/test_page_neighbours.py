@@ -3,8 +3,10 @@
 import contextlib
 import errno
 import http.server
+import re
 import shutil
 import socket
+import sys
 import threading
 from urllib.parse import urlsplit
 
@@ -23,11 +25,15 @@ from tests.cli.browser import (
     visit,
     wait_until_played,
 )
+from tests.cli.conftest import wait_for
 from tests.cli.test_page import Visitor
 
 pytestmark = pytest.mark.slow
 
 WORKER = b"""onfetch = (event) => event.respondWith(new Response("planted"))"""
+
+# The `lanternfish` command, altered so that a test need not wait long for something to expire.
+IMPATIENT = "import {0}; {0}.{1} = 1; from lanternfish.cli import main; main()"
 
 
 class Neighbour(http.server.ThreadingHTTPServer):
@@ -41,13 +47,14 @@ class Neighbour(http.server.ThreadingHTTPServer):
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 heard.append(f"{self.path} {self.headers} {body}")
                 self.send_response(200)
+                self.send_header("Access-Control-Allow-Origin", "*")
                 self.send_header(
                     "Content-Type", "text/javascript" if self.path == "/worker.js" else "text/html"
                 )
                 self.end_headers()
                 self.wfile.write(WORKER if self.path == "/worker.js" else b"<p>The neighbour's page")
 
-            do_POST = do_GET
+            do_POST = do_CONNECT = do_GET
 
         super().__init__((urlsplit(url).hostname, urlsplit(url).port), Handler)
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -147,6 +154,116 @@ def test_a_bookmark_works_again_after_a_tab_has_spent_its_address(tab, reader):
     for _ in range(2):
         (fresh := tab.context.new_page()).goto(bookmark)
         expect(fresh.get_by_role("navigation")).to_be_visible()
+
+
+def handed_to_browser(person):
+    """Runs `lanternfish open` with a browser that does nothing, and returns the file that it was given."""
+    before = {*person.home.glob("run/*.html")}
+    person.environment["BROWSER"] = "true"
+    assert person.run("open").returncode == 0
+    [file] = {*person.home.glob("run/*.html")} - before
+    return file.as_uri()
+
+
+def live_tokens(url, folder):
+    """Returns the tokens in a folder's files with which a tab could connect."""
+    kept = b" ".join(path.read_bytes() for path in folder.rglob("*") if path.is_file())
+    found = {one.decode() for one in re.findall(rb"(?=([0-9a-f]{48}))", kept + kept.replace(b"\0", b""))}
+    handshake = {"Upgrade": "websocket", "Connection": "Upgrade"}
+    return [
+        token
+        for token in found
+        if Visitor(url).request("GET", "/tab", **handshake, **{"Sec-WebSocket-Protocol": token})[0] != 401
+    ]
+
+
+def test_after_a_crash_no_file_leads_to_the_neighbour_who_has_taken_the_address(tab, reader):
+    daemon = reader.daemon()
+    url = reader.ask("page")["url"]
+    files = Visitor(url).call("bookmark")["url"], handed_to_browser(reader)
+    daemon.kill()
+    with Neighbour(url):
+        for file in files:
+            tab.goto(file)
+            expect(tab.locator("p")).to_be_visible()
+            expect(tab.locator("p")).to_contain_text("Lanternfish is not running", timeout=1000)
+            assert tab.url == file
+    reader.daemon()
+    assert not [*reader.home.glob("run/*.html")]
+
+
+def test_the_bookmark_holds_no_token_and_a_handover_file_goes_once_it_is_used(tab, reader):
+    reader.daemon()
+    url = reader.ask("page")["url"]
+    bookmark = Visitor(url).call("bookmark")["url"]
+    assert not live_tokens(url, reader.home)
+    # Two links may be clicked before the browser has started.
+    for file in handed_to_browser(reader), handed_to_browser(reader), bookmark:
+        (fresh := tab.context.new_page()).goto(file)
+        expect(fresh.get_by_role("navigation")).to_be_visible()
+    wait_for(lambda: not [*reader.home.glob("run/handover-*")])
+    assert not live_tokens(url, reader.home)
+
+
+def test_an_address_that_no_browser_took_does_not_stay_in_the_home(reader):
+    reader.command = [
+        sys.executable,
+        "-c",
+        IMPATIENT.format("lanternfish.daemon.bookmark", "HANDOVER_LIFETIME_S"),
+    ]
+    reader.daemon()
+    url = reader.ask("page")["url"]
+    (file := reader.home / "run/handover-1.html").write_text(url)
+    wait_for(lambda: not file.exists())
+
+
+def test_no_live_token_stays_in_the_browsers_profile(reader, tmp_path):
+    reader.command = [
+        sys.executable,
+        "-c",
+        IMPATIENT.format("lanternfish.daemon.page.tokens", "RELOAD_WITHIN_S"),
+    ]
+    reader.daemon()
+    url = reader.ask("page")["url"]
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch_persistent_context(
+            tmp_path / "profile", executable_path=shutil.which("chromium") or pytest.skip("no Chromium")
+        )
+        with contextlib.closing(browser):
+            (tab := browser.new_page()).goto(url)
+            expect(tab.get_by_role("navigation")).to_be_visible(timeout=TIMEOUT_MS)
+            assert tab.evaluate("sessionStorage.length + localStorage.length") == 0
+            tab.goto(f"{origin_of(url)}en.json")
+            (tmp_path / "profile/what-a-reload-would-find").write_text(tab.evaluate("sessionStorage.token"))
+    wait_for(lambda: not live_tokens(url, tmp_path / "profile"))
+
+
+@pytest.mark.parametrize("exempt", ["127.0.0.1", "<-loopback>;127.0.0.1"])
+def test_a_proxy_from_which_only_the_usual_address_is_exempt_gets_no_link_and_no_token(
+    reader, archivist, exempt
+):
+    link = archivist.offer("letters", {"first.txt": b"Dear"})
+    reader.daemon()
+    url = reader.ask("page")["url"]
+    files = Visitor(url).call("bookmark")["url"], handed_to_browser(reader)
+    with (
+        Neighbour("http://127.0.0.1:0") as proxy,
+        chromium(f"--proxy-server=127.0.0.1:{proxy.server_port}", f"--proxy-bypass-list={exempt}") as browser,
+    ):
+        expect.set_options(TIMEOUT_MS)
+        (tab := browser.new_page()).goto("http://control.invalid/")
+        expect(tab.get_by_text("The neighbour's page")).to_be_visible()
+        for file in files:
+            tab.goto(file)
+            if "loopback" in exempt:  # The browser has been told to use the proxy even for loopback.
+                expect(tab.locator("p")).to_be_visible()
+                expect(tab.locator("p")).to_contain_text("proxy", timeout=1000)
+                assert tab.url == file
+            else:
+                open_link(tab, link)
+                click(tab, "Read first.txt")
+                expect(tab.locator("#stage pre")).to_have_text("Dear")
+                assert urlsplit(url).hostname not in repr(proxy.heard)
 
 
 def test_with_one_loopback_address_the_origin_is_a_new_name_whose_ipv6_port_is_ours_too(monkeypatch):

@@ -86,7 +86,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     click(page, "Make a bookmark…")
     expect(page.locator("#bookmark-url")).to_contain_text("file:")
     look(page, "bookmark")
-    bookmark, token = page.locator("#bookmark-url").text_content(), page.evaluate("sessionStorage.token")
+    bookmark, origin = page.locator("#bookmark-url").text_content(), page.url
     assert not (archivist.home / "bookmark.html").stat().st_mode & 0o077
 
     daemon.kill()
@@ -96,7 +96,7 @@ def test_an_archivist_sees_what_goes_out_then_publishes_updates_and_verifies(pag
     click(page, "Harbour Street Archive")
     expect(page.locator("#fixity")).to_contain_text("Intact")
     expect(page.get_by_label("How often to check")).to_have_value("604800")
-    assert page.evaluate("sessionStorage.token") != token
+    assert page.url != origin
     expect(page.locator("#state")).to_have_text("Sharing")
     put(folder, added := {"1975/tape.wav": b"more", "notes.txt": b"side B"})
     click(page, "Update…")

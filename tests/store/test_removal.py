@@ -52,6 +52,7 @@ MAY_OVERWRITE = MAY_DELETE | {
     "archive/edition_cache.py": "the pointer beside a mirror's copy of an edition",
     "archive/editions.py": "a mirror's notes",
     "cli/desktop.py": "the daemon's log",
+    "daemon/bookmark.py": "the files in the home that hand an address to a browser",
 }
 
 _FILE_API = r"(os|shutil|system|LOCAL_DISK|\w*disk)"

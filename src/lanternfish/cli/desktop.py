@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import time
+from functools import partial
 
 import click
 
@@ -60,6 +61,7 @@ def open_(
 
     Given a link or an invitation, the page asks before anything is fetched or joined.
     """
+    from lanternfish.daemon.bookmark import hand_over_to_browser
     from lanternfish.library.library import Library
     from lanternfish.library.requests import ChangeSettings
     from lanternfish.library.settings import apply_settings_change, subcommand_argv
@@ -90,7 +92,7 @@ def open_(
     # terminal or on request.
     elif sys.stdout.isatty() or not browser:
         print_result(url)
-    if browser and not desktop.open_in_browser(url, common.home.ensure_folder("run")):
+    if browser and not desktop.open_in_browser(url, partial(hand_over_to_browser, common.home)):
         print_notice("No browser could be started. Open the address that `lanternfish page` prints.")
 
 

@@ -32,7 +32,7 @@ class GetPageUrl(Request, tag="page", frozen=True):
 
 
 class GetBookmark(Request, tag="bookmark", frozen=True):
-    """An API request for a local file that redirects to the web page, and that can be bookmarked."""
+    """An API request for a local file that opens the web page, and that can be bookmarked."""
 
 
 class GetNetworkFile(Request, tag="network", frozen=True):
@@ -70,13 +70,17 @@ class ApiServer:
         return self._bridge.run(self._api.handle_request(method, params))
 
     def start_page_and_get_url(self, link: str | None = None) -> str:
-        """Returns a new address of the page. The HTTP server is imported and started on the first call."""
+        """Returns a new address of the page."""
+        return self._started_page().new_address(link)
+
+    def _started_page(self) -> "WebPageServer":
+        """Returns the HTTP server, which is imported and started on the first call."""
         from lanternfish.daemon.page import WebPageServer
 
         with self._starting_page:
             if not self._page:
-                self._page = WebPageServer(self._api, self._bridge, self._page_port, self._renew_bookmark)
-            return self._page.new_address(link)
+                self._page = WebPageServer(self._api, self._bridge, self._page_port, self._home)
+            return self._page
 
     @contextlib.contextmanager
     def maintain_bookmark_file(self) -> Iterator[None]:
@@ -89,18 +93,19 @@ class ApiServer:
             self._renew_bookmark()
 
     def _renew_bookmark(self) -> None:
-        """Gives the bookmark file, if there is one, an address that no tab has spent.
+        """Rewrites the bookmark file, if there is one, and deletes the addresses that no browser took.
 
         Errors, such as a port in use or a full disk, are ignored so that they do not stop the daemon.
         """
+        bookmark.delete_handovers(self._home)
         with contextlib.suppress(Refused, OSError):
             if bookmark.bookmark_file_exists(self._home):
                 self._bookmark()
 
     def _bookmark(self) -> dict[str, str]:
         with self._writing_bookmark:
-            url = None if self._stopping else self.start_page_and_get_url()
-            return {"url": bookmark.write_bookmark_redirect(self._home, url).as_uri()}
+            url = None if self._stopping else self._started_page().url_for_bookmark
+            return {"url": bookmark.write_bookmark(self._home, url).as_uri()}
 
     def _stream(self, method: str, params: dict[str, Any]) -> Iterator[dict[str, Any] | None]:
         """Yields events, with None as a heartbeat."""

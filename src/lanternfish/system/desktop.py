@@ -5,7 +5,6 @@ Everything is registered for the current user only. Passing None as the command 
 
 import contextlib
 import hashlib
-import html
 import os
 import plistlib
 import re
@@ -14,28 +13,23 @@ import shutil
 import subprocess
 import sys
 import webbrowser
+from collections.abc import Callable
 from pathlib import Path
-
-from lanternfish import system
 
 SHARE_URI_SCHEME = "lanternfish"
 
 OptionalCommandLine = list[str] | None
 
 
-def open_in_browser(url: str, private_folder: Path) -> bool:
+def open_in_browser(url: str, write_page_that_opens: Callable[[str], Path]) -> bool:
     """Opens a URL in the browser without exposing its token to other local users.
 
     Returns False if no browser could be started.
     """
     if sys.platform in ("win32", "darwin"):
         return webbrowser.open(url)
-    # On Linux any user can read a process's arguments, so the browser is given a private file that redirects
-    # to the URL.
-    redirect_page = private_folder / "open.html"
-    system.ensure_owner_only_file(redirect_page)
-    redirect_page.write_text(f'<meta http-equiv="refresh" content="0; url={html.escape(url)}">\n', "utf-8")
-    return webbrowser.open(redirect_page.as_uri())
+    # On Linux any user can read a process's arguments, so the browser is given a private file instead.
+    return webbrowser.open(write_page_that_opens(url).as_uri())
 
 
 def start_at_login(home: Path, command: OptionalCommandLine) -> None:

@@ -2,6 +2,7 @@
 
 - The server listens only on loopback, and checks the Host header, which defeats DNS rebinding.
 - The page has a new origin at each start (`origin.py`), and a tab ends with its daemon (`tabs.py`).
+- A browser is sent here only after the daemon has shown that it is the one that answers (`../bookmark.py`).
 - API calls need a token in a header (`tokens.py`). A cookie would also be sent to every other port.
 - A media player cannot send headers, so a file's URL contains a ticket that is valid for one collection.
 - A collection's files are never served with a content type that a browser would execute.
@@ -20,6 +21,7 @@ from typing import Any
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from lanternfish.daemon import bookmark
 from lanternfish.daemon.api import Api
 from lanternfish.daemon.page.connection_limiter import ConnectionLimiter
 from lanternfish.daemon.page.origin import HOSTS_FOR_PROGRAMS, listen_at_new_origin
@@ -30,6 +32,7 @@ from lanternfish.host.bounds import evict_oldest_entries
 from lanternfish.runtime.bridge import ThreadBridge
 from lanternfish.runtime.control_socket import MAX_REQUEST_BYTES
 from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
 
 HttpHandler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -57,6 +60,7 @@ SECURITY_HEADERS = {
     "Referrer-Policy": "same-origin",
     "X-Content-Type-Options": "nosniff",
 }
+READABLE_BY_FILES = {"Access-Control-Allow-Origin": "null"}  # The origin of a page that is a local file.
 
 # PDFs are rendered in a sandboxed frame that has its own origin and may not load any URL. The page passes the
 # PDF to the frame with postMessage.
@@ -75,13 +79,11 @@ _QUIET.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_i
 class WebPageServer:
     """Routes and authenticates the web page's HTTP requests: static files, API calls and file content."""
 
-    def __init__(self, api: Api, bridge: ThreadBridge, port: int, on_tab: Callable[[], object]) -> None:
-        """Serves the page on a background thread until the process ends.
-
-        `on_tab` is called on another thread whenever a tab has connected, and so may have spent an address.
-        """
+    def __init__(self, api: Api, bridge: ThreadBridge, port: int, home: Home) -> None:
+        """Serves the page on a background thread until the process ends."""
         self._origin = listen_at_new_origin(port)
-        self._on_tab = on_tab
+        self._home = home
+        self._loop = asyncio.new_event_loop()
         self._tokens = Tokens()
         self._tabs = Tabs(self._call_from_tab)
         # The links of the collections that tabs have shown, by the code that stands for each in its URLs.
@@ -91,11 +93,23 @@ class WebPageServer:
         self._limiter = ConnectionLimiter()
         self._playback = MediaRequestHandler(bridge, api.player)
         self._static = dict(_read_static(resources.files(__package__) / "static"))
-        threading.Thread(target=asyncio.run, args=(self._run(),), daemon=True).start()
+        threading.Thread(target=self._loop.run_until_complete, args=(self._run(),), daemon=True).start()
 
     def new_address(self, link: str | None = None) -> str:
         """Returns a URL with a new token. The tab that opens it asks the user about `link`, if given."""
-        return f"http://{self._origin.authority}/#{self._tokens.issue_for_address(link)}"
+        token = self._tokens.issue_for_address(link)
+        self._loop.call_soon_threadsafe(
+            self._loop.call_later, bookmark.HANDOVER_LIFETIME_S, self._delete_handover, token
+        )
+        return f"http://{self._origin.authority}/#{token}"
+
+    @property
+    def url_for_bookmark(self) -> str:
+        """Where a bookmark asks for a handover file. The URL itself gives access to nothing."""
+        return f"http://{self._origin.authority}/bookmark/{self._tokens.mac('bookmark', '')}/"
+
+    def _delete_handover(self, token: str) -> None:
+        self._loop.run_in_executor(None, bookmark.delete_handovers, self._home, token)
 
     async def _run(self) -> None:
         @web.middleware
@@ -108,6 +122,8 @@ class WebPageServer:
         app.router.add_get(r"/content/{id}/{ticket}/{file:\d{1,9}}", self._content, allow_head=False)
         app.router.add_get(r"/content/{code}/{file:\d{1,9}}", self._viewed_content, allow_head=False)
         app.router.add_get("/tab", self._tab, allow_head=False)
+        app.router.add_get("/bookmark/{code}/{nonce:[0-9-]{1,48}}", self._bookmark, allow_head=False)
+        app.router.add_get("/proof/{nonce:[0-9a-f]{16}}", self._proof, allow_head=False)
         app.router.add_get("/{name:[a-z0-9./]*}", self._file)
         runner = web.AppRunner(app, access_log=None, logger=_QUIET, handler_cancellation=True)
         await runner.setup()
@@ -123,7 +139,9 @@ class WebPageServer:
         ]
         if host != self._origin.authority and not is_from_program:
             return _error(403, "This page answers only at the address that `lanternfish page` prints.")
-        if request.headers.get("Origin", f"http://{host}") != f"http://{host}":
+        origin = request.headers.get("Origin", f"http://{host}")
+        is_from_file = origin == "null" and request.path.startswith(("/bookmark/", "/proof/"))
+        if origin != f"http://{host}" and not is_from_file:
             return _error(403, "Other sites may not use this page.")
         return None
 
@@ -137,13 +155,32 @@ class WebPageServer:
             body=body, content_type=STATIC_FILE_MIME_TYPES[name.rpartition(".")[2]], headers=headers
         )
 
+    async def _bookmark(self, request: web.Request) -> web.Response:
+        if not is_same_secret(request.match_info["code"], self._tokens.mac("bookmark", "")):
+            return _error(403, "That bookmark is out of date.")
+        self._limiter.mark_authenticated(request.transport)
+        nonce = request.match_info["nonce"]
+        try:
+            await asyncio.to_thread(bookmark.hand_over_to_bookmark, self._home, nonce, self.new_address())
+        except OSError:
+            return _error(500, "The address could not be saved in the home.")
+        return web.Response(headers=READABLE_BY_FILES)
+
+    async def _proof(self, request: web.Request) -> web.Response:
+        token = self._tokens.token_with_nonce(request.match_info["nonce"])
+        return web.Response(text=bookmark.proof_of_token(token), headers=READABLE_BY_FILES)
+
     async def _tab(self, request: web.Request) -> web.StreamResponse:
-        offered = request.headers.get("Sec-WebSocket-Protocol", "").split(",")
-        if not (admission := self._tokens.admit_tab([token.strip() for token in offered])):
+        offered = [one.strip() for one in request.headers.get("Sec-WebSocket-Protocol", "").split(",")]
+        if not (admission := self._tokens.admit_tab(offered)):
             return _error(401, "This page needs its key. Open the whole address printed by: lanternfish page")
         self._limiter.exempt(request.transport)
-        await asyncio.to_thread(self._on_tab)
-        return await self._tabs.serve(request, admission)
+        for token in filter(self._tokens.is_spent, offered):
+            self._delete_handover(token)
+        try:
+            return await self._tabs.serve(request, admission)
+        finally:
+            self._tokens.end_tab(admission.token)
 
     async def _api(self, request: web.Request) -> web.Response:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")

@@ -13,7 +13,16 @@ let ending = null; // Why the tab has ended, as a sentence.
 // Connects, and resolves to the daemon's greeting. Calls `onEnd` with a sentence when the tab ends.
 export function connect(onEnd) {
   // The token in the address is spent by this connection. The one that replaces it serves for a reload.
-  const tokens = [location.hash.slice(1), sessionStorage.getItem("token")].filter((one) => /^[0-9a-f]+$/.test(one));
+  // A browser writes session storage to disk, so that token is stored only as the tab ends, and then soon expires.
+  let own = sessionStorage.getItem("token");
+  sessionStorage.removeItem("token");
+  addEventListener("pagehide", () => {
+    if (own && !ending) sessionStorage.setItem("token", own);
+    socket.close();
+  });
+  // The browser may bring a page back as it was, without its connection.
+  addEventListener("pageshow", ({ persisted }) => persisted && sessionStorage.removeItem("token"));
+  const tokens = [location.hash.slice(1), own].filter((one) => /^[0-9a-f]+$/.test(one));
   history.replaceState(history.state, "", "/");
   socket = new WebSocket(`ws://${location.host}/tab`, ["lanternfish", ...new Set(tokens)]);
   let isAdmitted = false;
@@ -31,7 +40,7 @@ export function connect(onEnd) {
         return replies.delete(message.id);
       }
       isAdmitted = true;
-      sessionStorage.setItem("token", message.token);
+      own = message.token;
       greet(message);
     };
   });
