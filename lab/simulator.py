@@ -229,6 +229,7 @@ class Machine:
         random = Random(f"{simulator.seed} {self.name} {self._lives}")
         self.host = Host(random, UNIX_TIME_AT_START + self.clock_error, self.memory)
         self.host.saves_at_once = True
+        self.host.instance_id = self.name.encode()
         self.node = node = make(self.host, simulator.now)
         return node
 

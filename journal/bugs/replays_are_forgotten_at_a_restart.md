@@ -6,11 +6,11 @@ more, and make the relay repeat its extension or request.
 **Cause.** The onion keys were saved across restarts, but the replay cache was not.
 
 **Fix.** The cache's fingerprints are saved, within five seconds and at the start of a shutdown. One part is still open:
-a crash forgets the last five seconds, and each of those cells can be replayed once. A seeder's memory of
-introductions is not saved at all, which is open too.
+a crash forgets the last five seconds, and each of those cells can be replayed once. A seeder forgot the
+introductions that it had answered too. It now has new keys at each start, so it cannot read the earlier ones.
 
 **Test.** `test_a_replayed_create_is_not_acted_on_after_a_restart` in `tests/relay/test_circuit_table.py`. Its case of a
-crash after one second is a strict expected failure, and so is
+crash after one second is a strict expected failure. For seeders, see
 `test_an_introduction_does_not_work_again_after_the_seeder_restarts` in `tests/rendezvous/client/test_finding.py`.
 
 **Cost.** Up to 0.5 MB in `relay.db`, under new keys that earlier releases ignore, and one small write every five

@@ -24,4 +24,4 @@ congested download repeats its lookup every 30 s, where it was 120 s.
 had sped up. Counting an abandoned turn as twice the successor's time let two liars earn unbounded turns. Liars that
 resend discarded chunks look fast, and got the honest seeder dropped until a peer was protected during its turn.
 Turns that ignored overloaded relays made a crowd of 80 readers cost the relays 45% more, so turns are now up to three
-minutes apart while relays refuse the user's circuits.
+minutes apart while relays refuse the user's circuits, [except for new peers](refusals_put_off_a_new_seeders_turn.md).

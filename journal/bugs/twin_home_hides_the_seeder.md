@@ -6,12 +6,17 @@ copy, and that copy could not finish.
 **Cause.** A seeder's key depended only on the home and the collection, so the two processes overwrote each other's
 slots, and the download took the whole copy for itself.
 
-**Fix.** Each stored copy has its own key. A whole copy's key depends on its path, and lasts across restarts. A copy
-that is partial when seeding starts gets a random one. The connection key is derived from the home's secret and the
+**Fix.** Each stored copy has its own keys, which are new at each start, and its own ring slots. A whole copy's slots
+depend on its path, on the identity of the home's folder and on the machine's boot, so they last across restarts but
+differ in a copied home or on a cloned machine. A copy that is partial when seeding starts gets random ones.
+The connection key is derived from the home's secret and the
 signing key, so a mirror still recognises every copy from its own home, and does not count it as a witness.
 
-**Test.** `tests/swarm/upload/test_copies.py`.
+**Test.** `tests/swarm/upload/test_copies.py`, and the test of instance ids in `tests/system/test_files.py`.
 
-**Cost.** Every seeder's keys change once, on upgrading. An unfinished download that seeds has new keys after each
-restart, and its old descriptor stays until it expires. Two cloned machines with whole copies at the same path still
-share a key, and readers reach one of them at a time.
+**Cost.** The old descriptor stays until it expires, like that of a seeder that has left, when an unfinished download
+restarts, after a reboot, and after every restart on systems other than Linux. That takes 90 s for a few collections,
+and four hours for a thousand. A snapshot of a running machine's memory still has the original's slots until it reboots.
+
+**Failed attempts.** At first, a whole copy's key depended only on the home's secret and the path. Two cloned machines
+then shared it, and readers reached one of them at a time.

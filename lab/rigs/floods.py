@@ -118,7 +118,7 @@ class Attacker:
             places.append(IntroCircuitAddress(relay.id, intro_circuit_id(claim)))
         while True:
             yield SeederKeys(self.random.randbytes(32), TALK.uri).sign(
-                self.random.random() < 0.5, True, places, 0
+                self.random.random() < 0.5, True, places
             )
 
     def idle_seeders(self) -> Iterator[SeederDescriptor]:
@@ -142,9 +142,7 @@ class Attacker:
                 TALK.uri, True, self.sim.now, admit=lambda *_: greeting, on_open=ignore, on_findable=ignore
             )
             offer._published.publish = ignore
-            yield offer._seeder_keys.sign(
-                self.random.random() < 0.5, True, intro_circuits.circuit_addresses, 0
-            )
+            yield offer._seeder_keys.sign(self.random.random() < 0.5, True, intro_circuits.circuit_addresses)
 
     def announce(
         self,

@@ -117,7 +117,7 @@ def test_a_seeder_s_record_cannot_move_a_downloader(scene):
         IntroCircuitAddress(id, b"m" * 12) for id in (scene.outsider().id, scene.guards[0].id, b"x" * 16)
     ]
     for n in range(40):
-        downloader.meet(SeederKeys(b"s" * 32, URI).sign(n % 2 == 0, True, places, n))
+        downloader.meet(SeederKeys(b"s" * 32, URI).sign(n % 2 == 0, True, places))
         scene.sim.run(0.2)
     scene.sim.run_until(lambda: len(downloader.failures) == 40, 20)
     scene.check(ServiceRequest.INTRODUCE, 40)

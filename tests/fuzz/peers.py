@@ -301,7 +301,7 @@ def downloader(script: Script, stage: Stage) -> None:
         intro_circuits = [
             IntroCircuitAddress(script.pick(RELAYS).id, bytes(12)) for _ in range(script.pick((3, 1, 0)))
         ]
-        record = seeder_keys.sign(script.flag(), script.flag(), intro_circuits, 0).encode()
+        record = seeder_keys.sign(script.flag(), script.flag(), intro_circuits).encode()
         page = DescriptorPage(
             0, 1, script.number(4, 1), script.byte() > 230, (TOPIC.encrypt_descriptor(record, stage.random),)
         )

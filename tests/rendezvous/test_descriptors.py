@@ -22,7 +22,7 @@ def test_the_vectors_of_the_protocol_document():
 
 
 def test_a_descriptor_verifies_when_forwarded_but_not_when_altered():
-    descriptor = SeederKeys(SECRET, URI).sign(True, False, INTRO_CIRCUITS, 1000)
+    descriptor = SeederKeys(SECRET, URI).sign(True, False, INTRO_CIRCUITS)
     assert SeederDescriptor.decode(descriptor.encode() + bytes(9)) == descriptor
     for at in range(DESCRIPTOR_SIZE):
         changed = bytearray(descriptor.encode())
@@ -31,15 +31,11 @@ def test_a_descriptor_verifies_when_forwarded_but_not_when_altered():
             SeederDescriptor.decode(bytes(changed))
 
 
-def test_versions_rise_within_a_second_and_across_restarts_without_showing_the_clock():
+def test_versions_rise_from_a_number_that_links_no_two_collections():
     seeder_keys = SeederKeys(SECRET, URI)
-    first, second = (seeder_keys.sign(False, False, INTRO_CIRCUITS, 1000) for _ in range(2))
-    assert (
-        first.version
-        < second.version
-        < SeederKeys(SECRET, URI).sign(False, False, INTRO_CIRCUITS, 1005).version
-    )
-    elsewhere = SeederKeys(SECRET, OTHER).sign(False, False, INTRO_CIRCUITS, 1000)
+    first, second = (seeder_keys.sign(False, False, INTRO_CIRCUITS) for _ in range(2))
+    assert first.version < second.version
+    elsewhere = SeederKeys(SECRET, OTHER).sign(False, False, INTRO_CIRCUITS)
     assert abs(elsewhere.version - first.version) > 10**6
     assert elsewhere.key != first.key and elsewhere.connection_key != first.connection_key
 

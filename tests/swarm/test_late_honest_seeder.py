@@ -80,15 +80,7 @@ def test_a_download_soon_receives_from_the_honest_seeder_and_finishes(seed, host
     play(seed, hostile)
 
 
-@pytest.mark.parametrize(
-    "error_s",
-    [
-        0,
-        pytest.param(
-            365 * 86400, marks=pytest.mark.xfail(strict=True, reason="its old descriptor seems newer")
-        ),
-    ],
-)
+@pytest.mark.parametrize("error_s", [0, 365 * 86400])
 def test_a_restarted_seeder_is_soon_found_although_its_clock_was_once_ahead(hostile, error_s):
     world, songs = World(5, Weather(rtt=(0.08, 0.3), loss=0.03)), Original.make("songs", [12_000_000, 900])
     sim = world.sim

@@ -146,3 +146,14 @@ def test_a_pipe_that_is_somebody_elses_is_told_nothing(tmp_path, monkeypatch):
         with pytest.raises(ConnectionRefusedError):
             call_api_method(tmp_path / "run/daemon.sock", "get", {"link": "secret"})
     assert not heard
+
+
+def test_a_copy_of_a_folder_and_a_clone_of_the_machine_have_other_instance_ids(tmp_path, monkeypatch):
+    home, copy = put(tmp_path / "home", {"a": b"1"}), put(tmp_path / "copy", {"a": b"1"})
+    monkeypatch.setattr(system, "BOOT_ID_PATH", boot_id := tmp_path / "boot_id")
+    assert system.folder_instance_id(home) != system.folder_instance_id(home)
+    boot_id.write_text("first")
+    original = system.folder_instance_id(home)
+    assert system.folder_instance_id(home) == original != system.folder_instance_id(copy)
+    boot_id.write_text("second")
+    assert system.folder_instance_id(home) != original

@@ -135,7 +135,7 @@ def test_the_list_stays_small_when_every_relay_claims_all_the_room_that_it_may()
 
 def test_a_descriptor_may_use_its_reserved_bytes_and_flags():
     keys = SeederKeys(bytes(32), ShareUri(bytes(32), 1))
-    body = bytearray(keys.sign(True, False, [], 0).encode()[:-SIGNATURE_SIZE])
+    body = bytearray(keys.sign(True, False, []).encode()[:-SIGNATURE_SIZE])
     body[70] |= 128
     body[-DESCRIPTOR_RESERVED_BYTES:] = b"\xff" * DESCRIPTOR_RESERVED_BYTES
     encoded = bytes(body) + SigningKey(derive_key(keys.secret, b"signing")).sign(b"lanternfish peer" + body)

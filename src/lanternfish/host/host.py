@@ -93,6 +93,9 @@ class Host:
         self.now = 0.0  # The current time, for coroutines only. Callbacks receive the time as an argument.
         self.task: Task | None = None  # The task whose coroutine is currently running.
         self.is_reachable = False  # Whether this node is known to accept inbound links from any address.
+        # Survives a restart of the node, but differs in a copied home or a cloned machine. The driver sets
+        # this value. It is never sent.
+        self.instance_id = b""
         self.other_commands = OtherCommands()  # The driver replaces this if the home can be shared.
         self._memory = dict(memory or {})
 

@@ -270,15 +270,16 @@ class UserNode:
         return any(is_own_descriptor(descriptor, self._seeder_secret(slot), uri) for slot in slots)
 
     def _copy_label(self, source: PieceSource, pieces: int) -> bytes:
-        """Returns what gives a stored copy keys of its own, although other processes have the same secret.
+        """Returns what gives a stored copy its own ring slots, although other processes have the same secret.
 
-        Two seeders with one key overwrite each other's announcements. A whole copy keeps its keys across
-        restarts. A partial copy gets new ones each time, because a clone of this machine may have a whole
-        copy at the same path.
+        Two seeders with one label overwrite each other's announcements. A whole copy keeps its label when it
+        is restarted, and so replaces its old announcements. A partial copy gets a new one each time, so that
+        it can never hide a whole one.
         """
         if pieces.bit_count() < source.manifest.piece_count:
             return self.host.random.randbytes(COPY_LABEL_SIZE)
-        return os.fsencode(source.path) if isinstance(source, SharedPath | PieceStore) else b""
+        path = os.fsencode(source.path) if isinstance(source, SharedPath | PieceStore) else b""
+        return self.host.instance_id + path
 
     def _seed(
         self,
@@ -288,8 +289,8 @@ class UserNode:
         on_damage: Callable[[int, float], None] | None = None,
         public: bool = False,
     ) -> Seeding:
-        # One listener can offer a collection only once. A second copy, such as a mirror's, takes the next key
-        # slot, and so is seeded under different keys.
+        # A second copy, such as a mirror's, takes the next key slot, and so shares neither ring slots nor
+        # introduction circuits with the first.
         uri, slot = source.manifest.uri, 0
         while (other := self._seedings.get((uri, slot))) and not other.closed:
             slot += 1

@@ -71,7 +71,7 @@ def intro_circuit_id(claim: bytes) -> bytes:
 class SeederDescriptor:
     """A seeder's signed statement of its keys, features and introduction circuits for one collection."""
 
-    # The Ed25519 public key that identifies the seeder. The seeder has a different key for each collection.
+    # The Ed25519 public key that identifies the seeder. It differs for each collection and each start.
     key: bytes = field(repr=False)
     connection_key: bytes = field(repr=False)  # The X25519 public key for the connection handshake.
     version: int = field(repr=False)  # A descriptor with a higher version replaces one with a lower version.
@@ -128,26 +128,25 @@ def is_signed_with_secret(descriptor: SeederDescriptor, secret: bytes, uri: Shar
 
 
 class SeederKeys:
-    """A seeder's secret keys for one stored copy of a collection.
+    """A seeder's secret keys for one collection, from when it starts offering it until it stops.
 
-    The keys depend only on the arguments, and cannot be linked to the same seeder's keys for other
-    collections or copies.
+    A seeder draws a new `nonce` each time. Nothing that was signed with earlier keys, or sent to them, then
+    concerns the new ones, whatever has happened to the seeder's clock or disk. Only somebody who knows
+    `secret` can link the keys to the same seeder's other keys.
     """
 
-    def __init__(self, secret: bytes, uri: ShareUri, copy: bytes = b"") -> None:
-        self.secret = derive_key(secret, b"lanternfish persona" + uri.info_hash + copy)
+    def __init__(self, secret: bytes, uri: ShareUri, nonce: bytes = b"") -> None:
+        self.secret = derive_key(secret, b"lanternfish persona" + uri.info_hash + nonce)
         self._signer = SigningKey(derive_key(self.secret, b"signing"))
         self.key = self._signer.public
         self.connection_key = _connection_key(secret, self.key)
-        # Descriptor versions are based on the clock, so that they keep increasing across restarts. A secret
-        # offset hides the clock's actual value from readers.
-        self._offset = int.from_bytes(derive_key(self.secret, b"version", DESCRIPTOR_VERSION_SIZE - 1))
-        self._version = 0
+        # Versions count from a secret number, so that equal counts do not link one seeder's collections.
+        self._version = int.from_bytes(derive_key(self.secret, b"version", DESCRIPTOR_VERSION_SIZE - 1))
 
     def sign(
-        self, public: bool, complete: bool, intro_circuits: Sequence[IntroCircuitAddress], unix_time: float
+        self, public: bool, complete: bool, intro_circuits: Sequence[IntroCircuitAddress]
     ) -> SeederDescriptor:
-        self._version = max(self._version + 1, self._offset + int(unix_time))
+        self._version += 1
         places = b"".join(intro_circuit.relay_id + intro_circuit.id for intro_circuit in intro_circuits)
         body = (
             self.key

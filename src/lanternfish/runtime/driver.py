@@ -20,6 +20,7 @@ from random import SystemRandom
 from time import sleep, time
 from typing import TypeVar
 
+from lanternfish import system
 from lanternfish.host import Event, Host, Node, Timer, no_op_callback
 from lanternfish.runtime.loop_pacer import LoopPacer
 from lanternfish.runtime.other_commands import OtherCommandsInHome
@@ -60,6 +61,7 @@ class EventLoopDriver:
     def __init__(self, udp: UdpSockets, saved_state: SavedState) -> None:
         self.udp = udp
         self.host = Host(SystemRandom(), time() - monotonic(), saved_state.load())
+        self.host.instance_id = system.folder_instance_id(saved_state.folder)
         self.host.other_commands = self._other_commands = OtherCommandsInHome(saved_state)
         # Callbacks that each receive every event that the node reports.
         self.listeners: list[Callable[[Event, float], object]] = []

@@ -8,6 +8,7 @@ win32.py                the calls of Windows that Python does not offer
 """
 
 import contextlib
+import os
 import sqlite3
 import sys
 import time
@@ -51,6 +52,7 @@ resident_memory_bytes = _this.resident_memory_bytes
 major_page_faults = _this.major_page_faults
 
 LOCK_POLL_INTERVAL_S = 0.005
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 def wait_for_file_lock(path: Path, timeout: float) -> Callable[[], None]:
@@ -66,6 +68,18 @@ def wait_for_file_lock(path: Path, timeout: float) -> Callable[[], None]:
 def ensure_owner_only_file(path: Path) -> None:
     with contextlib.suppress(FileExistsError):
         create_owner_only_file(path)
+
+
+def folder_instance_id(folder: Path) -> bytes:
+    """Returns bytes that no copy of the folder has, not even on a clone of this machine's disk.
+
+    On Linux they stay the same until the machine reboots. Elsewhere, they are new at each call.
+    """
+    try:
+        status = folder.stat()
+        return BOOT_ID_PATH.read_bytes() + f"{status.st_dev} {status.st_ino}\n".encode()
+    except OSError:
+        return os.urandom(16)
 
 
 def open_sqlite_database(path: Path, **options: Any) -> sqlite3.Connection:

@@ -89,22 +89,27 @@ def test_a_restarted_seeder_replaces_its_descriptor():
     downloader = Downloader(world).search()
     downloader.reach(offer.key)
     seeder.restart()
-    assert seeder.offer().key == offer.key
-    downloader.reach(offer.key, 20)
-    assert len(downloader.peers) == 1
+    renewed = seeder.offer()
+    downloader.reach(renewed.key, 20)
+    newcomer = Downloader(world).search()
+    world.sim.run(15)
+    assert list(newcomer.peers) == [renewed.key]
 
 
 def test_an_invitation_follows_a_seeder_to_its_new_intro_circuits():
     world, seeder, offer = seeded(7)
     downloader = Downloader(world).search()
     world.sim.run_until(lambda: downloader.peers)
-    seeder.restart()
-    rendezvous = downloader.meet(offer.descriptor)
+    old, members = offer.descriptor, offer._intro_circuits._members
+    seeder.machine.cut()
+    rendezvous = downloader.meet(old)
     world.sim.run_until(lambda: downloader.invited)
-    renewed = seeder.offer()
-    world.sim.run_until(lambda: renewed.descriptor)
+    for member in members:
+        member.move_to_another_relay(world.sim.now)
+    seeder.machine.heal()
+    world.sim.run_until(lambda: not set(offer.descriptor.intro_circuits) & set(old.intro_circuits))
     world.sim.run(1)
-    rendezvous.update_descriptor(renewed.descriptor, world.sim.now)
+    rendezvous.update_descriptor(offer.descriptor, world.sim.now)
     world.sim.run_until(lambda: downloader.connections, 5)
 
 
@@ -205,7 +210,6 @@ def test_an_introduction_can_go_over_a_connection_and_works_once():
     assert seeder.host.drops["introduction repeated"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="introductions are remembered only in memory")
 def test_an_introduction_does_not_work_again_after_the_seeder_restarts():
     world, seeder, offer = seeded(10)
     downloader, passed = Downloader(world), []

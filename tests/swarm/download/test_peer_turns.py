@@ -5,7 +5,8 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from lab import Weather
-from lab.world import Original, World
+from lab.world import Original, User, World
+from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
 from lanternfish.swarm.download import peer_list, peer_turns
 from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.peer_list import PeerList
@@ -92,7 +93,6 @@ def test_a_download_without_connections_tries_a_failed_peer_again_within_two_sec
     assert peer.is_available(True, now + 2) and not peer.is_available(False, now + 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="turns would add to the relays' overload")
 def test_a_peer_gets_its_turn_within_two_minutes_while_relays_refuse_circuits(monkeypatch):
     monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
     circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
@@ -100,3 +100,62 @@ def test_a_peer_gets_its_turn_within_two_minutes_while_relays_refuse_circuits(mo
     for second in range(121):
         turns.give_turn_if_due(peers, second)
     assert built.called
+
+
+def test_refusals_put_off_a_peer_that_has_been_tried_until_it_announces_itself_again(monkeypatch):
+    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
+    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
+    turns, peer = PeerTurns(Mock(), circuits, 0, invite=None, on_unanswered=None), PeerState(Mock())
+    peer.on_invited(0)
+    peer.on_invitation_answered(1)
+    for second in range(100):
+        turns.give_turn_if_due([peer], second)
+    assert not built.called
+    peer.on_descriptor(Mock())
+    turns.give_turn_if_due([peer], 100)
+    assert built.called
+
+
+def held_by_slow_seeders(seed: int, hostile, keys: int) -> tuple[World, Original, User]:
+    world, atlas = World(seed, LOSSY), Original.make("atlas", [12_000_000])
+    for _ in range(2):
+        hostile.add(world, atlas, Hostile.having(gap_s=0.15, withholds_end=True), keys)
+    world.settle()
+    reader = world.downloader(atlas)
+    world.sim.run(20)
+    return world, atlas, reader
+
+
+def is_receiving(reader: User, seeder: User) -> bool:
+    connections, key = reader.download.fetch.pool.connections, seeder.seedings[0].key
+    return any(each.delivered and each.peer.descriptor.key == key for each in connections)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("seed", "refused_fraction", "keys"), [(0, 0.5, 4), (1, 0.7, 1)])
+def test_a_fast_seeder_is_soon_tried_while_relays_refuse_circuits(
+    seed, refused_fraction, keys, hostile, monkeypatch
+):
+    world, atlas, reader = held_by_slow_seeders(seed, hostile, keys)
+    consider = AdmissionControl.admit_or_refuse
+
+    def refuse(admission, link, now):
+        if link.address == reader.machine.address and world.sim.random.random() < refused_fraction:
+            return CircuitRefusal.UPLINK
+        return consider(admission, link, now)
+
+    monkeypatch.setattr(AdmissionControl, "admit_or_refuse", refuse)
+    world.sim.run(60)
+    honest = world.seeder(atlas)
+    world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
+
+
+@pytest.mark.slow
+def test_peers_that_have_left_do_not_delay_a_newcomers_turn(hostile):
+    world, atlas, reader = held_by_slow_seeders(0, hostile, keys=1)
+    leavers = hostile.add(world, atlas, Hostile.having(gap_s=15), keys=24)
+    world.sim.run_until(lambda: len(reader.download.fetch.pool._peer_list.peers) == 26, 90, step=1)
+    leavers.machine.kill()
+    world.sim.run(240)
+    honest = world.seeder(atlas)
+    world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)

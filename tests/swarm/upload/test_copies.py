@@ -2,6 +2,7 @@
 
 import pytest
 
+from lab.rigs.rendezvous import Downloader
 from lab.world import HASHES, OUT, Original, World
 from lanternfish.node.user import SAVED_SEEDER_SECRET_KEY
 from lanternfish.store import SharedPath
@@ -29,7 +30,7 @@ def test_a_partial_copy_does_not_hide_the_whole_one_from_itself_or_from_others()
 
 
 @pytest.mark.parametrize("public", [False, True])
-def test_whole_copies_have_keys_of_their_own_which_last_and_which_their_home_recognises(public):
+def test_whole_copies_have_keys_of_their_own_which_their_home_recognises(public):
     world = World(1)
     archive, stranger = world.seeder(MAPS, public=public), world.seeder(MAPS, public=public)
     twin = twin_of(world.seeder(), archive)
@@ -42,4 +43,22 @@ def test_whole_copies_have_keys_of_their_own_which_last_and_which_their_home_rec
     descriptors = [user.seedings[0]._offer.descriptor for user in (archive, twin, stranger)]
     assert [archive.machine.node._is_own_key(MAPS.uri, each) for each in descriptors] == [True, True, False]
     archive.machine.restart()
-    assert archive.seedings[0].key == key
+    assert archive.machine.node._is_own_key(MAPS.uri, descriptors[0])
+
+
+def keys_on_the_ring(world: World) -> set[bytes]:
+    reader = Downloader(world, MAPS.uri).search()
+    world.sim.run(8)
+    return set(reader.peers)
+
+
+def test_cloned_machines_are_both_found_and_a_restart_leaves_no_old_announcement():
+    world = World(1)
+    archive = world.seeder(MAPS)
+    clone = twin_of(world.seeder(MAPS), archive)
+    clone.machine.restart()
+    world.sim.run(8)
+    archive.machine.restart()
+    world.sim.run(8)
+    keys = {user.seedings[0].key for user in (archive, clone)}
+    assert len(keys) == 2 and keys_on_the_ring(world) == keys

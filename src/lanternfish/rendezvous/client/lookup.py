@@ -159,7 +159,7 @@ class DescriptorLookup(Generic[DescriptorT]):
     def forget_signer(self, key: bytes) -> None:
         """Forgets a signer's descriptors, so that the next one is reported even if its version is lower.
 
-        A seeder's versions can decrease if its clock is set back.
+        The versions of a seeder from an earlier release decrease if its clock is set back.
         """
         if self._versions.pop(key, None) is not None:
             self._descriptors = {

@@ -30,7 +30,8 @@ from lanternfish.wire import Malformed, Reader
 # A seeder has at most this many sets of introduction circuits, because each set causes traffic even when
 # idle. Further collections share a set, which lets a downloader see that they have the same seeder.
 MAX_INTRO_CIRCUIT_SETS = 4
-# This many introductions are remembered in order to reject replays. The oldest are forgotten first.
+# This many introductions are remembered in order to reject replays. The oldest are forgotten first. They
+# need not be saved, because a restarted seeder has new keys.
 REPLAY_CACHE_INTRODUCTIONS = 32_768
 # While this many circuits to rendezvous points are being built, further introductions are ignored.
 MAX_PENDING_JOINS = 1024
@@ -102,15 +103,14 @@ class SeederListener:
 
         `admit` receives a downloader's hello, and returns the seeder's greeting, or None to ignore the
         downloader. It should not reserve resources, because the connection may never open. `copy`
-        distinguishes this stored copy from others that are seeded with the same secret.
+        distinguishes this stored copy from others that are seeded with the same secret. Each offer has new
+        keys, but takes over the ring slots of the last offer of the same copy.
         """
         if len(self._sets) < MAX_INTRO_CIRCUIT_SETS:
             intro_circuits = self._open_intro_circuits(now)
         else:
             intro_circuits = min(self._sets, key=lambda intro_circuits: len(self._sets[intro_circuits]))
-        keys = SeederKeys(self._secret, uri, copy)
-        offer = OfferedCollection(self, intro_circuits, uri, keys, complete, now, admit, on_open, on_findable)
-        assert offer._label not in self._offers, "offered twice"
+        offer = OfferedCollection(self, intro_circuits, uri, copy, complete, now, admit, on_open, on_findable)
         self._offers[offer._label] = offer
         self._sets[intro_circuits].append(offer)
         self._lane_tester.start(now)
@@ -224,14 +224,14 @@ class OfferedCollection:
         listener: SeederListener,
         intro_circuits: IntroCircuitSet,
         uri: ShareUri,
-        keys: SeederKeys,
+        copy: bytes,
         complete: bool,
         now: float,
         admit: AdmitCallback,
         on_open: Callable[[Connection, float], object],
         on_findable: Callable[[float], object],
     ) -> None:
-        self._seeder_keys = keys
+        self._seeder_keys = SeederKeys(listener._secret, uri, listener._host.random.randbytes(KEY_SIZE))
         self.key = self._seeder_keys.key
         # This seeder's current descriptor, or None until an introduction point has been chosen.
         self.descriptor: SeederDescriptor | None = None
@@ -245,8 +245,9 @@ class OfferedCollection:
         self._on_findable: Callable[[float], object] | None = on_findable
         self._announced: object = None
         self._closed = False
+        slot_secret = derive_key(listener._secret, b"lanternfish slots" + uri.info_hash + copy)
         self._published = PublishedDescriptor(
-            listener._announcer, uri, self._seeder_keys.secret, complete, self._check_findable
+            listener._announcer, uri, slot_secret, complete, self._check_findable
         )
         self._timer = listener._host.timer(self._update, now)
 
@@ -292,10 +293,7 @@ class OfferedCollection:
         state = intro_circuits, self._complete, max(1, self._intro_circuits.times_became_reachable)
         if intro_circuits and state != self._announced:
             self._announced = state
-            unix_time = listener._host.unix_time(now)
-            self.descriptor = self._seeder_keys.sign(
-                listener._public, self._complete, intro_circuits, unix_time
-            )
+            self.descriptor = self._seeder_keys.sign(listener._public, self._complete, intro_circuits)
             self._published.publish(self.descriptor, now)
         self._check_findable(now)
 

@@ -126,6 +126,9 @@ class PeerState:
     # The rate of the peer's most recently closed connection, or zero if that connection delivered nothing.
     last_rate: float | None = None
     has_served: bool = False
+    # How many more failures the peer may have before it stops counting as newly announced. A connection ends
+    # that at once, and a new descriptor starts it again.
+    tries_as_new: int = MAX_COUNTED_FAILURES
     banned: bool = False
     irreplaceable: bool = False  # Whether the peer has needed pieces that the rest of the swarm lacks.
     # Until this time, the peer's own uplink is assumed to be the bottleneck of its connections.
@@ -159,6 +162,7 @@ class PeerState:
     def on_descriptor(self, descriptor: SeederDescriptor) -> None:
         if descriptor != self.descriptor:
             self.descriptor, self.backoff_until = descriptor, 0
+            self.tries_as_new = MAX_COUNTED_FAILURES
             # A peer that has served data and publishes a new descriptor has evidently come back online.
             if self.has_served:
                 self.failures = 0
@@ -189,6 +193,7 @@ class PeerState:
         alive = any(connection.silence_ratio(now) < ALIVE_SILENCE_RATIO for connection in self.connections)
         if now >= self.backoff_until and not alive:
             self.failures = min(self.failures + 1, MAX_COUNTED_FAILURES)
+            self.tries_as_new = max(0, self.tries_as_new - 1)
             self.backoff_until = now + self._backoff
 
     def on_invitation_withdrawn(self) -> None:
@@ -196,7 +201,7 @@ class PeerState:
 
     def on_invitation_answered(self, now: float) -> None:
         self.invitations -= 1
-        self.failures, self.backoff_until = 0, now
+        self.failures, self.tries_as_new, self.backoff_until = 0, 0, now
 
     def on_connected(self, connection: "DownloadConnection", has: int, now: float) -> None:
         self.has = has | (self.has if self.connections else 0)

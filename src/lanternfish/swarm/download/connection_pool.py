@@ -121,8 +121,11 @@ class ConnectionPool:
         self._stall_recovery = StallRecovery(
             host, circuits, now, invite=self._send_invitation, on_unanswered=self._on_unanswered
         )
-        self._turns = PeerTurns(
-            host, circuits, now, invite=self._invite_for_turn, on_unanswered=self._on_unanswered
+        # Peers whose last invitation went unanswered wait in a line of their own. Most of them have left,
+        # and however many those are, they must not delay the others.
+        self._turns, self._retries = (
+            PeerTurns(host, circuits, now, invite=self._invite_for_turn, on_unanswered=self._on_unanswered)
+            for _ in range(2)
         )
         self._finder = SeederLookup(host, circuits, directory_client, uri, now, self._on_descriptor)
         # Only the first introductions reuse the lookup circuits. Later ones use new middle relays, so that
@@ -182,7 +185,9 @@ class ConnectionPool:
         self._finder.flood_alarm_raised = self._stall_recovery.alarmed
         self._invite(now)
         if chunks_left:
-            self._turns.give_turn_if_due(self._peer_list.peers.values(), now)
+            known = self._peer_list.peers.values()
+            self._turns.give_turn_if_due((peer for peer in known if not peer.failures), now)
+            self._retries.give_turn_if_due((peer for peer in known if peer.failures), now)
 
     def on_verified(self) -> None:
         """Records that the chunks received lately were real progress."""
@@ -218,6 +223,7 @@ class ConnectionPool:
         self._circuit_pool.close(now)
         self._stall_recovery.close(now)
         self._turns.close(now)
+        self._retries.close(now)
         for rendezvous in self._invited:
             rendezvous.close(now)
         for connection in self.connections:

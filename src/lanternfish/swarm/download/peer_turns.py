@@ -16,9 +16,14 @@ from lanternfish.swarm.download.connection import PeerState
 PEER_TURN_INTERVAL_S = 8.0
 # A peer gets no turn for this long after any invitation, so a small swarm needs few extra circuits.
 PEER_REST_S = 40.0
-# While relays are refusing this user's circuits, turns would add to their overload, so the next turn is put
+# An unanswered invitation may only have been lost, so the rest is then only this long for each failure.
+REST_PER_FAILURE_S = 16.0
+# Turns would add to the overload of relays that are refusing this user's circuits. A turn is therefore put
 # off until this long after the last refusal, but for no longer than the second time.
 CALM_BEFORE_TURN_S, MAX_TURN_DELAY_S = 120.0, 180.0
+# Newly announced peers are exempt once the refusals have lasted this long. Each costs only one connection,
+# and may be the one that the download needs.
+NEW_PEER_DELAY_S = 30.0
 # A turn whose circuit could not be built is not the peer's failure, and is repeated after this pause.
 TURN_RETRY_S = 1.0
 # The connection that a peer gets in its turn is extra for this long, which lets it reach its own rate before
@@ -45,20 +50,17 @@ class PeerTurns:
         self._invite = invite
         self._on_unanswered = on_unanswered
         self._building: RendezvousCircuit | None = None
-        self._due_at = self._calm_at = now + PEER_TURN_INTERVAL_S
+        self._due_at = now + PEER_TURN_INTERVAL_S
+        self._calm_at = self._refused_since = now
 
     def give_turn_if_due(self, peers: Iterable[PeerState], now: float) -> None:
         if self._circuits.budget.is_backing_off(now):
+            if now >= self._calm_at:
+                self._refused_since = now
             self._calm_at = now + CALM_BEFORE_TURN_S
-        due_at = min(max(self._due_at, self._calm_at), self._due_at + MAX_TURN_DELAY_S)
-        if now < due_at or self._building or self._circuits.build_delay_s(now):
+        if now < self._due_at or self._building or self._circuits.build_delay_s(now):
             return
-        waiting = (
-            peer
-            for peer in peers
-            if not (peer.banned or peer.connections or peer.invitations)
-            and now >= peer.invited_at + PEER_REST_S
-        )
+        waiting = (peer for peer in peers if self._is_waiting(peer, now))
         if peer := min(waiting, key=lambda peer: peer.waiting_since, default=None):
             self._due_at = now + PEER_TURN_INTERVAL_S
             self._building = RendezvousCircuit(
@@ -74,6 +76,14 @@ class PeerTurns:
         if self._building:
             self._building.close(now)
         self._building = None
+
+    def _is_waiting(self, peer: PeerState, now: float) -> bool:
+        rest = min(PEER_REST_S, REST_PER_FAILURE_S * peer.failures or PEER_REST_S)
+        if peer.banned or peer.connections or peer.invitations or now < peer.invited_at + rest:
+            return False
+        if now >= min(self._calm_at, self._due_at + MAX_TURN_DELAY_S):
+            return True
+        return peer.tries_as_new > 0 and now >= self._refused_since + NEW_PEER_DELAY_S
 
     def _ready(self, peer: PeerState, rendezvous: RendezvousCircuit, now: float) -> None:
         self._building = None
