@@ -5,14 +5,22 @@
 **Cause.** A node used a new list at once, and a worker thread saved it. Protocol code was not told when the write ended.
 
 **Fix.** A new list replaces the one in use, for paths and in `status`, only when the driver reports that the write has
-ended (`Host.after_saving`). A node does not count as caught up before that, so a restarted authority does not vote on an
+succeeded (`Host.after_saving_consensus`). A node does not count as caught up before that, so a restarted authority does not vote on an
 opinion that stems from its old list. Signing and serving go by the newest verified list, and after a restart both wait
 until the node has caught up. A first list is used at once, because there is none to go back to.
 
-One case is open. If the disk refuses even an overwrite, or does not answer for 30 s, the list is used unsaved. Refusing
-it would keep the node on the older list for as long as it runs, which is the very harm that saving prevents.
+There is no time limit. A restarted node cannot know what it used after its disk stopped taking writes, so the only way
+to keep the promise is not to use it. A disk that holds no list at all holds none back. A node warns after 30 s. After
+an hour a relay has itself delisted and an authority stops voting, because others would suffer from their old lists. Both
+return by themselves when the disk does (`directory/client/unsaved_lists.py`).
 
-**Test.** `test_a_list_is_not_used_before_it_is_on_the_disk` and the tests after it in `tests/runtime/test_reserve.py`.
-`test_a_list_that_a_hung_disk_never_took_survives_a_crash` is an expected failure.
+**Test.** `test_a_list_is_not_used_before_it_is_on_the_disk` and the tests after it in `tests/runtime/test_reserve.py`, and
+`tests/directory/test_stuck_disks.py`. An earlier test required the opposite, that a list be used unsaved after 30 s. Its
+replacement requires the warning, and the newest list once the disk answers.
 
-**Cost.** Each list after the first comes into use one synced write later.
+**Cost.** Each list after the first comes into use one synced write later. A node whose disk hangs, is read-only, or is a full
+copy-on-write file system stays on its last saved list. A user's transfers then begin to fail as that list ages, until the
+disk is repaired. An ordinary full disk has no such effect, because of the reserve files.
+
+**Failed attempts.** At first a list was used anyway if the disk refused it or did not answer for 30 s. Such a node
+restarted with an earlier list.

@@ -1,5 +1,6 @@
 """A user who has left an abandoned sequence of lists never goes back to it."""
 
+from contextlib import nullcontext
 from dataclasses import replace
 
 import pytest
@@ -76,3 +77,32 @@ def test_a_saved_abandoned_list_does_not_keep_its_replacement_off_the_disk(tmp_p
     else:
         save(new)  # By a second command, which started before the first one saved.
     assert new in SavedState(path).load().values()
+
+
+def save_in_turn(path, is_full, *saves):
+    """Saves each document through its command's state, and returns what a restart finds on the disk."""
+    with full_disk(path.parent) if is_full else nullcontext():
+        for state, document in saves:
+            state.unix_time = lambda: 6 * HOUR
+            state.queue_for_saving({SAVED_CONSENSUS_KEY: document})
+            state.save()
+    return SavedState(path).load().values()
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+@pytest.mark.parametrize(("date", "is_kept"), [(5 * HOUR, True), (2**40, False)])
+def test_a_slow_command_on_the_abandoned_list_erases_no_successor_but_one_from_the_future(
+    tmp_path, is_full, date, is_kept
+):
+    path, old, new = tmp_path / "user.db", document_of(HOUR, counter=100), document_of(date, counter=50)
+    save_in_turn(path, False, (SavedState(path), document_of(1, counter=1)))
+    found = save_in_turn(path, is_full, (SavedState(path), new), (SavedState(path), old))
+    assert (new in found, old in found) == (is_kept, not is_kept)
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_relay_which_goes_by_the_counter_can_always_replace_the_list_that_it_saved(tmp_path, is_full):
+    path, lower, higher = tmp_path / "relay.db", document_of(5 * HOUR, 50), document_of(HOUR, 100)
+    state = SavedState(path)
+    save_in_turn(path, False, (state, document_of(1, counter=1)))
+    assert higher in save_in_turn(path, is_full, (state, lower), (state, higher))

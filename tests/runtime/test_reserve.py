@@ -6,10 +6,12 @@ import sqlite3
 import pytest
 
 from lab.rigs.directory import NETWORK, OfflineDirectoryClient, consensus_of, fake_relay
-from lanternfish.directory.client.client import MAX_SAVE_WAIT_S, DirectoryClient
+from lanternfish.directory.client.client import DirectoryClient
+from lanternfish.directory.client.unsaved_lists import MAX_SAVE_WAIT_S, UNSAVED_LIST_MESSAGE
 from lanternfish.host import SAVED_CONSENSUS_KEY
 from lanternfish.link import Links
 from lanternfish.runtime import EventLoopDriver, UdpSockets
+from lanternfish.runtime.driver import SAVE_RETRY_AFTER_S
 from lanternfish.runtime.saved_state import SavedState
 
 RELAYS = [fake_relay(number) for number in range(300)]
@@ -147,14 +149,44 @@ def test_a_full_disk_does_not_keep_a_node_on_an_old_list(node, tmp_path):
             assert node.serial_in_use == restored_serial(tmp_path / "relay.db") == serial
 
 
-def test_a_disk_that_hangs_delays_a_list_only_for_a_while(node):
-    node.receive_list(2)
-    node.receive_list(3)
+def test_a_node_whose_disk_hangs_says_so_and_uses_the_newest_list_once_the_disk_answers(node):
+    events = []
+    node.driver.listeners.append(lambda event, now: events.append(event))
+    for serial in range(2, 20):
+        node.receive_list(serial)
+    node.client._end_round(0)
+    node.client._timer.cancel()
     node.turn(MAX_SAVE_WAIT_S)
-    assert node.serial_in_use == 3
+    assert events == [{"event": "warning", "message": UNSAVED_LIST_MESSAGE}]
+    assert node.client.caught_up and len(node.client.unsaved_lists) == 2
     while node.writes:
         node.finish_write()
-        assert (node.serial_in_use, node.client.lists_being_saved) == (3, 0)
+    assert node.serial_in_use == 19 and not node.client.unsaved_lists
+
+
+def test_a_list_that_even_the_reserve_refuses_is_used_only_once_a_retry_has_saved_it(node, tmp_path):
+    for reserve in tmp_path.glob("*-reserve?"):
+        reserve.unlink()
+    with full_disk(tmp_path):
+        node.receive_list(2)
+        node.finish_write()
+        assert not node.writes and node.serial_in_use == restored_serial(tmp_path / "relay.db") == 1
+    node.turn(SAVE_RETRY_AFTER_S)
+    node.finish_write()
+    assert node.serial_in_use == restored_serial(tmp_path / "relay.db") == 2
+
+
+@pytest.mark.parametrize("has_database", [False, True])
+def test_a_disk_that_never_took_a_list_holds_none_back(tmp_path, has_database):
+    state = SavedState(tmp_path / "relay.db")
+    if has_database:
+        state.compare_and_save("side", b"seed")
+    with contextlib.closing(EventLoopDriver(UdpSockets(), state)) as driver, full_disk(tmp_path):
+        node = SlowDisk(driver)
+        for serial in 1, 2, 3:
+            node.receive_list(serial)
+            node.finish_write()
+            assert node.serial_in_use == serial
 
 
 def test_a_node_has_not_caught_up_until_it_uses_the_list_that_it_fetched(node):
@@ -166,7 +198,15 @@ def test_a_node_has_not_caught_up_until_it_uses_the_list_that_it_fetched(node):
     assert node.client.caught_up and node.serial_in_use == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node must not wait for its disk for ever")
+def test_a_node_catches_up_although_lists_arrive_faster_than_its_disk_takes_them(node):
+    node.receive_list(2)
+    for serial in range(3, 8):
+        node.receive_list(serial)
+        node.client._end_round(0)
+        node.finish_write()
+    assert node.client.caught_up and node.client.unsaved_lists
+
+
 def test_a_list_that_a_hung_disk_never_took_survives_a_crash(node, tmp_path):
     node.receive_list(2)
     node.turn(MAX_SAVE_WAIT_S)

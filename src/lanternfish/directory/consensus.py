@@ -239,6 +239,13 @@ class Consensus:
         is_later = self.serial > other.header.furthest_serial + ABANDONED_AFTER_S
         return is_later and self.next_signers == other.next_signers
 
+    def is_newer_for_user(self, held: "Consensus", unix_time: float) -> bool:
+        """Like `supersedes`, but prefers the sequence that goes on, unless its date lies hours ahead."""
+        for one, other in (self, held), (held, self):
+            if one.outlasts(other) and one.serial < unix_time + ABANDONED_AFTER_S:
+                return one is self
+        return self.supersedes(held)
+
     @property
     def next_signers(self) -> Network:
         """The authorities that must sign the next consensus."""
@@ -303,16 +310,15 @@ class Consensus:
         return Consensus(self.signed, self.records, (*history, *later)[-MAX_AUTHORITY_HANDOVERS:])
 
 
-def is_later_document(document: bytes, other: bytes) -> bool:
-    """Whether one full document supersedes another. Both must have been verified before they were saved."""
+def is_later_document(document: bytes, other: bytes, unix_time: float) -> bool:
+    """Whether a user prefers one full document to another. Both must have been verified earlier."""
 
     def outline(document: bytes) -> Consensus:
         *handovers, signed = read_signed_headers(Reader(document))
         return Consensus.empty(signed.header.network).build_successor(signed, (), tuple(handovers))
 
     try:
-        first, second = outline(document), outline(other)
-        return first.supersedes(second) and not second.outlasts(first)
+        return outline(document).is_newer_for_user(outline(other), unix_time)
     except Malformed:
         return False
 

@@ -67,7 +67,7 @@ class Host:
         self.jobs: list[BlockingJob] = []
         self.events: list[Event] = []
         self.unsaved: dict[str, bytes] = {}
-        # The driver takes these timers with `unsaved`, and fires them once it has tried to write the values.
+        # The driver takes these timers with `unsaved`, and fires them once the consensus is on the disk.
         self.awaiting_save: list[Timer] = []
         self.saves_at_once = False  # Whether no crash can come between `save_value` and the write.
         self.drops: Counter[str] = Counter()  # The count of dropped input and output, by reason.
@@ -213,9 +213,9 @@ class Host:
         """Saves a value across restarts. A crash may lose recent values, but never leaves a partial one."""
         self._memory[key] = self.unsaved[key] = value
 
-    def after_saving(self, callback: Callable[[float], object], deadline: float) -> None:
-        """Calls back when the values saved so far are written or refused, or at the deadline if earlier."""
-        self.awaiting_save.append(self.timer(callback, deadline))
+    def after_saving_consensus(self, callback: Callable[[float], object]) -> None:
+        """Calls back once no restart can find an older consensus than the last one saved, if ever."""
+        self.awaiting_save.append(self.timer(callback))
 
     def save_shared_value(self, key: str, value: bytes) -> bool:
         """Saves a value on which all the commands of a home must agree, unless another was first.

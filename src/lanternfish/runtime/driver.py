@@ -66,7 +66,7 @@ class EventLoopDriver:
         # Callbacks that each receive every event that the node reports.
         self.listeners: list[Callable[[Event, float], object]] = []
         self.pauses = LoopPauseLog(self.host)
-        self._saved_state = saved_state
+        self._saved_state, saved_state.unix_time = saved_state, time
         self._saving = False
         self._awaiting_next_save: list[Timer] = []
         self._save_timer = self.host.timer(self._save)
@@ -227,7 +227,7 @@ class EventLoopDriver:
         if host.unsaved or host.awaiting_save:
             self._saved_state.queue_for_saving(host.unsaved)
             host.unsaved.clear()
-            self._awaiting_next_save = [t for t in self._awaiting_next_save + host.awaiting_save if t.armed]
+            self._awaiting_next_save += host.awaiting_save
             host.awaiting_save.clear()
             self._save(now)
         if host.jobs:
@@ -243,13 +243,15 @@ class EventLoopDriver:
 
     def _saved(self, waiting: list[Timer], worked: bool, now: float) -> None:
         self._saving = False
-        for timer in waiting:
-            if timer.armed:
-                timer.set_no_later_than(now)
         if self._awaiting_next_save:
             self._save_timer.set(now)
         elif self._saved_state.has_unsaved:
             self._save_timer.set(now if worked else now + SAVE_RETRY_AFTER_S)
+        if self._saved_state.holds_outdated_consensus:
+            self._awaiting_next_save += waiting
+        else:
+            for timer in waiting:
+                timer.set(now)
 
     def _collect_garbage(self, now: float) -> None:
         self._gc_timer.set(now + FULL_GC_INTERVAL_S)

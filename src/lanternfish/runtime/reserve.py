@@ -41,15 +41,19 @@ class DiskReserve:
         """Returns the last value that was written whole, or an empty one."""
         return self._newest()[1]
 
-    def save(self, value: bytes) -> None:
-        """Writes the value over the older of the two, unless the disk refuses even that."""
+    def save(self, value: bytes) -> bool:
+        """Writes the value over the older of the two. Returns False if the disk refuses even that."""
         number, saved = self._newest()
-        if value != saved:
-            path = self._paths[(number + 1) % 2]
-            with contextlib.suppress(OSError):
-                with open(path, "r+b") as file:
-                    file.write(_HEADER.pack(number + 1, len(value), _checksum(number + 1, value)) + value)
-                system.fsync_path(path)
+        try:
+            if value != saved:
+                number += 1
+                with open(self._paths[number % 2], "r+b") as file:
+                    file.write(_HEADER.pack(number, len(value), _checksum(number, value)) + value)
+            # A value that is found there already may be one whose sync failed.
+            system.fsync_path(self._paths[number % 2])
+        except OSError:
+            return False
+        return True
 
     def _newest(self) -> tuple[int, bytes]:
         found = [(0, b"")]

@@ -2,10 +2,12 @@
 
 import contextlib
 import logging
+import math
 import os
 import sqlite3
 import threading
 import zlib
+from collections.abc import Callable
 from pathlib import Path
 
 from lanternfish import system
@@ -31,6 +33,9 @@ class SavedState:
 
     def __init__(self, path: Path) -> None:
         self.folder = path.parent
+        # Whether the disk refused the last consensus, and a restart may find an earlier one there.
+        self.holds_outdated_consensus = False
+        self.unix_time: Callable[[], float] = lambda: math.inf  # The driver supplies the clock.
         self._path = path
         # The checksum of each value as this process last read or wrote it.
         self._seen: dict[str, int] = {}
@@ -62,9 +67,9 @@ class SavedState:
             )
             self.queue_for_saving(values)
             self.save()
-        self._seen = {key: _crc(key.encode(), value) for key, value in values.items()}
         if reserved := self._reserve.load():
             values[RESERVE_CONSENSUS_KEY] = reserved
+        self._seen = {key: _crc(key.encode(), value) for key, value in values.items()}
         return values
 
     def _read(self, values: dict[str, bytes]) -> bool:
@@ -132,9 +137,29 @@ class SavedState:
             if consensus := values.get(SAVED_CONSENSUS_KEY):
                 if not self._failing:
                     self._reserve.make_room(len(consensus))
-                elif not is_later_document(self._reserve.load(), consensus):
-                    self._reserve.save(consensus)
+                is_saved = not self._failing or self._save_in_reserve(consensus)
+                self.holds_outdated_consensus = not is_saved and self._may_hold_consensus()
             return not self._failing
+
+    def _save_in_reserve(self, ours: bytes) -> bool:
+        """Returns whether the reserve now holds this consensus, or another process's later one."""
+        theirs, name = self._reserve.load(), RESERVE_CONSENSUS_KEY.encode()
+        is_unseen = _crc(name, theirs) != self._seen.get(RESERVE_CONSENSUS_KEY)
+        if is_unseen and is_later_document(theirs, ours, self.unix_time()):
+            return True
+        if is_saved := self._reserve.save(ours):
+            self._seen[RESERVE_CONSENSUS_KEY] = _crc(name, ours)
+        return is_saved
+
+    def _may_hold_consensus(self) -> bool:
+        values: dict[str, bytes] = {}
+        try:
+            self._read(values)
+        except FileNotFoundError:
+            return False
+        except (*DATABASE_ERRORS, OSError):
+            return True
+        return SAVED_CONSENSUS_KEY in values or bool(self._reserve.load())
 
     def _holds_later_consensus(self, database: sqlite3.Connection, ours: bytes) -> bool:
         """Takes the write lock, and returns whether another process has saved a later consensus than ours."""
@@ -144,7 +169,7 @@ class SavedState:
         return (
             isinstance(theirs, bytes)
             and crc == _crc(SAVED_CONSENSUS_KEY.encode(), theirs) != self._seen.get(SAVED_CONSENSUS_KEY)
-            and is_later_document(theirs, ours)
+            and is_later_document(theirs, ours, self.unix_time())
         )
 
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:

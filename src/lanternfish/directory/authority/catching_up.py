@@ -77,6 +77,8 @@ class CatchUp:
             self._start_again(now)
         if not self._directory_client.consensus.serial:
             return self._may_found(now)
+        if self._directory_client.unsaved_lists.is_stuck(now):
+            return False
         self._is_up_to_date = self._is_up_to_date or self._is_confirmed(now)
         return self._is_up_to_date
 
@@ -84,6 +86,8 @@ class CatchUp:
         """Returns a message for the operator that says why the authority does not vote, or None."""
         if self.may_vote(now):
             return None
+        if self._directory_client.unsaved_lists:
+            return "this directory cannot save the latest list: free some space on its disk, or repair it"
         if self._earlier_signer and not self._directory_client.consensus.serial:
             return (
                 "this network already has a list, signed by an earlier set of directories, which must hand"
@@ -107,7 +111,7 @@ class CatchUp:
     def _is_confirmed(self, now: float) -> bool:
         client, colleagues = self._directory_client, self._confirming_colleagues(now)
         # The authority's opinion of the relays starts from the list in use, which may still be an old one.
-        if colleagues + 1 < client.network.majority_size or client.lists_being_saved:
+        if colleagues + 1 < client.network.majority_size or client.unsaved_lists:
             return False
         if (
             self._doubted_digest == client.consensus.header.digest

@@ -16,12 +16,12 @@ The local clock may be wrong by hours without affecting any of this.
 import math
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from typing import Any
 
 from lanternfish.directory.addresses import is_ipv6
 from lanternfish.directory.client.clock import NetworkClock
 from lanternfish.directory.client.request import DirectoryRequest
+from lanternfish.directory.client.unsaved_lists import UnsavedLists
 from lanternfish.directory.consensus import FURTHEST_SERIAL_EXTENSION_TYPE, Consensus, decode_relay_records
 from lanternfish.directory.messages import ConsensusPart, MessageType, register_message_handler
 from lanternfish.directory.network import Network
@@ -58,8 +58,6 @@ FALLBACK_RELAYS_ASKED = 3
 STALE_CONSENSUS_AGE_S = 3 * HOUR
 # The node reports that it is offline after requesting a consensus for this long without receiving any cell.
 ASSUME_OFFLINE_AFTER_S = 10.0
-# A consensus that is still being written after this long is used anyway, because the disk may never answer.
-MAX_SAVE_WAIT_S = 30.0
 
 UDP_BLOCKED_ADVICE = (
     "this network probably blocks UDP, which Lanternfish needs, or this machine is offline. Waiting will not"
@@ -90,7 +88,7 @@ class DirectoryClient:
         `authorities` overrides the authorities' addresses in the consensus.
         """
         self.current: RelayList | None = None  # The list in use, which follows `consensus` once it is saved.
-        self.lists_being_saved = 0
+        self.unsaved_lists = UnsavedLists(host, self._use)
         # Callbacks for when the set of relays or the order of the hash ring changes.
         self.listeners: list[Callable[[float], None]] = []
         self.consensus = Consensus.empty(network)
@@ -258,11 +256,9 @@ class DirectoryClient:
             listener(consensus, now)
 
     def _is_newer(self, offered: Consensus, now: float) -> bool:
-        # A relay hands a higher counter back to the authorities. Nobody asks a user, who must instead follow
-        # the sequence that goes on, unless its date lies in the future by the user's own clock.
-        for one, other in ((offered, self.consensus), (self.consensus, offered)) if self._caches else ():
-            if one.outlasts(other) and one.serial - self._host.unix_time(now) < STALE_CONSENSUS_AGE_S:
-                return one is offered
+        # A relay hands a higher counter back to the authorities, but nobody asks a user.
+        if self._caches:
+            return offered.is_newer_for_user(self.consensus, self._host.unix_time(now))
         return offered.supersedes(self.consensus)
 
     def _restore(self, now: float) -> None:
@@ -305,26 +301,20 @@ class DirectoryClient:
 
     def _publish(self, now: float) -> None:
         self._host.save_value(SAVED_CONSENSUS_KEY, self.consensus.encode_document())
-        self.lists_being_saved += 1
-        use = partial(self._use, self._usable_relay_list())
         # A node without a list has none to go back to, so a newcomer does not wait for its disk.
         if self.current is None or self._host.saves_at_once:
-            use(now)
+            self._use(self._usable_relay_list(), now)
         else:
-            self._host.after_saving(use, now + MAX_SAVE_WAIT_S)
+            self.unsaved_lists.add(self._usable_relay_list(), now)
 
     def _use(self, new: RelayList, now: float) -> None:
-        self.lists_being_saved -= 1
         old, self.current = self.current, new
         if old is None or _contents(old) != _contents(new):
             for listener in list(self.listeners):
                 listener(now)
 
-    def _note_caught_up(self, now: float) -> None:
-        if self.lists_being_saved and not self.caught_up:
-            self._host.after_saving(lambda now: setattr(self, "caught_up", True), now + MAX_SAVE_WAIT_S)
-        else:
-            self.caught_up = True
+    def _note_caught_up(self) -> None:
+        self.unsaved_lists.follow_with(lambda: setattr(self, "caught_up", True))
 
     def _age(self, now: float) -> float:
         return self._host.unix_time(now) - self.consensus.serial
@@ -475,7 +465,7 @@ class DirectoryClient:
             self._sources_to_try.clear()
             self._requests = [request for request in self._requests if request.has_received_parts]
         if 2 * self._answers > self._source_count:
-            self._note_caught_up(now)
+            self._note_caught_up()
 
     def _on_busy(self, link: Link, reader: Reader, now: float) -> None:
         request = next((request for request in self._requests if request.link is link), None)
@@ -553,7 +543,7 @@ class DirectoryClient:
         may_rest = self._caches is not None and self.current is not None and self._answers > 0
         self._due_if_used = now + pause
         self._timer.set(now + pause * (IDLE_POLL_SLOWDOWN_FACTOR if may_rest else 1))
-        self._note_caught_up(now)
+        self._note_caught_up()
 
     def _pause(self) -> float:
         # The backoff is randomised, so that clients that were refused together do not all retry together.

@@ -477,7 +477,9 @@ class RelayPublisher:
 
         A probe on a link that the relay opened concerns its application as outbound-only.
         """
-        leaving = self._withdrawn or self._directory_client.upgrade_advice.mandatory_upgrade_message
+        client = self._directory_client
+        is_unfit = client.upgrade_advice.mandatory_upgrade_message or client.unsaved_lists.is_stuck(now)
+        leaving = self._withdrawn or is_unfit
         if link.outgoing:
             answer = self._outbound_name + (
                 self._outbound_description + nonce if link.standing and not leaving else b""
