@@ -27,11 +27,14 @@ rendezvous point costs two empty files and a listing of their folder, on the eve
 free relay dies while the home seeds through the others, the download waits until that relay returns, or until the
 shares are paused and the download is restarted.
 
-**Open.** While no file can be created in the home, claims hold only within one process, and other processes are
-protected by the shared sample alone. `tests/onion/test_seed_guards.py` has the expected failure. Refusing the sample in
-such a home would stop every download from a public seeder in a network with at most six `seed` relays. A claim that
-could not be written used to stay unwritten for good, and is now tried again every two seconds
-(`tests/runtime/test_other_commands.py`).
+**Without files.** While no file can be created in the home, claims do not cross processes, and a `get` met a public
+seeder at a guard of a separate `share`. A claim that cannot be shown is now granted only within a division that the
+commands derive from what is already on the disk. Seeding may use the saved sample except for its newest member, and
+downloads may use every other relay. The last three tests in `tests/onion/test_seed_guards.py` show it. Their rig now lets
+the commands share one sample, as real ones do; by mistake, each used to draw its own. The cost is that
+such a home seeds through no newly drawn guard, and that one with no saved sample waits to seed and says why. An unshown
+claim is tried again every two seconds (`tests/runtime/test_other_commands.py`), so for that long after the disk recovers,
+a download in a network with at most six `seed` relays can still miss it.
 
 **Failed attempts.** None.
 

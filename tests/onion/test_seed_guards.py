@@ -7,10 +7,15 @@ import pytest
 from lab import MBIT, Weather
 from lab.world import SHARED, Original, World
 from lanternfish.directory import Side
-from lanternfish.onion.seed_guards import DOWNLOAD_WAITS_MESSAGE, SEEDING_WAITS_MESSAGE
+from lanternfish.onion.seed_guards import (
+    DOWNLOAD_WAITS_MESSAGE,
+    SEEDING_WAITS_MESSAGE,
+    UNWRITABLE_HOME_MESSAGE,
+)
 from lanternfish.runtime import SavedState
 from lanternfish.runtime.other_commands import OtherCommandsInHome
 from lanternfish.store import SharedPath
+from tests.runtime.test_reserve import full_disk
 
 MAPS, NOTES = Original.make("maps", [4_000_000]), Original.make("notes", [1000])
 # A public seeder has sent at least this many datagrams to a rendezvous point, and fewer to any other relay.
@@ -32,8 +37,8 @@ class Scene:
 
     def command(self, user):
         """Puts a user that has not run yet into the home, as a process of its own."""
+        # The node exists already, so it learns what the others have saved when it first tries to save.
         saved_state = SavedState(self._folder / "user.db")
-        saved_state.load()
         user.machine.host.other_commands = OtherCommandsInHome(saved_state)
         self.commands.append(user.machine)
         return user
@@ -171,7 +176,6 @@ def test_a_download_that_cannot_meet_a_public_seeder_makes_full_use_of_a_hidden_
     assert len(reader.download.fetch.pool.connections) == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="claims are files in the home")
 def test_commands_keep_out_of_each_others_way_in_a_home_where_no_file_can_be_created(scene_with, tmp_path):
     (tmp_path / "run").write_text("This file keeps a folder of its name from being made.")
     scene = scene_with(4)
@@ -180,3 +184,26 @@ def test_commands_keep_out_of_each_others_way_in_a_home_where_no_file_can_be_cre
     reader = scene.get()
     scene.sim.run_until(lambda: reader.saved_at, 120)
     assert not scene.next_to_both()
+
+
+@pytest.mark.parametrize("seed_relays", [2, 3, 6])
+@pytest.mark.parametrize("first", ["share", "get"])
+def test_a_share_and_a_download_both_work_without_claims(scene_with, tmp_path, seed_relays, first):
+    (tmp_path / "run").touch()
+    scene, users = scene_with(seed_relays), {}
+    for command in sorted(["share", "get"], key=first.__ne__):
+        users[command] = getattr(scene, command)()
+        scene.sim.run(10)
+    scene.sim.run_until(lambda: users["get"].saved_at and users["share"].machine.reported("sharing"), 120)
+    assert not scene.next_to_both()
+
+
+def test_a_share_that_can_neither_save_nor_claim_its_guards_waits_and_says_why(scene_with, tmp_path):
+    scene = scene_with(7)
+    (tmp_path / "run").touch()
+    with full_disk(tmp_path):
+        sharer = scene.share()
+        scene.sim.run_until(lambda: UNWRITABLE_HOME_MESSAGE in causes(sharer), 30)
+        assert not any(scene.sent[sharer.machine, relay.address] for relay in scene.world.relays)
+    (tmp_path / "run").unlink()
+    scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 60)

@@ -17,11 +17,12 @@ class OtherCommands:
         """
         return None
 
-    def hold(self, names: Collection[str]) -> None:
+    def hold(self, names: Collection[str]) -> bool:
         """Shows the other commands that this one holds these names, until it releases them or ends.
 
-        Each call also shows any names that an earlier call could not.
+        Each call also shows any names that an earlier call could not, and returns whether all are now shown.
         """
+        return True
 
     def release(self, names: Collection[str]) -> None:
         """Withdraws names that were passed to `hold`."""

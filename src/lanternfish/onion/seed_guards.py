@@ -6,6 +6,9 @@ also seeded through that relay, the relay would know both users' addresses, and 
 Every download therefore avoids the home's sample of seeding guards, whether or not the home seeds yet. That
 is not enough in a network with no other `seed` relay, or when a new guard is drawn. Both uses of a relay are
 therefore claimed first, and whichever use comes second does without that relay until the first has ended.
+
+While no file can be created in the home, its commands cannot show each other their claims. They then divide
+the relays without a word: seeding has the saved sample except for its newest member, and downloads the rest.
 """
 
 import math
@@ -29,6 +32,10 @@ DOWNLOAD_HEAD_START_S = 20.0
 SEEDING_WAITS_MESSAGE = (
     "the network has so few seed relays that a download in this home meets a public seeder at all of yours."
     " They must not learn your address meanwhile, so seeding begins when that download ends"
+)
+UNWRITABLE_HOME_MESSAGE = (
+    "no file can be created in Lanternfish's home, so entry relays for seeding cannot be reserved. Free some"
+    " space on that disk, or make the folder writable"
 )
 DOWNLOAD_WAITS_MESSAGE = (
     "this home seeds through every seed relay of the network, so a public seeder cannot be met without"
@@ -90,13 +97,19 @@ class SeedGuards:
     def claimed_guards(self) -> list[Relay]:
         return [guard for guard, _ in self._guards.values()]
 
+    @property
+    def seeding_wait_reason(self) -> str:
+        """A message for the user that says why every guard is refused."""
+        return UNWRITABLE_HOME_MESSAGE if self._claims.is_unshown else SEEDING_WAITS_MESSAGE
+
     def choose_rendezvous_point(self, downloading: PathSelector, now: float) -> Relay | None:
         """Chooses a relay at which to meet a public seeder, or returns None if there is none for now."""
         if self.is_seeding:
             self.paths.refresh_guards(now)
         point = self._draw_unclaimed(downloading, self.paths.sampled_guards(now), now)
         if point is None or downloading.has_failed_recently(point, now):
-            point = self._draw_unclaimed(downloading, [], now)
+            kept = self._kept_for_seeding() if self._claims.is_unshown else []
+            point = self._draw_unclaimed(downloading, kept, now) or self._draw_unclaimed(downloading, [], now)
         self.download_waits = point is None and bool(self.paths.sampled_guards(now))
         return point
 
@@ -116,11 +129,16 @@ class SeedGuards:
         point, transfer = circuit.path[-1], self._transfers.setdefault(collection, _Transfer())
         self._timer.set_no_later_than(now + CLAIM_REVIEW_INTERVAL_S)
         if all(_place(point) != _place(other) for other in transfer.points):
-            if not self._claims.claim(point, RelayUse.RENDEZVOUS_POINT):
+            is_free = not self.paths.is_related(point, self._kept_for_seeding())
+            if not self._claims.claim(point, RelayUse.RENDEZVOUS_POINT, may_stay_unshown=is_free):
                 return False
             transfer.points.append(point)
         transfer.circuits.append(circuit)
         return True
+
+    def _kept_for_seeding(self) -> list[Relay]:
+        """Returns the guards through which the home may be seeding although no claim shows it."""
+        return list(filter(None, map(self.paths.reachable_relay_by_id, self.paths.saved_guard_ids[:-1])))
 
     def _draw_unclaimed(self, downloading: PathSelector, avoid: list[Relay], now: float) -> Relay | None:
         while point := downloading.pick_relay(now, side=Side.SEED, avoid=avoid):
@@ -136,7 +154,9 @@ class SeedGuards:
         if _place(guard) not in self._guards:
             if guard in self._refused:
                 return False
-            if self._is_kept_free(guard, now) or not self._claims.claim(guard, RelayUse.SEEDING_GUARD):
+            if self._is_kept_free(guard, now) or not self._claims.claim(
+                guard, RelayUse.SEEDING_GUARD, may_stay_unshown=guard.id in self.paths.saved_guard_ids[:-1]
+            ):
                 self._refused.append(guard)
                 return False
             self._head_start_ends_at = math.inf

@@ -32,7 +32,7 @@ class OtherCommandsInHome(OtherCommands):
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:
         return self._saved_state.compare_and_save(key, value)
 
-    def hold(self, names: Collection[str]) -> None:
+    def hold(self, names: Collection[str]) -> bool:
         self._unshown.update(names)
         for _ in range(MAX_LOCK_ATTEMPTS if self._unshown else 0):
             # A home in which no file can be created must not stop the node.
@@ -42,7 +42,8 @@ class OtherCommandsInHome(OtherCommands):
                 for name in self._unshown:
                     system.ensure_owner_only_file(self._path(self._owner, name))
                 self._unshown.clear()
-                return
+                break
+        return not self._unshown
 
     def release(self, names: Collection[str]) -> None:
         self._unshown.difference_update(names)

@@ -49,6 +49,7 @@ class GuardSample:
     def __init__(self, host: Host, name: str, periods: DirectoryTimings) -> None:
         # The sampled guards that are in the current consensus, in order of preference.
         self.members: list[Relay] = []
+        self.saved_ids: list[bytes] = []  # The sample as it was last read from the disk or written there.
         self._host = host
         self._name = name
         self._absence = periods.absence
@@ -134,19 +135,24 @@ class GuardSample:
                 self._expiry_times[id] = reader.uint(8)
         except Malformed:
             pass  # No guards have been saved yet, so this is a first start.
+        self._note_if_saved()
         # Each guard's history on the relay list is saved under a separate key, so that earlier releases can
         # still read the list of guards.
         for id, *figures in _TENURE.iter_unpack(self._host.load_saved_value(f"tenures-{self._name}") or b""):
             self._tenures[id] = RelayListingHistory(*figures)
 
+    def _note_if_saved(self) -> None:
+        if self._name not in self._host.unsaved:
+            self.saved_ids = list(self._expiry_times)
+
     def _save(self) -> bool:
         """Saves any change. Returns False if another command has saved a different sample meanwhile."""
         members = b"".join(id + end.to_bytes(8) for id, end in self._expiry_times.items())
         changed = members != (self._host.load_saved_value(self._name) or b"")[8:]
-        if changed and not self._host.save_shared_value(
-            self._name, self._budget.paid_until.to_bytes(8) + members
-        ):
-            return False
+        if changed:
+            if not self._host.save_shared_value(self._name, self._budget.paid_until.to_bytes(8) + members):
+                return False
+            self._note_if_saved()
         tenures = b"".join(
             _TENURE.pack(id, t.min_pool_capacity, t.absent_since) for id, t in self._tenures.items()
         )

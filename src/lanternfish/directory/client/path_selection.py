@@ -96,6 +96,11 @@ class PathSelector:
         members = self._guard_sample.members
         return [_by_ipv6(relay) for relay in members] if self._ipv6_only else members
 
+    @property
+    def saved_guard_ids(self) -> list[bytes]:
+        """The guards, listed or not, that the home's other commands find on the disk."""
+        return self._guard_sample.saved_ids
+
     def choose_path(
         self,
         now: float,

@@ -11,7 +11,6 @@ from lanternfish.directory.client.client import NO_RELAY_ANSWERS_MESSAGE
 from lanternfish.host import Host, evict_oldest_entries
 from lanternfish.manifest import ShareUri
 from lanternfish.onion import CircuitManager
-from lanternfish.onion.seed_guards import SEEDING_WAITS_MESSAGE
 from lanternfish.rendezvous.connection import Connection
 from lanternfish.rendezvous.descriptors import SeederDescriptor, SeederKeys, is_signed_with_secret
 from lanternfish.rendezvous.introduction import (
@@ -258,8 +257,9 @@ class OfferedCollection:
         if directory_client.current is None or directory_client.wait_reason:
             return directory_client.wait_reason
         if not self._intro_circuits.is_open:
-            if self._listener._circuits.paths.are_all_guards_refused:
-                return SEEDING_WAITS_MESSAGE
+            circuits = self._listener._circuits
+            if circuits.seed_guards and circuits.paths.are_all_guards_refused:
+                return circuits.seed_guards.seeding_wait_reason
             if directory_client.unanswered_for_s >= OFFLINE_SILENCE_THRESHOLD_S:
                 return NO_RELAY_ANSWERS_MESSAGE
             return f"no circuit can be built through the {len(directory_client.current.relays)} listed relays"

@@ -8,7 +8,7 @@ from typing import Any
 
 from lanternfish.host import Host, TokenBucket
 from lanternfish.link import Uplink
-from lanternfish.onion.seed_guards import SEEDING_WAITS_MESSAGE
+from lanternfish.onion.seed_guards import SEEDING_WAITS_MESSAGE, UNWRITABLE_HOME_MESSAGE
 from lanternfish.rendezvous import Connection
 from lanternfish.rendezvous.service import SeederListener
 from lanternfish.store import PieceSource
@@ -304,7 +304,7 @@ class Seeding:
     def _watch(self, now: float) -> None:
         self._watch_timer.set(now + ANNOUNCE_CHECK_INTERVAL_S)
         before, self._trouble = self._trouble, self._offer.wait_reason
-        if not self._began_complete and self._trouble != SEEDING_WAITS_MESSAGE:
+        if not self._began_complete and self._trouble not in (SEEDING_WAITS_MESSAGE, UNWRITABLE_HOME_MESSAGE):
             self._trouble = None  # The download reports whatever trouble it shares with its seeding.
         waiting = WaitReason("announcing", self._trouble) if before and self._trouble else None
         if waiting and waiting != self._waiting:
