@@ -132,7 +132,6 @@ def test_an_earlier_release_may_add_to_the_total(metered, tmp_path):
     assert metered(100)[0].bytes_used_this_month == 500
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the start of a datagram is read")
 def test_a_datagram_that_is_longer_than_a_cell_counts_in_full(metered):
     meter, udp, *_ = metered(100)
     descriptor, ours = next(each for each in udp.sockets.items() if each[1].family == socket.AF_INET)

@@ -71,3 +71,11 @@ def test_sources_are_told_apart_however_many(new_socket):
         with contextlib.closing(udp.UdpSockets((f"127.0.{number // 250}.{1 + number % 250}", 0))) as other:
             other.send([(b"hello", address_of(end))], Counter())
             assert read(end, 1) == [(b"hello", address_of(other))]
+
+
+def test_every_datagram_counts_as_its_true_size_and_no_more(new_socket):
+    sender, end = new_socket(), new_socket()
+    for size in 0, sizes.CELL_SIZE, sizes.CELL_SIZE + 2, 9000, 1:
+        sender.send([(bytes(size), address_of(end))] * 3, Counter())
+        assert [len(datagram) for datagram, _ in read(end, 3)] == [min(size, sizes.CELL_SIZE + 1)] * 3
+        assert end.received_bytes == sender.sent_bytes

@@ -1,6 +1,6 @@
 /* Many IPv4 datagrams in one system call, for udp.py, which does without if this is not built. Linux only.
  *
- * What strangers send is copied, at the length that the kernel reports, and never looked at. The sockets do not
+ * What strangers send is copied, up to the length that the caller gives, and never looked at. The sockets do not
  * block, so the interpreter's lock is kept throughout, and it guards the static buffers.
  */
 
@@ -39,7 +39,8 @@ static PyObject *spell(const struct sockaddr_in *address) {
     return slot->spelled;
 }
 
-/* receive(descriptor, most, longest): the waiting datagrams, each cut to `longest`, with their sources. */
+/* receive_and_measure(descriptor, most, longest): the waiting datagrams, each cut to `longest`, with their
+ * sources; and the sum of their sizes before they were cut. */
 static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
     static char buffers[AT_ONCE][LONGEST];
     static struct sockaddr_in names[AT_ONCE];
@@ -52,6 +53,7 @@ static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
     if (longest < 0 || longest > LONGEST)
         return PyErr_Format(PyExc_ValueError, "at most %d bytes are read", LONGEST);
 
+    Py_ssize_t total = 0;
     PyObject *batch = PyList_New(0);
     for (; batch && most > 0; most -= AT_ONCE) {
         for (int i = 0; i < used; i++) {
@@ -60,8 +62,9 @@ static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
                 .msg_name = &names[i], .msg_namelen = sizeof names[i], .msg_iov = &parts[i], .msg_iovlen = 1};
         }
         /* An error means nothing more to read, or word of an earlier datagram that did not arrive. */
-        int count = used = recvmmsg(descriptor, messages, Py_MIN(most, AT_ONCE), MSG_DONTWAIT, NULL);
+        int count = used = recvmmsg(descriptor, messages, Py_MIN(most, AT_ONCE), MSG_DONTWAIT | MSG_TRUNC, NULL);
         for (int i = 0; batch && i < count; i++) {
+            total += messages[i].msg_len; /* With MSG_TRUNC this may exceed the buffer, but `longest` does not. */
             PyObject *datagram = PyBytes_FromStringAndSize(buffers[i], Py_MIN((int)messages[i].msg_len, longest));
             PyObject *source = datagram ? Py_XNewRef(spell(&names[i])) : NULL;
             PyObject *pair = source ? PyTuple_Pack(2, datagram, source) : NULL;
@@ -74,7 +77,7 @@ static PyObject *receive(PyObject *Py_UNUSED(module), PyObject *args) {
         if (count < AT_ONCE)
             break;
     }
-    return batch;
+    return batch ? Py_BuildValue("Nn", batch, total) : NULL;
 }
 
 /* False unless it is a numeric IPv4 address and a port. */
@@ -182,7 +185,8 @@ static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT,
     .m_name = "lanternfish.runtime._batches",
     .m_size = -1,
-    .m_methods = (PyMethodDef[]){{"receive", receive, METH_VARARGS, NULL}, {"send", send_all, METH_VARARGS, NULL}, {0}},
+    .m_methods = (PyMethodDef[]){
+        {"receive_and_measure", receive, METH_VARARGS, NULL}, {"send", send_all, METH_VARARGS, NULL}, {0}},
 };
 
 PyMODINIT_FUNC PyInit__batches(void) { return PyModule_Create(&definition); }

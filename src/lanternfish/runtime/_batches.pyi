@@ -1,6 +1,8 @@
 from lanternfish.wire import Address
 
-def receive(descriptor: int, most: int, longest: int, /) -> list[tuple[bytes, Address]]: ...
+def receive_and_measure(
+    descriptor: int, most: int, longest: int, /
+) -> tuple[list[tuple[bytes, Address]], int]: ...
 def send(
     descriptor: int, outbox: list[tuple[bytes, Address]], cell_size: int, /
 ) -> list[tuple[bytes, Address]]: ...

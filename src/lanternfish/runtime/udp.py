@@ -21,8 +21,10 @@ from lanternfish.wire import Address, sizes
 
 try:
     from lanternfish.runtime import _batches
+    from lanternfish.runtime._batches import receive_and_measure
 except ImportError:
-    # The C module is absent if there was no compiler at installation, or if the system is not Linux.
+    # The C module is absent if there was no compiler at installation, or if the system is not Linux. In a
+    # checkout, it may also have been built from an earlier source.
     _batches = None  # type: ignore[assignment]
 
 # The socket buffers are large enough to survive a pause of about 200 ms at 150 Mbit/s. The kernel may grant
@@ -34,6 +36,7 @@ MAX_RECEIVE_BATCH = 192
 
 # The size of IPv6 and UDP headers. IPv4's are smaller, so a count of bytes is not lower than the provider's.
 HEADER_BYTES = 48
+MAX_DATAGRAM_BYTES = 65_535
 
 # The socket option for UDP segmentation offload, with which Linux splits a buffer of up to 64 KB into equal
 # datagrams. Python has no name for UDP_SEGMENT, which is 103.
@@ -83,6 +86,7 @@ class UdpSockets:
         # If this is set and the machine loses the IPv4 address being listened on, the socket is rebound to
         # all addresses.
         self.rebinds_on_address_loss = False
+        self._buffer = memoryview(bytearray(MAX_DATAGRAM_BYTES))
         self._fresh: list[socket.socket] = []
         self._fresh_until = -math.inf
         self._index_sockets()
@@ -91,28 +95,28 @@ class UdpSockets:
 
     def receive(self, descriptor: int) -> list[tuple[bytes, Address]]:
         """Returns up to `MAX_RECEIVE_BATCH` datagrams that are waiting on one socket."""
-        batch = self._read(self.sockets[descriptor])
+        batch, size = self._read(self.sockets[descriptor])
         self.received += len(batch)
-        self.received_bytes += _wire_bytes(batch)
+        self.received_bytes += size + HEADER_BYTES * len(batch)
         return [] if self.is_muted else batch
 
-    def _read(self, sock: socket.socket) -> list[tuple[bytes, Address]]:
+    def _read(self, sock: socket.socket) -> tuple[list[tuple[bytes, Address]], int]:
+        """Returns the waiting datagrams, with the long ones cut short, and the sum of their true sizes."""
         read_bytes = self.datagram_bytes + 1  # The extra byte shows that a datagram is longer than a cell.
         if _batches and sock is self._v4:
-            return _batches.receive(sock.fileno(), MAX_RECEIVE_BATCH, read_bytes)
-        read = sock.recvfrom
-        batch = []
+            return receive_and_measure(sock.fileno(), MAX_RECEIVE_BATCH, read_bytes)
+        read, buffer = sock.recvfrom_into, self._buffer
+        batch, total = [], 0
         for _ in range(MAX_RECEIVE_BATCH):
             try:
-                batch.append(read(read_bytes))
+                size, source = read(buffer)
             except BlockingIOError:
                 break
             except OSError:
-                # Skip a datagram that was too long, or an ICMP error caused by an earlier datagram.
-                continue
-        if sock.family == socket.AF_INET6:
-            return [(datagram, source[:2]) for datagram, source in batch]
-        return batch
+                continue  # This is an ICMP error, caused by an earlier datagram.
+            batch.append((bytes(buffer[: min(size, read_bytes)]), source[:2]))
+            total += size
+        return batch, total
 
     def send(self, outbox: list[tuple[bytes, Address]], drops: Counter[str]) -> None:
         """Sends datagrams.
