@@ -7,15 +7,24 @@ link with an idle circuit. No newcomer could connect, and the victim was deliste
 was never closed to make room.
 
 **Fix.** Every source may hold 128 links, listed relays included. In a full table, a long-silent idle link goes first,
-and then the least used link of the source that holds the most. The rations of handshakes, cookies and path challenges
-had the same flaw, and now refuse their heaviest user first. An attacker with as many sources as the table has places,
-4,704, can still fill it, and one user can hold all the links of a source that others share. Both are open.
+then the least used link of the source that holds the most, and then the latest arrival of the IPv4 /16 or IPv6 /32 that
+holds the most. In a full IPv6 source, the /56 or /64 that holds the most gives way. The rations of handshakes, cookies
+and path challenges had the same flaw, and now refuse their heaviest user first.
+
+Two cases are open: one link from each of 4,704 subnets, and a user who holds all the links of an IPv4 address that
+others share. The relay then sees exactly what it would see if the links were honest users'. Any rule that lets the
+newcomer in therefore also lets a stranger close honest users' links, and their circuits, by arriving. A neighbour in
+the same /48 can also still use up that source's circuits and handshakes.
 
 **Test.** `test_in_a_full_link_table_the_largest_holder_gives_way_and_cannot_grow_back`,
+`test_a_newcomer_gets_a_link_although_each_is_held_by_another_source`,
+`test_a_user_gets_a_link_although_a_neighbour_in_the_same_source_holds_them_all`,
 `test_a_listed_relay_gets_no_more_links_than_anybody_else` and `test_one_source_cannot_use_up_the_answers_to_handshakes`
-in `tests/link/test_sources.py`, which also has a strict expected failure for each open case.
+in `tests/link/test_sources.py`. `test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart` is a strict
+expected failure.
 
-**Cost.** In a full table, honest users who share an address can lose a link that carries circuits, if their address
-holds the most.
+**Cost.** In a full table, honest users can lose a link that carries circuits, if their address or their subnet holds
+the most. Whoever has filled a table can count the links of a subnet in which it has addresses.
 
-**Failed attempts.** None.
+**Failed attempts.** Comparing subnets only after every idle link let the flood close a newcomer's link before its first
+circuit.

@@ -10,7 +10,7 @@ from lab.rigs.link import LinkCircuitEnd, LinkTestbed
 from lanternfish.crypto import hybrid
 from lanternfish.link import CellKind, Links, handshake, links, probe
 from lanternfish.link.outgoing import OutgoingLink
-from lanternfish.link.sources import AllowancePerSource, SharedRation, netblock_of
+from lanternfish.link.sources import AllowancePerSource, SharedRation, netblock_of, subnet_of
 from lanternfish.wire import sizes
 
 
@@ -70,6 +70,8 @@ HOARDERS = {
     "a listed relay": lambda number: LISTED,
     "one IPv6 subscriber": lambda number: (f"2600:1:2:{number:x}::1", 7000),
     "four IPv4 addresses": lambda number: (f"30.0.1.{number % 4}", 7000 + number),
+    "many IPv4 addresses of one provider": lambda number: (f"30.7.{number}.1", 7000),
+    "many IPv6 subscribers of one provider": lambda number: (f"2600:1:{number + 1:x}::1", 7000),
 }
 
 
@@ -160,9 +162,6 @@ def test_an_allowance_belongs_to_one_source_and_is_forgotten_once_it_is_whole():
     assert allowance.try_take("c", 20) and list(allowance._full_at) == ["c"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stranger with enough sources fills the table"
-)
 def test_a_newcomer_gets_a_link_although_each_is_held_by_another_source(monkeypatch):
     monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 10)
     rig = LinkTestbed()
@@ -175,7 +174,6 @@ def test_a_newcomer_gets_a_link_although_each_is_held_by_another_source(monkeypa
     assert end.cells
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="users in one source share its limits")
 def test_a_user_gets_a_link_although_a_neighbour_in_the_same_source_holds_them_all(monkeypatch):
     monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 3)
     rig = LinkTestbed()
@@ -184,5 +182,58 @@ def test_a_user_gets_a_link_although_a_neighbour_in_the_same_source_holds_them_a
         provider.open(("2600:1:2:100::1", 7000 + port))
     rig.run(2)
     end = provider.open(("2600:1:2:200::1", 7000))
+    rig.run(5)
+    assert end.cells
+
+
+def test_subnets_are_those_of_providers():
+    def subnet(ip, testing=False):
+        return subnet_of(netblock_of((ip, 1), testing))
+
+    assert subnet("30.1.2.3") == subnet("::ffff:30.1.9.9") != subnet("30.2.2.3")
+    assert subnet("2600:1:2::1") == subnet("2600:1:ffff::1") != subnet("2600:2:2::1")
+    assert subnet("127.0.0.1", testing=True) != subnet("127.0.0.2", testing=True)
+
+
+@pytest.mark.parametrize(
+    "hoarder",
+    [lambda number: f"2600:1:2:{0x100 + number:x}::1", lambda number: f"2600:1:2:201::{number + 1:x}"],
+    ids=["from another /56", "from another /64"],
+)
+def test_a_household_that_holds_a_sources_links_cannot_take_back_those_of_its_neighbours(
+    monkeypatch, hoarder
+):
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS_PER_NETBLOCK", 6)
+    rig = LinkTestbed()
+    provider, honest = Stranger(rig, relay := rig.relay(100)), []
+    for number in range(16):
+        provider.open((hoarder(number), 7000))
+        if number in (7, 10):
+            honest.append(provider.open(("2600:1:2:200::1", 7000 + number)))
+        rig.run(1)
+    held = [link.address[0] for link in relay.node.links._incoming]
+    assert all(end.cells for end in honest) and (len(held), held.count("2600:1:2:200::1")) == (6, 2)
+    for link in list(relay.node.links._incoming):
+        link.close(rig.now)
+    assert not relay.node.links._links_per_subnet
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the links look exactly like honest users'")
+@pytest.mark.parametrize(
+    ("limit", "address"),
+    [
+        ("MAX_INCOMING_LINKS", lambda number: (f"30.{number}.0.1", 7000)),
+        ("MAX_INCOMING_LINKS_PER_NETBLOCK", lambda number: ("30.0.0.1", 7000 + number)),
+    ],
+    ids=["one link in each subnet", "behind the same IPv4 address"],
+)
+def test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart(monkeypatch, limit, address):
+    monkeypatch.setattr(links, limit, 10)
+    rig = LinkTestbed()
+    everybody = Stranger(rig, rig.relay(100))
+    for number in range(10):
+        everybody.open(address(number))
+    rig.run(2)
+    end = everybody.open(address(10))
     rig.run(5)
     assert end.cells

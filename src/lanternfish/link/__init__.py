@@ -7,7 +7,7 @@ package knows circuits only by their ids.
 from lanternfish.link.cell import CELL_WIRE_BYTES, DATA_CELL_KIND, MAX_MESSAGE_BYTES, CellKind
 from lanternfish.link.link import CircuitEndpoint, Link
 from lanternfish.link.links import Links
-from lanternfish.link.sources import AllowancePerSource, SharedRation, Source
+from lanternfish.link.sources import AllowancePerSource, SharedRation, Source, subnet_of
 from lanternfish.link.uplink import FlowQueue, Uplink
 
 __all__ = [
@@ -23,4 +23,5 @@ __all__ = [
     "SharedRation",
     "Source",
     "Uplink",
+    "subnet_of",
 ]

@@ -2,7 +2,8 @@
 
 import itertools
 import math
-from collections.abc import Callable, Collection, Container
+from collections import Counter
+from collections.abc import Callable, Collection, Container, Iterable
 from typing import Any
 
 from lanternfish.crypto import PrivateKey
@@ -17,7 +18,7 @@ from lanternfish.link.meters import LOOP_LAG_CORRECTION_FACTOR
 from lanternfish.link.outgoing import DummyLink, OutgoingLink
 from lanternfish.link.sealed import SealedLink
 from lanternfish.link.session import Session
-from lanternfish.link.sources import Source, netblock_of
+from lanternfish.link.sources import IPV6_HOUSEHOLD_BITS, Source, ipv6_number_of, netblock_of, subnet_of
 from lanternfish.link.uplink import Uplink
 from lanternfish.link.uplink_estimator import MIN_QUEUE_DELAY_S, NEIGHBOURS_PINGED_FOR_DELAY, UplinkEstimator
 from lanternfish.wire import Address, sizes
@@ -25,7 +26,7 @@ from lanternfish.wire import Address, sizes
 # The limit on incoming links. In a full table, `_loser_in_full_table` chooses which link gives way.
 MAX_INCOMING_LINKS = budget.INCOMING_LINKS.max_entries
 # The limit for each source, listed relays included. It is generous because many users may share one address
-# behind NAT. At the limit, the source's own oldest idle link is closed, or else the new link is refused.
+# behind NAT. At the limit, `_loser_in_full_source` chooses which of the source's own links gives way.
 MAX_INCOMING_LINKS_PER_NETBLOCK = 128
 MAX_EVICTION_CANDIDATES = 128
 # An idle link that was heard this recently may be a newcomer's, which is about to carry its first circuit.
@@ -93,9 +94,10 @@ class Links:
         self.by_token: dict[bytes, OutgoingLink] = {}
         self.held = 0  # The number of cells that are waiting for their links to open.
         self._outgoing: dict[tuple[Address, bytes] | DummyLink, OutgoingLink] = {}
-        # The incoming links, oldest first, each with the address and the source that opened it.
-        self._incoming: dict[SealedLink, tuple[Address, Source]] = {}
+        # The incoming links, oldest first, each with its opener's address, source and IPv6 number.
+        self._incoming: dict[SealedLink, tuple[Address, Source, int]] = {}
         self._by_source: dict[Source, dict[SealedLink, None]] = {}
+        self._links_per_subnet: Counter[Source] = Counter()  # Listed relays are not counted.
         self._newest_by_address: dict[Address, SealedLink] = {}
         # The relays' links that are protected from eviction when the link table is full.
         self._protected: set[SealedLink] = set()
@@ -263,12 +265,19 @@ class Links:
         if self.standing.get(link.neighbour_key) is link:
             del self.standing[link.neighbour_key]
         self._protected.discard(link)
-        opened_from, source = self._incoming.pop(link)
+        opened_from, source, _ = self._incoming.pop(link)
         if self._newest_by_address.get(opened_from) is link:
             del self._newest_by_address[opened_from]
         del self._by_source[source][link]
         if not self._by_source[source]:
             del self._by_source[source]
+        self._count_in_subnet(source, -1)
+
+    def _count_in_subnet(self, source: Source, change: int) -> None:
+        if isinstance(source, str):
+            self._links_per_subnet[subnet := subnet_of(source)] += change
+            if not self._links_per_subnet[subnet]:
+                del self._links_per_subnet[subnet]
 
     def _admit(self, acceptor: LinkAcceptor, datagram: bytes, source: Address, now: float) -> None:
         opened = acceptor.half_open[datagram[:SESSION_INDEX_SIZE]]
@@ -278,12 +287,13 @@ class Links:
             return
         acceptor.forget_half_open_link(opened.session.index)
         holder = acceptor.source_at(opened.address)
-        if not self._make_room(holder, now):
+        if not self._make_room(holder, opened.address, now):
             self.host.drops["too many links"] += 1
             return
         link = IncomingLink(self, acceptor, opened, now)
-        self._incoming[link] = opened.address, holder
+        self._incoming[link] = opened.address, holder, ipv6_number_of(opened.address)
         self._by_source.setdefault(holder, {})[link] = None
+        self._count_in_subnet(holder, 1)
         self._newest_by_address[opened.address] = link
         link.receive(opened.session, cell, source, now)
 
@@ -311,37 +321,74 @@ class Links:
         for link in list(itertools.islice(idle, math.ceil(max(0, len(links) - limit)))):
             link.close(now)
 
-    def _make_room(self, source: Source, now: float) -> bool:
+    def _make_room(self, source: Source, address: Address, now: float) -> bool:
         """Closes a link if that is needed for `source` to have one more. Returns whether there is room."""
         own = self._by_source.get(source, {})
         if len(own) >= MAX_INCOMING_LINKS_PER_NETBLOCK:
-            loser = next(filter(self._is_idle, own), None)
+            loser = self._loser_in_full_source(own, address)
         elif len(self._incoming) >= int(MAX_INCOMING_LINKS * self.host.room):
-            loser = self._loser_in_full_table(len(own), now)
+            loser = self._loser_in_full_table(source, now)
         else:
             return True
         if loser:
             loser.close(now)
         return loser is not None
 
-    def _loser_in_full_table(self, held: int, now: float) -> SealedLink | None:
-        """Chooses the link that gives way to a source that holds `held` links, if any does.
+    def _loser_in_full_source(self, links: Collection[SealedLink], address: Address) -> SealedLink | None:
+        """Chooses the link that gives way to a newcomer at `address` among those of its own source.
+
+        That is the oldest idle link, or else the least used link of the household that holds the most.
+        """
+        if idle := next(filter(self._is_idle, links), None):
+            return idle
+        own = ipv6_number_of(address)
+        for bits in IPV6_HOUSEHOLD_BITS:
+            groups: dict[int, list[SealedLink]] = {}
+            for link in links:
+                groups.setdefault(self._incoming[link][2] >> 128 - bits, []).append(link)
+            most, links = max(groups.values(), key=len), groups.get(own >> 128 - bits, [])
+            if len(most) > len(links) + 1:
+                return self._least_used(most)
+            if not links:
+                break
+        return None
+
+    def _loser_in_full_table(self, newcomer: Source, now: float) -> SealedLink | None:
+        """Chooses the link that gives way to a source, if any does.
 
         The first choice is an idle link that has been silent for some time. The second is the least used link
-        of the source that holds the most. The last is any idle link of a source that holds more than `held`.
+        of the source that holds the most. The third is one of the subnet that holds the most. The last is any
+        idle link of a source that holds more than the newcomer, in a subnet that holds no fewer.
         """
+        held, held_nearby = (
+            len(self._by_source.get(newcomer, ())),
+            self._links_per_subnet[subnet_of(newcomer)],
+        )
         just_used = None
         for link in list(itertools.islice(self._incoming, MAX_EVICTION_CANDIDATES)):
             if self._is_idle(link):
                 if now - link.heard_at >= RECENTLY_HEARD_S:
                     return link
-                if not just_used and len(self._by_source[self._incoming[link][1]]) > held:
-                    just_used = link
+                count = len(self._by_source[holder := self._incoming[link][1]])
+                if count > held and max(count, self._links_per_subnet[subnet_of(holder)]) >= held_nearby:
+                    just_used = just_used or link
             # The link moves to the back, so that the next eviction search examines other links.
             self._incoming[link] = self._incoming.pop(link)
         most = max(self._by_source.values(), key=len, default={})
-        exposed = (link for link in most if len(most) > held + 1 and not self._protect_from_eviction(link))
-        return min(exposed, key=lambda link: (bool(link.circuits), link.heard_at), default=just_used)
+        loser = self._least_used(most if len(most) > held + 1 else ())
+        return loser or self._loser_in_largest_subnet(held_nearby) or just_used
+
+    def _loser_in_largest_subnet(self, held: int) -> SealedLink | None:
+        """Chooses a link of the subnet that holds the most, if that is clearly more than `held`."""
+        for subnet, count in self._links_per_subnet.most_common(1):
+            if count > held + 1:
+                inside = (source for source in reversed(self._by_source) if subnet_of(source) == subnet)
+                return self._least_used(self._by_source[next(inside)])  # That is its latest arrival.
+        return None
+
+    def _least_used(self, links: Iterable[SealedLink]) -> SealedLink | None:
+        exposed = (link for link in links if not self._protect_from_eviction(link))
+        return min(exposed, key=lambda link: (bool(link.circuits), link.heard_at), default=None)
 
     def _ping_other_neighbours(self, neighbours: Container[str], now: float) -> bool:
         links = itertools.chain(self._outgoing.values(), reversed(self._incoming))

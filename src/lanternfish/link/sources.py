@@ -1,6 +1,7 @@
 """Sources: the parties to which a node charges what its neighbours use, and the rate limits on them.
 
 A source is a listed relay, an IPv4 address or an IPv6 /48. `Links.source_of` names the source of a link.
+Many sources are cheapest to get in one subnet, so where sources hold equally much, subnets are compared.
 """
 
 import ipaddress
@@ -13,6 +14,8 @@ from lanternfish.wire import Address
 Source = Address | bytes | str
 
 IPV6_NETBLOCK_BYTES = 6  # Providers give one subscriber up to a /48.
+IPV6_SUBNET_BYTES = 4  # A provider gets at least a /32.
+IPV6_HOUSEHOLD_BITS = 56, 64  # Other providers divide a /48 among subscribers, and give each one of these.
 
 # A ration remembers this many sources, and forgets the one that it served longest ago.
 MAX_SOURCES_PER_RATION = budget.HALF_OPEN_LINKS.max_entries // 4
@@ -33,6 +36,18 @@ def netblock_of(address: Address, testing: bool = False) -> str:
     return str(ip.ipv4_mapped or ip.packed[:IPV6_NETBLOCK_BYTES].hex())
 
 
+def subnet_of(source: Source) -> Source:
+    """Returns the IPv4 /16 or IPv6 /32 of a netblock. A relay, or a port on a testing network, is its own."""
+    if not isinstance(source, str) or " " in source:
+        return source
+    return source.rsplit(".", 2)[0] if "." in source else source[: 2 * IPV6_SUBNET_BYTES]
+
+
+def ipv6_number_of(address: Address) -> int:
+    """Returns an IPv6 address as a number. That is zero for IPv4, where a netblock has no households."""
+    return int(ipaddress.IPv6Address(address[0])) if ":" in address[0] else 0
+
+
 class SharedRation:
     """One rate limit for all sources, under which those that have lately taken the most are refused first.
 
@@ -46,12 +61,15 @@ class SharedRation:
         self._bucket = TokenBucket(burst)
         self._taken: dict[Source, tuple[float, float]] = {}  # A decaying count, and the time of that count.
 
-    def try_take(self, source: Source, per_second: float, now: float) -> bool:
-        """Removes one token if `source` may have one, and returns whether it did."""
+    def try_take(self, source: Source, per_second: float, now: float, spare_fraction: float = 0) -> bool:
+        """Removes one token if `source` may have one, and returns whether it did.
+
+        The source must leave `spare_fraction` of the burst on top of what its own use requires.
+        """
         count, then = self._taken.get(source, (0.0, now))
         count *= math.exp((then - now) / RATION_MEMORY_S)
         burst = self._bucket.burst
-        must_leave = burst * count / (burst + per_second * RATION_MEMORY_S)
+        must_leave = burst * (spare_fraction + count / (burst + per_second * RATION_MEMORY_S))
         if self._bucket.available_tokens(per_second, now) < 1 + must_leave:
             return False
         self._bucket.spend()
@@ -71,10 +89,13 @@ class AllowancePerSource:
         self._burst, self._per_second, self._max_sources = burst, per_second, max_sources
         self._full_at: dict[Source, float] = {}
 
+    def has_token(self, source: Source, now: float) -> bool:
+        return (self._full_at.get(source, now) - now) * self._per_second <= self._burst - 1
+
     def try_take(self, source: Source, now: float) -> bool:
         """Removes one of the source's tokens if it has one, and returns whether it did."""
+        has_token = self.has_token(source, now)
         full_at = max(self._full_at.pop(source, now), now)
-        has_token = (full_at - now) * self._per_second <= self._burst - 1
         self._full_at[source] = full_at + has_token / self._per_second
         evict_oldest_entries(self._full_at, self._max_sources)
         while self._full_at[oldest := next(iter(self._full_at))] < now:
