@@ -8,15 +8,21 @@ every poll. And requests at 0.3% of the uplink drew 10% of it for ever, which sp
 **Cause.** Every answer took a turn in one exactly paced queue, and a source's use of it had no limit over time.
 
 **Fix.** Each source has an allowance of its own for routine updates, 16 parts and one more every ten seconds, which
-does not pass through the queue. Beyond 8,192 parts and one more a second, a source gets one part for each request. One
-part is still open: whole lists take turns in the queue, where hundreds of sources can crowd them out. By calculation,
-thirty sources are enough to slow one beyond a round of fetching at a 10 Mbit/s relay.
+does not pass through the queue. Beyond 8,192 parts and one more a second, a source gets one part for each request.
 
-**Test.** `test_a_routine_poll_is_answered_at_once_and_leaves_no_gap_that_a_stranger_could_see` and
-`test_a_trickle_of_requests_cannot_use_up_a_monthly_quota` in `tests/directory/test_cache.py`.
-`test_a_newcomer_gets_the_whole_list_although_hundreds_of_sources_ask_for_it` is a strict expected failure.
+Whole lists were still crowded out by a few dozen sources. The queue's turns and places now go to subnets, and all the
+sources that have drawn more than 512 parts in eight hours share one turn. Sixty sources in sixty subnets use that up in
+about five minutes at a 10 Mbit/s relay, and a newcomer then gets half of the queue. To keep thirty turns for good there
+takes, by calculation, over 5,000 sources, and that is open.
+
+**Test.** `test_a_routine_poll_is_answered_at_once_and_leaves_no_gap_that_a_stranger_could_see`,
+`test_a_trickle_of_requests_cannot_use_up_a_monthly_quota`,
+`test_a_newcomer_gets_the_whole_list_although_hundreds_of_sources_ask_for_it` and
+`test_a_flood_from_dozens_of_sources_leaves_a_newcomer_half_of_the_queue` in `tests/directory/test_cache.py`. That last
+test's case of a flood that has just begun from a subnet each is a strict expected failure.
 
 **Cost.** Updates come on top of the tenth of the uplink. A crowd behind one address gets whole lists slowly from a
-relay after about the fortieth.
+relay after about the fortieth. From the third, it shares a turn with any flood. The allowances take up to 1 MiB.
 
-**Failed attempts.** None.
+**Failed attempts.** None. A flood that has just begun, with one request from each subnet, is the same to a relay as a
+crowd of honest users, so no order of service can tell the newcomer from it.

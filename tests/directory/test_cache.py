@@ -22,7 +22,7 @@ from lanternfish.directory.messages import (
     MessageType,
     document_id,
 )
-from lanternfish.directory.relay import DirectoryCache, cache
+from lanternfish.directory.relay import DirectoryCache, cache, part_queue
 from lanternfish.link import CELL_WIRE_BYTES, Links
 from lanternfish.wire import Reader
 
@@ -161,7 +161,6 @@ def test_a_trickle_of_requests_cannot_use_up_a_monthly_quota():
     assert sent[0] > 8000 and 600 <= sent[1] < 2 * 600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hundreds of sources fill the queue")
 def test_a_newcomer_gets_the_whole_list_although_hundreds_of_sources_ask_for_it():
     mirror, reader = Mirror(), Asker("30.9.0.1")
     for number in range(600):
@@ -169,3 +168,40 @@ def test_a_newcomer_gets_the_whole_list_although_hundreds_of_sources_ask_for_it(
     mirror.ask(reader, parts=[0])
     mirror.run(3)
     assert reader.parts
+
+
+@pytest.mark.parametrize(
+    ("ip", "head_start_s"),
+    [
+        (lambda number: f"30.0.{number}.1", 0),
+        (lambda number: f"31.{number}.0.1", 330),
+        pytest.param(
+            lambda number: f"31.{number}.0.1",
+            0,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a crowd"),
+        ),
+    ],
+    ids=["one subnet", "a subnet each", "a subnet each, just begun"],
+)
+def test_a_flood_from_dozens_of_sources_leaves_a_newcomer_half_of_the_queue(ip, head_start_s):
+    mirror, reader = Mirror(), Asker("30.9.0.1")
+    flooders = [Asker(ip(number)) for number in range(60)]
+    mirror.ask(reader)
+    for _ in range(head_start_s + 1):
+        mirror.run(1)
+        for asker in flooders:
+            mirror.ask(asker, name=mirror.whole, parts=range(32))
+    mirror.ask(reader, name=mirror.whole, parts=range(20))
+    mirror.run(0.5)
+    assert len(reader.parts) == 20
+
+
+def test_sources_that_join_the_heavy_ones_bring_no_more_parts_than_they_have_places_for(monkeypatch):
+    monkeypatch.setattr(part_queue, "MODEST_PARTS", 1)
+    mirror, most = Mirror(), 0
+    mirror.ask(Asker("30.9.0.1"))
+    for number in range(2000):
+        mirror.ask(Asker(f"30.0.{number // 250}.{number % 250}"), name=mirror.whole, parts=range(32))
+        mirror.run(0.02)
+        most = max(most, sum(map(len, mirror.cache._part_queue._waiting.values())))
+    assert most < 5 * part_queue.MAX_WAITING_PARTS
