@@ -3,12 +3,19 @@
 import pytest
 
 from lab import MBIT
-from lab.rigs.directory import Federation, advance_wall_clocks, directory_client, listing
+from lab.rigs.directory import (
+    Federation,
+    OfflineDirectoryClient,
+    advance_wall_clocks,
+    consensus_of,
+    directory_client,
+    listing,
+)
 from lab.rigs.onion import CircuitAttempt
 from lab.weather import ROUGH
 from lab.world import Original, World
 from lanternfish.crypto import PrivateKey
-from lanternfish.directory import Side
+from lanternfish.directory import Relay, Side
 from lanternfish.directory.periods import DAY
 from lanternfish.directory.relay import onion_keys
 from lanternfish.directory.relay.onion_keys import (
@@ -16,10 +23,11 @@ from lanternfish.directory.relay.onion_keys import (
     ONION_KEY_LIFETIME_RANGE_S,
     SAVED_ONION_KEYS_KEY,
 )
+from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
 from lanternfish.onion import CloseReason
 from lanternfish.onion.handshake import HopHandshake
 from lanternfish.runtime.saved_state import SavedState
-from lanternfish.wire import Malformed
+from lanternfish.wire import Extensions, Malformed
 
 
 class Scene:
@@ -163,3 +171,23 @@ def test_downloads_finish_while_keys_and_rings_change_and_nodes_fail(seed):
     assert first_keys.isdisjoint(
         relay.onion_key for relay in directory_client(world.relays[0]).current.relays
     )
+
+
+def test_a_keys_term_begins_with_the_first_list_that_names_it_although_the_disk_takes_time():
+    identity = PrivateKey(bytes(range(32)))
+    node = OfflineDirectoryClient([])
+    node.host.saves_at_once, client = False, node.directory_client
+    keys = onion_keys.OnionKeys(node.host, client, identity)
+    extensions = Extensions({ONION_KEY_EXTENSION_TYPE: keys.newest})
+    relay = Relay(identity.public, ("30.0.0.1", 7400), Side.SEED, 10**6, extensions=extensions)
+
+    def adopt(serial):
+        client.adopt_consensus(consensus_of([relay], serial), 0)
+        while node.host.awaiting_save:
+            node.host.awaiting_save.pop().set(0)
+        client._timer.cancel()
+        node.host.timers.fire_due_timers(0)
+
+    adopt(first := client.consensus.serial + 600)
+    adopt(first + ONION_KEY_LIFETIME_RANGE_S[1])
+    assert keys.newest != relay.onion_key

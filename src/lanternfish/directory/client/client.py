@@ -94,6 +94,8 @@ class DirectoryClient:
         self.consensus = Consensus.empty(network)
         # Callbacks for every new consensus, even if no relay changed.
         self.on_consensus: list[Callable[[Consensus, float], None]] = []
+        # Callbacks for every list that comes into use as `current`, even if no relay changed.
+        self.on_list_in_use: list[Callable[[RelayList], None]] = []
         self.caught_up = False  # Whether the sources have answered or timed out at least once since startup.
         # Callbacks for any answer from a source, which proves that this node's own connection works.
         self.on_answer: list[Callable[[Address, float], None]] = []
@@ -309,6 +311,8 @@ class DirectoryClient:
 
     def _use(self, new: RelayList, now: float) -> None:
         old, self.current = self.current, new
+        for follower in self.on_list_in_use:
+            follower(new)
         if old is None or _contents(old) != _contents(new):
             for listener in list(self.listeners):
                 listener(now)

@@ -44,7 +44,7 @@ class OnionKeys:
         self._keys = [PrivateKey(secret) for secret in split_into_parts(saved[16:], KEY_SIZE)]
         if not self._keys:
             self._rotate()
-        directory_client.on_consensus.append(lambda consensus, now: self._follow_the_list())
+        directory_client.on_list_in_use.append(lambda relays: self._follow_the_list(relays.serial))
 
     @property
     def newest(self) -> bytes:
@@ -63,10 +63,9 @@ class OnionKeys:
         relay = relays.get_reachable_or_outbound(self._id) if relays else None
         return relay.onion_key if relay else self._identity.public
 
-    def _follow_the_list(self) -> None:
+    def _follow_the_list(self, serial: int) -> None:
         if self._listed_key() != self.newest:
             return
-        serial = self._directory_client.consensus.serial
         # The key's term starts again if it was dated by authorities whose clocks were ahead.
         if not self._listed_at or serial < self._listed_at:
             self._listed_at = serial
