@@ -5,13 +5,23 @@ when it refused them, and nobody's retransmitted CREATE was answered. Each of th
 
 **Cause.** These three rate limits went to whoever asked first.
 
-**Fix.** Each now refuses its heaviest source first. One part is still open: for CREATE cells, all relays count as one
-source, so a flood through one of them takes the answers of the others. A limit for each relay would show a stranger
-which guard a seeder's circuits come through, as [`stray_answers`](../../docs/threat-model.md) did.
+**Fix.** Each now refuses its heaviest source first. All relays count as one source, because a limit for each would show
+a stranger which guard a seeder's circuits come through. Among the circuits that come through relays, those that have
+had the most answers to retransmissions are refused first, and a circuit whose answer is forgotten spends nothing. That
+holds through any number of relays, and depends on no relay's identity. A flood can compete only with new circuits,
+which have their own limits.
+
+One part is open. The BUSY answers to relays go to whoever asks first, so during a flood through one relay, a circuit
+that is refused anyway may learn so from a timeout. A refused circuit has no state by which to rank it.
 
 **Test.** `test_one_source_cannot_use_up_the_resets_that_announce_a_restart` in `tests/link/test_sources.py`, and
-`tests/relay/test_shared_answers.py`, whose case of two relays is a strict expected failure.
+`tests/relay/test_shared_answers.py`, where the open part is a strict expected failure.
 
-**Cost.** One source alone gets three quarters of the BUSY answers, and half the burst of answers to retransmissions.
+**Cost.** One source alone gets three quarters of the BUSY answers, and half the burst of answers to retransmissions. A
+circuit that has often been retransmitted gets less of the burst.
 
-**Failed attempts.** None.
+**Failed attempts.** Limits on a dominant relay were built: a quarter of the answers to retransmissions, and three
+quarters of the BUSY answers. Both leaked. After ten retransmissions of somebody else's, a stranger got 20 answers
+through the relay that had carried them, and 30 through another. After one refusal, it got 5 BUSY answers against 6. By
+calculation, that tests two to four candidates for a guard each second.
+`test_the_answers_to_a_strangers_repeats_do_not_show_which_relay_carried_somebody_elses` now guards against the first.

@@ -1,5 +1,8 @@
 """One source cannot use up the answers that a relay gives to CREATE cells that are repeated or refused."""
 
+import itertools
+from types import SimpleNamespace
+
 import pytest
 
 from lab import MBIT
@@ -35,17 +38,7 @@ def test_a_user_is_told_that_a_relay_is_busy_although_another_floods_it():
 
 
 @pytest.mark.parametrize(
-    ("flooder_is_relay", "other_is_relay"),
-    [
-        (False, False),
-        (False, True),
-        (True, False),
-        pytest.param(
-            True,
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="all relays are one source"),
-        ),
-    ],
+    ("flooder_is_relay", "other_is_relay"), [(False, False), (False, True), (True, False)]
 )
 def test_a_repeated_create_is_answered_although_another_source_floods(flooder_is_relay, other_is_relay):
     table, (flooder, other) = neighbours(2)
@@ -57,3 +50,80 @@ def test_a_repeated_create_is_answered_although_another_source_floods(flooder_is
         if tick % 500 == 499:
             answered += table.allows_repeat(other, tick / 1000)
     assert answered == 20
+
+
+class Middle:
+    """A slow relay, at which circuits end that came through two others. Its CREATED answers are counted."""
+
+    def __init__(self):
+        self.bed = CircuitTestbed(upload=5 * MBIT)
+        self.hops = self.bed.machines[2].node.circuit_table._admission.hops
+
+    def circuits_through(self, guard, count):
+        before = set(self.hops)
+        for _ in range(count):
+            self.bed.begin(path=(guard, 2), user=self.bed.add_user(f"user{self.bed.sim.now}"))
+            self.bed.sim.run(0.03)
+        self.bed.sim.run(1)
+        made = [hop for hop in self.hops if hop not in before]
+        assert len(made) == count
+        for hop in made:
+            hop._free_repeats = 0
+        return made
+
+    def is_answered(self, hop, after_s):
+        answers = []
+        hop._flow_queue = SimpleNamespace(push=lambda *_: answers.append(1))
+        hop.on_cell(CellKind.CREATE, b"", self.bed.sim.now + after_s)
+        return bool(answers)
+
+
+@pytest.mark.parametrize(("flooding_circuits", "honest_circuits"), [(1, 2), (20, 5), (100, 20)])
+@pytest.mark.parametrize("honest_guard", [0, 1], ids=["the same relay", "another relay"])
+def test_a_repeated_create_is_answered_although_circuits_through_a_relay_flood(
+    flooding_circuits, honest_circuits, honest_guard
+):
+    middle = Middle()
+    flooding = itertools.cycle(middle.circuits_through(0, flooding_circuits))
+    honest = itertools.cycle(middle.circuits_through(honest_guard, honest_circuits))
+    answered = 0
+    for tick in range(10_000):
+        middle.is_answered(next(flooding), tick / 1000)
+        if tick % 500 == 499:
+            answered += middle.is_answered(next(honest), tick / 1000)
+    # Until each of a hundred circuits has had an answer, some of them rank with the honest ones.
+    assert answered >= (19 if flooding_circuits == 100 else 20)
+
+
+def test_a_circuit_whose_answer_is_forgotten_spends_nothing():
+    middle = Middle()
+    old, new = middle.circuits_through(0, 2)
+    old._answer = None
+    assert not any(middle.is_answered(old, 0) for _ in range(1000))
+    assert middle.bed.machines[2].node.circuit_table._admission._repeats._taken.get(b"", (0,))[0] < 10
+    assert middle.is_answered(new, 0)
+
+
+def test_the_answers_to_a_strangers_repeats_do_not_show_which_relay_carried_somebody_elses():
+    def probe(through_the_guard):
+        table, (candidate, other) = neighbours(2)
+        for _ in range(10):
+            table.allows_repeat(candidate if through_the_guard else other, 0)
+        return [table.allows_repeat(candidate, tick / 1000) for tick in range(1000)]
+
+    assert probe(True) == probe(False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit for each relay would reveal guards")
+def test_a_relay_is_told_that_the_next_is_busy_although_another_relay_floods_it():
+    bed = CircuitTestbed(upload=5 * MBIT)
+    bed.build(path=(1, 0))
+    bed.machines[0].node.circuit_table._admission.leaving = True
+    bed.machines[0].node.links.is_relay = lambda address: True
+    flood(bed, lambda: (bed.sim.random.randrange(1, 1 << 20), b""))
+    user = bed.add_user("other")
+    bed.build(path=(1,), user=user)
+    for _ in range(10):
+        attempt = bed.begin(path=(1, 0), user=user)
+        bed.sim.run(1.03)
+        assert attempt.why is CloseReason.BUSY

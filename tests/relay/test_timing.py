@@ -264,7 +264,7 @@ def test_creates_that_cross_a_middles_answer_do_not_use_its_shared_rate_limit():
     bed.sim.run(1)
     bed.build()  # The links are open by now, so this CREATE is not retransmitted.
     table, charged = bed.machines[1].node.circuit_table, []
-    table.allows_repeat = lambda link, now: charged.append(now) or True
+    table.allows_repeat = lambda link, now, earlier_repeats: charged.append(now) or True
     _, hop = table._admission.hops
     for _ in range(2):
         hop.on_cell(CellKind.CREATE, b"", bed.sim.now)

@@ -5,7 +5,7 @@ an observer cannot correlate the counters of different layers and links. The rec
 number, as QUIC does for packet numbers, so a nonce never repeats however long a key is used.
 
 A cipher object takes 1.4 KB of memory, so it is created only when a cell needs it, and `release_cipher` frees
-it.
+it. Without `keeps_cipher`, one is created for every cell, which takes about half a microsecond.
 """
 
 from collections.abc import Callable
@@ -39,10 +39,10 @@ def _offset(key: bytes) -> int:
 class CellEncryptor:
     """Numbers and encrypts the cells that are sent under one key."""
 
-    __slots__ = ("_encrypt", "_key", "_offset", "count")
+    __slots__ = ("_encrypt", "_keeps_cipher", "_key", "_offset", "count")
 
-    def __init__(self, key: bytes) -> None:
-        self._key = key
+    def __init__(self, key: bytes, *, keeps_cipher: bool = True) -> None:
+        self._key, self._keeps_cipher = key, keeps_cipher
         self._encrypt: _Cipher | None = None
         self._offset = _offset(key)
         self.count = 0  # The number that the next cell will have.
@@ -67,17 +67,28 @@ class CellEncryptor:
         self._encrypt = None
 
     def _create_cipher(self, nonce: bytes, plaintext: bytes, associated: None) -> bytes:
-        self._encrypt = AESGCM(self._key).encrypt
-        return self._encrypt(nonce, plaintext, associated)
+        encrypt = AESGCM(self._key).encrypt
+        if self._keeps_cipher:
+            self._encrypt = encrypt
+        return encrypt(nonce, plaintext, associated)
 
 
 class CellDecryptor:
     """Authenticates and decrypts the cells that are received under one key, and rejects replays."""
 
-    __slots__ = ("_counter", "_decrypt", "_key", "_missing", "_missing_from", "_next", "number")
+    __slots__ = (
+        "_counter",
+        "_decrypt",
+        "_keeps_cipher",
+        "_key",
+        "_missing",
+        "_missing_from",
+        "_next",
+        "number",
+    )
 
-    def __init__(self, key: bytes) -> None:
-        self._key = key
+    def __init__(self, key: bytes, *, keeps_cipher: bool = True) -> None:
+        self._key, self._keeps_cipher = key, keeps_cipher
         self._decrypt: _Cipher | None = None
         self._next = 0  # One more than the highest cell number that has been accepted.
         # The transmitted counter that the next cell in sequence will carry, before reduction to 32 bits.
@@ -115,7 +126,8 @@ class CellDecryptor:
         decrypt = AESGCM(self._key).decrypt
         plaintext = decrypt(nonce, ciphertext, associated)
         # The cipher is cached only after a cell authenticates, so that forged cells consume no memory.
-        self._decrypt = decrypt
+        if self._keeps_cipher:
+            self._decrypt = decrypt
         return plaintext
 
     def _open_out_of_order(self, sealed: bytes) -> bytes | None:

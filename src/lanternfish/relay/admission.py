@@ -104,6 +104,10 @@ MAX_HANDSHAKE_CHARGE_S = 5.0
 CREATE_REPEATS_PER_CELL = 0.12
 CREATE_REPEAT_BURST_S = 2.0
 _ALL_RELAYS: Source = b""
+# Among the circuits that come through relays, those with the most retransmissions are refused first.
+# Each retransmission, up to as many as an honest originator makes, must leave this much more of the burst.
+SPARE_FRACTION_PER_REPEAT = 0.025
+MAX_COUNTED_REPEATS = 16
 
 
 class CircuitRefusal(Enum):
@@ -205,11 +209,13 @@ class AdmissionControl:
             active.add(source)
         return source
 
-    def allows_repeat(self, link: Link, now: float) -> bool:
+    def allows_repeat(self, link: Link, now: float, earlier_repeats: int = 0) -> bool:
+        """Whether to act on a retransmitted CREATE, whose circuit has already had `earlier_repeats`."""
         source = self._links.source_of(link)
-        return self._repeats.try_take(
-            source if isinstance(source, str) else _ALL_RELAYS, self._repeats_per_s, now
-        )
+        if isinstance(source, str):
+            return self._repeats.try_take(source, self._repeats_per_s, now)
+        spare_fraction = SPARE_FRACTION_PER_REPEAT * min(earlier_repeats, MAX_COUNTED_REPEATS)
+        return self._repeats.try_take(_ALL_RELAYS, self._repeats_per_s, now, spare_fraction)
 
     def add(self, hop: Hop, source: CircuitSource, now: float) -> None:
         if self._is_full and (candidates := self._eviction_candidates(source, now)):

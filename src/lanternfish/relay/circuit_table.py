@@ -93,8 +93,8 @@ class CircuitTable:
             "draining": self._admission.leaving,
         }
 
-    def allows_repeat(self, link: Link, now: float) -> bool:
-        return self._admission.allows_repeat(link, now)
+    def allows_repeat(self, link: Link, now: float, earlier_repeats: int) -> bool:
+        return self._admission.allows_repeat(link, now, earlier_repeats)
 
     def answers_unknown_circuits(self, link: Link) -> bool:
         """Whether a cell for an unknown circuit is answered with DESTROY. On a user's link it never is.

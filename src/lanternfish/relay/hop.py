@@ -33,7 +33,7 @@ class HopTable(Protocol):
     links: Links
     closed_hops: ClosedHops
 
-    def allows_repeat(self, link: Link, now: float) -> bool: ...
+    def allows_repeat(self, link: Link, now: float, earlier_repeats: int) -> bool: ...
 
     def answers_unknown_circuits(self, link: Link) -> bool: ...
 
@@ -48,6 +48,7 @@ class Hop:
 
     __slots__ = (
         "_answer",
+        "_charged_repeats",
         "_circuit_id",
         "_flow_queue",
         "_free_repeats",
@@ -75,6 +76,7 @@ class Hop:
         # The number of duplicate CREATEs that are still exempt from the rate limit. It starts at one, because
         # every originator sends its CREATE twice.
         self._free_repeats = 1
+        self._charged_repeats = 0
         self._size = onion_layer_size(proposed.depth)
         # The decrypted CREATE request, kept until this relay has answered it.
         self._proposed: HopHandshake | None = proposed
@@ -99,8 +101,7 @@ class Hop:
             self._answer = None
             self._forward(inner, now)
         elif kind is CellKind.CREATE:
-            if self._free_repeats or self._table.allows_repeat(self._link, now):
-                self._free_repeats = max(0, self._free_repeats - 1)
+            if self._admits_repeat(now):
                 self._repeat(now)
             else:
                 self._table.host.drops["CREATE repeated too often"] += 1
@@ -146,8 +147,20 @@ class Hop:
         self._proposed = None
         self._free_repeats = FREE_REPEATS_AFTER_ANSWER
         if verdict is HopVerdict.ACCEPTED:
-            self._opener, self._sealer = CellDecryptor(keys.receive), CellEncryptor(keys.send)
+            # Two ciphers for every circuit would be most of the circuit table's weight.
+            self._opener = CellDecryptor(keys.receive, keeps_cipher=False)
+            self._sealer = CellEncryptor(keys.send, keeps_cipher=False)
         self._flow_queue.push(CellKind.CREATED, self._answer, now)
+
+    def _admits_repeat(self, now: float) -> bool:
+        if self._free_repeats:
+            self._free_repeats -= 1
+            return True
+        if self._proposed is None and self._answer is None:
+            return False  # There is nothing to send again, so an old circuit cannot spend the rate limit.
+        is_allowed = self._table.allows_repeat(self._link, now, self._charged_repeats)
+        self._charged_repeats += is_allowed
+        return is_allowed
 
     def _repeat(self, now: float) -> None:
         if self._answer is not None:
