@@ -5,14 +5,24 @@ process.
 
 **Cause.** The allocator seldom returns memory, so the process stays large after the load has gone.
 
-**Fix.** A minute after it last shed load, a relay restores its limits and reuses the memory that it has. If it grows by
-another MiB it sheds at once, and waits twice as long. Above 224 MiB the limits stay low, because the bound on memory
-comes first.
+**Fix.** While its limits are low, a relay asks the C allocator once a minute to give its free pages back to the system.
+After the siege, that took 13 ms and brought the process from 185 MiB to 144. The limits follow the size, so they
+return.
 
-**Test.** `test_limits_return_to_normal_although_the_process_stays_large` in `tests/relay/test_budget.py`. The siege
-also checks that a newcomer is served after the load.
-`test_limits_return_to_normal_after_the_process_has_outgrown_its_largest_size` is a strict expected failure.
+If the process stays large even so, then a minute after it last shed load, the relay restores its limits and reuses the
+memory that it has. If it grows by another MiB it sheds at once, and waits twice as long. For as long as it is measured
+above 224 MiB the limits stay low, because the bound on memory comes first. That is still open on macOS, where only the
+peak size is measured, and where we have no machine on which to test another measure.
 
-**Cost.** Each renewed flood can add a little to the process before it is noticed.
+**Test.** `test_a_process_that_has_outgrown_its_largest_size_shrinks_and_gets_its_limits_back`, with a real heap, and
+`test_limits_return_to_normal_although_the_process_stays_large`, in `tests/relay/test_budget.py`. The siege also checks
+that a newcomer is served after the load.
+`test_limits_return_to_normal_after_the_process_has_outgrown_its_largest_size`, whose measured size never falls, is a
+strict expected failure.
 
-**Failed attempts.** None.
+**Cost.** Each renewed flood can add a little to the process before it is noticed. A relay with low limits pauses for
+some 15 ms once a minute.
+
+**Failed attempts.** Restoring the limits above 224 MiB too, which takes the removal of two conditions, passes the
+expected failure. But a relay then grows again after every wait, without a bound, and
+`test_limits_return_to_normal_although_the_process_stays_large` fails.

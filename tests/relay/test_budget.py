@@ -1,7 +1,10 @@
 """The memory budget adds up, entries weigh no more than it says, and a relay that outgrows it sheds load."""
 
 import gc
+import inspect
+import platform
 import re
+import subprocess
 import sys
 import tracemalloc
 from collections import Counter
@@ -32,15 +35,16 @@ from lanternfish.runtime.driver import GC_THRESHOLDS
 from tests.relay.test_circuit_table import many, still_open
 
 
-def left_behind(action) -> int:
+def left_behind(action, by) -> int:
+    """Weighs what the code of the class `by` allocates during `action`, and keeps."""
     tracemalloc.start()
     try:
         kept = action()  # noqa: F841  # it must live to be weighed
         gc.collect()
         snapshot = tracemalloc.take_snapshot()
-        # The thread that talks to pytest's other processes allocates too, at any moment.
-        foreign = [tracemalloc.Filter(False, pattern) for pattern in ("*/execnet/*", "*/xdist/*")]
-        return sum(trace.size for trace in snapshot.filter_traces(foreign).traces)
+        # Other threads allocate too, and so do the finalisers of earlier tests' garbage.
+        ours = tracemalloc.Filter(True, inspect.getfile(by))
+        return sum(trace.size for trace in snapshot.filter_traces([ours]).traces)
     finally:
         tracemalloc.stop()
 
@@ -75,10 +79,10 @@ def test_room_is_whole_until_the_tables_are_full_and_least_before_the_ceiling():
 
 def test_stamps_that_are_never_echoed_weigh_little():
     gauge = DelayMeter(Random(1))
-    assert (
-        left_behind(lambda: [gauge.write_timestamp(1000 + n, n / 10) for n in range(500)].clear())
-        < 1.25 * KIB
+    size = left_behind(
+        lambda: [gauge.write_timestamp(1000 + n, n / 10) for n in range(500)].clear(), by=DelayMeter
     )
+    assert 0 < size < 1.25 * KIB
 
 
 def test_a_flow_queue_keeps_nothing_of_a_burst():
@@ -99,6 +103,14 @@ def test_only_an_authentic_cell_makes_a_cipher():
     assert opener.open(cell) == b"word" and holds_cipher(opener)
     opener.release_cipher()
     assert opener.open(cell) is None
+
+
+def test_a_hop_keeps_no_cipher():
+    bed = CircuitTestbed()
+    bed.say(attempt := bed.build(), b"word")
+    hops = [hop for machine in bed.machines for hop in machine.node.circuit_table._admission.hops]
+    assert attempt.cells == [b"word"] and len(hops) == 3
+    assert not any(holds_cipher(half) for hop in hops for half in (hop._opener, hop._sealer))
 
 
 def test_an_idle_link_lets_go_of_its_ciphers_and_its_table_and_still_works():
@@ -266,7 +278,31 @@ def test_the_scales_notice_growth():
     assert memory_usage.resident_memory_bytes() - before > len(ballast) / 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound on memory comes first")
+OUTGROWN_RELAY = """
+from lab.world import World
+from lanternfish.host import budget
+from lanternfish.operator import memory_usage
+
+world, cells = World(1, relays=1), []
+memory_usage.monitor_memory(world.relays[0].node, world.sim.now)
+while memory_usage.resident_memory_bytes() < budget.MAX_RESIDENT_BYTES + 8 * budget.MIB:
+    cells += [bytes([1]) * 1232 for _ in range(1000)]
+world.sim.run(1)
+cells = cells[::-100]  # The few that outlive the load keep the heap from shrinking at its end.
+for seconds in 50, 15:
+    world.sim.run(seconds)
+    print(world.relays[0].host.room)
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="it depends on the allocator")
+def test_a_process_that_has_outgrown_its_largest_size_shrinks_and_gets_its_limits_back():
+    command, root = [sys.executable, "-c", OUTGROWN_RELAY], Path(__file__).parents[2]
+    rooms = subprocess.run(command, cwd=root, capture_output=True, text=True, check=True).stdout.split()
+    assert list(map(float, rooms)) == [1 / budget.TABLE_SHRINK_STEPS, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="on macOS only the peak size is known")
 def test_limits_return_to_normal_after_the_process_has_outgrown_its_largest_size(thresholds, monkeypatch):
     monkeypatch.setattr(gc, "collect", lambda *_: 0)
     world = World(1, relays=1)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from lanternfish.host import budget
 from lanternfish.node.relay import RelayNode
 from lanternfish.runtime.driver import GC_THRESHOLDS
-from lanternfish.system import resident_memory_bytes
+from lanternfish.system import release_free_memory, resident_memory_bytes
 
 log = logging.getLogger(__name__)
 
@@ -21,9 +21,14 @@ MEMORY_CHECK_INTERVAL_S = 0.25
 FULL_GC_ABOVE_BYTES = 128 * budget.MIB
 UNREACHABLE_GC_THRESHOLD = 2**31 - 1  # A garbage collector threshold so high that it is never reached.
 
-# The allocator seldom returns freed memory, so a process stays large after the load that made it grow. This
-# long after it last shed load, a relay therefore restores its limits, and reuses that memory. It sheds load
-# again if it grows by more than the margin. The wait then doubles, so that repeated floods gain very little.
+# The allocator seldom returns freed memory unasked, so a process stays large after the load that made it
+# grow. While a relay's limits are low, it asks at this interval. If it asked at once, a flood could make it
+# shed its circuits several times a second.
+RELEASE_MEMORY_INTERVAL_S = 60.0
+
+# A process may stay large even so. This long after it last shed load, a relay therefore restores its limits,
+# and reuses that memory. It sheds load again if it grows by more than the margin. The wait then doubles, so
+# that repeated floods gain very little.
 RESTORE_LIMITS_AFTER_S = 60.0
 REGROWTH_MARGIN_BYTES = budget.MIB
 
@@ -34,10 +39,15 @@ class _Restoration:
     def __init__(self) -> None:
         self._accepted = 0
         self._wait_s = RESTORE_LIMITS_AFTER_S
-        self._due = math.inf
+        self._due = self._release_at = math.inf
 
     def on_load_shed(self, now: float) -> None:
-        self._due = now + self._wait_s
+        self._due, self._release_at = now + self._wait_s, now + RELEASE_MEMORY_INTERVAL_S
+
+    def release_memory_if_due(self, now: float) -> None:
+        if now >= self._release_at:
+            self._accepted, self._release_at = 0, now + RELEASE_MEMORY_INTERVAL_S
+            release_free_memory()
 
     def size_that_counts(self, resident: int, now: float) -> int:
         if now >= self._due and resident <= budget.MAX_RESIDENT_BYTES:
@@ -49,6 +59,8 @@ class _Restoration:
 def monitor_memory(node: RelayNode, now: float, weigh: Callable[[], int] = resident_memory_bytes) -> None:
     def look(now: float) -> None:
         timer.set(now + MEMORY_CHECK_INTERVAL_S)
+        if node.host.room < 1:
+            restoration.release_memory_if_due(now)
         before, resident = node.host.room, weigh()
         node.on_memory_measured(restoration.size_that_counts(resident, now), now)
         _keep_collections_short(resident)

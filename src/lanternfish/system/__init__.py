@@ -49,6 +49,7 @@ DETACHED_PROCESS_OPTIONS = _this.DETACHED_PROCESS_OPTIONS
 show_error_dialog = _this.show_error_dialog
 configure_encoding_and_limits = _this.configure_encoding_and_limits
 resident_memory_bytes = _this.resident_memory_bytes
+release_free_memory = _this.release_free_memory
 major_page_faults = _this.major_page_faults
 
 LOCK_POLL_INTERVAL_S = 0.005

@@ -207,6 +207,12 @@ def resident_memory_bytes() -> int:
         return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * (1 if sys.platform == "darwin" else 1024)
 
 
+def release_free_memory() -> None:
+    """Gives the C allocator's free pages back to the system. The GNU C library does not do so by itself."""
+    if hasattr(_LIBC, "malloc_trim"):
+        _LIBC.malloc_trim(ctypes.c_size_t(0))
+
+
 def major_page_faults() -> int:
     """Returns how often the process has waited for memory to be paged in from disk, where that is known."""
     return resource.getrusage(resource.RUSAGE_SELF).ru_majflt

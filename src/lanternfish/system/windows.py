@@ -232,6 +232,10 @@ def command_to_restrict_to_owner(folder: Path) -> str:
     return f'icacls "{folder}" /inheritance:r /grant:r "{os.getlogin()}:(OI)(CI)F"'
 
 
+def release_free_memory() -> None:
+    """Does nothing, because the heap of Windows gives its free pages back by itself."""
+
+
 def major_page_faults() -> int:
     return 0  # Windows does not count major page faults separately from the faults that need no disk access.
 
