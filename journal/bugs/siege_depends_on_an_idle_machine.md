@@ -8,9 +8,9 @@ It also left out introductions and old relay lists, and ran only by hand.
 **Fix.** The real `relay` command now runs in lockstep with the attackers, on their virtual clock, as the relay of
 `brimming` does. Its socket is counted as always full, and proofs of work are waived. The siege adds 48 old lists and a
 flood of the longest introductions, checks that six more tables filled, and checks that newcomers are served after the
-attackers vanish. The limit is still 200 MiB, and the relay reaches 198. Announcements now arrive through other relays,
-and circuits towards the listed relays at 100 a second instead of 200, so that limits on the rate of users' circuits do
-not keep the tables empty.
+attackers vanish. The limit is still 200 MiB. Announcements now arrive through other relays, and circuits towards the
+listed relays at 100 a second instead of 200, so that limits on the rate of users' circuits do not keep the tables
+empty.
 
 **Test.** `tests/promises/test_siege.py`, which is one of the slow tests.
 

@@ -17,9 +17,16 @@ from random import Random
 from lanternfish import cli
 from lanternfish.directory.relay import DirectoryCache
 from lanternfish.rendezvous import proof_of_work
+from lanternfish.rendezvous.introduction import MAX_INTRODUCTION_BYTES
 from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
-from lanternfish.rendezvous.relay.introduction_point import IntroductionPoint
+from lanternfish.rendezvous.relay.introduction_point import (
+    MAX_QUEUED_INTRODUCTIONS,
+    MAX_QUEUED_PER_INTRO_CIRCUIT,
+    IntroductionPoint,
+)
 from lanternfish.runtime import driver
+from lanternfish.wire import Reader
+from lanternfish.wire.reader import length_prefixed
 
 STEP_S = 0.02
 
@@ -48,6 +55,10 @@ class LockstepRelay:
 
     def status(self, now: float) -> dict:
         return self._call("status", now)
+
+    def fill_introductions(self, now: float) -> None:
+        """Fills the queue of introductions directly, as only a faster relay's admission would allow."""
+        self._call("fill_introductions", now)
 
     def close(self) -> None:
         self._process.kill()
@@ -83,6 +94,14 @@ class _Loop:
         client.caught_up = True
         self._driver.host.saves_at_once = True  # The real disk's speed must not show in virtual time.
         client.adopt_consensus(client.consensus.parse_and_verify_next(document), now)
+
+    def fill_introductions(self, now: float) -> None:
+        point = self._tables[IntroductionPoint]
+        rest = proof_of_work.ProofOfWork().encode() + length_prefixed(bytes(MAX_INTRODUCTION_BYTES))
+        for id, intro_circuit in point._intro_circuits.items():
+            room = MAX_QUEUED_INTRODUCTIONS - point.waiting_count
+            for _ in range(min(room, MAX_QUEUED_PER_INTRO_CIRCUIT - len(intro_circuit.waiting))):
+                point.forward_introduction(None, Reader(id + rest), now)
 
     def status(self, now: float) -> dict:
         weights = dict(re.findall(r"(Vm\w+):\s*(\d+)", Path("/proc/self/status").read_text()))

@@ -191,6 +191,14 @@ class Siege:
                 ServiceRequest.INTRODUCE, start + length_prefixed(bytes(MAX_INTRODUCTION_BYTES)), hear
             )
 
+    def with_all_introductions(self, steps: Iterator[object]) -> Iterator[object]:
+        """Keeps the whole queue of introductions full meanwhile, which `introduce` fills only by half."""
+        filled_at = 0.0
+        for step in steps:
+            if self.now >= filled_at + 0.1:
+                self._victim.fill_introductions(filled_at := self.now)
+            yield step
+
     def serves_newcomers_after_the_load(self) -> bool:
         """Everybody vanishes, and `RECOVERY_S` later ten new users each ask for a circuit."""
         self._bots, self._fellows, self._host = {}, {}, Host(self._random)
@@ -274,17 +282,19 @@ def measure(home: Path) -> float:
         siege.phase("half-open handshakes", 150, siege.half_open())
         siege.phase("asking for old lists and the whole list", 1800, siege.ask())
         siege.phase("introductions", INTRODUCTIONS_PER_S, siege.introduce())
-        status = siege.phase("flood", 50_000, siege.ping(50))
+        admitted = siege.most["introductions"]
+        status = siege.phase("flood", 50_000, siege.with_all_introductions(siege.ping(50)))
         print(json.dumps(status), json.dumps(siege.most), sep="\n")
 
         # A relay that turned an attack away at the door would be light for the wrong reason.
         assert status["circuits"] > 0.9 * CIRCUITS, "the circuits were not held"
         assert status["links"]["links"] > 0.9 * (LINKS + OTHER_RELAYS), "the links were not opened"
+        assert admitted > 0.9 * FLOODED_INTRO_CIRCUITS * introduction_point.MAX_QUEUED_PER_INTRO_CIRCUIT
         limits = {
             "announcements": MAX_STORED_DESCRIPTORS,
             "half_open": acceptor.MAX_HALF_OPEN_LINKS,
             "document_parts": cache.MAX_CACHED_DOCUMENT_PARTS,
-            "introductions": FLOODED_INTRO_CIRCUITS * introduction_point.MAX_QUEUED_PER_INTRO_CIRCUIT,
+            "introductions": introduction_point.MAX_QUEUED_INTRODUCTIONS,
             "spent_proofs": introduction_point.MAX_REMEMBERED_PROOFS,
             "queued_cells": MAX_QUEUED_CELLS,
         }
