@@ -16,6 +16,11 @@ crash after one second is a strict expected failure. For seeders, see
 **Cost.** Up to 0.5 MB in `relay.db`, under new keys that earlier releases ignore, and one small write every five
 seconds while circuits arrive.
 
-**Failed attempts.** Two ways to close the last seconds were rejected without a trial. Syncing before each CREATE is
-acted on would make every circuit wait for three volunteers' disks, and a full disk would shut the relay. Erasing the
-onion key after a crash would make the relay useless until every user had the next list.
+**Failed attempts.** Saving each fingerprint before acting on its CREATE was built, and measured with the real event
+loop and 100 circuits of one hop in five seconds. On a fast disk the median time to build went from 1 ms to 4, and the
+bytes written from 63 KB to 2.6 MB. With 200 ms added to each commit, as on a memory card, each hop took 310 ms. With a
+disk that stalls for ten seconds, no circuit opened, where all 100 do now. That is worse than the bug, so it was undone.
+
+No fix can avoid that wait. A relay that acts before its disk knows of a CREATE restarts in the same state whether the
+CREATE came or not, and a CREATE has no date. It could only refuse all of them, by erasing its onion key, and would be
+useless until every user had the next list.
