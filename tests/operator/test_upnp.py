@@ -90,6 +90,13 @@ def test_a_refusal_says_what_to_do_instead(router):
         PortMapping(("0.0.0.0", 7400), allow_private=True, router=router.url)
 
 
+def test_a_relay_that_was_refused_the_port_leaves_its_owners_mapping_alone(router):
+    PortMapping(("0.0.0.0", 7400), allow_private=True, router=router.url)
+    router.taken = True
+    PortMapping(("0.0.0.0", 7400), allow_private=True, may_wait=True, router=router.url).close()
+    assert router.mappings
+
+
 @pytest.mark.parametrize("answer", ["", "0.0.0.0", "unknown", "192.168.1.1", "2600::1"])
 def test_a_renewal_never_returns_an_address_that_is_not_public(router, answer):
     router.outside = "30.0.0.9"

@@ -43,6 +43,7 @@ class PortMapping:
         self._router = router
         self._new_client = miniupnpc.UPnP
         self._upnp: Any = None  # The client of the router that last answered.
+        self._is_mapped = False  # Otherwise the port may be another machine's.
         self.address: Address | None = None
         try:
             self.address = self.renew()
@@ -75,6 +76,7 @@ class PortMapping:
 
     def _map_port(self) -> Address:
         outside = self._ask_for_public_address()
+        self._is_mapped = False
         try:
             inside = self._inside or self._upnp.lanaddr
             self._upnp.addportmapping(
@@ -84,12 +86,14 @@ class PortMapping:
             raise Refused(
                 f"The router will not forward UDP port {self._port} ({error}). {_MANUAL_FORWARDING_ADVICE}"
             ) from None
+        self._is_mapped = True
         return outside, self._port
 
     def close(self) -> None:
         # A failure to delete the mapping is ignored, because its lease expires anyway.
         with contextlib.suppress(Exception):
-            self._upnp.deleteportmapping(self._port, "UDP")
+            if self._is_mapped:
+                self._upnp.deleteportmapping(self._port, "UDP")
 
     def _ask_for_public_address(self) -> str:
         """A router whose line is down may answer with nothing, with zeros, or with a private address."""
