@@ -205,3 +205,14 @@ def test_sources_that_join_the_heavy_ones_bring_no_more_parts_than_they_have_pla
         mirror.run(0.02)
         most = max(most, sum(map(len, mirror.cache._part_queue._waiting.values())))
     assert most < 5 * part_queue.MAX_WAITING_PARTS
+
+
+def test_the_sources_of_one_provider_cannot_take_the_uplink_with_routine_updates():
+    mirror = Mirror()
+    old, askers = mirror.lists[0], [Asker(f"2600:1:{number:x}::1") for number in range(2000)]
+    mirror.ask(scout := Asker("30.0.0.1"), old.serial, old.header.digest, parts=[0])
+    for asker in askers:
+        mirror.ask(asker, old.serial, old.header.digest, scout.parts[0].name, range(16))
+        mirror.run(0.01)
+    sent = sum(len(asker.parts) for asker in askers)
+    assert 0.09 < sent / 20 / CELLS_PER_S < 0.115

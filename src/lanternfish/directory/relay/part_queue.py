@@ -24,6 +24,8 @@ MAX_PART_WAIT_S = 5.0  # A part that has waited this long is dropped, since its 
 # Each source gets this much of its routine updates without queueing. A stranger who keeps the queue full
 # could otherwise hold them up, and would see from the gaps in its own answers when somebody else had polled.
 UNQUEUED_UPDATE_PARTS, UNQUEUED_UPDATE_PARTS_PER_S = 16, 0.1
+# All the sources of one subnet together get this much, so that their number cannot multiply it at will.
+SUBNET_UPDATE_PARTS, SUBNET_UPDATE_PARTS_PER_S = 128, 1.0
 MAX_UPDATING_SOURCES = budget.INCOMING_LINKS.max_entries  # Beyond this, the longest silent is forgotten.
 
 # Beyond this allowance, which is about forty whole lists, a source gets one part for each request. A trickle
@@ -54,6 +56,9 @@ class PartQueue:
         self._unqueued = AllowancePerSource(
             UNQUEUED_UPDATE_PARTS, UNQUEUED_UPDATE_PARTS_PER_S, MAX_UPDATING_SOURCES
         )
+        self._unqueued_in_subnet = AllowancePerSource(
+            SUBNET_UPDATE_PARTS, SUBNET_UPDATE_PARTS_PER_S, MAX_UPDATING_SOURCES
+        )
         self._amplified = AllowancePerSource(AMPLIFIED_PARTS, AMPLIFIED_PARTS_PER_S, MAX_WAITING_PARTS)
         self._timer = host.timer(self._send_due_parts)
 
@@ -61,7 +66,7 @@ class PartQueue:
         """Takes the answer to one request. An update is a diff, or the word that there is nothing newer."""
         for earlier, part in enumerate(parts):
             source = self._links.source_of(link)
-            if is_update and source not in self._waiting and self._unqueued.try_take(source, now):
+            if is_update and source not in self._waiting and self._may_skip_queue(source, now):
                 link.send_message(MessageType.PART, part.encode(), now)
                 continue
             is_full = len(self._waiting.get(source, ())) >= self._places_for(source, now)
@@ -72,6 +77,11 @@ class PartQueue:
                 self._line_up(source, {}, now)
             self._waiting[source].setdefault((link, part), now)
             self._send_due_parts(now)
+
+    def _may_skip_queue(self, source: Source, now: float) -> bool:
+        return self._unqueued.try_take(source, now) and self._unqueued_in_subnet.try_take(
+            subnet_of(source), now
+        )
 
     def _line_for(self, source: Source, now: float) -> Source:
         if source in self._line_of:
