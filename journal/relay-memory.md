@@ -58,3 +58,10 @@ Nanoseconds, the best of 15 loops, in two runs on a shared machine:
 | in a flow queue of 500 | 563, 566 | 649, 634 |
 | in a flow queue of 8,000, which only a flood makes | 574, 560 | 1232, 1307 |
 | a stamp and its echo, at most 50 a second on a link | 1980, 1901 | 2443, 2485 |
+
+## Later: hops keep no ciphers
+
+With old lists, introductions and a full socket, the siege came to 198 of the 200 MiB that its test allows. The two
+ciphers of each hop were 14 MiB of that. A hop now makes one for each cell, which takes sealing or opening a cell from
+0.97 microseconds to 1.62 (the best of 15 loops, in two runs on a shared machine). Links still keep theirs. With the whole
+queue of introductions full as well, the siege comes to 187 MiB.

@@ -21,10 +21,15 @@ the same /48 can also still use up that source's circuits and handshakes.
 `test_a_user_gets_a_link_although_a_neighbour_in_the_same_source_holds_them_all`,
 `test_a_listed_relay_gets_no_more_links_than_anybody_else` and `test_one_source_cannot_use_up_the_answers_to_handshakes`
 in `tests/link/test_sources.py`. `test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart` is a strict
-expected failure.
+expected failure. So is `test_a_user_gets_a_circuit_although_a_neighbour_in_the_same_source_floods` in
+`tests/relay/test_circuit_table.py`.
 
 **Cost.** In a full table, honest users can lose a link that carries circuits, if their address or their subnet holds
 the most. Whoever has filled a table can count the links of a subnet in which it has addresses.
 
 **Failed attempts.** Comparing subnets only after every idle link let the flood close a newcomer's link before its first
 circuit.
+
+Making each /56 a source gives the neighbour its circuit, but lets the owner of a /48 count 256 times. In a minute's
+flood at a 5 Mbit/s relay, that owner got 4,829 circuits instead of 380, and a user elsewhere got 19 of 120 instead of
+all. Limits for households inside each source's limits on circuits and handshakes have not been tried.

@@ -428,3 +428,15 @@ def test_new_users_share_a_limit_that_spares_their_first_circuits_and_establishe
     assert still_open(many(bed, 20, bed.add_user("other"))) == admission.UNPACED_CIRCUITS_PER_USER
     bed.sim.run(admission.NEW_USER_S)
     assert still_open(many(bed, 20)) == 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="users in one source share its limits")
+def test_a_user_gets_a_circuit_although_a_neighbour_in_the_same_source_floods():
+    table, _ = neighbours(0)
+    table._links.is_relay = lambda address: False
+    neighbour, user = (
+        SimpleNamespace(address=(f"2600:1:2:{number}00::1", 7000), neighbour_key=b"") for number in (1, 2)
+    )
+    for _ in range(1000):
+        table.admit_or_refuse(neighbour, 0)
+    assert isinstance(table.admit_or_refuse(user, 0), admission.CircuitSource)
