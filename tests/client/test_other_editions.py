@@ -27,6 +27,15 @@ def restore(daemon, backup):
     daemon.start()
 
 
+def roll_back(daemon, backup):
+    """Leaves no local sign of a restore, like a machine's snapshot, or an edition from another computer."""
+    daemon.kill()
+    for record in daemon.folder.glob(".lanternfish-*"):
+        record.unlink()
+    shutil.copytree(backup, daemon.home, dirs_exist_ok=True, ignore=shutil.ignore_patterns("exclusions.*"))
+    daemon.start()
+
+
 def rekey(daemon, path):
     library = daemon.client.library
     rotate_working_key(
@@ -48,7 +57,7 @@ def test_a_restored_home_signs_over_a_newer_edition_only_with_consent(owner, voi
     put(Path(voices), {"informants": b"secret", "more": b"more"})
     link = owner.do("publish", keep=True, exclude=["informants", "*.csv"])["link"]
     newer = newest_known(owner, link)
-    restore(owner, backup)
+    roll_back(owner, backup)
     if consent == "confirm":
         with pytest.raises(Refused, match="newer edition"):
             owner.do("publish", keep=True)
@@ -66,7 +75,7 @@ def test_a_restored_daemon_stops_serving_its_editions_links_once_it_notices(owne
     owner.do("publish", paths=[voices], title="Harbour")
     backup = back_up(owner)
     owner.do("publish", keep=True, exclude=["*.csv"])
-    restore(owner, backup)
+    roll_back(owner, backup)
     assert settle(owner) == set() and "newer edition" in owner.call("summary", id="Harbour")["error"]
 
 
@@ -129,7 +138,7 @@ def test_a_restored_daemon_never_serves_what_a_newer_edition_withdrew(owner, voi
     owner.do("publish", paths=[voices], title="Harbour")
     backup = back_up(owner)
     owner.do("publish", keep=True, exclude=["*.csv"])
-    restore(owner, backup)
+    roll_back(owner, backup)
     for _ in range(300):
         assert served(owner) <= {"sheet"}
         owner.sim.run(0.1)
@@ -150,7 +159,6 @@ def test_a_share_does_not_wait_for_a_publication_that_is_paused_while_it_looks(o
     assert "tape" in settle(owner)
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing outside the home records that a share's file was excluded.")
 def test_a_restored_home_without_a_catalogue_does_not_serve_what_it_had_excluded(owner, voices):
     owner.do("share", path=voices)
     backup = back_up(owner)
@@ -164,7 +172,7 @@ def test_a_share_that_is_requested_while_a_restored_daemon_looks_issues_no_link(
     owner.do("publish", paths=[voices], title="Harbour")
     backup = back_up(owner)
     owner.do("publish", keep=True, exclude=["*.csv"])
-    restore(owner, backup)
+    roll_back(owner, backup)
     with pytest.raises(Refused, match="newer edition"):
         owner.do("share", path=str(put(Path(voices), {"more.csv": b"secret"})))
     assert owner.call("summary", id="voices")["link"] == before
@@ -175,7 +183,7 @@ def test_what_a_restored_home_approved_before_it_noticed_is_asked_about_afterwar
     owner.do("publish", paths=[voices], title="Harbour")
     backup = back_up(owner)
     owner.do("publish", keep=True, exclude=["*.csv"])
-    restore(owner, backup)
+    roll_back(owner, backup)
     with pytest.raises(Refused, match="newer edition"):
         owner.do("share", path=str(put(Path(voices), {"more.csv": b"secret"})), exclude=["tape"])
     confirm(owner, "publish", paths=[str(put(owner.folder / "maps", {"sheet": b"sheet"}))])
@@ -188,7 +196,7 @@ def test_a_share_that_a_newer_edition_put_in_doubt_stays_in_doubt(owner, voices,
     published = owner.do("publish", paths=[voices], title="Harbour")
     backup = back_up(owner)
     owner.do("publish", keep=True, exclude=["*.csv"])
-    restore(owner, backup)
+    roll_back(owner, backup)
     owner.sim.run(30)
     assert not settle(owner)
     if then == "unsubscribe":

@@ -10,7 +10,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field, fields
 from functools import cached_property, lru_cache
 from pathlib import Path, PurePath
-from typing import NamedTuple, Self
+from typing import Literal, NamedTuple, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -32,6 +32,7 @@ from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, PartialCopy
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, PathComponents
 
 SINGLE_ROW_KEY = "latest"  # The key under which single-row tables, such as the settings, store their row.
+COPIED_HOME_REASON = "this home has been moved, or restored from a backup that may lack later exclusions"
 
 # An outer folder, and one of its exclusion patterns that covers the whole of a path inside it.
 ParentFolderExclusion = tuple[str, str]
@@ -143,6 +144,10 @@ class SharedPathRecord(StoredRecord, frozen=True):
     moved_to: str | None = None
     # The metadata last entered for this path, kept in case the path skips an edition and is listed again.
     typed: CollectionDescription | None = None
+    revision: int = 0  # Counts the changes to what this path keeps private. See `rollback.py`.
+    # Set if the home was found to be a copy of unknown age. The path's links are not served until a request
+    # that was accepted after that has issued one.
+    copy_hold: Literal["found", "accepted"] | None = None
 
     def with_root_path(self, root: str) -> "SharedPathRecord":
         """Fills in the path of a record from an earlier release, which stored only the path's hash."""
@@ -500,6 +505,8 @@ class LibrarySnapshot:
         """Returns the reason, in words for the user, why one of a transfer's links is not being served."""
         if (path := self.paths.get(hashed_record_key(root))) is None or path.rules is None or path.doubted:
             return "a record of exclusions has been lost to damage"
+        if path.copy_hold:
+            return COPIED_HOME_REASON
         if self.may_lack_exclusions(root):
             return "a newer edition of your catalogue, which this home did not sign, may have withdrawn files"
         if any(one.link == link and not one.public for one in path.links):
@@ -515,7 +522,7 @@ class LibrarySnapshot:
         for listing in self.published_edition.listings if self.published_edition else ():
             path = self.paths.get(hashed_record_key(listing.root))
             for name in listing.quoted:
-                if path and path.rules and not path.doubted:
+                if path and path.rules and not (path.doubted or path.copy_hold):
                     rules = self.effective_rules(listing.root, FileSelectionRules(exclude=path.rules.exclude))
                     if not (rules.barred_by or rules.excludes(tuple(name.split("/")))):
                         continue
@@ -538,7 +545,9 @@ class LibrarySnapshot:
                 continue  # The newer edition may have withdrawn files that these links have.
             for root, link in self.current_paths_and_links(transfer):
                 path = self.paths.get(hashed_record_key(root))
-                if path is None or path.rules is None or path.doubted or self.may_lack_exclusions(root):
+                if path is None or path.rules is None or path.doubted:
+                    continue
+                if path.copy_hold or self.may_lack_exclusions(root):
                     continue
                 exclusions = self.effective_rules(root, FileSelectionRules(exclude=path.rules.exclude), id)
                 # A link that was issued for anonymous seeding is never seeded publicly, because its holders

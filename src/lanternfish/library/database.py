@@ -28,6 +28,7 @@ import msgspec
 
 from lanternfish import system
 from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.rollback import RollbackGuard, raise_revisions
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.home import HOME_FORMAT_VERSION, Home
 
@@ -67,6 +68,9 @@ class Database:
         )  # The choices as last read or committed. Any thread may read this attribute.
         self.warning: str | None = None  # A message for the user, if this process found the database damaged.
         self._lock = threading.RLock()
+        self._rollback_guard = RollbackGuard(home)
+        # The choices as the file has them. In a restored home, they lack what `choices` has caught up with.
+        self._stored = self.choices
         # The checksum of each loaded row, by table and key. None forces a full integrity check at the next
         # read.
         self._checksums: dict[str, dict[str, int]] | None = None
@@ -103,12 +107,15 @@ class Database:
             with self._as_only_writer(), self._begin("IMMEDIATE") as connection:
                 assert self._checksums is not None
                 yield (draft := self.choices.copy())
+                raise_revisions(self._stored, draft)
                 checksums = {table: dict(sums) for table, sums in self._checksums.items()}
-                _write(connection, self.choices, draft, self._tables(), checksums, self._documents)
+                _write(connection, self._stored, draft, self._tables(), checksums, self._documents)
                 connection.commit()
+                self._rollback_guard.save(draft)
             self._checksums, self._documents = checksums, {}
             if draft != self.choices:
                 self.choices = draft
+            self._stored = self.choices
 
     def add_document(self, content: bytes) -> str:
         """Stores a large value in the current transaction, and returns the digest that refers to it."""
@@ -229,7 +236,10 @@ class Database:
             tables[table], checksums[table], intact = _read_table(connection, table)
             if not intact:
                 raise _Damaged("a record is damaged")
-        self.choices, self._checksums = replace(self.choices, **tables), checksums
+        self._stored, self._checksums = replace(self.choices, **tables), checksums
+        self.choices = self._rollback_guard.caught_up(
+            self._stored, were_exclusions_lost=self.were_exclusions_lost
+        )
         self._was_read = True
 
     @contextlib.contextmanager

@@ -18,6 +18,7 @@ from lanternfish.archive.bags import open_shared_path_validating_bag
 from lanternfish.archive.downloads import refuse_to_share_corrupt_download
 from lanternfish.library import withdrawals
 from lanternfish.library.choices import (
+    COPIED_HOME_REASON,
     EffectiveExclusionRules,
     IssuedLink,
     LibrarySnapshot,
@@ -164,6 +165,8 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     request = draft.transfers[id].request
     assert not isinstance(request, DownloadRequest | MirrorCatalogueRequest)
     path = draft.paths.get(hashed_record_key(reading.root)) or SharedPathRecord(reading.root)
+    if path.copy_hold == "found":
+        raise Refused(f"{shown(reading.root)} was not given out, since {COPIED_HOME_REASON}. Ask again")
     path = withdrawals.with_files_given_out(library, path, reading.shared_path.file_hashes())
     new = make_issued_link_record(reading.shared_path, request.public, library.database.add_document)
     new, earlier = replace(new, download=reading.download), path.links
@@ -183,7 +186,7 @@ def issue_share_link(library: Library, draft: LibrarySnapshot, id: str, reading:
     withdrawn = tuple(
         one for one in path.withdrawn_links if one in past and one != hashed_record_key(new.link)
     )
-    path = replace(path, withdrawn_links=withdrawn, past_links=tuple(past)[:MAX_PAST_LINKS])
+    path = replace(path, withdrawn_links=withdrawn, past_links=tuple(past)[:MAX_PAST_LINKS], copy_hold=None)
     draft.paths[hashed_record_key(reading.root)] = replace(path.with_pending_rules_of(id), agreed=None)
     return new.link
 

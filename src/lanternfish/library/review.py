@@ -25,6 +25,7 @@ from lanternfish.archive.bags import require_complete_bag
 from lanternfish.archive.pointer import MAX_EDITION_VERSION
 from lanternfish.library import lineage, withdrawals
 from lanternfish.library.choices import (
+    COPIED_HOME_REASON,
     LibrarySnapshot,
     PublishedCollection,
     SharedPathRecord,
@@ -131,6 +132,9 @@ class SharingReview(NamedTuple):
             )
             for key in map(hashed_record_key, found) if isinstance(request, ShareRequest) else ():
                 draft.paths[key] = replace(draft.paths[key], shared_despite=self.supersedes)
+            for key in map(hashed_record_key, found):
+                if draft.paths[key].copy_hold:
+                    draft.paths[key] = replace(draft.paths[key], copy_hold="accepted")
             for root, one in found.items() if self.has_excluded and not request.all_new_files else ():
                 key = hashed_record_key(root)
                 draft.paths[key] = replace(draft.paths[key], agreed=one.digest)
@@ -161,6 +165,9 @@ def review_files_to_share(
     newer = lineage.find_newer_edition(library, before)
     doubted = {*filter(before.may_lack_exclusions, selections)}
     is_strict = before.has_excluded or library.database.were_exclusions_lost or bool(newer or doubted)
+    # A command without a daemon may be a service that is starting again, with nobody there to answer.
+    copied = {path.root for path in before.paths.values() if path.copy_hold}
+    is_strict = is_strict or bool(copied and library.database.for_daemon)
     # A file that is excluded after it has gone may be back under another name.
     is_strict = is_strict or any(
         withdrawals.excludes_only_what_has_gone(library, before, draft, root) for root in selections
@@ -171,6 +178,7 @@ def review_files_to_share(
     listings = _listings_by_root(before, [draft.transfers[id] for id in {*transfers.values()}])
     # The newer edition may have withdrawn any file, so none counts as having been given out already.
     warning = f"{lineage.describe_newer_edition(newer)} " if newer and (publication or doubted) else ""
+    warning += "" if copied.isdisjoint(selections) else f"{COPIED_HOME_REASON.capitalize()}. "
     comparer = _Comparer(library, draft, before.withdrawn_contents.union(*withdrawn.values()), warning)
     comparisons, unconfirmed = {}, []
     for root, selected in selections.items():
@@ -181,7 +189,8 @@ def review_files_to_share(
             document = next((one.document for one in before.issued_links_of_path(root)), None)
         else:
             document = before.document_of_listing(listings[root]) if root in listings and not newer else None
-        previous = library.file_hashes_of_link(document) if document and root not in doubted else {}
+        is_trusted = root not in doubted and root not in copied
+        previous = library.file_hashes_of_link(document) if document and is_trusted else {}
         comparisons[root] = found = comparer.compare(transfers[root], root, selected.selection, previous)
         if found.digest != before.paths.get(hashed_record_key(root), SharedPathRecord()).agreed:
             unconfirmed += [

@@ -9,6 +9,8 @@ ROLE.db                     what a directory, relay or user remembers: lists, gu
 library.db                  every choice: transfers, exclusions, links, catalogues, checks, settings
 library.reserve             room that the daemon keeps, to record a pause or a removal on a full disk
 exclusions-lost             exists after damage to library.db that may have cost exclusions
+exclusions.key              encrypts the copy of the exclusions that is kept beside the home (`rollback.py`)
+exclusions.identity         tells whether the home's files have been copied
 seeds-hidden, seeds-public  one of these empty files says how the home seeds, once it has begun to
 ROLE-usage.db               the traffic in each month
 disk-*                      one for each mount point that has been saved to, named by a hash of its path
