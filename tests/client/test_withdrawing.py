@@ -2,11 +2,14 @@
 
 import os
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.library.library import Library
 from lanternfish.runtime import Refused
 from lanternfish.store import LocalDisk
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
@@ -110,7 +113,6 @@ def test_an_exclusion_touches_no_other_path(owner, voices, monkeypatch):
     assert touched and not any(path.is_relative_to(away.parent) for path in touched)
 
 
-@pytest.mark.xfail(strict=True, reason="A request to publish reads all its collections before it commits.")
 def test_a_publication_withdraws_a_file_before_it_reads_its_other_collections(owner, voices, monkeypatch):
     away = put(owner.folder / "nas" / "maps", {"sheet": b"sheet"})
     owner.do("publish", paths=[voices, str(away)], title="Harbour")
@@ -147,3 +149,58 @@ def test_a_second_copy_that_has_been_redacted_does_not_keep_content_from_being_w
     os.utime(put(Path(voices), {"copy": b"XXXXXXX"}) / "copy", (1, 1))
     owner.do("share", path=voices, exclude=["names.csv"])
     assert "list" not in settle(owner)
+
+
+@pytest.mark.parametrize("method", ["publish", "share_all"])
+def test_a_file_and_its_copies_are_withdrawn_while_another_paths_disk_hangs(
+    owner, voices, monkeypatch, method
+):
+    away = str(put(owner.folder / "nas" / "maps", {"sheet": b"sheet"}))
+    owner.do("publish", paths=[away, voices], title="Harbour")
+    owner.do("share", path=str(put(owner.folder / "reprints", {"list": b"private"})))
+    real, meanwhile = Library.add_transfers, []
+    # Everything that reads a collection's disk is inside this call.
+    monkeypatch.setattr(
+        Library, "add_transfers", lambda *given: meanwhile.append(served(owner)) or real(*given)
+    )
+    if method == "publish":
+        owner.call("publish", keep=True, exclude=[f"{voices}/interviews/names.csv"])
+    else:
+        owner.call("share_all", shares=[{"path": away}, {"path": voices, "exclude": ["*.csv"]}])
+    assert meanwhile == [{"sheet"}]
+    assert settle(owner) == {"sheet", "tape", "notes"}
+
+
+def test_a_publications_first_exclusion_asks_nothing_and_spares_a_copy_that_stays(owner, voices):
+    maps = put(owner.folder / "maps", {"list": b"private"})
+    owner.do("publish", paths=[voices, str(maps)], title="Harbour")
+    put(maps, {"new": b"new"})
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    assert settle(owner) == {"tape", "notes", "list", "new"}
+
+
+@pytest.mark.parametrize("command", [["catalogue", "publish"], ["share"]])
+def test_a_command_withdraws_a_file_before_it_looks_at_any_of_its_paths(owner, voices, command):
+    owner.do("share", path=voices)
+    words = [
+        *command,
+        str(owner.folder / "unplugged"),
+        voices,
+        "--exclude",
+        "*.csv",
+        "--home",
+        str(owner.home),
+    ]
+    result = subprocess.run([sys.executable, "-m", "lanternfish", *words], capture_output=True, text=True)
+    assert result.returncode and "no longer served: interviews/names.csv" in result.stderr
+    assert not settle(owner)
+
+
+def test_a_publication_withdraws_a_file_while_the_last_one_is_still_being_read(owner, voices):
+    owner.do("publish", paths=[voices], title="Harbour")
+    owner.machine.job_seconds = 1
+    owner.call("publish", keep=True, title="Second")
+    owner.call("pause", id="Harbour")
+    with pytest.raises(Refused, match=r"no longer served.*not been signed yet"):
+        owner.call("publish", keep=True, exclude=["*.csv"])
+    assert owner.client.choices.own_exclusion_patterns(voices) == {"*.csv"}

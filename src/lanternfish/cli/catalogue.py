@@ -58,13 +58,10 @@ def catalogue() -> None:
 
 
 @catalogue.command()
-@click.argument("paths", metavar="[PATH]...", nargs=-1, type=click.Path(exists=True, path_type=Path))
+# Click is not asked to check these paths, because a missing or hung disk must not hold up an exclusion.
+@click.argument("paths", metavar="[PATH]...", nargs=-1)
 @click.option(
-    "--subfolders",
-    metavar="FOLDER",
-    type=click.Path(exists=True, file_okay=False),
-    multiple=True,
-    help="List each subfolder of FOLDER. Repeatable.",
+    "--subfolders", metavar="FOLDER", multiple=True, help="List each subfolder of FOLDER. Repeatable."
 )
 @click.option("--keep", is_flag=True, help="Also list every collection of the last edition.")
 @click.option("--without", metavar="PATH", multiple=True, help="Do not list this collection. Repeatable.")
@@ -95,7 +92,7 @@ def catalogue() -> None:
 @limits
 def publish(
     common: CommonOptions,
-    paths: tuple[Path, ...],
+    paths: tuple[str, ...],
     subfolders: tuple[str, ...],
     keep: bool,
     without: tuple[str, ...],
@@ -115,11 +112,17 @@ def publish(
     from msgspec.structs import replace
 
     from lanternfish.library.descriptions import expand_publish_request
+    from lanternfish.library.first_withdrawal import withdraw_before_reading
     from lanternfish.library.keys import describe_catalogue_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import PublishCatalogueRequest, RequestWithExclusionRules
+    from lanternfish.library.validation import (
+        errors_as_refusals,
+        refusal_after_withdrawal,
+        require_readable_path,
+    )
 
-    if not (paths or subfolders or keep):
+    if not (paths or subfolders or keep) or "" in (*paths, *subfolders):
         raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
     printer, library = EventPrinter(), Library(common.home)
 
@@ -154,9 +157,18 @@ def publish(
         without=[*map(os.path.abspath, without)],
         csv=csv.read().decode(errors="replace") if csv else None,
     )
-    wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
-    refuse_expanded_wildcards(paths, wanted.paths)
-    each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
+    withdrawn = []
+    if any(rules.exclude or ()) and not preview:
+        withdrawn = withdraw_before_reading(library, [replace(typed, exclude=rules.exclude)], Path.cwd())
+    try:
+        for path in typed.paths:
+            require_readable_path(path)
+        with errors_as_refusals():
+            wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
+        refuse_expanded_wildcards(paths, wanted.paths)
+        each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
+    except Refused as refusal:
+        raise refusal_after_withdrawal(refusal, withdrawn) from None
     choices = {path: RequestWithExclusionRules(**asdict(its_rules)) for path, its_rules in each.items()}
     wanted = replace(wanted, choices=choices, exclude_as_is=True)
     if preview:

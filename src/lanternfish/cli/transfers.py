@@ -92,7 +92,8 @@ def get(
 
 
 @click.command()
-@click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(exists=True))
+# Click is not asked to check these paths, because a missing or hung disk must not hold up an exclusion.
+@click.argument("paths", metavar="PATH...", nargs=-1, required=True)
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @rules
 @common
@@ -110,11 +111,23 @@ def share(
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
+    from lanternfish.library.first_withdrawal import withdraw_before_reading
     from lanternfish.library.library import Library
     from lanternfish.library.requests import ShareRequest
+    from lanternfish.library.validation import refusal_after_withdrawal, require_readable_path
 
-    refuse_expanded_wildcards(paths)
-    each = Library(common.home).resolve_exclusion_patterns([*map(os.path.abspath, paths)], rules, Path.cwd())
+    if "" in paths:
+        raise click.UsageError("A PATH is empty.")
+    library, places = Library(common.home), [*map(os.path.abspath, paths)]
+    typed = [ShareRequest(place, exclude=rules.exclude) for place in places]
+    withdrawn = withdraw_before_reading(library, typed, Path.cwd()) if any(rules.exclude or ()) else []
+    try:
+        for place in places:
+            require_readable_path(place)
+        refuse_expanded_wildcards(paths)
+        each = library.resolve_exclusion_patterns(places, rules, Path.cwd())
+    except Refused as refusal:
+        raise refusal_after_withdrawal(refusal, withdrawn) from None
     wanted = [
         ShareRequest(
             path,

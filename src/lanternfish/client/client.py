@@ -27,7 +27,7 @@ from lanternfish.library import requests
 from lanternfish.library.choices import LibrarySnapshot, Transfer
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_transfer_id
 from lanternfish.library.roles import SeedingRole
-from lanternfish.library.validation import normalise_share_link
+from lanternfish.library.validation import normalise_share_link, refusal_after_withdrawal
 from lanternfish.manifest import ShareUri
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
@@ -170,14 +170,25 @@ class Client:
                 queue = f"validating {request.path}"
             case _:
                 queue = f"validating {type(request).__name__}"
+        withdrawn = await self._withdraw_before_reading([request, *more])
         try:
             ids = await self.host.await_blocking_job(
                 queue, partial(self.library.add_transfers, request, *more)
             )
-        except Refused:
+        except Refused as refusal:
             self.reconcile_tasks(self.host.now)  # Even a refused request may have withdrawn a file.
-            raise
+            raise refusal_after_withdrawal(refusal, withdrawn) from None
         return self._retry_transfers(*ids)
+
+    async def _withdraw_before_reading(self, wanted: Sequence[requests.TransferRequest]) -> list[str]:
+        """Withdraws what a request with several paths excludes, even while one of their disks hangs."""
+        offers = [one for one in wanted if isinstance(one, requests.RequestWithExclusionRules)]
+        has_several = len(offers) > 1 or isinstance(wanted[0], requests.PublishCatalogueRequest)
+        if not (has_several and any(map(requests.states_exclusions, offers))):
+            return []
+        from lanternfish.library.first_withdrawal import withdraw_before_reading
+
+        return await self.run_library_transaction(partial(withdraw_before_reading, self.library, offers))
 
     async def change_transfer(self, request: requests.TransferChange) -> TransferTask:
         if (task := self.transfers.get(request.id)) is None:

@@ -144,6 +144,8 @@ class SharedPathRecord(StoredRecord, frozen=True):
     moved_to: str | None = None
     # The metadata last entered for this path, kept in case the path skips an edition and is listed again.
     typed: CollectionDescription | None = None
+    # The exclusions that were committed ahead of their request's review. See `first_withdrawal.py`.
+    unreviewed: tuple[str, ...] = ()
     revision: int = 0  # Counts the changes to what this path keeps private. See `rollback.py`.
     # Set if the home was found to be a copy of unknown age. The path's links are not served until a request
     # that was accepted after that has issued one.

@@ -48,6 +48,7 @@ from lanternfish.library.requests import (
     TransferRequest,
     UnsubscribeFromCatalogue,
     exclusion_rules_by_path,
+    states_exclusions,
 )
 from lanternfish.library.roles import SeedingRoleLocks, seeding_roles_of
 from lanternfish.library.validation import (
@@ -144,13 +145,7 @@ class Library:
 
     def _withdraw_despite_refusal(self, request: TransferRequest) -> bool:
         """Commits a refused request's exclusions if they withdraw a file, and returns whether it did."""
-        if not isinstance(request, ShareRequest | PublishCatalogueRequest):
-            return False
-        stated = [
-            request,
-            *(request.choices.values() if isinstance(request, PublishCatalogueRequest) else ()),
-        ]
-        if not any(any(one.exclude or ()) for one in stated):
+        if not (isinstance(request, ShareRequest | PublishCatalogueRequest) and states_exclusions(request)):
             return False
         with contextlib.suppress(Refused), errors_as_refusals():
             if isinstance(request, PublishCatalogueRequest):
@@ -201,10 +196,14 @@ class Library:
     def _commit_exclusions(self, shares: Sequence[ShareRequest], review: "SharingReview") -> None:
         roots = {root: share.selection_rules for share in shares for root in _roots_of(share).values()}
         with self.database.transaction() as draft:
-            for root in sorted(roots):
-                self._propose(draft, "", root, roots[root])
-            draft.drop_pending_rules("")
+            self.add_exclusions(draft, roots)
             review.record_exclusions(self, draft)
+
+    def add_exclusions(self, draft: LibrarySnapshot, roots: dict[str, FileSelectionRules]) -> None:
+        """Adds exclusions to these real paths, and lifts none. Call this inside a transaction."""
+        for root in sorted(roots):
+            self._propose(draft, "", root, roots[root])
+        draft.drop_pending_rules("")
 
     def review_files_to_share(
         self, *requests: ShareRequest | PublishCatalogueRequest, only_excluding: bool = False
@@ -212,12 +211,13 @@ class Library:
         """Works out which files these requests would share if committed together, without committing them."""
         # Imported here, so that downloads, which need no review, start faster.
         from lanternfish.library.review import review_files_to_share
+        from lanternfish.library.withdrawals import before_first_withdrawal
 
         transfers = [Transfer(request, roots=_roots_of(request)) for request in requests]
         roots = {path: root for transfer in transfers for path, root in transfer.roots.items()}
         follow_moves(self.database, roots)
         locate_inner_paths(self.database, roots.values())
-        before = self.database.read_snapshot()
+        before = before_first_withdrawal(self.database.read_snapshot(), transfers)
         draft = before.copy()
         ids: dict[str, str] = {}
         for transfer in transfers:

@@ -153,6 +153,11 @@ def seeder_visibility_of(request: TransferRequest) -> SeederVisibility | None:
     return "public" if request.public else "hidden"
 
 
+def states_exclusions(request: ShareRequest | PublishCatalogueRequest) -> bool:
+    own = request.choices.values() if isinstance(request, PublishCatalogueRequest) else ()
+    return any(any(one.exclude or ()) for one in (request, *own))
+
+
 def exclusion_rules_by_path(request: ShareRequest | PublishCatalogueRequest) -> dict[str, FileSelectionRules]:
     """Returns the paths that a request shares, each with the exclusion rules that it states for that path."""
     paths = [request.path] if isinstance(request, ShareRequest) else request.paths

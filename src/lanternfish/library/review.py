@@ -110,8 +110,8 @@ class SharingReview(NamedTuple):
             draft.mark_as_having_excluded()
         withdrawals.record_withdrawals(library, draft, self.withdrawn)
         for root in self.selections:
-            if (path := draft.paths.get(key := hashed_record_key(root))) and path.agreed:
-                draft.paths[key] = replace(path, agreed=None)
+            if (path := draft.paths.get(key := hashed_record_key(root))) and (path.agreed or path.unreviewed):
+                draft.paths[key] = replace(path, agreed=None, unreviewed=())
 
     def record_approval(self, library: Library, draft: LibrarySnapshot, ids: Sequence[str]) -> None:
         """Stores the approved files with the transfers. Call this in the transaction that adds them."""

@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,6 +14,9 @@ from lanternfish.library.requests import DownloadRequest, FixityCheckOptions
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.runtime.errors import Refused, describe_os_error
 from lanternfish.store import STAGING_FOLDER, StoreError, staging_folder_name
+from lanternfish.store.selection import join_truncated
+
+MAX_NAMES_SHOWN = 3
 
 FixityOptionsT = TypeVar("FixityOptionsT", bound=FixityCheckOptions)
 
@@ -84,3 +87,11 @@ def has_staging_folder(request: DownloadRequest) -> bool:
     return system.to_long_path_form(
         Path(request.to, STAGING_FOLDER, staging_folder_name(ShareUri.parse(request.link)))
     ).exists()
+
+
+def refusal_after_withdrawal(refusal: Refused, names: Sequence[str]) -> Refused:
+    """Makes a refusal say which files were withdrawn all the same, unless it says so already."""
+    if not names or "no longer served" in str(refusal):
+        return refusal
+    listed = join_truncated([*map(shown, names)], MAX_NAMES_SHOWN)
+    return Refused(f"These files are no longer served: {listed}. As for the rest of the request: {refusal}")

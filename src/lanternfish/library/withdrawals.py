@@ -8,17 +8,20 @@ Only the request's own paths are read, so that no other disk can hold up a withd
 """
 
 import contextlib
+import dataclasses
 import os
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path, PurePath
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from lanternfish.library.choices import LibrarySnapshot, SharedPathRecord, hashed_record_key
+from lanternfish.library.choices import LibrarySnapshot, SharedPathRecord, Transfer, hashed_record_key
 from lanternfish.library.contents import ContentId, content_of_hashed, read_content, size_of, split_ids
 from lanternfish.library.library import Library
+from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, exclusion_rules_by_path
 from lanternfish.store import (
     LOCAL_DISK,
     EntryKind,
@@ -32,6 +35,14 @@ from lanternfish.store.hashes import HashesByPath
 from lanternfish.store.selection import FileSelection, PathComponents
 
 GivenOut = set[tuple[str, ContentId]]  # The name and content of each file that a path's links have had.
+
+
+class GivenOutFile(NamedTuple):
+    """A file that has been in a link, named relative to some folder."""
+
+    holder: str  # The real path whose link had the file.
+    parts: PathComponents
+    content: ContentId
 
 
 def find_withdrawals(
@@ -74,13 +85,9 @@ def find_withdrawals(
         for name, content in _load_given_out(library, path):
             elsewhere[name].add(content)
     for root, rules in added.items():
-        top = to_manifest_names(PurePath(root).parts)
-        for other, path in before.related_paths(root).items():
-            other_top = to_manifest_names(PurePath(other).parts)
-            for name, content in _load_given_out(library, path):
-                parts = other_top + _parts(name)
-                if parts[: len(top)] == top and rules.excludes(parts[len(top) :]):
-                    found[other].add(content)
+        for holder, parts, content in files_given_out_below(library, before, root):
+            if holder != root and rules.excludes(parts):
+                found[holder].add(content)
     for root, (rules, selection) in selections.items():
         own = _load_given_out(library, before.paths.get(hashed_record_key(root), SharedPathRecord()))
         found[root] |= {content for name, content in own if name and rules.excludes(_parts(name))}
@@ -95,6 +102,29 @@ def find_withdrawals(
                 }
     lost = {root: {one for one in found[root] if size_of(one) and not is_kept(one)} for root in found}
     return {root: contents for root, contents in lost.items() if contents or (found[root] and added)}
+
+
+def files_given_out_below(library: Library, choices: LibrarySnapshot, root: str) -> Iterator[GivenOutFile]:
+    """Yields the files in a folder that it, or a shared path above or inside it, has given out."""
+    top, own = to_manifest_names(PurePath(root).parts), choices.paths.get(hashed_record_key(root))
+    for holder, path in (choices.related_paths(root) | ({root: own} if own else {})).items():
+        holder_top = to_manifest_names(PurePath(holder).parts)
+        for name, content in _load_given_out(library, path):
+            if (parts := holder_top + _parts(name))[: len(top)] == top:
+                yield GivenOutFile(holder, parts[len(top) :], content)
+
+
+def before_first_withdrawal(choices: LibrarySnapshot, transfers: Iterable[Transfer]) -> LibrarySnapshot:
+    """Returns the choices without the exclusions that these requests have committed ahead of their review."""
+    before = choices.copy()
+    for transfer in transfers:
+        assert isinstance(transfer.request, ShareRequest | PublishCatalogueRequest)
+        for named, asked in exclusion_rules_by_path(transfer.request).items():
+            path = before.paths.get(key := hashed_record_key(transfer.roots[named]))
+            if path and path.rules and (early := {*path.unreviewed}.intersection(asked.exclude or ())):
+                rest = tuple(one for one in path.rules.exclude or () if one not in early)
+                before.paths[key] = replace(path, rules=dataclasses.replace(path.rules, exclude=rest or None))
+    return before
 
 
 def end_links_in_doubt(library: Library, draft: LibrarySnapshot, confirmed: Collection[str] = ()) -> None:

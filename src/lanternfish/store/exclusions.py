@@ -56,6 +56,15 @@ def resolve_exclusions(
     return {root: tuple(dict.fromkeys(patterns)) for root, patterns in resolved.items()}
 
 
+def interpret_without_reading(spellings: Sequence[Path], pattern: str, cwd: Path | None) -> list[str]:
+    """Returns the patterns that a typed one may stand for in one folder, following no symbolic link."""
+    path = Path(os.path.normpath((cwd or Path()) / os.path.expanduser(pattern)))
+    rests = (rest for top in spellings if path.is_absolute() for rest in _remainders(path.parts, top.parts))
+    inner = {"/".join(to_manifest_names(rest)) for rest in rests if rest}
+    inner.discard(pattern.removeprefix("./").rstrip("/"))
+    return [pattern, *(ROOT_ANCHORED_PATTERN_PREFIX + rest for rest in sorted(inner))]
+
+
 def _interpretations(roots: Sequence[Path], pattern: str, cwd: Path | None) -> dict[Path, list[str]]:
     """Returns the exclusion patterns that one typed pattern stands for, by shared path."""
     inner = {root: rests for root in roots if (rests := _relative_to(root, pattern, cwd))}

@@ -1,0 +1,97 @@
+"""Withdraws the files that a request excludes before any of the request's disks is read.
+
+A request with several paths is reviewed as a whole, so one disk that hangs would keep a file on another disk
+served. The library's own records say which files each path gave out, which is enough to stop their links.
+The review comes afterwards, and withdraws whatever can be found only by reading the disks.
+"""
+
+import os
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lanternfish.library.choices import LibrarySnapshot, hashed_record_key
+from lanternfish.library.contents import content_of_hashed, size_of, split_ids
+from lanternfish.library.library import Library
+from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
+from lanternfish.library.validation import errors_as_refusals
+from lanternfish.library.withdrawals import files_given_out_below
+from lanternfish.store import FileSelectionRules
+from lanternfish.store.exclusions import interpret_without_reading
+
+
+def withdraw_before_reading(
+    library: Library, requests: Sequence[ShareRequest | PublishCatalogueRequest], cwd: Path | None = None
+) -> list[str]:
+    """Commits each new exclusion that matches a file which was given out, and returns those files' names.
+
+    This blocks, but only on the home's disk.
+    """
+    with errors_as_refusals():
+        choices = library.database.read_snapshot()
+        stated = [entry for request in requests for entry in _stated_patterns(choices, request, cwd)]
+        added: dict[str, list[str]] = {}
+        hits = set()
+        for root, patterns in stated:
+            new = [one for one in patterns if one not in choices.own_exclusion_patterns(root)]
+            given_out = [*files_given_out_below(library, choices, root)] if new else []
+            for pattern in new:
+                rules = FileSelectionRules(exclude=(pattern,))
+                if matched := {one for one in given_out if one.parts and rules.excludes(one.parts)}:
+                    added.setdefault(root, []).append(pattern)
+                    hits |= matched
+        if not added:
+            return []
+        with library.database.transaction() as draft:
+            library.add_exclusions(
+                draft, {root: FileSelectionRules(exclude=tuple(new)) for root, new in added.items()}
+            )
+            for root, new in added.items():
+                path = draft.paths[key := hashed_record_key(root)]
+                draft.paths[key] = replace(path, unreviewed=tuple(dict.fromkeys((*path.unreviewed, *new))))
+            staying = {content for root, _ in stated for content in _contents_staying(library, draft, root)}
+            for hit in hits:
+                if size_of(hit.content) and hit.content not in staying:
+                    path = draft.paths[key := hashed_record_key(hit.holder)]
+                    withdrawn = b"".join(sorted({*split_ids(path.withdrawn), hit.content}))
+                    draft.paths[key] = replace(path, withdrawn=withdrawn)
+        return sorted({"/".join(hit.parts) for hit in hits})
+
+
+def _stated_patterns(
+    choices: LibrarySnapshot, request: ShareRequest | PublishCatalogueRequest, cwd: Path | None
+) -> Iterator[tuple[str, list[str]]]:
+    """Yields the real path of each of a request's paths, as far as the records know it, with its patterns."""
+    listings = choices.published_edition.listings if choices.published_edition else ()
+    roots = {path: root for one in choices.transfers.values() for path, root in one.roots.items()}
+    roots |= {one.path: one.root for one in listings}
+    if isinstance(request, ShareRequest):
+        paths, own = [request.path], {}
+    else:
+        kept = [
+            one.path for one in listings if request.keep or os.path.dirname(one.path) in request.subfolders
+        ]
+        paths = [path for path in (*kept, *request.paths) if path not in request.without]
+        own = {path: rules.exclude or () for path, rules in request.choices.items()}
+    for path in dict.fromkeys(paths):
+        root, patterns = (
+            roots.get(path, path),
+            [*filter(None, (*(request.exclude or ()), *own.get(path, ())))],
+        )
+        record = choices.paths.get(hashed_record_key(root))
+        if not (record and record.rules) or record.doubted:
+            continue  # Nothing is served from it.
+        if not request.exclude_as_is:
+            spellings = [Path(path), Path(root)]
+            patterns = [one for typed in patterns for one in interpret_without_reading(spellings, typed, cwd)]
+        yield root, patterns
+
+
+def _contents_staying(library: Library, draft: LibrarySnapshot, root: str) -> Iterator[bytes]:
+    """Yields the content that a path's latest link has under names which are not excluded."""
+    rules = draft.effective_rules(root, FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))))
+    for issued in draft.issued_links_of_path(root)[:1]:
+        for name, file in library.file_hashes_of_link(issued.document).items():
+            if not (name and rules.excludes(tuple(name.split("/")))):
+                yield content_of_hashed(file)
