@@ -7,8 +7,9 @@ import pytest
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home, Refused
-from tests.client.test_reconciling import settle, voices  # noqa: F401
+from tests.client.test_reconciling import INVALID_BAG, settle, voices  # noqa: F401
 from tests.library.rig import change_kind, offer
+from tests.store.rig import put
 
 # ruff: noqa: F811
 
@@ -44,7 +45,7 @@ def test_a_hidden_link_of_an_earlier_release_is_not_served_by_a_waiting_public_r
     owner.sim.run(1)
     owner.kill()
     Library(Home(owner.home), for_daemon=True).add_transfers(ShareRequest(voices, public=True))
-    as_an_earlier_release_left_it(owner.home)
+    (owner.home / "seeds-hidden").touch()  # That release let a hidden command pass the waiting request.
     offer(Path(voices), owner.home)
     as_an_earlier_release_left_it(owner.home)
     owner.start()
@@ -61,3 +62,13 @@ def test_an_earlier_releases_public_daemon_goes_on_although_its_home_was_once_hi
     as_an_earlier_release_left_it(owner.home)
     owner.start()
     assert settle(owner) == {"names.csv", "notes"}
+
+
+@pytest.mark.parametrize("public", [False, True])
+def test_a_first_share_that_failed_keeps_out_the_other_kind_only_until_it_is_removed(owner, voices, public):
+    with pytest.raises(Refused, match="not a valid bag"):
+        owner.do("share", path=str(put(owner.folder / "bag", INVALID_BAG)), public=public)
+    with pytest.raises(Refused, match="lanternfish remove") as refusal:
+        owner.call("share", path=voices, public=not public)
+    owner.call("remove", id=str(refusal.value).rstrip(".").split()[-1])
+    owner.do("share", path=voices, public=not public)

@@ -181,9 +181,6 @@ def test_a_flag_of_the_wrong_type_does_not_damage_the_library(folder, home):
     assert sharing.offer(folder, home, True).shared_path and not list(home.glob("*damaged*"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Refused, reason="a request decides the home's kind once it is accepted"
-)
 def test_a_public_request_that_issued_no_link_leaves_the_home_free_to_be_hidden(folder, home):
     with pytest.raises(msgspec.ValidationError):
         sharing.offer(folder, home, 1)

@@ -273,15 +273,19 @@ class Client:
             with contextlib.suppress(OSError, Refused):
                 await self.host.await_blocking_job("library", self.library.save_resume_data)
 
-    async def lock_seeding_roles(self, *roles: SeedingRole) -> contextlib.ExitStack:
+    async def lock_seeding_roles(
+        self, *roles: SeedingRole, tentatively: bool = False
+    ) -> contextlib.ExitStack:
         """Locks roles, such as hidden seeding, in the home folder until the returned context exits.
 
-        Use it as `with await client.claim(...):`.
+        Use it as `with await client.lock_seeding_roles(...):`. See `SeedingRoleLocks.acquire`.
         """
         stack = contextlib.ExitStack()
         if roles:
             release = await self.host.await_blocking_job(
-                "roles", partial(self.library.roles.acquire, *roles), lambda undo: undo()
+                "roles",
+                partial(self.library.roles.acquire, *roles, tentatively=tentatively),
+                lambda undo: undo(),
             )
             stack.callback(self.host.run, "roles", release, no_op_callback, no_op_callback)
         return stack

@@ -180,9 +180,6 @@ class Library:
                 ids = [self._add(draft, *pair) for pair in zip(validated, staged, strict=True)]
                 if review:
                     review.record_approval(self, draft, ids)
-            # The request is committed, so it must not fail here. Its task claims the roles again to seed.
-            with contextlib.suppress(OSError, Refused):
-                stack.callback(self.roles.acquire(*roles))
             return ids
 
     def exclude_files(self, request: ExcludeFiles) -> None:

@@ -35,6 +35,7 @@ from lanternfish.library.requests import (
     MirrorCatalogueRequest,
     ShareRequest,
     exclusion_rules_for_path,
+    seeder_visibility_of,
 )
 from lanternfish.library.review import require_files_unchanged_since_review
 from lanternfish.library.validation import refuse_if_excluded_by_parent
@@ -219,6 +220,10 @@ def request_completion_transaction(
         withdrawals.release(draft, released if readings else ())
         draft.transfers[id] = replace(latest, answered=latest.round, approvals={}, released=b"", supersedes=0)
         yield draft
+    if readings:
+        # The link is committed, so this must not fail. Its seed records the kind too, before it serves.
+        with contextlib.suppress(OSError, Refused):
+            library.roles.acquire(*filter(None, [seeder_visibility_of(transfer.request)]))()
 
 
 def commit_share(library: Library, id: str, transfer: Transfer, reading: ScannedPath) -> None:

@@ -1,9 +1,10 @@
 """Stops the commands in one home from taking conflicting roles.
 
 Only one command may publish a home's catalogue. A home seeds either publicly or hidden, because a public link
-gives away the address behind every hidden link that the home serves or once served. The first request to seed
-decides which, and leaves an empty file, `seeds-public` or `seeds-hidden`. Its name survives damage to the
-database, and needs no room on a full disk.
+gives away the address behind every hidden link that the home serves or once served. The first link to be
+issued or seeded decides which, and leaves an empty file, `seeds-public` or `seeds-hidden`. Its name survives
+damage to the database, and needs no room on a full disk. Until then, a request keeps out the other kind only
+for as long as it lasts.
 """
 
 import contextlib
@@ -63,7 +64,7 @@ class SeedingRoleLocks:
     def acquire(self, *roles: SeedingRole, tentatively: bool = False) -> Callable[[], None]:
         """Claims the roles, and returns a function that releases them.
 
-        A request that may yet be refused claims them `tentatively`, so that it decides no home's kind.
+        A request that may yet fail claims them `tentatively`, so that it decides no home's kind.
         Raises Refused if another command holds a conflicting role, or the home is of the other kind.
         """
         with contextlib.ExitStack() as claims:
@@ -119,11 +120,17 @@ class SeedingRoleLocks:
         """Records the home's kind if it has none yet, and raises Refused unless it is the wanted one."""
         other = "hidden" if wanted == "public" else "public"
         files = {kind: self._home.path / f"seeds-{kind}" for kind in (wanted, other)}
-        if not any(file.exists() for file in files.values()) and (
-            kind := _visibility_so_far(self._read_choices()) or (None if tentatively else wanted)
-        ):
-            system.ensure_owner_only_file(files[kind])
-            system.fsync_path(self._home.path.resolve())
+        if not any(file.exists() for file in files.values()):
+            kind = _visibility_so_far(choices := self._read_choices())
+            for id, transfer in choices.transfers.items() if kind is None else ():
+                if seeder_visibility_of(transfer.request) == other:
+                    raise Refused(
+                        f"{MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other)}. Nothing has been served yet, so"
+                        f" you may instead cancel the {other} request, with: lanternfish remove {id}"
+                    )
+            if kind := kind or (None if tentatively else wanted):
+                system.ensure_owner_only_file(files[kind])
+                system.fsync_path(self._home.path.resolve())
         if files[other].exists():
             raise Refused(
                 f"{MIXED_PUBLIC_AND_HIDDEN_MESSAGE.format(other)}. If it does no harm that this home's"

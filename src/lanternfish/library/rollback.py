@@ -50,7 +50,7 @@ class _Restrictions(StoredRecord, frozen=True):
     ended_links: tuple[str, ...] = ()
 
 
-class _Record(StoredRecord, frozen=True):
+class _Record(msgspec.Struct, frozen=True):
     """The content of the file beside the home."""
 
     inode: int = 0  # The file's own inode number, which a copy of the file does not have.

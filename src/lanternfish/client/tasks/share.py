@@ -228,7 +228,7 @@ class ShareTask(SeedingTask):
 
     async def run(self) -> None:
         with (
-            await self.client.lock_seeding_roles(*seeding_roles_of(self.transfer.request)),
+            await self.client.lock_seeding_roles(*seeding_roles_of(self.transfer.request), tentatively=True),
             self._watching_seeds(),
         ):
             await self._prepare()
