@@ -11,10 +11,10 @@ import pytest
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LOCAL_DISK, FileSelectionRules
+from lanternfish.store import LOCAL_DISK, FileSelectionRules, SharedPath
 from tests.client.test_reconciling import INVALID_BAG, confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import files_in_question, offer
-from tests.store.rig import link, put
+from tests.store.rig import link, put, rot
 
 # ruff: noqa: F811
 
@@ -170,9 +170,47 @@ def test_a_home_whose_stopped_daemon_has_a_public_request_shares_nothing_as_hidd
         offer(folder, home)
 
 
-@pytest.mark.xfail(strict=True, reason="It cannot be told from rot, after which the old link must be kept.")
 def test_a_file_that_was_overwritten_keeping_its_size_and_date_is_asked_about(owner, maps):
     owner.do("share", path=maps)
     shutil.copystat(sheet := Path(maps, "sheet"), redacted := put(owner.folder, {"new": b"XXXXX"}) / "new")
     shutil.copy2(redacted, sheet)
     question(owner, "share", path=maps)
+
+
+def overwrite_keeping_the_date(path):
+    before = LOCAL_DISK.inode_and_ctime(path)
+    rot(path)
+    while LOCAL_DISK.inode_and_ctime(path) == before:
+        path.chmod(path.stat().st_mode)  # File timestamps are coarse.
+
+
+@pytest.mark.parametrize("shared", ["folder", "file", "removed folder"])
+def test_an_overwritten_file_gets_a_new_link_once_it_is_confirmed(owner, maps, shared):
+    path = f"{maps}/sheet" if shared == "file" else maps
+    before = owner.do("share", path=path)
+    if shared == "removed folder":
+        owner.call("remove", id=before["id"])
+    overwrite_keeping_the_date(Path(maps, "sheet"))
+    assert "bad copy" in question(owner, "share", path=path, all_new_files=True)[0]
+    assert confirm(owner, "share", path=path)["link"] == str(SharedPath.open(Path(path)).manifest.uri)
+    owner.do("share", path=path)
+
+
+def test_a_file_whose_permissions_changed_is_not_asked_about(owner, maps):
+    before = owner.do("share", path=maps)["link"]
+    Path(maps, "sheet").chmod(0o600)
+    assert owner.do("share", path=maps)["link"] == before
+
+
+@pytest.mark.parametrize(
+    "at_terminal",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="A service must go on after rot.")),
+    ],
+)
+def test_a_command_without_a_daemon_asks_about_an_overwritten_file(tmp_path, at_terminal):
+    offer(folder := put(tmp_path / "maps", {"sheet": b"sheet"}), home := tmp_path / "home")
+    overwrite_keeping_the_date(folder / "sheet")
+    with pytest.raises(Refused, match="bad copy"):
+        Library(Home(home), at_terminal=at_terminal).add_transfers(ShareRequest(str(folder)))

@@ -1,6 +1,7 @@
 """Runs a command's request in the daemon if one is running, and otherwise in the command's own process."""
 
 import contextlib
+import sys
 import itertools
 import signal
 import time
@@ -160,7 +161,8 @@ def run_on_in_process_node(
         )
         stop(client.host.now)
 
-    network, library = common.require_network(), Library(common.home)
+    at_terminal = bool(sys.stdin and sys.stdin.isatty()) and not common.json
+    network, library = common.require_network(), Library(common.home, at_terminal=at_terminal)
     # Store the requests first, so that an invalid one is refused before the node sends any packet.
     ids = library.add_transfers(*requests)
     with NodeProcess(common, command) as process:

@@ -37,7 +37,7 @@ from lanternfish.library.requests import (
     exclusion_rules_for_path,
     seeder_visibility_of,
 )
-from lanternfish.library.review import require_files_unchanged_since_review
+from lanternfish.library.review import find_approved_overwrites, require_files_unchanged_since_review
 from lanternfish.library.validation import refuse_if_excluded_by_parent
 from lanternfish.manifest import Manifest, shown
 from lanternfish.manifest.names import file_name_collision_key
@@ -56,6 +56,7 @@ from lanternfish.store.hashes import (
     HashesByPath,
     hash_cache_path,
     load_cached_hashes,
+    outdate_cached_hashes,
     read_checksummed_cache,
     write_checksummed_cache,
 )
@@ -103,7 +104,15 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     excluded = frozenset(link for link, one in earlier.items() if _excluded_from(one.manifest, rules))
     if str(LOCAL_DISK.resolve(Path(path))) != root:
         raise StoreError(f"{shown(path)} no longer leads to {shown(root)}; share it again")
-    shared_path = open_shared_path_validating_bag(Path(path), library.home.ensure_folder("hashes"), rules)
+    cache = library.home.ensure_folder("hashes")
+    shared_path = open_shared_path_validating_bag(Path(path), cache, rules)
+    if overwritten := find_approved_overwrites(shared_path, transfer.approvals.get(root, b"")):
+        outdate_cached_hashes(LOCAL_DISK, cache, Path(root), overwritten)
+        shared_path = open_shared_path_validating_bag(Path(path), cache, rules)
+        if any("/".join(parts) in overwritten for parts in shared_path.corrupted):
+            raise Refused(
+                f"Cannot record the new content of {shown(path)}. See that the home's disk has room"
+            )
     if root in transfer.approvals:
         require_files_unchanged_since_review(Path(root), shared_path.file_hashes(), transfer.approvals[root])
     else:

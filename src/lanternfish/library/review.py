@@ -11,6 +11,7 @@ nothing can tell reliably that a new file is not a private one under another nam
 a list of the new files, and the owner confirms by repeating it with a code, which is a hash of that list.
 """
 
+import contextlib
 import hashlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -39,7 +40,7 @@ from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.library.validation import refuse_if_excluded_by_parent
 from lanternfish.manifest import shown
 from lanternfish.runtime.errors import Refused, describe_os_error
-from lanternfish.store import LOCAL_DISK, FileSelectionRules, StoreError, join_manifest_path
+from lanternfish.store import LOCAL_DISK, FileSelectionRules, SharedPath, StoreError, join_manifest_path
 from lanternfish.store.disk import FileStat
 from lanternfish.store.hashes import HashedFile, HashesByPath, is_unmodified_since_hashing, load_cached_hashes
 from lanternfish.store.selection import FileSelection, join_truncated, select_files_to_share
@@ -48,6 +49,7 @@ FILE_METADATA_HASH_BYTES = 8
 CONFIRMATION_CODE_CHARACTERS = 6
 MAX_NAMES_SHOWN = 3
 
+_OVERWRITTEN = b"overwritten with "  # Marks the stamp of a file whose cached hashes are to be replaced.
 _WAS_EXCLUDED = "which you had excluded"
 _WAS_WITHDRAWN = "the same as a file that you have withdrawn"
 _WAS_REPLACED = "replaced by other content of the same size and date, which may be a bad copy"
@@ -165,9 +167,8 @@ def review_files_to_share(
     newer = lineage.find_newer_edition(library, before)
     doubted = {*filter(before.may_lack_exclusions, selections)}
     is_strict = before.has_excluded or library.database.were_exclusions_lost or bool(newer or doubted)
-    # A command without a daemon may be a service that is starting again, with nobody there to answer.
     copied = {path.root for path in before.paths.values() if path.copy_hold}
-    is_strict = is_strict or bool(copied and library.database.for_daemon)
+    is_strict = is_strict or bool(copied and library.can_ask)
     # A file that is excluded after it has gone may be back under another name.
     is_strict = is_strict or any(
         withdrawals.excludes_only_what_has_gone(library, before, draft, root) for root in selections
@@ -222,6 +223,7 @@ class _Comparer:
         self, library: Library, draft: LibrarySnapshot, withdrawn: frozenset[ContentId], warning: str
     ) -> None:
         self._warning = warning
+        self._can_ask = library.can_ask
         self._cache = library.home.path / "hashes"
         self._draft = draft
         self._withdrawn = withdrawn
@@ -234,6 +236,7 @@ class _Comparer:
             root, FileSelectionRules(exclude=tuple(draft.own_exclusion_patterns(root))), id
         )
         familiar = cache(lambda: {*map(content_of_hashed, previous.values())})
+        once_hashed = cache(lambda: {*map(content_of_hashed, cached.values())})
         stamps, new_files, released = [], [], []
         for parts, stat in sorted(selection.files.items()):
             name, path = "/".join(parts), join_manifest_path(Path(root), *parts)
@@ -241,8 +244,12 @@ class _Comparer:
             old = old if old and old.size == stat.size else None
             content: ContentId | None = None
             remark: str | None
-            if old or stat.size in self._withdrawn_sizes:
-                content = _content(path, stat, cached.get(name) or old)
+            known = cached.get(name) or old
+            if overwritten := known and self._can_ask and _content_if_overwritten(path, stat, known):
+                content = overwritten
+                stamps.append(_stamp(name, stat.size, stat.modified, _OVERWRITTEN + content))
+            elif old or stat.size in self._withdrawn_sizes:
+                content = _content(path, stat, known)
             if content and content in self._withdrawn:
                 released.append(content)
             if old_rules.barred_by or old_rules.excludes(parts):
@@ -252,9 +259,9 @@ class _Comparer:
             elif old and content == content_of_hashed(old):
                 stamps.append(_stamp(name, stat.size, stat.modified, content))
                 continue
-            elif old and old.modified == stat.modified:
+            elif overwritten or (old and old.modified == stat.modified):
                 # Files that have merely swapped names are not bad copies.
-                remark = None if content in familiar() else _WAS_REPLACED
+                remark = None if content in (familiar() if old else once_hashed()) else _WAS_REPLACED
             else:
                 remark = None
             stamps.append(_stamp(name, stat.size, stat.modified))
@@ -272,12 +279,42 @@ def _content(path: Path, stat: FileStat, known: HashedFile | None) -> ContentId 
     return read_content(path, stat)
 
 
-def require_files_unchanged_since_review(root: Path, hashes: HashesByPath, approval: bytes) -> None:
-    """Raises Refused if a path has files that were added or changed after the request was reviewed."""
-    approved = {
+def _content_if_overwritten(path: Path, stat: FileStat, known: HashedFile) -> ContentId | None:
+    """Returns the new content of a file that something has written to, while keeping its size and date.
+
+    Rot leaves a file's change time alone, so a file whose change time is as it was is not read.
+    """
+    with contextlib.suppress(OSError):
+        if (
+            is_unmodified_since_hashing(LOCAL_DISK, path, known)
+            and (known.identity is None or known.identity[1] != LOCAL_DISK.inode_and_ctime(path)[1])
+            and (content := read_content(path, stat)) != content_of_hashed(known)
+        ):
+            return content
+    return None
+
+
+def find_approved_overwrites(shared_path: SharedPath, approval: bytes) -> list[str]:
+    """Returns the files that hashing took for damaged, but whose new content their owner has confirmed."""
+    approved, found = _split_stamps(approval), []
+    for parts in shared_path.corrupted:
+        name, stat = "/".join(parts), LOCAL_DISK.stat(path := join_manifest_path(shared_path.path, *parts))
+        content = stat and read_content(path, stat)
+        if stat and content and _stamp(name, stat.size, stat.modified, _OVERWRITTEN + content) in approved:
+            found.append(name)
+    return found
+
+
+def _split_stamps(approval: bytes) -> set[bytes]:
+    return {
         approval[at : at + FILE_METADATA_HASH_BYTES]
         for at in range(0, len(approval), FILE_METADATA_HASH_BYTES)
     }
+
+
+def require_files_unchanged_since_review(root: Path, hashes: HashesByPath, approval: bytes) -> None:
+    """Raises Refused if a path has files that were added or changed after the request was reviewed."""
+    approved = _split_stamps(approval)
     late = [
         name
         for name, one in hashes.items()

@@ -2,7 +2,7 @@
 
 import contextlib
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -98,6 +98,13 @@ def refresh_cached_mtimes(disk: Disk, root: Path, cache: Path) -> None:
         write_checksummed_cache(
             disk, hash_cache_path(cache, root, ".files"), load_cached_hashes(disk, cache, root) | refreshed
         )
+
+
+def outdate_cached_hashes(disk: Disk, cache: Path, root: Path, names: Collection[str]) -> None:
+    """Makes these files count as edited, whatever their dates, so that they get new hashes."""
+    known = load_cached_hashes(disk, cache, root)
+    known |= {name: known[name]._replace(modified=known[name].modified - 1) for name in known.keys() & names}
+    write_checksummed_cache(disk, hash_cache_path(cache, root, ".files"), known)
 
 
 def is_unmodified_since_hashing(disk: Disk, path: Path, old: HashedFile) -> bool:
