@@ -214,3 +214,14 @@ def test_a_command_without_a_daemon_asks_about_an_overwritten_file(tmp_path, at_
     overwrite_keeping_the_date(folder / "sheet")
     with pytest.raises(Refused, match="bad copy"):
         Library(Home(home), at_terminal=at_terminal).add_transfers(ShareRequest(str(folder)))
+
+
+@pytest.mark.parametrize("consent", ["confirmed", "waived"])
+def test_consent_to_share_a_file_is_no_consent_to_list_it_in_a_first_edition(owner, voices, consent):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    put(Path(voices), {"for a friend": b"not for everybody"})
+    if consent == "confirmed":
+        confirm(owner, "share", path=voices)
+    else:
+        owner.do("share", path=voices, all_new_files=True)
+    assert "voices/for a friend" in asked_about(owner, "publish", paths=[voices], title="Harbour")

@@ -146,6 +146,8 @@ class SharedPathRecord(StoredRecord, frozen=True):
     typed: CollectionDescription | None = None
     # The exclusions that were committed ahead of their request's review. See `first_withdrawal.py`.
     unreviewed: tuple[str, ...] = ()
+    # Whether a link of this path has files that went out only on a confirmation, or with the waiver.
+    needed_consent: bool = False
     revision: int = 0  # Counts the changes to what this path keeps private. See `rollback.py`.
     # Set if the home was found to be a copy of unknown age. The path's links are not served until a request
     # that was accepted after that has issued one.

@@ -105,6 +105,7 @@ class SharingReview(NamedTuple):
     withdrawn: dict[str, set[ContentId]]  # The content that the requests' exclusions withdraw, by real path.
     has_excluded: bool  # Whether the home has excluded anything, counting these requests.
     supersedes: int = 0  # The version of the newer edition that the question warns of, if any.
+    is_strict: bool = False  # Whether every new file needs a confirmation or the waiver.
 
     def record_exclusions(self, library: Library, draft: LibrarySnapshot) -> None:
         """Records what the requests withdraw. Call this inside a transaction, once their rules are in it."""
@@ -134,9 +135,11 @@ class SharingReview(NamedTuple):
             )
             for key in map(hashed_record_key, found) if isinstance(request, ShareRequest) else ():
                 draft.paths[key] = replace(draft.paths[key], shared_despite=self.supersedes)
-            for key in map(hashed_record_key, found):
-                if draft.paths[key].copy_hold:
-                    draft.paths[key] = replace(draft.paths[key], copy_hold="accepted")
+            for root, one in found.items():
+                if (path := draft.paths[key := hashed_record_key(root)]).copy_hold:
+                    draft.paths[key] = replace(path, copy_hold="accepted")
+                if self.is_strict and one.new_files:
+                    draft.paths[key] = replace(draft.paths[key], needed_consent=True)
             for root, one in found.items() if self.has_excluded and not request.all_new_files else ():
                 key = hashed_record_key(root)
                 draft.paths[key] = replace(draft.paths[key], agreed=one.digest)
@@ -185,15 +188,19 @@ def review_files_to_share(
     for root, selected in selections.items():
         request = draft.transfers[transfers[root]].request
         assert isinstance(request, ShareRequest | PublishCatalogueRequest)
-        # A first edition has no link that was last listed, so it is compared with the shares.
-        if isinstance(request, ShareRequest) or not (before.published_edition or newer):
+        # Before the first edition, no link was last listed. A share stands in for it only if its files needed
+        # no consent, and so could have been published unasked, since consent to share is none to publish.
+        record = before.paths.get(hashed_record_key(root), SharedPathRecord())
+        if isinstance(request, ShareRequest) or not (
+            before.published_edition or newer or record.needed_consent
+        ):
             document = next((one.document for one in before.issued_links_of_path(root)), None)
         else:
             document = before.document_of_listing(listings[root]) if root in listings and not newer else None
         is_trusted = root not in doubted and root not in copied
         previous = library.file_hashes_of_link(document) if document and is_trusted else {}
         comparisons[root] = found = comparer.compare(transfers[root], root, selected.selection, previous)
-        if found.digest != before.paths.get(hashed_record_key(root), SharedPathRecord()).agreed:
+        if found.digest != record.agreed:
             unconfirmed += [
                 file
                 for file in found.new_files
@@ -202,7 +209,7 @@ def review_files_to_share(
             ]
     question = _question(warning, unconfirmed) if unconfirmed else None
     supersedes = newer.version if newer else before.outdating_version
-    return SharingReview(selections, question, comparisons, withdrawn, has_excluded, supersedes)
+    return SharingReview(selections, question, comparisons, withdrawn, has_excluded, supersedes, is_strict)
 
 
 def _listings_by_root(
