@@ -2,13 +2,16 @@
 
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.client.tasks import publish
 from lanternfish.library.keys import WORKING_KEY_FILE, rotate_working_key
 from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.rendezvous.client import DescriptorLookup
 from lanternfish.runtime import Refused
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
 from tests.store.rig import put
@@ -209,3 +212,23 @@ def test_a_share_that_a_newer_edition_put_in_doubt_stays_in_doubt(owner, voices,
     assert "names.csv" in question(owner, "share", path=voices)[0]
     confirm(owner, "share", path=voices, exclude=["*.csv"])
     assert settle(owner) - {"sheet"} == {"tape", "notes"}
+
+
+@pytest.mark.parametrize("silent", ["the catalogue's ring relays", "every ring relay"])
+def test_collections_wait_for_a_silent_ring_only_while_the_network_may_be_away(
+    owner, voices, monkeypatch, silent
+):
+    own = CatalogueUri.parse(owner.do("publish", paths=[voices], title="Harbour")["link"])
+    real = publish.look_up_catalogue_pointer
+
+    def look_up(user, uri, *rest):
+        if uri == own or silent == "every ring relay":
+            return Mock(DescriptorLookup, answered=False)
+        return real(user, uri, *rest)
+
+    monkeypatch.setattr(publish, "look_up_catalogue_pointer", look_up)
+    owner.start()
+    owner.sim.run(80)
+    assert not served(owner)
+    owner.sim.run(100)
+    assert bool(served(owner)) == (silent != "every ring relay")

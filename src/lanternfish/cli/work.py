@@ -1,9 +1,9 @@
 """Runs a command's request in the daemon if one is running, and otherwise in the command's own process."""
 
 import contextlib
-import sys
 import itertools
 import signal
+import sys
 import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Any

@@ -18,8 +18,9 @@ from lanternfish.client.tasks.announcing import (
     look_up_catalogue_pointer,
 )
 from lanternfish.client.tasks.share import SeedingTask
+from lanternfish.crypto import KEY_SIZE
 from lanternfish.directory import Side
-from lanternfish.host import TaskGroup
+from lanternfish.host import TaskGroup, no_op_callback
 from lanternfish.library import editions, keys, lineage, links, requests
 from lanternfish.library.choices import PublishedEdition, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
@@ -34,6 +35,8 @@ if TYPE_CHECKING:
 
 PUBLISH_POLL_INTERVAL_S = 0.25
 MAX_UNLISTED_NAMES_SHOWN = 20
+# After a start, the collections wait at least three times this long for ring relays that do not answer.
+SILENT_RING_PATIENCE_S = 40
 
 
 class PublishTask(SeedingTask):
@@ -56,7 +59,9 @@ class PublishTask(SeedingTask):
             while self.transfer.has_pending_request and self._is_superseded:
                 await self._record_refusal("another edition was signed before it could be carried out")
             if self._edition and not client.seeds.has_looked_up_edition:
+                group.spawn("patience", self._release_seeds_if_only_own_ring_is_silent())
                 await self._look_for_newer_edition(CatalogueUri.parse(self._edition.link))
+                group.cancel("patience")
             # Keep announcing the previous edition, because hashing the files for the next one may take hours.
             if self.transfer.has_pending_request and self._edition:
                 group.spawn("announcing", self._announce_previous_edition(self._edition))
@@ -85,6 +90,24 @@ class PublishTask(SeedingTask):
         if newest and not (edition and edition.pointer == newest.encode()):
             await self._remember_pointer(newest)
         self._has_looked_up = True
+        self.client.seeds.note_edition_lookup()
+
+    async def _release_seeds_if_only_own_ring_is_silent(self) -> None:
+        """Serves the collections without an answer, once other ring relays have shown that the network works.
+
+        The catalogue's own ring relays gain nothing by this, since they could as well deny a newer edition.
+        The lookup goes on, and a late answer still stops the links.
+        """
+        host = self.host
+        while True:
+            await host.sleep(SILENT_RING_PATIENCE_S)
+            elsewhere = CatalogueUri(host.random.randbytes(KEY_SIZE))
+            lookup = look_up_catalogue_pointer(self.client.user_node, elsewhere, Side.SEED, no_op_callback)
+            with close_on_exit(host, lookup):
+                await host.sleep(SILENT_RING_PATIENCE_S)
+                if lookup.answered:
+                    break
+        await host.sleep(SILENT_RING_PATIENCE_S)  # The network may have returned only a moment ago.
         self.client.seeds.note_edition_lookup()
 
     async def _remember_pointer(self, pointer: SignedEditionPointer) -> None:
