@@ -225,3 +225,10 @@ def test_consent_to_share_a_file_is_no_consent_to_list_it_in_a_first_edition(own
     else:
         owner.do("share", path=voices, all_new_files=True)
     assert "voices/for a friend" in asked_about(owner, "publish", paths=[voices], title="Harbour")
+
+
+def test_the_waiver_accepts_no_bad_copy_of_a_file_whose_exclusion_is_lifted(owner, voices):
+    owner.do("share", path=voices)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    overwrite_keeping_the_date(Path(voices, "interviews/names.csv"))
+    assert "bad copy" in question(owner, "share", path=voices, exclude=[""], all_new_files=True)[0]

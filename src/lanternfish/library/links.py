@@ -109,7 +109,7 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
     if overwritten := find_approved_overwrites(shared_path, transfer.approvals.get(root, b"")):
         outdate_cached_hashes(LOCAL_DISK, cache, Path(root), overwritten)
         shared_path = open_shared_path_validating_bag(Path(path), cache, rules)
-        if any("/".join(parts) in overwritten for parts in shared_path.corrupted):
+        if find_approved_overwrites(shared_path, transfer.approvals[root]):
             raise Refused(
                 f"Cannot record the new content of {shown(path)}. See that the home's disk has room"
             )

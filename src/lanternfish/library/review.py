@@ -53,6 +53,9 @@ _OVERWRITTEN = b"overwritten with "  # Marks the stamp of a file whose cached ha
 _WAS_EXCLUDED = "which you had excluded"
 _WAS_WITHDRAWN = "the same as a file that you have withdrawn"
 _WAS_REPLACED = "replaced by other content of the same size and date, which may be a bad copy"
+_WAS_EXCLUDED_AND_REPLACED = f"{_WAS_EXCLUDED}, and which was {_WAS_REPLACED}"
+# The waiver is for new files. It neither undoes a withdrawal nor accepts a bad copy.
+_NEVER_WAIVED = _WAS_WITHDRAWN, _WAS_REPLACED, _WAS_EXCLUDED_AND_REPLACED
 
 
 class FilesSelectedFromPath(NamedTuple):
@@ -204,8 +207,7 @@ def review_files_to_share(
             unconfirmed += [
                 file
                 for file in found.new_files
-                # The waiver is for new files. It neither undoes a withdrawal nor accepts a bad copy.
-                if file.remark in (_WAS_WITHDRAWN, _WAS_REPLACED) or (is_strict and not request.all_new_files)
+                if file.remark in _NEVER_WAIVED or (is_strict and not request.all_new_files)
             ]
     question = _question(warning, unconfirmed) if unconfirmed else None
     supersedes = newer.version if newer else before.outdating_version
@@ -260,7 +262,7 @@ class _Comparer:
             if content and content in self._withdrawn:
                 released.append(content)
             if old_rules.barred_by or old_rules.excludes(parts):
-                remark = _WAS_EXCLUDED
+                remark = _WAS_EXCLUDED_AND_REPLACED if overwritten else _WAS_EXCLUDED
             elif content in self._withdrawn:
                 remark = _WAS_WITHDRAWN
             elif old and content == content_of_hashed(old):
@@ -304,7 +306,7 @@ def _content_if_overwritten(path: Path, stat: FileStat, known: HashedFile) -> Co
 def find_approved_overwrites(shared_path: SharedPath, approval: bytes) -> list[str]:
     """Returns the files that hashing took for damaged, but whose new content their owner has confirmed."""
     approved, found = _split_stamps(approval), []
-    for parts in shared_path.corrupted:
+    for parts in (one if shared_path.manifest.is_folder else () for one in shared_path.corrupted):
         name, stat = "/".join(parts), LOCAL_DISK.stat(path := join_manifest_path(shared_path.path, *parts))
         content = stat and read_content(path, stat)
         if stat and content and _stamp(name, stat.size, stat.modified, _OVERWRITTEN + content) in approved:
