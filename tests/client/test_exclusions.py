@@ -447,6 +447,7 @@ def test_an_exclusion_that_is_forgotten_after_damage_is_asked_about(owner, voice
     owner.kill()
     with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
         database.execute("DELETE FROM paths")
+    next(owner.folder.glob(".lanternfish-*")).unlink()  # The exclusion would be recovered from this copy.
     owner.start()
     assert "names.csv" in question(owner, "share", path=voices, exclude=["notes"])[0]
 

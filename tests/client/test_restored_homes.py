@@ -70,6 +70,7 @@ def test_the_record_beside_the_home_names_nothing_and_binds_no_new_home(owner, v
 
 def on_a_new_computer(world, owner, *, with_record):
     computer = SimulatedDaemon(world, owner.folder.parent / "new computer")
+    world.sim.run(1)
     computer.kill()
     shutil.rmtree(computer.home)
     shutil.copytree(owner.home, computer.home, ignore=shutil.ignore_patterns("run"))
