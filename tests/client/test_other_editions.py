@@ -1,6 +1,8 @@
 """Publishers and mirrors whose homes do not know of the newest edition, or know of one that is not theirs."""
 
+import contextlib
 import shutil
+import sqlite3
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -232,3 +234,40 @@ def test_collections_wait_for_a_silent_ring_only_while_the_network_may_be_away(
     assert not served(owner)
     owner.sim.run(100)
     assert bool(served(owner)) == (silent != "every ring relay")
+
+
+@pytest.mark.parametrize("then", ["publish something else", "unsubscribe"])
+def test_a_request_that_was_pending_when_a_doubt_arose_gives_out_nothing(owner, voices, then):
+    published = owner.do("publish", paths=[voices], title="Harbour")
+    owner.machine.job_seconds = 1
+    id = owner.call("share", path=str(Path(voices).parent))["id"]
+    owner.call("pause", id=id)
+    owner.machine.job_seconds = 0.001
+    assert owner.client.choices.transfers[id].has_pending_request
+    backup = back_up(owner)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    roll_back(owner, backup)
+    assert not settle(owner)
+    if then == "unsubscribe":
+        owner.call("remove", id=published["id"])
+        owner.call("unsubscribe", link=published["link"])
+    else:
+        confirm(owner, "publish", paths=[str(put(owner.folder / "maps", {"sheet": b"sheet"}))])
+    owner.call("resume", id=id)
+    assert "names.csv" not in settle(owner)
+
+
+@pytest.mark.parametrize("table", ["catalogues", "editions"])
+def test_damage_to_the_record_of_editions_does_not_end_a_doubt(owner, voices, table):
+    owner.do("share", path=voices)
+    published = owner.do("publish", paths=[voices], title="Harbour")
+    backup = back_up(owner)
+    owner.do("publish", keep=True, exclude=["*.csv"])
+    roll_back(owner, backup)
+    assert not settle(owner)
+    owner.call("remove", id=published["id"])
+    owner.kill()
+    with contextlib.closing(sqlite3.connect(owner.home / "library.db")) as database, database:
+        database.execute(f"DELETE FROM {table}")
+    owner.start()
+    assert "names.csv" not in settle(owner)

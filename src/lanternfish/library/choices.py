@@ -32,7 +32,7 @@ from lanternfish.store import KEEP_STORED_RULES, FileSelectionRules, PartialCopy
 from lanternfish.store.selection import ROOT_ANCHORED_PATTERN_PREFIX, PathComponents
 
 SINGLE_ROW_KEY = "latest"  # The key under which single-row tables, such as the settings, store their row.
-COPIED_HOME_REASON = "this home has been moved, or restored from a backup that may lack later exclusions"
+COPIED_HOME_REASON = "this home has been moved, restored or damaged, and may lack later exclusions"
 
 # An outer folder, and one of its exclusion patterns that covers the whole of a path inside it.
 ParentFolderExclusion = tuple[str, str]
@@ -149,8 +149,8 @@ class SharedPathRecord(StoredRecord, frozen=True):
     # Whether a link of this path has files that went out only on a confirmation, or with the waiver.
     needed_consent: bool = False
     revision: int = 0  # Counts the changes to what this path keeps private. See `rollback.py`.
-    # Set if the home was found to be a copy of unknown age. The path's links are not served until a request
-    # that was accepted after that has issued one.
+    # Set if the home was found to be a copy that may lack this path's later exclusions. Its links are not
+    # served until a request that was accepted after that has issued one.
     copy_hold: Literal["found", "accepted"] | None = None
 
     def with_root_path(self, root: str) -> "SharedPathRecord":

@@ -28,7 +28,7 @@ import msgspec
 
 from lanternfish import system
 from lanternfish.library.choices import LibrarySnapshot
-from lanternfish.library.rollback import RollbackGuard, raise_revisions
+from lanternfish.library.rollback import RollbackGuard, hold_published_paths, raise_revisions
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.home import HOME_FORMAT_VERSION, Home
 
@@ -326,6 +326,9 @@ class Database:
             choices = replace(choices, **{table: getattr(self.choices, table) for table in DAEMON_TABLES})
         if not whole >= {"withheld", "paths"}:
             choices.mark_as_having_excluded()
+        edition = choices.published_edition
+        if (edition.link not in choices.catalogues) if edition else "editions" not in whole:
+            hold_published_paths(choices)
         if "paths" not in whole:
             for key, path in choices.paths.items():
                 choices.paths[key] = msgspec.structs.replace(path, doubted=True)

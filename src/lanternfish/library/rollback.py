@@ -167,6 +167,14 @@ def raise_revisions(before: LibrarySnapshot, draft: LibrarySnapshot) -> None:
                 draft.paths[key] = replace(path, revision=max(path.revision, old.revision) + 1)
 
 
+def hold_published_paths(choices: LibrarySnapshot) -> None:
+    """Holds the links that overlap a published path, after damage has lost the record of a newer edition."""
+    listed = {one.root for one in choices.paths.values() if any(link.listed for link in one.links)}
+    for key, path in [*choices.paths.items()]:
+        if path.root and not listed.isdisjoint([path.root, *choices.related_paths(path.root)]):
+            choices.paths[key] = replace(path, copy_hold="found")
+
+
 def _restrictions_of(path: SharedPathRecord) -> _Restrictions:
     held = {hashed_record_key(one.link) for one in path.links}
     ended = tuple(sorted({*path.past_links} - held))

@@ -130,9 +130,10 @@ def before_first_withdrawal(choices: LibrarySnapshot, transfers: Iterable[Transf
 def end_links_in_doubt(library: Library, draft: LibrarySnapshot, confirmed: Collection[str] = ()) -> None:
     """Ends the links that a newer edition puts in doubt. Call this before that edition is forgotten."""
     for key, path in [*draft.paths.items()]:
-        if path.root and path.links and path.root not in confirmed and draft.may_lack_exclusions(path.root):
+        if path.root and path.root not in confirmed and draft.may_lack_exclusions(path.root):
             path = path if path.given_out else with_files_given_out(library, path, {})
-            draft.paths[key] = replace(path, links=(), agreed=None)
+            # The hold stops a request that was approved before the doubt arose, and has yet to issue a link.
+            draft.paths[key] = replace(path, links=(), agreed=None, copy_hold="found")
             draft.mark_as_having_excluded()
 
 
