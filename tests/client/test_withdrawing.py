@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from PIL import Image
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.library.library import Library
@@ -204,3 +205,28 @@ def test_a_publication_withdraws_a_file_while_the_last_one_is_still_being_read(o
     with pytest.raises(Refused, match=r"no longer served.*not been signed yet"):
         owner.call("publish", keep=True, exclude=["*.csv"])
     assert owner.client.choices.own_exclusion_patterns(voices) == {"*.csv"}
+
+
+@pytest.mark.parametrize("folder", ["the copy", "above it"])
+def test_a_mirror_obeys_an_exclusion_from_its_own_copy(owner, reader, voices, folder):
+    maps = str(put(owner.folder / "maps", {"sheet": b"sheet"}))
+    catalogue = owner.do("publish", paths=[voices, maps], title="Harbour")["link"]
+    (reader.folder / "disk").mkdir()
+    link(reader.folder / "mirror", reader.folder / "disk")
+    reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))
+    [copy] = (reader.folder / "disk").rglob("voices") if folder == "the copy" else [reader.folder / "disk"]
+    reader.call("exclude", path=str(copy), exclude=["*.csv"])
+    assert "names.csv" not in served(reader) and settle(reader) == {"sheet"}
+    reader.start()
+    assert settle(reader) == {"sheet"}
+
+
+def test_a_homes_own_mirror_does_not_serve_an_edition_that_quotes_an_excluded_file(owner, reader, voices):
+    Image.new("RGB", (50, 50)).save(Path(voices, "cover.png"))
+    published = owner.do("publish", paths=[voices], title="Harbour")
+    reader.do("mirror", link=published["link"], to=str(reader.folder / "mirror"))
+    owner.call("remove", id=published["id"])
+    owner.do("mirror", link=published["link"], to=str(owner.folder / "mirror"))
+    owner.call("exclude", path=voices, exclude=["cover.png"])
+    owner.sim.run(20)
+    assert all(seeding.closed for seeding in owner.client.user_node._seedings.values())

@@ -28,7 +28,7 @@ from lanternfish.library.choices import LibrarySnapshot, Transfer
 from lanternfish.library.library import NO_SUCH_TRANSFER_MESSAGE, Library, new_transfer_id
 from lanternfish.library.roles import SeedingRole
 from lanternfish.library.validation import normalise_share_link, refusal_after_withdrawal
-from lanternfish.manifest import ShareUri
+from lanternfish.manifest import ShareUri, shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.swarm.download import disk_job_queue_name
@@ -512,6 +512,11 @@ class Client:
                 f"it would seed {name}, which you excluded. Remove this download, and get it without --seed"
             )
             return WaitingEvent("excluded", cause, None, task.link)
+        if isinstance(task.transfer.request, requests.MirrorCatalogueRequest):
+            edition, name = self.choices.published_edition, self.choices.excluded_file_in_edition
+            if name and edition and edition.link == task.link and not self.choices.outdating_version:
+                cause = f"your last edition quotes {shown(name)}, which you excluded. Publish it again"
+                return WaitingEvent("excluded", cause, None, task.link)
         if reason := self._suspension:
             retry_s = reason.retry_s and round(reason.retry_s - (now - self._suspended_at))
             return WaitingEvent(reason.stage, reason.cause, retry_s)

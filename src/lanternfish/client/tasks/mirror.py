@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any
 from weakref import WeakValueDictionary
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
-from lanternfish.archive.copies import MirrorFolder
+from lanternfish.archive.copies import MirrorFolder, mirrored_copy_folder
 from lanternfish.archive.editions import MirrorEditionDeduplicator
 from lanternfish.archive.mirror_policy import DownloadTimeSlice
 from lanternfish.archive.pointer import CatalogueUri, unix_time_of_version
@@ -39,7 +39,14 @@ from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_mount_point
-from lanternfish.store import Disk, DownloadDestination, StoreError, downloads_saved_in_folder
+from lanternfish.store import (
+    LOCAL_DISK,
+    Disk,
+    DownloadDestination,
+    StoreError,
+    downloads_saved_in_folder,
+    join_manifest_path,
+)
 from lanternfish.store.selection import join_truncated
 
 if TYPE_CHECKING:
@@ -300,6 +307,7 @@ class MirrorTask(TransferTask):
         self._outcome: MirrorUpToDate | None = None
         self._places: dict[ShareUri, Path] = {}  # The copies' paths when the summary was last refreshed.
         self._holdings: str | None = None
+        self._real_folder = Path(self.request.to)  # Exclusions are stored by real path.
         # The manifests that are in use, and those that were refused, so that the mirror can skip their links.
         self._manifests: WeakValueDictionary[str, Manifest] = WeakValueDictionary()
         self._refused: dict[str, Manifest] = {}
@@ -308,15 +316,18 @@ class MirrorTask(TransferTask):
     async def run(self) -> None:
         client, request, home = self.client, self.request, self.client.library.home
 
-        def make_folder() -> None:
+        def make_folder() -> Path:
             # If the folder's disk is missing, the mirror waits for the disk instead.
             if not missing_disk_message(home, folder):
                 folder.mkdir(parents=True, exist_ok=True)
                 remember_mount_point(home, folder)
+            return LOCAL_DISK.resolve(folder)
 
         folder, subscriptions = Path(request.to), SubscriptionTable(client.library.database)
         with await client.lock_seeding_roles(*seeding_roles_of(request)):
-            await self.host.await_blocking_job(MIRROR_JOB_QUEUE, make_folder)
+            real_folder = await self.host.await_blocking_job(MIRROR_JOB_QUEUE, make_folder)
+            if real_folder != self._real_folder:
+                self._real_folder, self._verdicts = real_folder, {}
             self._mirror = CatalogueMirror(
                 client.user_node,
                 self._uri,
@@ -420,7 +431,8 @@ class MirrorTask(TransferTask):
         if (manifest := self._manifests.get(link)) is None:
             return hashed_record_key(link) in choices.withdrawn_links
         if self._verdicts.get(link, [None])[0] != choices.exclusions_version:
-            is_private = choices.find_withdrawn_file(manifest, ()) is not None
+            copy = join_manifest_path(mirrored_copy_folder(manifest.uri, self._real_folder), manifest.name)
+            is_private = choices.find_withdrawn_file(manifest, [str(copy)]) is not None
             self._verdicts[link] = choices.exclusions_version, is_private
             self._refused.pop(link, None)
             self._refused |= {link: manifest} if is_private else {}
