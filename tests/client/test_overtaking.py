@@ -30,3 +30,14 @@ def test_a_follower_is_not_given_the_result_of_a_different_later_request(owner, 
     owner.do("share", path=voices, hidden=False)
     with pytest.raises(Refused, match="later request"):
         owner.stream("follow", id=first["id"], round=first["round"])
+
+
+def test_a_first_share_that_will_be_tried_again_is_not_reported_as_a_plain_failure(owner, voices):
+    owner.machine.job_seconds = 1
+    id = owner.call("share", path=voices)["id"]
+    away = Path(voices).rename(f"{voices} unplugged")
+    with pytest.raises(Refused, match=f"may yet be given out.*lanternfish remove {id}"):
+        owner.follow(id)
+    away.rename(voices)
+    owner.sim.run(200)
+    assert "tape" in served(owner)

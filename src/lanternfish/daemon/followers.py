@@ -8,6 +8,7 @@ from lanternfish.client.client import Client
 from lanternfish.client.events import Event, Progress, event_to_json
 from lanternfish.client.task import OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.publish import PublishTask
+from lanternfish.client.tasks.share import SeedingTask
 
 # The most events buffered for a client that is not reading. Beyond this, the oldest are dropped.
 MAX_BUFFERED_EVENTS = 1024
@@ -58,6 +59,11 @@ class EventStream:
                 return {"error": "A later `publish` has taken this one's place, so this list was not signed."}
             return {
                 "error": "A later request has taken this one's place. See `lanternfish list` for the result."
+            }
+        if isinstance(task, SeedingTask) and task.failure and task.transfer.has_pending_request:
+            return {
+                "error": f"{task.failure.rstrip('.')}. The daemon keeps trying, so this may yet be given out."
+                f" To prevent that, run: lanternfish remove {task.id}"
             }
         if task.refusal_reason:
             return {"error": task.refusal_reason}
