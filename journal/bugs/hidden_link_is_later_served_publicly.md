@@ -7,8 +7,8 @@ folder. The folder was shared as hidden, and the daemon's next start served the 
 daemon's transfers only if the command itself was public.
 
 **Fix.** Public or hidden is stored in the home, as an empty file named `seeds-public` or `seeds-hidden`. Everything that
-seeds takes its role lock first, and is refused there if the home is of the other kind. The first request to seed
-decides. A home from an earlier release takes the kind of the transfers that its daemon has begun, or else of its latest
+seeds takes its role lock first, and is refused there if the home is of the other kind. The first link to be issued
+or seeded decides. A home from an earlier release takes the kind of the transfers that its daemon has begun, or else of its latest
 links, and is hidden if they differ. Only its owner changes the kind, by renaming the file.
 
 **Test.** `tests/client/test_public_or_hidden.py`.

@@ -1,18 +1,22 @@
-# A hung disk under one collection blocks a publication's exclusion from another
+# A hung disk under one collection blocked a publication's exclusion from another
 
-**How it showed.** A request to publish with a new exclusion lists the folders of all its collections before it records
-the exclusion. If one of their disks hangs, the file stays served, and the command does not return. Later requests to
-publish wait behind it.
+**How it showed.** A request to publish with a new exclusion listed the folders of all its collections before it recorded
+the exclusion. If one of their disks hung, the file stayed served. `share` with several paths did the same. Either command
+also withdrew nothing if a path on its command line was missing, or if the last edition was still being read.
 
-**Cause.** A publication is reviewed and committed as a whole, on one job queue.
+**Cause.** A request was checked, reviewed and committed as a whole, first by the command and then on one job queue.
 
-**Fix.** Open. `share FOLDER --exclude` and the page's exclusions read only their own folder, and withdraw the file from
-the catalogue too. A fix would commit each path's exclusions on that path's queue before the review. It must still spare
-content that another of the request's collections goes on giving out, which it cannot know without reading them.
+**Fix.** The command and the daemon first commit each new exclusion that matches a file which the path has given out.
+`library/first_withdrawal.py` finds those from the library alone, and withdraws their content unless another of the
+request's links keeps it. The review then treats these exclusions as its own request's, so a first exclusion still asks
+nothing.
 
-**Test.** `test_a_publication_withdraws_a_file_before_it_reads_its_other_collections` in
-`tests/client/test_withdrawing.py`, a strict expected failure.
+**Test.** `test_a_publication_withdraws_a_file_before_it_reads_its_other_collections` and the tests of hung and missing
+paths in `tests/client/test_withdrawing.py`.
 
-**Cost.** None.
+**Cost.** A command with one good and one mistyped pattern now applies the good one, and says so. A missing path exits with
+status 1, where it was a usage error. While the disk hangs, no new link is issued, and a file is not yet withdrawn if it
+was renamed since it was given out, or is named through a symbolic link that the home has not seen. A path's record has
+one more optional field.
 
-**Failed attempts.** None was made.
+**Failed attempts.** None.

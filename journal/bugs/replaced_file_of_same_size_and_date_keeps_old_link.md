@@ -9,16 +9,20 @@ test that said otherwise. The two cases cannot be told apart.
 **Fix.** A file that has been replaced by another gets its own hashes again. `share` and `catalogue publish` ask about
 it in any home, even with `--all-new-files`, and `verify --accept` still refuses it until it is touched.
 
-Open: a file that is overwritten in place, as `cp -p` does. Its change time cannot be trusted to mean an edit, since
-`chmod` alters that too, and asking after rot would stop a restarted `share` from serving its intact files.
-`test_a_file_that_was_overwritten_keeping_its_size_and_date_is_asked_about` is the expected failure.
+A file that is overwritten in place, as `cp -p` does, has a new change time. The daemon, and a command at a terminal, then
+read it, and ask the same question if its content differs. A confirmed file gets new hashes.
+
+Open: a command with neither a daemon nor a terminal, or with `--json`, still warns and keeps the old link. Rot followed by
+`chmod` leaves exactly the same file, and a service that starts again after that must go on serving its intact files
+(`test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted`). No rule can satisfy both without somebody to ask.
+One case of `test_a_command_without_a_daemon_asks_about_an_overwritten_file` is the expected failure.
 
 **Test.** `test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link` in `tests/library/test_links.py` is
 restored, and `tests/client/test_confirming.py` has the question.
 
 **Cost.** After a bad copy to another disk, `share` stops with the question, where it used to warn and serve the old
-link. A file that is overwritten in place and keeps its date is still taken for rot, with a warning that says to `touch`
-it.
+link. After a change of owner or permissions, the next request reads the affected files twice, and stops with the question
+if one has rotted. The daemon serves the old link meanwhile.
 
 **Failed attempts.** The first version also asked about two files that had swapped names, which stopped
 `accept_undoes_edit` in a home with no exclusions.

@@ -29,3 +29,9 @@ out, so such a request now waits for the lookup before it issues one, and its ap
 **A gap in the fix.** A share that a newer edition had put in doubt was served again, unasked, once the owner published
 something else or unsubscribed, because the doubt went with that edition. Such links now end first, and the owner must
 share again and confirm (`test_a_share_that_a_newer_edition_put_in_doubt_stays_in_doubt`).
+
+**Two more gaps.** A share that had been approved before the doubt arose, and had yet to issue its link, issued it once the
+newer edition was forgotten. Damage to the library's record of editions or catalogues ended the doubt too. In both cases
+the paths are now held until a later request confirms them
+(`test_a_request_that_was_pending_when_a_doubt_arose_gives_out_nothing`,
+`test_damage_to_the_record_of_editions_does_not_end_a_doubt`). So after such damage, any publisher must confirm its files.

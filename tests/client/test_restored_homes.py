@@ -9,7 +9,7 @@ import pytest
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.library.library import Library
 from lanternfish.runtime import Home
-from tests.client.test_other_editions import back_up, restore
+from tests.client.test_other_editions import back_up, restore, roll_back
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import offer
 from tests.store.rig import put
@@ -66,6 +66,15 @@ def test_the_record_beside_the_home_names_nothing_and_binds_no_new_home(owner, v
     owner.kill()
     shutil.rmtree(owner.home)
     assert len(offer(Path(voices), owner.home).shared_path.manifest.files) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="The machine is as it was when it rightly served the file.")
+def test_a_home_that_is_rolled_back_in_place_does_not_serve_what_it_had_excluded(owner, voices):
+    owner.do("share", path=voices)
+    backup = back_up(owner)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    roll_back(owner, backup)
+    assert "names.csv" not in settle(owner)
 
 
 def on_a_new_computer(world, owner, *, with_record):

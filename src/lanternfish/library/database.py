@@ -117,6 +117,12 @@ class Database:
                 self.choices = draft
             self._stored = self.choices
 
+    def update_rollback_guard(self) -> None:
+        """Stores what a restored home has caught up with, and guards an upgraded one, if the disk allows."""
+        if self.choices.paths:
+            with contextlib.suppress(OSError), self.transaction():
+                pass
+
     def add_document(self, content: bytes) -> str:
         """Stores a large value in the current transaction, and returns the digest that refers to it."""
         self._documents[digest := document_digest(content)] = content

@@ -118,10 +118,7 @@ class Library:
         # The latest progress of each transfer, by id. Tasks update it in memory, and `save_resume_data`
         # writes it to the database.
         self.resume_data = dict(self.database.read_snapshot().resume_data) if for_daemon else {}
-        if for_daemon and self.database.choices.paths:
-            # An empty commit stores what a restored home has caught up with, and guards an upgraded one.
-            with contextlib.suppress(OSError), self.database.transaction():
-                pass
+        self.database.update_rollback_guard()
         self._make_reserve()
 
     def reload_from_database(self) -> None:
