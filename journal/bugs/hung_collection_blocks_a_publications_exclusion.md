@@ -14,8 +14,8 @@ nothing.
 **Test.** `test_a_publication_withdraws_a_file_before_it_reads_its_other_collections` and the tests of hung and missing
 paths in `tests/client/test_withdrawing.py`.
 
-**Cost.** A command with one good and one mistyped pattern now applies the good one, and says so. A missing path exits with
-status 1, where it was a usage error. While the disk hangs, no new link is issued, and a file is not yet withdrawn if it
+**Cost.** A command with one good and one mistyped pattern now applies the good one, and says so.
+While the disk hangs, no new link is issued, and a file is not yet withdrawn if it
 was renamed since it was given out, or is named through a symbolic link that the home has not seen. A path's record has
 one more optional field.
 

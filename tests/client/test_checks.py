@@ -1,6 +1,5 @@
 """Fixity checks of a user's own collections: which hashes they compare against, and what they report."""
 
-import contextlib
 import json
 import os
 import shutil
@@ -230,11 +229,7 @@ def test_a_corrupted_download_is_not_given_a_link_and_is_repaired_from_its_own(r
     put(folder, {"note": b"added"})
     for _ in range(2):
         rot(folder / "tape")
-        with (
-            contextlib.nullcontext()
-            if reader.client.choices.published_edition
-            else pytest.raises(Refused, match="tape")
-        ):
+        with pytest.raises(Refused, match="tape"):
             reader.do("publish", paths=[str(folder)], title="Harbour")
         reader.stream("inspect", path=str(folder))
         assert (folder / "tape").read_bytes() == VOICES["tape"]

@@ -403,7 +403,9 @@ def test_links_and_hashes_follow_a_folder_behind_a_symbolic_link(owner, voices):
     before = {offer.link for offer in owner.client.choices.links_to_serve.values()}
     rot(Path(voices, "second"))
     link(Path(voices), Path(voices).rename(owner.folder / "larger disk"))
-    assert "second" in owner.do("publish", **request)["notice"]
+    assert "second (replaced by other content" in question(owner, "publish", **request)[0]
+    rot(Path(voices, "second"))  # This flips the bit back.
+    owner.do("publish", **request)
     assert {offer.link for offer in owner.client.choices.links_to_serve.values()} == before
 
 

@@ -29,7 +29,12 @@ from lanternfish.cli.output import (
     print_result,
     replace_control_characters,
 )
-from lanternfish.cli.work import connect_to_running_daemon, perform_transfers, run_one_shot_request
+from lanternfish.cli.work import (
+    connect_to_running_daemon,
+    perform_transfers,
+    run_one_shot_request,
+    withdrawing_first,
+)
 from lanternfish.host import Event
 from lanternfish.runtime import Refused
 
@@ -112,17 +117,12 @@ def publish(
     from msgspec.structs import replace
 
     from lanternfish.library.descriptions import expand_publish_request
-    from lanternfish.library.first_withdrawal import withdraw_before_reading
     from lanternfish.library.keys import describe_catalogue_key
     from lanternfish.library.library import Library
     from lanternfish.library.requests import PublishCatalogueRequest, RequestWithExclusionRules
-    from lanternfish.library.validation import (
-        errors_as_refusals,
-        refusal_after_withdrawal,
-        require_readable_path,
-    )
+    from lanternfish.library.validation import errors_as_refusals
 
-    if not (paths or subfolders or keep) or "" in (*paths, *subfolders):
+    if not (paths or subfolders or keep):
         raise click.UsageError("Say what to list: give a PATH, --subfolders FOLDER or --keep.")
     printer, library = EventPrinter(), Library(common.home)
 
@@ -157,18 +157,11 @@ def publish(
         without=[*map(os.path.abspath, without)],
         csv=csv.read().decode(errors="replace") if csv else None,
     )
-    withdrawn = []
-    if any(rules.exclude or ()) and not preview:
-        withdrawn = withdraw_before_reading(library, [replace(typed, exclude=rules.exclude)], Path.cwd())
-    try:
-        for path in typed.paths:
-            require_readable_path(path)
-        with errors_as_refusals():
-            wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
+    excluding = [] if preview else [replace(typed, exclude=rules.exclude)]
+    with withdrawing_first(library, excluding, (*paths, *subfolders)), errors_as_refusals():
+        wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
         refuse_expanded_wildcards(paths, wanted.paths)
         each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
-    except Refused as refusal:
-        raise refusal_after_withdrawal(refusal, withdrawn) from None
     choices = {path: RequestWithExclusionRules(**asdict(its_rules)) for path, its_rules in each.items()}
     wanted = replace(wanted, choices=choices, exclude_as_is=True)
     if preview:

@@ -26,6 +26,7 @@ from lanternfish.cli.work import (
     perform_transfers,
     run_on_in_process_node,
     run_one_shot_request,
+    withdrawing_first,
 )
 from lanternfish.daemon.remote import DaemonClient
 from lanternfish.host import Event
@@ -111,23 +112,14 @@ def share(
 
     Each PATH is one collection. It is seeded until you stop this command, or else by the daemon.
     """
-    from lanternfish.library.first_withdrawal import withdraw_before_reading
     from lanternfish.library.library import Library
     from lanternfish.library.requests import ShareRequest
-    from lanternfish.library.validation import refusal_after_withdrawal, require_readable_path
 
-    if "" in paths:
-        raise click.UsageError("A PATH is empty.")
     library, places = Library(common.home), [*map(os.path.abspath, paths)]
     typed = [ShareRequest(place, exclude=rules.exclude) for place in places]
-    withdrawn = withdraw_before_reading(library, typed, Path.cwd()) if any(rules.exclude or ()) else []
-    try:
-        for place in places:
-            require_readable_path(place)
+    with withdrawing_first(library, typed, paths):
         refuse_expanded_wildcards(paths)
         each = library.resolve_exclusion_patterns(places, rules, Path.cwd())
-    except Refused as refusal:
-        raise refusal_after_withdrawal(refusal, withdrawn) from None
     wanted = [
         ShareRequest(
             path,

@@ -5,7 +5,8 @@ import itertools
 import signal
 import sys
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -25,7 +26,13 @@ if TYPE_CHECKING:
     from lanternfish.client.events import Event
     from lanternfish.client.task import Task
     from lanternfish.client.tasks.one_shots import OneShotCoroutineFunction
-    from lanternfish.library.requests import OneShotRequest, TransferRequest
+    from lanternfish.library.library import Library
+    from lanternfish.library.requests import (
+        OneShotRequest,
+        PublishCatalogueRequest,
+        ShareRequest,
+        TransferRequest,
+    )
 
 EventHandler = Callable[[Report, float], object]
 
@@ -59,6 +66,30 @@ def ensure_daemon_uses_same_network(common: CommonOptions, daemon: DaemonClient,
         daemon.call("join", text=str(Invitation.create("", common.require_network(), {})))
     elif common.network_file and common.require_network().to_toml() != its_network:
         raise Refused("The daemon in this home is on another network. Use another home, with --home.")
+
+
+@contextlib.contextmanager
+def withdrawing_first(
+    library: "Library", requests: "Sequence[ShareRequest | PublishCatalogueRequest]", paths: Sequence[str]
+) -> Iterator[None]:
+    """Withdraws what the requests exclude, and only then checks that the typed paths exist.
+
+    A refusal, here or inside the block, says which files were withdrawn.
+    """
+    from lanternfish.library.first_withdrawal import withdraw_before_reading
+    from lanternfish.library.requests import states_exclusions
+    from lanternfish.library.validation import refusal_after_withdrawal
+
+    is_excluding = all(paths) and any(map(states_exclusions, requests))
+    withdrawn = withdraw_before_reading(library, requests, Path.cwd()) if is_excluding else []
+    try:
+        for path in paths:
+            click.Path(exists=True).convert(path, None, click.get_current_context())
+        yield
+    except (Refused, click.BadParameter) as refusal:
+        if not withdrawn:
+            raise
+        raise refusal_after_withdrawal(Refused(str(refusal)), withdrawn) from None
 
 
 def perform_transfers(
