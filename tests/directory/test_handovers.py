@@ -1,5 +1,7 @@
 """A change of authorities is never forgotten or undone, and never founds a second network."""
 
+from itertools import pairwise
+
 import pytest
 
 from lab.rigs.directory import (
@@ -11,7 +13,7 @@ from lab.rigs.directory import (
     network_of,
     production_federation,
 )
-from lanternfish.directory.consensus import Consensus
+from lanternfish.directory.consensus import Consensus, SignatureSubject
 from lanternfish.directory.messages import ConsensusPart, document_id
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.wire import Malformed
@@ -66,12 +68,61 @@ def test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover(fail
     assert held.header.network == successors and not held.lacks_handovers and held.handovers
 
 
-def test_an_authority_that_withholds_its_signature_cannot_hold_up_a_handover_that_it_voted_for():
+def publish_without_own_signature(hostile):
+    """Makes an authority vote but never sign, and adopt whatever the others' signatures are enough for."""
+    voting = hostile.node.authority.voting
+    send = voting._sign_and_broadcast
+
+    def send_only_votes(voting_round, subject, *rest):
+        if subject is SignatureSubject.VOTE and not directory_client(hostile).consensus.handovers:
+            send(voting_round, subject, *rest)
+
+    voting._sign_and_broadcast = send_only_votes
+
+
+def longest_wait_for_a_list(federation, duration):
+    sim = federation.sim
+    times = [sim.now]
+    directory_client(federation.relays[0]).on_consensus.append(lambda consensus, now: times.append(sim.now))
+    sim.run(duration)
+    return max(later - earlier for earlier, later in pairwise([*times, sim.now]))
+
+
+@pytest.mark.parametrize("c_has_the_new_file", [False, True])
+def test_an_authority_that_withholds_its_signature_from_a_handover_cannot_stop_lists(c_has_the_new_file):
     federation = production_federation(relays=4)
     successors = replace_c(federation)
+    federation.start("c", successors if c_has_the_new_file else federation.network)
+    publish_without_own_signature(federation.b)
+    assert longest_wait_for_a_list(federation, 2 * HOUR) < 32 * MINUTE
+    federation.b.restart()
+    federation.sim.run(40 * MINUTE)
+    assert directory_client(federation.a).network == successors and is_fresh(federation, federation.d)
+
+
+def add_d(federation):
+    enlarged = federation.network_of("abcd", testing=False)
+    for name in "abcd":
+        federation.start(name, enlarged)
+    return enlarged
+
+
+def test_an_authority_that_is_down_while_a_fourth_is_added_does_not_stop_lists():
+    federation = production_federation(relays=4)
+    enlarged = add_d(federation)
+    federation.c.kill()
+    assert longest_wait_for_a_list(federation, 2 * HOUR) < 32 * MINUTE
     federation.c.restart()
-    federation.b.node.authority.voting._sign = lambda *_: None
-    federation.sim.run_until(lambda: directory_client(federation.a).network == successors, 30 * MINUTE, 1)
+    federation.sim.run(40 * MINUTE)
+    assert directory_client(federation.a).network == enlarged and is_fresh(federation, federation.d)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two signatures of three bind the old set")
+def test_an_authority_that_withholds_its_signature_while_a_fourth_is_added_cannot_stop_lists():
+    federation = production_federation(relays=4)
+    add_d(federation)
+    publish_without_own_signature(federation.c)
+    assert longest_wait_for_a_list(federation, 2 * HOUR) < 32 * MINUTE
 
 
 def test_a_handover_introduces_a_set_only_if_a_majority_of_that_set_signed_it():
@@ -87,7 +138,7 @@ def test_a_handover_introduces_a_set_only_if_a_majority_of_that_set_signed_it():
             Consensus.empty(successors).parse_and_verify_next(other.encode_document())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member's word cannot introduce a list")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release signs its own retirement")
 def test_lists_go_on_if_a_hostile_authority_leaves_its_signature_out_of_the_handover():
     federation = production_federation(relays=4)
     successors, held = replace_c(federation), directory_client(federation.a).consensus

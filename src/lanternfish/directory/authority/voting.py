@@ -17,7 +17,7 @@ the leader merged. The leaders take turns, so an honest one soon comes.
 """
 
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from lanternfish.directory.authority.catching_up import CatchUp
@@ -131,6 +131,7 @@ class Voting:
         # subject and author. They are counted and forwarded only when it begins, so that others can use them.
         self._early: dict[tuple[int, SignatureSubject, int], list[tuple[Network, SignedMessage]]] = {}
         self._failed_periods = 0
+        self._handover_tried_on: ConsensusHeader | None = None  # The base of the last handover merged.
         self._equivocators: list[str] = []
         self._timer = host.timer(self._on_time, now)
         gossip.on_signed_message = self._on_signed_message
@@ -205,7 +206,9 @@ class Voting:
         commitment = hash_commitment(self._randomness(voting_round.serial))
         records = limit_vote_changes(base.records, opinion, voting_round.serial)
         extensions = self._extensions() | succession_extensions(base, voting_round.serial)
-        body = Vote(records, reveal, commitment, self._successor(), self._advice, extensions).encode(base)
+        # A handover can be held up by one authority, so an ordinary consensus is made between attempts.
+        successor = None if base.header == self._handover_tried_on else self._successor()
+        body = Vote(records, reveal, commitment, successor, self._advice, extensions).encode(base)
         self._sign_and_broadcast(
             voting_round, SignatureSubject.VOTE, hashlib.sha256(body).digest(), body, now
         )
@@ -267,9 +270,22 @@ class Voting:
         header, records = merge_votes(base, votes, voting_round.serial)
         if expected in (b"", header.digest):
             voting_round.outcome = header, records
+            if header.successor:
+                self._handover_tried_on = base.header
+                if not self._may_hand_over(header.network, header.successor, votes):
+                    return
             is_leading = voting_round.leader is not None and not expected
             seats = bytes(votes.keys()) if is_leading else b""
             self._sign_and_broadcast(voting_round, SignatureSubject.LIST, header.digest, seats, now)
+
+    def _may_hand_over(self, network: Network, successor: Network, voters: Iterable[int]) -> bool:
+        """Whether this authority stays on, and enough of those that do have voted to introduce the new set.
+
+        A handover without their signatures would bind the old set, although the new members cannot verify it.
+        """
+        staying = [successor.authority_index(network.authorities[seat].key) is not None for seat in voters]
+        is_staying = successor.authority_index(self._secret.public) is not None
+        return is_staying and sum(staying) >= successor.majority_size
 
     def _stop_waiting_for_signatures(self, voting_round: VotingRound, now: float) -> None:
         """Settles for any majority, or fetches the consensus in case the others signed one without us.
