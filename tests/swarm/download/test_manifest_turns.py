@@ -116,3 +116,24 @@ def test_a_long_manifest_under_a_small_download_limit_is_not_started_over_and_ov
     reader.machine.node.set_rate_limits(None, limit := 0.25 * MBIT)
     once = scans.uri.manifest_size / limit
     world.sim.run_until(lambda: reader.machine.reported("manifest"), 20 + once * (4 if with_liar else 0.6))
+
+
+@pytest.mark.slow
+def test_a_slow_peer_finishes_the_manifest_although_fast_new_keys_keep_filling_the_room_for_copies(
+    hostile, monkeypatch
+):
+    """The room for nine of the largest manifests is scaled down to less than one of this size."""
+    world, scans = World(1, LOSSY), Original.make("scans", [10] * 12_000)
+    monkeypatch.setattr(manifest_turns, "MAX_CHUNKS_IN_COPIES", scans.uri.manifest_size // CHUNK_SIZE // 4)
+    liars = hostile.add(world, scans, Hostile.having(spoils_manifest=True))
+    world.settle()
+    reader = world.downloader(scans)
+    world.sim.run_until(lambda: reader.machine.host.drops["wrong manifest"], 30)
+    world.seeder(scans, up=0.5 * MBIT)
+    for _ in range(16):
+        liars.machine.kill()
+        liars = hostile.add(world, scans, Hostile.having(spoils_manifest=True, withheld_one_in=200))
+        world.sim.run(20)
+        if reader.machine.reported("manifest"):
+            return
+    pytest.fail("the manifest never arrived")

@@ -14,6 +14,7 @@ from lanternfish.swarm import bits
 from lanternfish.swarm.download.connection import DownloadConnection, PeerState
 from lanternfish.swarm.download.connection_pool import ConnectionPool, ConnectionPoolOwner
 from lanternfish.swarm.download.first_piece import FirstPiecePrefetch
+from lanternfish.swarm.download.manifest_prefix import HashedPrefix
 from lanternfish.swarm.download.manifest_turns import ManifestSourceRotation
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.picker import PiecePicker
@@ -61,10 +62,12 @@ class PieceFetcher:
         self._manifest: Manifest | None = None
         # The parts of the manifest received so far, or None when the manifest is not being fetched.
         self._manifest_parts: dict[int, PartialPiece] | None = None
-        # For each parcel of which only the hashes are wanted, the callback that will receive those hashes.
+        # For each parcel of which only the hashes are wanted, or which belongs to the manifest and is
+        # verified by itself, the callback that will receive it.
         self._heads: dict[int, Callable[[int, bytes, float], None]] = {}
         # Chooses a single peer to send the manifest. It exists only after a manifest was wrong.
         self._turns: ManifestSourceRotation | None = None
+        self._prefix = HashedPrefix()  # What precedes `_manifest_parts` in that peer's copy.
         self._closed = False
         self._review_at = now
         self.table = RequestTable(PiecePicker(host.random, seeding), throttle, self._size_of)
@@ -77,7 +80,7 @@ class PieceFetcher:
         self._timer = host.timer(self._tick, now)
 
     def want_manifest(self) -> None:
-        self._manifest_parts = {}
+        self._manifest_parts, self._prefix = {}, HashedPrefix()
         self.table.start_over(bits.lowest_n_bits(self._parts))
 
     def want_pieces(self, manifest: Manifest, pieces: int, now: float) -> None:
@@ -207,16 +210,20 @@ class PieceFetcher:
         if self._manifest_parts is not None:
             self._manifest_parts[partial_piece.number] = partial_piece
             self.table.free_completed_parcels()
-            if len(self._manifest_parts) == self._parts:
-                parts = [self._manifest_parts[number] for number in range(self._parts)]
+            numbers = range(len(self._prefix.hashes), self._parts)
+            if len(self._manifest_parts) == len(numbers):
+                parts = [self._manifest_parts[number] for number in numbers]
                 self._manifest_parts = None
                 self._host.run("check", partial(self._join, parts), partial(self._on_joined, parts))
-        elif self._manifest is not None:
+        elif self._manifest is not None or partial_piece.number in self._heads:
             check = partial(self._check, self._manifest, partial_piece)
             self._host.run("check", check, partial(self._on_checked, partial_piece))
 
-    def _check(self, manifest: Manifest, partial_piece: PartialPiece) -> tuple[bytes, list[range]]:
+    def _check(self, manifest: Manifest | None, partial_piece: PartialPiece) -> tuple[bytes, list[range]]:
         parcel = partial_piece.assemble_parcel()
+        if manifest is None:
+            is_right = hashlib.sha256(parcel).digest() == self._prefix.hashes[partial_piece.number]
+            return parcel, [] if is_right else [range(len(parcel))]
         verify = verify_piece_hashes if partial_piece.number in self._heads else verify_piece
         return parcel, verify(manifest, partial_piece.number - self._parts, parcel)
 
@@ -243,7 +250,7 @@ class PieceFetcher:
 
     def _join(self, parts: list[PartialPiece]) -> bytes | None:
         encoded = b"".join(part.assemble_parcel() for part in parts)
-        return encoded if hashlib.sha256(encoded).digest() == self._uri.info_hash else None
+        return encoded if self._prefix.hash_with(encoded) == self._uri.info_hash else None
 
     def _on_joined(self, parts: list[PartialPiece], encoded: bytes | None, now: float) -> None:
         if self._closed:
@@ -251,8 +258,12 @@ class PieceFetcher:
         self.table.only = None
         if encoded is not None:
             self._turns = None
+            self.table.picker.preferred &= ~bits.lowest_n_bits(self._parts)
             self._on_verified(now)
-            self._on_manifest(encoded, now)
+            if self._prefix.hashes:
+                self._fetch_prefix_again(encoded)
+            else:
+                self._on_manifest(encoded, now)
             return
         # The manifest has only one hash, so a wrong manifest identifies a malicious peer only if that peer
         # sent all of it.
@@ -262,7 +273,21 @@ class PieceFetcher:
             self.pool.ban(senders[0], now)
         self._turns = self._turns or ManifestSourceRotation(chunk_count(self._uri.manifest_size))
         self.want_manifest()
+        # Copies are filled in order, because only the start of a copy can be remembered by its hashes.
+        self.table.picker.preferred |= bits.lowest_n_bits(self._parts)
         self._give_turns(now)
+
+    def _fetch_prefix_again(self, rest: bytes) -> None:
+        """Fetches the parcels that precede `rest`, like pieces, now that their hashes are verified."""
+        count, parcels = len(self._prefix.hashes), dict[int, bytes]()
+
+        def on_parcel(piece: int, parcel: bytes, now: float) -> None:
+            parcels[piece] = parcel
+            if len(parcels) == count:
+                self._on_manifest(b"".join(parcels[each] for each in sorted(parcels)) + rest, now)
+
+        self._heads.update(dict.fromkeys(range(count), on_parcel))
+        self.table.start_over(bits.lowest_n_bits(count))
 
     def _give_turns(self, now: float) -> None:
         if self._turns is None or self._manifest_parts is None:
@@ -273,8 +298,9 @@ class PieceFetcher:
             if table.only:
                 self._turns.set_aside(table.only, [*self._manifest_parts.values(), *table.open.values()])
             parts = self._turns.resume(holder)
-            table.only = holder
-            table.start_over(bits.lowest_n_bits(self._parts), parts)
+            table.only, self._prefix = holder, self._turns.prefix_of(holder)
+            skipped = bits.lowest_n_bits(len(self._prefix.hashes))
+            table.start_over(bits.lowest_n_bits(self._parts) & ~skipped, parts)
             self._manifest_parts = {part.number: part for part in parts if not part.lacking}
         for peer in self._turns.peers_to_keep(peers):
             peer.connections[0].keep_for_turn(now)

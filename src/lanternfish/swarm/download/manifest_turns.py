@@ -11,8 +11,10 @@ from dataclasses import dataclass, field
 
 from lanternfish.manifest.share_uri import MAX_MANIFEST_BYTES
 from lanternfish.swarm.download.connection import PeerState
+from lanternfish.swarm.download.manifest_prefix import HashedPrefix
 from lanternfish.swarm.download.partial_piece import PartialPiece
 from lanternfish.swarm.download.peer_list import MAX_KNOWN_PEERS
+from lanternfish.swarm.messages import CHUNKS_IN_PARCEL
 from lanternfish.wire.sizes import CHUNK_SIZE
 
 MANIFEST_TURN_S = 8.0
@@ -22,7 +24,7 @@ LEADERS_TURN_S = 40.0
 # A peer's first turn ends after this long without a chunk. Later turns allow for a longer round trip.
 FIRST_TURN_SILENCE_S = 3.0
 # The unfinished copies hold at most this many chunks together. At the limit, the oldest copy of a peer that
-# has left is discarded, or else the copy of the peer that was slowest in its last turn.
+# has left, or else the copy of the peer that was slowest in its last turn, shrinks to hashes and one parcel.
 MAX_CHUNKS_IN_COPIES = 9 * MAX_MANIFEST_BYTES // CHUNK_SIZE
 
 
@@ -33,6 +35,22 @@ class _Copy:
     parts: list[PartialPiece] = field(default_factory=list)
     chunks: int = 0
     rate: float | None = None  # The chunks per second in the peer's last turn, if it has had one.
+    prefix: HashedPrefix = field(default_factory=HashedPrefix)
+    chunks_when_shrunk: int = 0
+    must_shrink: bool = False  # The copy was shrunk while its parts were still in the request table.
+
+    @property
+    def held_chunks(self) -> int:
+        return self.chunks - len(self.prefix.hashes) * CHUNKS_IN_PARCEL
+
+    def shrink(self) -> None:
+        """Frees all but one parcel, and keeps the progress that the peer has made in order."""
+        self.must_shrink = not self.parts
+        begun = self.prefix.absorb(self.parts)
+        self.parts = [begun] if begun else []
+        self.chunks = len(self.prefix.hashes) * CHUNKS_IN_PARCEL
+        self.chunks += len(begun.chunks) - begun.lacking if begun else 0
+        self.chunks_when_shrunk = self.chunks
 
 
 class ManifestSourceRotation:
@@ -79,8 +97,14 @@ class ManifestSourceRotation:
 
     def set_aside(self, peer: PeerState, parts: list[PartialPiece]) -> None:
         """Keeps a peer's parts of the manifest until its next turn."""
-        if (copy := self._copies.get(peer)) and copy.chunks:
+        if (copy := self._copies.get(peer)) and (copy.chunks or copy.must_shrink):
             copy.parts = parts
+            if copy.must_shrink:
+                copy.shrink()
+
+    def prefix_of(self, peer: PeerState) -> HashedPrefix:
+        """Returns the hashes of the parcels that the peer has sent, but that are no longer held."""
+        return self._copies[peer].prefix
 
     def resume(self, peer: PeerState) -> list[PartialPiece]:
         parts, self._copies[peer].parts = self._copies[peer].parts, []
@@ -108,11 +132,14 @@ class ManifestSourceRotation:
 
     def _trim(self, connected: Sequence[PeerState]) -> None:
         self._copies = {peer: copy for peer, copy in self._copies.items() if not peer.banned}
-        while sum(copy.chunks for copy in self._copies.values()) > MAX_CHUNKS_IN_COPIES:
-            begun = {peer: copy for peer, copy in self._copies.items() if copy.chunks}
+        while sum(copy.held_chunks for copy in self._copies.values()) > MAX_CHUNKS_IN_COPIES:
+            begun = {
+                peer: copy for peer, copy in self._copies.items() if copy.chunks > copy.chunks_when_shrunk
+            }
+            if not begun:
+                break
             left = next((copy for peer, copy in begun.items() if peer not in connected), None)
-            discarded = left or min(begun.values(), key=lambda copy: copy.rate or 0)
-            discarded.parts, discarded.chunks = [], 0
+            (left or min(begun.values(), key=lambda copy: copy.rate or 0)).shrink()
         absent = [peer for peer in self._copies if peer not in connected]
         for peer in sorted(absent, key=lambda peer: -self._copies[peer].chunks)[MAX_KNOWN_PEERS:]:
             del self._copies[peer]
