@@ -11,7 +11,7 @@ from lab.world import Original, World
 from lanternfish.relay.last_hop import LastHop
 from lanternfish.rendezvous.messages import AnnouncementReceipt
 from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWorkQuote
-from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore
+from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore, _StoredTopic
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 
@@ -79,3 +79,25 @@ def test_dishonest_rendezvous_points_cost_time_but_get_no_seeder_banned(mischief
     reader = world.downloader(atlas)
     world.sim.run_until(lambda: reader.saved_at, 60)
     assert next(cells) and not reader.machine.host.drops["lying seeder"]
+
+
+@pytest.mark.parametrize(("liars", "limit_s"), [(1, 55), (4, 100)])
+@pytest.mark.parametrize("seed", [1, 2])
+def test_ring_relays_that_call_a_topic_hot_do_not_stall_a_congested_lookup(
+    seed, liars, limit_s, stores, monkeypatch
+):
+    world = World(seed, LOSSY)
+    world.settle()
+    lying = [stores[relay.host] for relay in ring_of(world, liars)]
+
+    def is_hot(topic, now, arriving=0):
+        return any(topic in store._topics.values() for store in lying)
+
+    monkeypatch.setattr(_StoredTopic, "is_hot", is_hot)
+    Seeder(world).offer()
+    world.sim.run(10)
+    reader = Downloader(world).search()
+    reader.finder.congested, reader.finder.wants_more_seeders = True, False
+    for _ in range(6):
+        offer = Seeder(world).offer()
+        world.sim.run_until(lambda key=offer.key: key in reader.peers, limit_s, step=1)

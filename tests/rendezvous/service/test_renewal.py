@@ -1,9 +1,14 @@
 """A collection stays findable for as long as its seeder says so."""
 
-from lab.rigs.rendezvous import Downloader, Seeder, ring_of, uri_for
+import pytest
+
+from lab.rigs.rendezvous import URI, Downloader, Seeder, ring_of, topic_of, uri_for
 from lab.world import Original, World
+from lanternfish.rendezvous.messages import Announcement
+from lanternfish.rendezvous.proof_of_work import ProofOfWork
 from lanternfish.rendezvous.relay import descriptor_store
 from lanternfish.rendezvous.service import announcer
+from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE
 
 
 def is_found(world: World, uri) -> bool:
@@ -56,3 +61,42 @@ def test_an_ordinary_seeder_bids_for_a_place_in_full_stores(monkeypatch):
     seeder = Seeder(world, public=True)
     seeder.offer(complete=False)
     world.sim.run_until(lambda: seeder.findable, 20)
+
+
+def announce_fakes(world: World, stores: dict, count: int, lifetime_s: int) -> None:
+    """Stores fakes without bids at every replica, as if a stranger with the link had announced them."""
+    for relay in ring_of(world):
+        for _ in range(count):
+            claim, sealed = world.sim.random.randbytes(16), bytes(ENCRYPTED_DESCRIPTOR_SIZE)
+            fake = Announcement(topic_of(world).position, claim, lifetime_s, ProofOfWork(), sealed, False)
+            stores[relay.host]._store(fake, 0, world.sim.now)
+
+
+def large_archive_behind_the_oldest_slots(stores, monkeypatch) -> World:
+    """The archive's 80 minutes between renewals are scaled down to five."""
+    monkeypatch.setattr(announcer.Announcer, "reannounce_interval_s", 300)
+    world = World(1, relays=4, authorities=1)
+    announce_fakes(world, stores, descriptor_store.PROTECTED_OLDEST_SLOTS, 3600)
+    seeder = Seeder(world)
+    seeder.offer(URI)
+    world.sim.run(20)
+    assert seeder.findable
+    return world
+
+
+def is_found_after_a_burst(world: World, stores: dict) -> bool:
+    announce_fakes(world, stores, descriptor_store.MAX_DESCRIPTORS_PER_TOPIC, 1)
+    world.sim.run(30)
+    return is_found(world, URI)
+
+
+def test_brief_floods_between_a_large_archives_renewals_do_not_keep_it_hidden(stores, monkeypatch):
+    world = large_archive_behind_the_oldest_slots(stores, monkeypatch)
+    is_found_after_a_burst(world, stores)
+    world.sim.run(360)
+    assert all(is_found_after_a_burst(world, stores) for _ in range(4))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a seeder learns of an eviction when it renews")
+def test_the_first_brief_flood_does_not_hide_a_large_archive(stores, monkeypatch):
+    assert is_found_after_a_burst(large_archive_behind_the_oldest_slots(stores, monkeypatch), stores)

@@ -51,6 +51,8 @@ NO_PATH_BACKOFF_S = 2.0
 HOT_TOPIC_SHORT_PAUSE_S = 20.0
 HOT_TOPIC_LONG_PAUSE_S = 80.0
 HOT_TOPIC_MEMORY_S = 300.0
+# A topic counts as hot only if this many relays say so, because one could use the claim to stall a lookup.
+HOT_TOPIC_WITNESSES = 2
 
 # Descriptors are remembered so that each is reported only once. Beyond this many, the oldest is forgotten.
 MAX_REMEMBERED_PEERS = 2048
@@ -98,6 +100,7 @@ class DescriptorLookup(Generic[DescriptorT]):
         # Each descriptor that has been seen, with its signer's key.
         self._descriptors: dict[bytes, bytes] = {}
         self._avoided_until: dict[bytes, float] = {}
+        self._said_hot_until: dict[bytes, float] = {}  # The last few relays that called the topic hot.
         # The rate limit for each ring relay, with the most recently used last.
         self._buckets: dict[bytes, TokenBucket] = {}
         self._readers = [
@@ -179,6 +182,20 @@ class DescriptorLookup(Generic[DescriptorT]):
 
     def _should_save_traffic(self, now: float) -> bool:
         return (self.congested and not self._wants_more_seeders) or self._circuits.budget.is_backing_off(now)
+
+    def _note_hot(self, relay_id: bytes, now: float) -> None:
+        self._said_hot_until.pop(relay_id, None)
+        self._said_hot_until[relay_id] = now + HOT_TOPIC_MEMORY_S
+        evict_oldest_entries(self._said_hot_until, HOT_TOPIC_WITNESSES)
+
+    def _is_hot(self, now: float) -> bool:
+        return sum(now < until for until in self._said_hot_until.values()) >= HOT_TOPIC_WITNESSES
+
+    def _pause_at_hot_topic_s(self, now: float) -> float:
+        if self._should_save_traffic(now):  # Only one reader of the three is making visits.
+            return CONGESTED_LOOKUP_PAUSE_S if self._is_hot(now) else LOOKUP_RETRY_PAUSE_S
+        is_content = self._is_hot(now) and not self._wants_more_seeders
+        return HOT_TOPIC_LONG_PAUSE_S if is_content else HOT_TOPIC_SHORT_PAUSE_S
 
     def _topic(self, now: float) -> Topic:
         return Topic.for_day(
@@ -364,7 +381,8 @@ class _RingReader:
             # While the network is congested, only the rotating reader builds circuits.
             self._timer.set(now + HOT_TOPIC_SHORT_PAUSE_S)
             return
-        self._topic, self._at_overflow_replica = lookup._topic(now), now < self._hot_until
+        self._topic = lookup._topic(now)
+        self._at_overflow_replica = now < self._hot_until and lookup._is_hot(now)
         for relay in lookup._candidates(self._topic, self._at_overflow_replica, now):
             if path := circuits.paths.choose_path(now, last=relay, busy=circuits.circuits_per_relay):
                 self.relay_id, self._built_at = relay.id, now
@@ -417,21 +435,22 @@ class _RingReader:
         jitter = lookup._host.random.uniform(0.5, 1.5)
         if page.hot:
             self._hot_until = now + HOT_TOPIC_MEMORY_S
+            lookup._note_hot(self.relay_id, now)
+            if not lookup._is_hot(now):  # The next visit asks for a second opinion.
+                lookup._avoided_until[self.relay_id] = now + 2 * HOT_TOPIC_SHORT_PAUSE_S
         elif self._at_overflow_replica and not self._found:
             # No seeder has announced to this overflow replica, so return to the usual replicas.
             self._hot_until = now
         # The reader stays at an overflow replica only while that relay has more descriptors and more are
-        # wanted. It leaves a hot topic's usual replica as soon as it has received any descriptor.
+        # wanted, or the present seeders are slow. It leaves a hot topic's usual replica as soon as it has
+        # received any descriptor.
         done_here = (
-            not (behind and lookup.wants_more_seeders)
+            not (behind and (lookup.wants_more_seeders or lookup.congested))
             if self._at_overflow_replica
             else page.hot and self._found
         )
         if done_here:
-            self._leave(
-                (HOT_TOPIC_SHORT_PAUSE_S if lookup.wants_more_seeders else HOT_TOPIC_LONG_PAUSE_S) * jitter,
-                now,
-            )
+            self._leave(lookup._pause_at_hot_topic_s(now) * jitter, now)
         elif self._found and accepted_all and not behind and lookup._should_save_traffic(now):
             self._leave(CONGESTED_LOOKUP_PAUSE_S * jitter, now)
         # This is checked here as well as on the timer, because each incoming page postpones the timer.

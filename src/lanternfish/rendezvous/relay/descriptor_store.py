@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from statistics import median_low
 
-from lanternfish.host import Host, budget
+from lanternfish.host import Host, budget, evict_oldest_entries
 from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import (
@@ -44,6 +44,10 @@ MAX_STORED_DESCRIPTORS = budget.ANNOUNCEMENTS.max_entries
 EVICTION_SAMPLE_SLOTS = 8
 # This many of a topic's oldest descriptors cannot be evicted by newer announcements for the same topic.
 PROTECTED_OLDEST_SLOTS = 4
+# A topic that has overflowed keeps a price for `MAX_SLOT_LIFETIME_S`, even once it is empty. A seeder that
+# renews rarely then still learns that its slot is in danger, and renews often. This many such topics are
+# remembered, and the oldest are forgotten first.
+MAX_OVERFLOWED_TOPICS = 1024
 # Public seeders use the least relay capacity, so this many of their descriptors are evicted last among equal
 # bids, and the first page of every lookup includes one. Anybody can claim to be public, but gains nothing
 # beyond those two advantages.
@@ -160,6 +164,7 @@ class DescriptorStore:
         self._topics: dict[bytes, _StoredTopic] = {}
         self._scheduler = _PageScheduler(host)
         self._slots: list[_Slot] = []
+        self._overflowed_at: dict[bytes, float] = {}
         # The ring positions that the current expiry sweep has not yet checked.
         self._unswept: list[bytes] = []
         self._sweeper = host.timer(self._sweep)
@@ -184,7 +189,13 @@ class DescriptorStore:
         bid = score if lapses_at > now else 0
 
         topic = self._topic(position, now)
+        if len(topic.slots) >= MAX_DESCRIPTORS_PER_TOPIC and claim not in topic.slots:
+            self._overflowed_at.pop(position, None)
+            self._overflowed_at[position] = now
+            evict_oldest_entries(self._overflowed_at, MAX_OVERFLOWED_TOPICS)
         stored, price = self._make_room(topic, claim, bid, now)
+        if now < self._overflowed_at.get(position, -math.inf) + MAX_SLOT_LIFETIME_S:
+            price = max(1, price)
         if stored:
             slot = self._write(topic, announcement, now)
             slot.expires_at = now + min(announcement.lifetime, MAX_SLOT_LIFETIME_S)

@@ -1,0 +1,17 @@
+# A topic that was called hot hid a new seeder from a slow download
+
+**How it showed.** A download that is held by slow seeders keeps only one lookup circuit. In the simulator, a ring relay
+that falsely called the topic hot kept such a lookup from finding a new seeder within 55 s, on three seeds of three. When
+all four replicas called it hot, and three seeders had come earlier, the new one took five minutes or more.
+
+**Cause.** One relay's word sent the lookup to the overflow replicas, with a pause of 40 to 120 s before each visit. At
+those replicas, a download that had seeders read only the first page, which holds the three oldest descriptors.
+
+**Fix.** A topic counts as hot only once two relays have said so, and a lone circuit asks a second relay at once. A slow
+download pauses no longer at a hot topic than at any other, and reads all the pages of an overflow replica. Of 36 new
+seeders in those scenes, each was then found within 46 s.
+
+**Test.** `test_ring_relays_that_call_a_topic_hot_do_not_stall_a_congested_lookup` in
+`tests/rendezvous/test_hostile_relays.py`.
+
+**Cost.** A congested download of a hot topic makes a visit every 30 s, where it was 80 s, and reads up to 16 more cells on each.
