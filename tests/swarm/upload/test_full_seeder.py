@@ -13,7 +13,7 @@ KNOWN, OTHER = Original.make("known", [1000]), Original.make("other", [300_000])
 [ONE_CHUNK] = encode_chunk_range_messages(DownloaderMessage.WANT, [(1, 1)])
 
 
-def stranger_holds(count: int, message: bytes, every_s: float):
+def stranger_holds(count: int, message: bytes, every_s: float, invites_every_s: float = 0.25):
     """Returns a world in which a stranger keeps `count` connections, and repeats `message` on each."""
     world = World(1, Weather(rtt=(0.08, 0.2), loss=0.02))
     seeder = world.seeder(KNOWN, OTHER)
@@ -27,7 +27,7 @@ def stranger_holds(count: int, message: bytes, every_s: float):
             sim.after(every_s, lambda: repeat(receiver))
 
     def keep_up():
-        sim.after(0.25, keep_up)
+        sim.after(invites_every_s, keep_up)
         while stranger.connections:
             new = stranger.connections.pop()
             wake = new.circuit.notify_data_ready
@@ -61,6 +61,26 @@ def test_a_newcomer_displaces_a_connection_from_a_crowded_uplink(monkeypatch):
     monkeypatch.setattr(seeder.machine.node._seeder, "_uplink", Crowded(seeder.machine.node.links.uplink))
     reader = world.downloader(OTHER)
     world.sim.run_until(lambda: reader.saved_at, 60)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "wanted",
+    [
+        OTHER,
+        pytest.param(
+            KNOWN, marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it asks more often")
+        ),
+    ],
+    ids=["another collection", "the same collection"],
+)
+def test_a_stranger_that_keeps_reconnecting_does_not_take_every_place_on_a_crowded_uplink(
+    wanted, monkeypatch
+):
+    world, seeder = stranger_holds(10_000, ONE_CHUNK, every_s=5, invites_every_s=0.1)
+    monkeypatch.setattr(seeder.machine.node._seeder, "_uplink", Crowded(seeder.machine.node.links.uplink))
+    readers = [world.downloader(wanted) for _ in range(4)]
+    world.sim.run_until(lambda: all(reader.saved_at for reader in readers), 60, step=1)
 
 
 class Crowded:

@@ -26,7 +26,7 @@ from lanternfish.wire.sizes import CHUNK_SIZE
 MAX_UPLOAD_CONNECTIONS = 512
 EVICTABLE_AFTER_IDLE_S = 20.0
 # A crowded uplink has no room either. Handshakes would use it up, so connections are replaced only this
-# often.
+# often for the busiest collection, and as often for all the others, whose readers a flood must not shut out.
 REPLACEMENTS_WHILE_CROWDED_PER_S = 0.5
 
 # One collection answers at most this many introductions that arrive over open connections.
@@ -77,22 +77,25 @@ class Seeder:
         self.cache = ParcelCache()
         self._uplink = uplink
         self._connections: dict[UploadConnection, Seeding] = {}  # Oldest first, each with its collection.
-        self._replacements = TokenBucket(1)
+        self._replacements_for_busiest, self._replacements_for_others = TokenBucket(1), TokenBucket(1)
         self._uplink_check_at = 0.0
         self._is_uplink_full = False
         self._sent_bytes = 0  # The uplink's total of bytes sent, when its utilisation was last checked.
         self._timer = host.timer(self._review)
 
-    def make_room(self, token: bytes, now: float) -> bool:
+    def make_room(self, token: bytes, seeding: "Seeding", now: float) -> bool:
         """Returns whether a downloader may open another connection."""
         if not self._uplink.is_crowded(now):
             return len(self._connections) < MAX_UPLOAD_CONNECTIONS or bool(
                 self._eviction_candidate(token, now)
             )
-        if self._replacements.available_tokens(REPLACEMENTS_WHILE_CROWDED_PER_S, now) < 1:
+        crowds = Counter(self._connections.values())
+        is_busiest = crowds[seeding] == max(crowds.values(), default=0)
+        replacements = self._replacements_for_busiest if is_busiest else self._replacements_for_others
+        if replacements.available_tokens(REPLACEMENTS_WHILE_CROWDED_PER_S, now) < 1:
             return False
         if leaver := self._eviction_candidate(token, now):
-            self._replacements.spend()
+            replacements.spend()
             leaver.close(now)
         return leaver is not None
 
@@ -317,7 +320,7 @@ class Seeding:
         except Malformed:
             self._host.drops["malformed hello"] += 1
             return None
-        if not self._seeder.make_room(token, now):
+        if not self._seeder.make_room(token, self, now):
             self._host.drops["no room for a downloader"] += 1
             return None
         held = messages.FULL_BITSET if self.is_complete else self._piece_reader.held

@@ -1,0 +1,23 @@
+# A stranger that keeps reconnecting takes a crowded seeder's free places
+
+**How it showed.** A seeder whose uplink is crowded replaces one connection every 2 s. In the simulator, a stranger with
+one link sent ten invitations a second to such a seeder. No reader of any of its collections was admitted within 130 s, in
+six runs. A seeder that had merely reached its limit on connections served them within 5 s.
+
+**Cause.** Each place went to the first invitation after it came free, so everybody's share was in proportion to how often
+they asked. Ten invitations a second are too few to make the introduction points demand proofs of work.
+
+**Fix.** Partly open. The busiest collection and all the others now have separate allowances, and readers of the others
+finish in 5 to 6 s. A reader of a collection whose link the stranger has still competes by chance: of three runs, one took
+177 s and two over 240 s. A stranger with a second link can do the same to the other collections.
+
+**Test.** `test_a_stranger_that_keeps_reconnecting_does_not_take_every_place_on_a_crowded_uplink` in
+`tests/swarm/upload/test_full_seeder.py`. Its case of the same collection is a strict expected failure.
+
+**Cost.** A crowded seeder of several collections replaces up to one connection a second.
+
+**Failed attempts.** A waiting line by download token, with places for the first eight in it. If a token kept its position
+for 15 s after each invitation, the reader took 21 s against fresh tokens, and 112 to 122 s against a stranger that
+repeated 120 tokens. But a download that has slow seeders asks only every 40 s, so it would never have advanced. With
+positions kept for 75 s, the stranger kept 700 tokens in the line, and the reader waited over 400 s
+in all three runs. Tokens cost nothing, so a real fix needs a proof of work that the seeder itself can check, which is a change to the protocol.
