@@ -9,6 +9,7 @@ from lanternfish.directory import Side
 from lanternfish.directory.addresses import provider_subnet
 from lanternfish.directory.authority.sides import MAX_SIDE_TABLE_BYTES, SideRegister
 from lanternfish.directory.enrolment import as_outbound_only
+from lanternfish.directory.records import FAMILY_ID_SIZE
 from lanternfish.directory.relays import side_of_subnet
 
 
@@ -137,3 +138,9 @@ def test_a_delisted_key_keeps_its_side_in_a_new_subnet_after_the_authorities_are
     relay = fake_relay(0, Side.SEED)
     moved = replace(relay, address=fake_relay(1).address, side=Side.DOWNLOAD)
     assert not register_after_wipe([relay]).allows(moved)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list records the sides of subnets only")
+def test_a_delisted_family_keeps_its_side_after_the_authorities_are_wiped():
+    member = fake_relay(0, Side.SEED, family=bytes(range(FAMILY_ID_SIZE)))
+    assert not register_after_wipe([member]).allows(fake_relay(1, Side.DOWNLOAD, family=member.family))
