@@ -17,7 +17,7 @@ The saved sides are the only record of three things: delisted keys and families,
 and, in a large network, most subnets of second addresses. Many exceptions arise only in a testing network with over 50
 relays, or in a network that was large before this change and whose volunteers chose their sides. If a majority of the
 authorities lose their disks while such a subnet has no listed relay, it can change sides once. That is open, and
-`tests/directory/test_sides.py` has two expected failures for it. The list's header has no room for the whole record.
+`tests/directory/test_sides.py` has three expected failures: for subnets, keys and families. The list's header has no room for the whole record.
 
 **Test.** `tests/directory/test_sides.py`. An earlier test required that a wiped relay be listed on the other side. It
 now returns on its own side.
@@ -27,5 +27,13 @@ majority of the authorities have upgraded. An operator cannot correct `--side` o
 network, `--side` is refused in half of all new subnets, a family is confined to subnets of its side, and a relay that
 moves to another subnet serves as outbound-only half of the time.
 
-**Failed attempts.** None was built. Deriving every side from the subnet would leave one network of three relays in four
+**Failed attempts.** Two more header tables were built, with a four-byte hash of each key and family that a side had most
+recently listed. They passed the tests for one key and one family, and added up to 400 bytes to every list. But they held
+only 100 keys of 300 or of 3,000, so ordinary turnover or an attacker's new keys would empty them, and they did nothing for
+subnets. They were removed. No table can be complete for keys and families: the list is the only record that survives such a
+loss, earlier releases refuse header extensions beyond 1,024 bytes, and the number of keys has no limit. Nor would it stop an
+attacker, who can always take a new key and family in a new subnet. For subnets, a complete record of about one bit for each
+might fit. That was not tried, because it would change the side of every new subnet between releases.
+
+Deriving every side from the subnet would leave one network of three relays in four
 without one of the sides, and would delist relays of existing networks.

@@ -12,9 +12,12 @@ does not matter. In every round the guards have two seconds to answer first, and
 as a failed circuit does. One of the 40 users still reached a directory, which is possible whenever a line returns in
 the few seconds for which its user is asking them.
 
-**Open.** That remainder is an expected failure in `tests/directory/test_keeping_guards.py`. A user cannot tell a dead
-line from dead guards except by contacting somebody else, and the line may return just before any such datagram. Never
-asking the directories would strand a user whose guards have all gone.
+**Open.** That remainder is an expected failure in `tests/directory/test_keeping_guards.py`. No fix is possible.
+Compare a user whose guards have all gone with one whose line is down. Neither receives anything, so both send the same
+datagrams at the same times. The first must at last send one to somebody who is not its guard, or it never gets the list
+that replaces them. The second then sends it too, and its line may have returned the instant before. Testing the line at
+some other relay or server would only show the address to that one instead. The chance can be made small, and is: a user
+asks for a few seconds at a time, and the pauses double up to 15 minutes.
 
 **Test.** The two tests of users and authorities in `tests/directory/test_keeping_guards.py`.
 

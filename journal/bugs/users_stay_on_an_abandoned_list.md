@@ -8,8 +8,8 @@ counter had passed its earlier value. That takes as long as the backup is old.
 counter back from any relay, but nobody asks a user.
 
 **Fix.** A list that is dated three hours after another and all its predecessors cannot be one of those predecessors. A
-user prefers that list, whatever the counters say, unless its date is hours ahead of the user's own clock. Relays and
-authorities go by the counter alone, as before.
+user prefers that list, whatever the counters say, if the other is three hours old by its own clock too, and unless the
+new date is hours ahead of that clock. Relays and authorities go by the counter alone, as before.
 
 **Test.** `test_a_user_follows_a_network_whose_authorities_and_relays_were_all_restored`, and the test after it.
 
@@ -18,3 +18,7 @@ authorities go by the counter alone, as before.
 **Failed attempts.** The first form of the rule was applied only to a list that arrived, and only for three hours. A user
 went back to the abandoned list after a longer absence, or from the reserve after a restart, and that list could keep its
 replacement off the disk (`tests/directory/test_abandoned_lists.py`).
+
+The second form did not ask whether the list in use was old. A hostile authority and one whose clock was ahead could sign a
+list with a future date. If it was kept secret and served just under three hours before that date, it displaced a fresh list
+for some minutes, however old its contents were. The same file tests that.

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from lab.rigs.directory import consensus_of, directory_client, production_federation
-from lanternfish.directory.consensus import COUNTER_EXTENSION_TYPE
+from lanternfish.directory.consensus import ABANDONED_AFTER_S, COUNTER_EXTENSION_TYPE
 from lanternfish.directory.periods import HOUR
 from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY
 from lanternfish.runtime.saved_state import SavedState
@@ -50,6 +50,19 @@ def test_a_restart_does_not_bring_back_an_abandoned_list_from_the_reserve():
     user.memory[RESERVE_CONSENSUS_KEY] = abandoned.encode_document()  # The disk was full at the time.
     user.restart()
     assert directory_client(user).status(sim.now)["serial"] == held.serial
+
+
+def test_an_old_list_with_a_future_date_cannot_displace_a_fresh_one_as_its_date_draws_near():
+    # A hostile authority can get one signed by a colleague whose clock is ahead, and keep it to itself.
+    federation = production_federation(relays=4)
+    user = federation.user()
+    federation.periods(1)
+    client = directory_client(user)
+    held = client.consensus
+    first_counter = NO_EXTENSIONS | {COUNTER_EXTENSION_TYPE: bytes(8)}
+    header = replace(held.header, serial=held.serial + ABANDONED_AFTER_S + 1, extensions=first_counter)
+    client.adopt_consensus(replace(held, signed=replace(held.signed, header=header)), federation.sim.now)
+    assert client.consensus == held
 
 
 def document_of(serial, counter):

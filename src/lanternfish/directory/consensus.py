@@ -240,9 +240,10 @@ class Consensus:
         return is_later and self.next_signers == other.next_signers
 
     def is_newer_for_user(self, held: "Consensus", unix_time: float) -> bool:
-        """Like `supersedes`, but prefers the sequence that goes on, unless its date lies hours ahead."""
+        """Like `supersedes`, but prefers the sequence that goes on, if the user's clock bears that out."""
         for one, other in (self, held), (held, self):
-            if one.outlasts(other) and one.serial < unix_time + ABANDONED_AFTER_S:
+            has_stopped = other.header.furthest_serial + ABANDONED_AFTER_S < unix_time
+            if one.outlasts(other) and has_stopped and one.serial < unix_time + ABANDONED_AFTER_S:
                 return one is self
         return self.supersedes(held)
 
