@@ -15,7 +15,18 @@ download into a mount point, and an update of a mount point or a link, are refus
 **Test.** In `tests/client/test_destinations.py`: `test_an_error_that_cannot_pass_ends_a_download_with_its_cause`,
 `test_a_download_on_another_disk_is_checked_and_repaired`.
 
-**Cost.** A small file still cannot be saved on a disk that refuses the name of another file in the same piece, but the
-command now says so.
+**Cost.** None.
 
-**Open.** `test_a_file_is_saved_although_the_disk_refuses_the_name_of_another_in_its_piece` shows that limit.
+## A file that shares a piece with a refused name
+
+**How it showed.** On exFAT, `get --only notes.txt` failed because `Who was he?.txt` was in the same piece.
+
+**Cause.** A piece is stored as drafts of all its files, each under its own name.
+
+**Fix.** If the disk refuses a name while a piece is written, that piece's unselected files are stored under their numbers,
+in the staging folder's `nameless` folder. They are audited and seeded from there, and get their names once they are selected.
+
+**Test.** In `tests/store/test_place.py`: `test_a_file_is_saved_although_the_disk_refuses_the_name_of_another_in_its_piece`,
+`test_a_file_with_a_refused_name_is_seeded_and_gets_its_name_once_it_can`.
+
+**Cost.** A new kind of working file. An earlier release takes such a piece for damaged, and fails on it as it did before.

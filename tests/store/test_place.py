@@ -4,6 +4,7 @@ import contextlib
 import errno
 import itertools
 import os
+import shutil
 import sqlite3
 import zlib
 from random import Random
@@ -343,7 +344,6 @@ def test_proofs_are_served_although_the_last_checkpoint_failed(fetch):
     assert all(store.read_piece(piece) == fetch.shared_path.read_piece(piece) for piece in store.pieces())
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a piece is stored under the names of all its files")
 def test_a_file_is_saved_although_the_disk_refuses_the_name_of_another_in_its_piece():
     disk, edition = MemoryDisk(), Edition({"answer": b"yes", "question?": b"is it so"})
 
@@ -354,3 +354,53 @@ def test_a_file_is_saved_although_the_disk_refuses_the_name_of_another_in_its_pi
     disk.before = refuse
     edition.get(disk, files=[0])
     assert disk.contents(FINAL) == {"answer": b"yes"}
+
+
+def refuse_question_marks(operation, path):
+    if "?" in path.name:
+        raise OSError(errno.ENOENT, "this is how exFAT refuses a name")
+
+
+@pytest.mark.parametrize("name", ["question?", "questions?/first"])
+def test_a_file_with_a_refused_name_is_seeded_and_gets_its_name_once_it_can(name):
+    disk, edition = MemoryDisk(), Edition({"answer": b"yes", "other": b"no", name: b"is it so"})
+    disk.before = refuse_question_marks
+    edition.get(disk, files=[0])
+    disk.cut_power(Random(0))
+    assert edition.get(disk, files=[1]) == []
+    assert disk.contents(FINAL) == {"answer": b"yes", "other": b"no"}
+    disk.before = None  # The download has been copied to another disk.
+    assert edition.get(disk) == []
+    assert disk.contents(FINAL) == edition.files
+
+
+def test_a_selected_file_with_a_refused_name_is_an_error():
+    disk, edition = MemoryDisk(), Edition({"answer": b"yes", "question?": b"is it so"})
+    disk.before = refuse_question_marks
+    with pytest.raises(OSError, match="refuses a name"):
+        edition.get(disk, files=[1])
+
+
+def test_a_repair_goes_on_although_the_replaced_folder_was_emptied(fetch):
+    fetch.fill(fetch.start([LARGE])).verify_and_move_into_place()
+    rot(put(fetch.final, {"my notes": b"mine"}) / "b/large")
+    store = fetch.start([LARGE])
+    assert store.reverify_pieces(store.pieces_awaiting_audit())
+    shutil.rmtree(fetch.out / ".lanternfish" / "replaced")
+    fetch.fill(fetch.start([LARGE])).verify_and_move_into_place()
+    assert contents(fetch.final) == {"b/large": FILES["b/large"], "my notes": b"mine"}
+
+
+def test_a_finished_repair_does_not_let_a_download_claim_a_folder_that_took_its_name(fetch):
+    fetch.fill(fetch.start([LARGE])).verify_and_move_into_place()
+    rot(fetch.final / "b/large")
+    store = fetch.start([LARGE])
+    assert store.reverify_pieces(store.pieces_awaiting_audit())
+    fetch.fill(store).verify_and_move_into_place()
+    fetch.final.rename(fetch.out / "elsewhere")
+    store = fetch.start([LARGE])
+    store.reverify_pieces(store.pieces_awaiting_audit())
+    fetch.fill(store)
+    put(fetch.final, {"other": b"another collection"})
+    with pytest.raises(StoreError, match="holds other data"):
+        store.verify_and_move_into_place()

@@ -6,9 +6,11 @@
     DIR/.lanternfish/ID/manifest
     DIR/.lanternfish/ID/pieces.sqlite  the ledger, which lists the stored pieces
     DIR/.lanternfish/ID/draft          the unfinished download, which becomes DIR/NAME
+    DIR/.lanternfish/ID/nameless/N     unselected file N, if the disk refused a name in its piece
     DIR/.lanternfish/ID/saved          which files have reached their final paths
     DIR/.lanternfish/ID/dates          their modification dates, which distinguish corruption from an edit
     DIR/.lanternfish/ID/leaving-N      exists while damaged file N is being moved back to staging
+    DIR/.lanternfish/ID/mending        exists until the files that were moved back are saved again
     DIR/.lanternfish/ID/updating-N     exists while this download is replacing an earlier edition
     DIR/.lanternfish/ID/lineage        a hash of the editions that were saved as DIR/NAME before this one
     DIR/.lanternfish/name-HASH.*       the lock and the journal of DIR/NAME itself (see `place`)
@@ -26,7 +28,7 @@ from pathlib import Path
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.ledger import PieceLedger
-from lanternfish.store.locations import FileLocations
+from lanternfish.store.locations import NAMELESS_FOLDER, FileLocations
 from lanternfish.store.mounts import is_mount_point
 from lanternfish.store.pieces import PieceStore
 from lanternfish.store.pieceset import PieceSet
@@ -301,7 +303,8 @@ class DownloadDestination:
                     for piece in manifest.pieces_of_file(file)
                 }
                 self._ledger.remove({*self._ledger.load_piece_numbers()} - kept)
-                delete_working_files(self._disk, self._staging / "draft")
+                for name in "draft", NAMELESS_FOLDER:
+                    delete_working_files(self._disk, self._staging / name)
             else:
                 self._ledger.close()
                 self._clear()

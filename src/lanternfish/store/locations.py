@@ -7,7 +7,7 @@ is moved to `.lanternfish/replaced`, and a copy of it becomes the draft that the
 
 import contextlib
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 from pathlib import Path
 
 from lanternfish import system
@@ -21,6 +21,9 @@ from lanternfish.store.source import REPLACED_FILES_FOLDER, StoreError, read_or_
 # The prefix of the marker file that exists while a damaged file is being moved back to staging. While the
 # marked file is still at its final path, its draft is only a copy and can be discarded.
 _LEAVING_MARKER_PREFIX = "leaving-"
+# This marker exists from when a damaged file leaves the folder until the download is saved again.
+_MENDING_MARKER = "mending"
+NAMELESS_FOLDER = "nameless"
 
 
 class FileLocations:
@@ -34,9 +37,41 @@ class FileLocations:
         self.at_final_path: set[int] = set()
         self.set_aside: list[Path] = []  # The paths to which damaged files have been moved, oldest first.
         self.reader = RetryingReader(disk, draft.with_name("manifest"))
+        # Unselected files that are kept under their numbers, only because they share a piece with a selected
+        # file, and the disk may refuse their names.
+        self.nameless: set[int] = set()
+        self._nameless_folder = draft.with_name(NAMELESS_FOLDER)
 
     def path_of(self, file: int) -> Path:
-        return self.path_under_root(self.final if file in self.at_final_path else self.draft, file)
+        if file in self.at_final_path:
+            return self.path_under_root(self.final, file)
+        if file in self.nameless:
+            return self._nameless_folder / str(file)
+        return self.path_under_root(self.draft, file)
+
+    def create_draft_folders(self, files: Collection[int]) -> list[Path]:
+        """Creates the folders for these unfinished files. Returns the folders that the caller must sync."""
+        named = [file for file in files if file not in self.nameless]
+        folders = self.create_parent_folders(self.draft, named) if files else []
+        if len(named) < len(files):
+            self._disk.make_folder(self._nameless_folder)
+            folders.append(self._nameless_folder)
+        return folders
+
+    def load_nameless_files(self, selected: Container[int]) -> None:
+        """Finds the files that are kept under their numbers, and names those that are now selected."""
+        disk, folder = self._disk, self._nameless_folder
+        for name in filter(str.isdecimal, disk.list_folder(folder) if disk.stat(folder) else []):
+            if (file := int(name)) in self.at_final_path:
+                delete_working_files(disk, folder / name)
+            elif file in selected:
+                folders = self.create_parent_folders(self.draft, [file])
+                self.sync(folders)
+                delete_working_files(disk, self.path_under_root(self.draft, file))
+                disk.rename(folder / name, self.path_under_root(self.draft, file))
+                self.sync(folders)
+            else:
+                self.nameless.add(file)
 
     def path_under_root(self, root: Path, file: int) -> Path:
         return root.joinpath(*self._parts(file))
@@ -128,8 +163,10 @@ class FileLocations:
             self.require_regular_files([file])
             if found := disk.stat(self.path_under_root(self.final, file)):
                 marker = self.draft.with_name(f"{_LEAVING_MARKER_PREFIX}{file}")
-                disk.write(marker, 0, b"", 0)
-                self.sync([marker, marker.parent])
+                for path in marker, marker.with_name(_MENDING_MARKER):
+                    disk.write(path, 0, b"", 0)
+                    disk.sync(path)
+                disk.sync(marker.parent)
                 self._copy_to_draft(file, min(found.size, self._manifest.files[file].size))
                 aside = self.path_under_root(self._replaced_folders(file)[-1], file)
                 delete_if_copy_exists(disk, self.path_under_root(self.final, file), aside=aside)
@@ -158,9 +195,15 @@ class FileLocations:
             delete_working_files(disk, staging / name)
             disk.sync(staging)
 
-    def was_set_aside(self, file: int) -> bool:
-        """Whether a damaged version of this file has been moved to the `replaced` folder."""
-        return len(self._replaced_folders(file)) > 1
+    @property
+    def is_mending(self) -> bool:
+        """Whether a damaged file has been taken out of the folder since the download was last saved."""
+        return bool(self._disk.stat(self.draft.with_name(_MENDING_MARKER)))
+
+    def record_mended(self) -> None:
+        if self.is_mending:
+            delete_working_files(self._disk, self.draft.with_name(_MENDING_MARKER))
+            self._disk.sync(self.draft.parent)
 
     def _copy_to_draft(self, file: int, size: int) -> None:
         disk, original, copy = (

@@ -32,6 +32,7 @@ from lanternfish.store.saved import (
 from lanternfish.store.selection import is_hidden_file
 from lanternfish.store.source import (
     FILE_DAMAGE_ERRORS,
+    REFUSED_NAME_ERRORS,
     DamagedPiecesError,
     StoreError,
     hash_pieces,
@@ -104,6 +105,7 @@ class PieceStore:
         # Files saved earlier stay selected, so that they are fetched again if they turn out to be corrupted.
         if files is not None:
             self._files = sorted(locations.at_final_path.union(files))
+        locations.load_nameless_files({*self._files})
         self._refuse_if_edited(sorted(locations.at_final_path) if fetch_missing else self._files)
         self._remember_stats(
             file for file in [*drafts, *locations.at_final_path] if manifest.files[file].size > PIECE_SIZE
@@ -141,6 +143,21 @@ class PieceStore:
 
     def write_pieces(self, parcels: Mapping[int, bytes]) -> None:
         """Stores pieces that have passed `verify_piece`, with their proofs. They are durable on return."""
+        try:
+            self._write_pieces(parcels)
+        except OSError as error:
+            if error.errno not in REFUSED_NAME_ERRORS:
+                raise
+            # The refused name may be that of a file that was not selected, and so needs none.
+            pieces = (piece for piece in parcels if piece not in self._held)
+            files = {span.file for piece in pieces for span in self.manifest.file_spans(piece)}
+            unselected = files.difference(self._files, self._locations.nameless)
+            if not (small := {file for file in unselected if self.manifest.files[file].size <= PIECE_SIZE}):
+                raise
+            self._locations.nameless |= small
+            self._write_pieces(parcels)
+
+    def _write_pieces(self, parcels: Mapping[int, bytes]) -> None:
         require_disk_present(self._disk, self._staging)
         locations, files = self._locations, self.manifest.files
         pieces = sorted(piece for piece in parcels if piece not in self._held)
@@ -152,8 +169,7 @@ class PieceStore:
         # Check for deleted or truncated files before writing. The write would hide the loss, by restoring the
         # file's size and leaving holes.
         self._mark_changed_for_audit(large)
-        unnamed = [file for file in drafts if file not in self._synced_drafts]
-        folders = locations.create_parent_folders(locations.draft, unnamed) if unnamed else []
+        folders = locations.create_draft_folders([file for file in drafts if file not in self._synced_drafts])
         for span, content in spans:
             if span.file in drafts:
                 self._disk.write(drafts[span.file], span.offset, content, files[span.file].size)
@@ -347,6 +363,7 @@ class PieceStore:
             ModificationTimes(self._disk, self._staging, self.manifest).record(entries)
             self._disk.sync(self._staging)
             self._move_into_place()
+            locations.record_mended()
         self.part = partial_copy_size(self.manifest, locations.at_final_path)
         return self.path
 
@@ -395,7 +412,7 @@ class PieceStore:
             telling = {file for file in saved if files[file].size} or saved
             is_recorded = saved and (
                 not telling.isdisjoint(found)
-                or any(map(locations.was_set_aside, saved.intersection(drafts)))
+                or (locations.is_mending and not saved.isdisjoint(drafts))
                 or all(map(is_hidden_file, unrelated))
             )
             if not (ours or is_recorded):

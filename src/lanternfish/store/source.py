@@ -9,8 +9,10 @@ from lanternfish.manifest import PIECE_SIZE, Manifest, MerkleTree, build_verifie
 from lanternfish.store.disk import Disk, EntryKind
 from lanternfish.store.retrying_reader import RetryingReader
 
-# Unfinished downloads and their records live in a folder of this name, beside the finished ones.
 FULL_DISK_ERRORS = errno.ENOSPC, errno.EDQUOT
+# The errors with which file systems refuse a name that they cannot store.
+REFUSED_NAME_ERRORS = errno.EINVAL, errno.EILSEQ, errno.ENAMETOOLONG, errno.ENOENT
+# Unfinished downloads and their records live in a folder of this name, beside the finished ones.
 STAGING_FOLDER = ".lanternfish"
 # The subfolder of the staging folder that keeps the old versions of files that were repaired or replaced.
 REPLACED_FILES_FOLDER = "replaced"

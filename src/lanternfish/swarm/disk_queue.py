@@ -7,6 +7,7 @@ from typing import TypeVar
 from lanternfish.host import Host, no_op_callback
 from lanternfish.manifest import shown
 from lanternfish.store import StoreError
+from lanternfish.store.source import REFUSED_NAME_ERRORS
 
 ResultT = TypeVar("ResultT")
 DISK_RETRY_INTERVAL_S = 3.0
@@ -30,10 +31,7 @@ _PASSING_ERRORS = {
     ),
 }
 _ADVICE_AFTER_FAILURE = {
-    **dict.fromkeys(
-        [errno.EINVAL, errno.EILSEQ, errno.ENAMETOOLONG, errno.ENOENT],
-        "save to a disk that allows these names",
-    ),
+    **dict.fromkeys(REFUSED_NAME_ERRORS, "save to a disk that allows these names"),
     errno.EFBIG: "save to a disk that allows files this large",
     errno.EPERM: "make the folder writable",
 }
