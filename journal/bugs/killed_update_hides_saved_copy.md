@@ -20,7 +20,7 @@ kills each command, and fails one call, at every disk operation.
 
 **Cost.** Recovery from a crash around the exchange may hash the new edition once, because only the contents show
 whether an exchange has happened. Windows, exFAT and NFS cannot exchange names, so there the folder is absent from the
-crash until the next command. On any disk, the files that the reader added return only with the next command.
+crash until the next command.
 
 **Failed attempts.** The first version failed the test that injects errors: one failed read of the earlier record made
 it look absent, so the reader's notes were not moved back. Reads are now repeated once after an I/O error, and the
@@ -48,7 +48,40 @@ it holds.
 **Cost.** A swap makes about a dozen more syncs. After a crash in one, an earlier release cannot use that download until
 this release has run there.
 
-**Open.** The two waits under the first "Cost" remain, as
-`test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_exchange` and
-`test_a_killed_update_leaves_added_files_in_the_folder` show. Without an exchange, no single step can replace a folder
-that has contents. Hard links to the added files, made before the exchange, might close the second, and were not tried.
+## Added files left the folder for a moment
+
+**How it showed.** After a kill just after the exchange, the reader's own files were only in `replaced` until the next command.
+
+**Cause.** They moved into the new edition after the exchange.
+
+**Fix.** Before the exchange, `store/added.py` gives the waiting edition a stand-in for each added file and folder, made of
+hard links. The journal lists the links, so that recovery can still tell the two editions apart. Just after the exchange, each
+original changes places with its stand-in. A link is deleted only while its file has the other name. If a link or the
+exchange is refused, the swap is undone and repeated without stand-ins.
+
+**Test.** `test_a_killed_update_leaves_added_files_in_the_folder`, and the tests after it in
+`tests/store/test_interrupted_updates.py`.
+
+**Cost.** One link for each added file, and a few syncs for each added folder. An added file that is deleted during the swap,
+or between a crash and its recovery, may come back or be kept in `replaced`. After a crash, an added folder is a copy with the
+same files and permissions, but without its extended attributes. A journal that lists links has one more field, so be7f61bf
+stops with an error in that folder until this release has recovered it.
+
+## Open: disks that cannot exchange two names
+
+`test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_exchange` still fails, and no order of steps can
+make it pass. On such a disk, each atomic step creates, deletes or renames one name, and a rename can replace only a file or
+an empty folder. Take two editions that differ in two files, and the first step after which `DIR/NAME` is no longer the
+earlier edition:
+
+- If the step acts on a name inside the folder, it changes at most one of the two files, or takes away the folder that has
+  both. The result is a mixture, or an edition with files missing.
+- If it acts on `DIR/NAME` itself, it cannot replace that folder, which is not empty. So it moves it away.
+
+A crash can follow any step, so one of these states can be left behind. We choose absence, because nobody can mistake it for
+an edition. Making `DIR/NAME` a symbolic link would avoid the choice, but exFAT has none, Windows reserves them for
+administrators, and a download would no longer be a folder that can be moved or copied. The argument does not cover a
+collection that is a single file, which takes the same two renames although one replacing rename could serve.
+
+Where an added file cannot be linked, for example because it belongs to another user, the added files likewise return only
+with the next command. Copying them would close that gap, at the price of room and time without bound, and was not tried.

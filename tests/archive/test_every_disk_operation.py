@@ -46,6 +46,7 @@ OPERATIONS = [
     "make_folder",
     "rename",
     "exchange",
+    "hard_link",
     "remove",
     "lock",
     "open_database",

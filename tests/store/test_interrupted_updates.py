@@ -1,6 +1,9 @@
 """Tests updates that one release began and another meets, and updates whose surroundings change."""
 
 import contextlib
+import errno
+import os
+from random import Random
 
 import pytest
 
@@ -12,6 +15,7 @@ from lanternfish.runtime import Home
 from lanternfish.store import (
     LOCAL_DISK,
     DownloadDestination,
+    LocalDisk,
     StoreError,
     download_saved_at_path,
     staging_folder_name,
@@ -21,7 +25,7 @@ from lanternfish.store.place import Place, edition_saved_as, settle_places_in
 from lanternfish.store.saved import STAGING_FORMAT_VERSION, record_saved_files
 from lanternfish.wire.stamps import parse_format_stamp
 from tests.store.rig import contents, linux_only, put
-from tests.store.test_editions import FINAL, KEPT, OUT
+from tests.store.test_editions import FINAL, KEPT, OUT, Edition
 from tests.store.test_place import (
     NEW,
     NOTES,
@@ -235,7 +239,97 @@ def test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_ex
         assert disk.stat(FINAL)
 
 
-@pytest.mark.xfail(strict=True, reason="added files move into the new edition after the exchange")
 def test_a_killed_update_leaves_added_files_in_the_folder():
     for disk in stopped_at_each_step(first_edition_with_notes, update):
         assert NOTES.items() <= disk.contents(FINAL).items()
+
+
+ADDED = NOTES | {"mine/deep/a": b"deep", "top": b"top", "dropped/mine": b"in a dropped folder"}
+WHOLE = Edition(ONE.files | {"dropped/file": b"dropped"})
+
+
+def whole_edition_with_added_files(disk):
+    WHOLE.get(disk)
+    disk.put(FINAL, ADDED)
+
+
+def recorded_files(disk):
+    record = download_saved_at_path(FINAL, disk)
+    return next(one for one in (ONE, TWO, WHOLE) if one.manifest.uri == record.manifest.uri).files
+
+
+# An edition that only drops a file is the hardest to tell from the earlier one.
+@pytest.mark.parametrize("new", [ONE, TWO], ids=["drops a file", "changes files"])
+def test_a_power_cut_in_an_update_leaves_added_files_in_the_folder(new):
+    disks = stopped_at_each_step(whole_edition_with_added_files, lambda disk: new.get(disk, "maps"))
+    for step, disk in enumerate(disks):
+        disk.cut_power(Random(step))
+        assert disk.contents(FINAL) in (WHOLE.files | ADDED, new.files | ADDED)
+        Place(disk, FINAL).settle()
+        assert disk.contents(FINAL) == recorded_files(disk) | ADDED
+        new.get(disk, "maps")
+        assert disk.contents(FINAL) == new.files | ADDED
+        assert {*ADDED.values()}.isdisjoint(disk.contents(WORKING).values())
+
+
+@pytest.mark.parametrize("new", [ONE, TWO], ids=["drops a file", "changes files"])
+def test_an_added_file_that_is_replaced_after_a_crash_keeps_its_new_version(new):
+    for disk in stopped_at_each_step(whole_edition_with_added_files, lambda disk: new.get(disk, "maps")):
+        disk.remove(FINAL / "top")
+        disk.put(FINAL, later := {"top": b"a later version"})
+        Place(disk, FINAL).settle()
+        assert disk.contents(FINAL) == recorded_files(disk) | ADDED | later
+        new.get(disk, "maps")
+        assert disk.contents(FINAL) == new.files | ADDED | later
+
+
+@pytest.mark.parametrize("name", ["top", "mine/deep/a"])
+def test_an_added_file_that_is_replaced_just_before_the_exchange_keeps_its_new_version(name):
+    disk = MemoryDisk()
+    whole_edition_with_added_files(disk)
+
+    def save_in_an_editor(operation, path):
+        if operation == "exchange":
+            disk.before = None
+            disk.remove(FINAL / name)
+            disk.put(FINAL, {name: b"a later version"})
+
+    disk.before = save_in_an_editor
+    update(disk)
+    assert disk.contents(FINAL) == TWO.files | ADDED | {name: b"a later version"}
+
+
+def test_an_update_keeps_added_files_that_cannot_be_linked():
+    def refuse(operation, path):
+        if operation == "hard_link" and path.name == "top":
+            raise OSError(errno.EPERM, "it belongs to another user")
+
+    disk = MemoryDisk()
+    whole_edition_with_added_files(disk)
+    disk.before = refuse
+    update(disk)
+    assert disk.contents(FINAL) == TWO.files | ADDED
+    assert {*ADDED.values()}.isdisjoint(disk.contents(WORKING).values())
+
+
+@linux_only
+def test_an_added_folder_stays_private_and_stays_the_same_folder(tmp_path, monkeypatch):
+    destination, store = filled(ONE, LOCAL_DISK, out=tmp_path)
+    folder = put(store.verify_and_move_into_place(), ADDED)
+    destination.close()
+    (folder / "mine").chmod(0o2700)
+    (folder / "shortcut").symlink_to("mine")
+    before, exchange, modes = (folder / "mine").stat(), LocalDisk.exchange, set()
+
+    def watch(disk, one, other):
+        is_exchanged = exchange(disk, one, other)
+        modes.add((folder / "shortcut").stat().st_mode & 0o777)
+        return is_exchanged
+
+    monkeypatch.setattr(LocalDisk, "exchange", watch)
+    destination, store = filled(TWO, LOCAL_DISK, out=tmp_path, replace="maps")
+    store.verify_and_move_into_place()
+    destination.close()
+    after = (folder / "mine").stat()
+    assert os.path.samestat(before, after) and after.st_mode == before.st_mode and modes == {0o700}
+    assert contents(folder) == TWO.files | ADDED and (folder / "top").stat().st_nlink == 1
