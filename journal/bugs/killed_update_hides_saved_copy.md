@@ -48,6 +48,22 @@ it holds.
 **Cost.** A swap makes about a dozen more syncs. After a crash in one, an earlier release cannot use that download until
 this release has run there.
 
+## Two more gaps in recovery
+
+**How it showed.** e2e0ed49 was killed with the folder absent, and the reader copied the earlier edition back from `replaced`.
+Recovery then recorded that folder as the new edition. Separately, a bad sector in either copy of the journal stopped every
+command in that folder.
+
+**Cause.** One file that both editions share was taken as proof that the new files had arrived. Both copies of the journal
+were read in one call.
+
+**Fix.** A file has arrived only if its draft has gone. Each copy of the journal is read by itself.
+
+**Test.** `test_an_earlier_edition_that_the_reader_copied_back_is_not_taken_for_the_new_one`,
+`test_a_bad_sector_in_one_copy_of_the_journal_stops_no_recovery`.
+
+**Cost.** None.
+
 ## Added files left the folder for a moment
 
 **How it showed.** After a kill just after the exchange, the reader's own files were only in `replaced` until the next command.

@@ -1,14 +1,25 @@
 # An old home lists a download again that an update has replaced
 
 **How it showed.** In two storms over whole machines (seed 39004 at f5c72a4e, and 38016 at 1d790938), a restored daemon listed
-an earlier edition's download as `looking`, with fewer verified bytes than it had reported. Nothing was lost or undone.
+an earlier edition's download as `looking`, with fewer verified bytes than it had reported.
 
 **Cause.** The update removed that transfer from the home, and the backup still has it. The daemon notices that another
 edition has taken its place, but keeps the transfer waiting.
 
-**Fix.** Open.
+If the backup was made before the download had begun, and the later edition only dropped files, it was worse: the revived
+download adopted the folder, fetched the dropped files again, and so undid the update.
 
-**Test.** `test_an_old_home_does_not_revive_a_download_that_an_update_has_replaced`, an expected failure. It shows the
-revived transfer, but not the fall in its figure.
+**Fix.** An update writes down in the destination, as `former-ID`, that the earlier edition was saved there and under which
+name. Each request records which edition, if any, had already replaced its link. A stored download whose place another edition
+has taken since its request is removed, as the update removed it from the home that was lost. The daemon checks this before its
+first answer, even for a paused download, and again whenever a download locks its destination.
 
-**Failed attempts.** None yet.
+**Test.** In `tests/client/test_destinations.py`: `test_an_old_home_does_not_revive_a_download_that_an_update_has_replaced`,
+`test_an_old_home_does_not_bring_back_a_file_that_an_update_dropped`, and the three tests after it.
+
+**Cost.** One small file stays for each replaced edition, and a swap makes two more syncs. A daemon also drops, at its next
+start, a download that a command in another home has updated. Updates by earlier releases left no such record, so their
+replaced downloads stay listed, as before.
+
+**Failed attempts.** None. Removing every saved download whose folder holds another edition was rejected unbuilt: the folder may
+be on another disk at the same mount point, and an early backup does not know the folder's name.

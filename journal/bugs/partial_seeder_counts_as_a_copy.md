@@ -12,3 +12,9 @@ counts those that say they are complete. A seeder that loses a piece now withdra
 
 **Cost.** Each such count makes one lookup on the seeding side, which is not marked as a download. Collections are
 counted one after another, for at most 10 s each. The protocol is unchanged.
+
+**Gaps in that fix.** A daemon that had downloaded a collection and then restarted counted itself twice, because the descriptor
+from before the restart had another key. It therefore said that the only copy was not at risk. A lone partial seeder also
+counted itself as complete. A home now leaves its own descriptors out, and counts its whole copies directly
+(`test_a_seeder_that_restarts_does_not_count_itself_twice`, `test_a_partial_copy_does_not_count_itself`). Another home's
+descriptor still counts until it expires.

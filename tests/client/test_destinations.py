@@ -144,7 +144,7 @@ def test_an_old_home_does_not_call_a_partial_copy_whole(reader, get, folder, tmp
     assert reader.run(reader.api._summary(reader.client.transfers[id]))["saved"] is None
 
 
-@pytest.mark.parametrize("decision", ["accept", "share"])
+@pytest.mark.parametrize("decision", ["accept", "accept in another home", "share"])
 def test_a_waiting_repair_does_not_undo_an_edit_that_was_kept_meanwhile(
     world, owner, voices, tmp_path, decision
 ):
@@ -158,6 +158,9 @@ def test_a_waiting_repair_does_not_undo_an_edit_that_was_kept_meanwhile(
     world.sim.run(5)
     if decision == "share":
         share(owner, voices)
+    elif decision != "accept":
+        options = FixityCheckOptions(accept=True, repair=False)
+        FixityCheck(Library(Home(tmp_path / "other home")), Path(voices), options).verify_and_log()
     else:  # Another command in the same home.
         options = FixityCheckOptions(accept=True, repair=False)
         assert FixityCheck(Library(Home(owner.home)), Path(voices), options).verify_and_log()["accepted"]
@@ -371,7 +374,6 @@ def test_a_received_file_is_not_ticked_until_it_is_in_its_folder(world, owner, r
     assert (first["verified_bytes"], first["saved"]) == (300_000, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old home still lists the replaced edition")
 def test_an_old_home_does_not_revive_a_download_that_an_update_has_replaced(world, reader, folder, tmp_path):
     (_, first), (_, second) = (edition(world, tmp_path, number) for number in (1, 2))
     saved = reader.do("get", link=first, to=str(folder.parent))
@@ -381,3 +383,66 @@ def test_an_old_home_does_not_revive_a_download_that_an_update_has_replaced(worl
     world.sim.run(60)
     listed = [one for one in reader.call("list")["transfers"] if one["id"] == saved["id"]]
     assert not listed, [(one["state"], one["verified_bytes"]) for one in listed]
+
+
+@pytest.mark.parametrize("backed_up", ["before it began", "while paused", "while seeding"])
+def test_an_old_home_does_not_bring_back_a_file_that_an_update_dropped(
+    world, reader, folder, tmp_path, backed_up
+):
+    seeders = [SimulatedDaemon(world, tmp_path / name) for name in ("first", "second")]
+    first, second = (
+        seeder.do("share", path=str(put(seeder.folder / "voices", files)), public=True)["link"]
+        for seeder, files in zip(seeders, [{"a": b"a", "withdrawn": b"private"}, {"a": b"a"}], strict=True)
+    )
+    get = {"link": first, "to": str(folder.parent), "seed": backed_up == "while seeding"}
+    id = (reader.do if get["seed"] else reader.call)("get", **get)["id"]
+    if backed_up == "while paused":
+        reader.call("pause", id=id)
+    copy_home(reader, tmp_path / "backup")
+    reader.do("get", **get)
+    reader.do("get", link=second, to=get["to"], replace="voices")
+    restore_home(reader, tmp_path / "backup")
+    first_answer = reader.call("list")["transfers"]
+    world.sim.run(60)
+    assert contents(folder) == {"a": b"a"}
+    assert first_answer == reader.call("list")["transfers"] == []
+
+
+def test_an_old_home_does_not_revive_a_replaced_download_whose_disk_returns(world, reader, folder, tmp_path):
+    (_, first), (_, second) = (edition(world, tmp_path, number) for number in (1, 2))
+    reader.do("get", link=first, to=str(folder.parent), seed=True)
+    copy_home(reader, tmp_path / "backup")
+    reader.do("get", link=second, to=str(folder.parent), replace="voices")
+    folder.parent.rename(tmp_path / "away")
+    restore_home(reader, tmp_path / "backup")
+    world.sim.run(10)
+    assert reader.call("list")["transfers"]
+    (tmp_path / "away").rename(folder.parent)
+    world.sim.run(10)
+    assert not reader.call("list")["transfers"]
+
+
+@pytest.mark.parametrize("how", ["update", "delete and get"])
+def test_a_new_request_for_a_replaced_edition_survives_a_restart(world, reader, folder, tmp_path, how):
+    (_, first), (_, second) = (edition(world, tmp_path, number) for number in (1, 2))
+    reader.do("get", link=first, to=str(folder.parent))
+    reader.do("get", link=second, to=str(folder.parent), replace="voices")
+    if how != "update":
+        shutil.rmtree(folder)
+    id = reader.call("get", link=first, to=str(folder.parent), replace="voices" if how == "update" else None)[
+        "id"
+    ]
+    reader.kill()
+    reader.start()
+    world.sim.run_until(lambda: reader.client.transfers[id].is_finished, 120)
+    assert contents(folder) == {"edition": b"1"}
+
+
+def test_an_old_home_does_not_revive_a_download_that_a_larger_edition_has_adopted(
+    owner, voices, reader, get, tmp_path
+):
+    reader.do("get", **get)
+    copy_home(reader, tmp_path / "backup")
+    reader.do("get", **get | {"link": share(owner, put(Path(voices), {"more": b"more"}))["link"]})
+    restore_home(reader, tmp_path / "backup")
+    assert not reader.call("list")["transfers"]

@@ -21,8 +21,8 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.node.user import UserNode
 from lanternfish.store import DownloadDestination, LocalDisk, PieceStore, pieces
-from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.added import StandIns
+from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.place import Place
 from lanternfish.store.update import EditionUpdate
 from lanternfish.swarm.download import AvailabilityCheck

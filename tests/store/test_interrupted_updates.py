@@ -333,3 +333,30 @@ def test_an_added_folder_stays_private_and_stays_the_same_folder(tmp_path, monke
     after = (folder / "mine").stat()
     assert os.path.samestat(before, after) and after.st_mode == before.st_mode and modes == {0o700}
     assert contents(folder) == TWO.files | ADDED and (folder / "top").stat().st_nlink == 1
+
+
+@pytest.mark.parametrize("files", [None, NEW])
+def test_an_earlier_edition_that_the_reader_copied_back_is_not_taken_for_the_new_one(files):
+    for disk in left_by_a_release_without_journals(files):
+        if not disk.stat(FINAL):
+            disk.put(FINAL, disk.contents(ROOT / "maps"))
+            settle_places_in(OUT, disk)
+            record = download_saved_at_path(FINAL, disk)
+            assert disk.contents(FINAL) == ONE.files | NOTES
+            assert not record or record.manifest.uri == ONE.manifest.uri
+
+
+@pytest.mark.parametrize("bad_byte", [0, -1])
+def test_a_bad_sector_in_one_copy_of_the_journal_stops_no_recovery(bad_byte):
+    for disk in filter(swap_journals, stopped_at_each_step(first_edition_with_notes, update)):
+        [journal] = swap_journals(disk)
+        bad = bad_byte % disk.stat(journal).size
+
+        def read(path, offset, size, real=disk.read, journal=journal, bad=bad):
+            if path == journal and offset <= bad < offset + size:
+                raise OSError(errno.EIO, "bad sector")
+            return real(path, offset, size)
+
+        disk.read = read
+        Place(disk, FINAL).settle()
+        assert_one_recorded_edition_with_notes(disk)

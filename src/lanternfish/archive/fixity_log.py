@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import time
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,10 +11,13 @@ from typing import Any
 import msgspec
 
 from lanternfish import system
+from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
 from lanternfish.store import LOCAL_DISK, PartialCopySize
 
-# The event that `read_entries` yields in the place of a damaged line, with the time of the line before.
+# The event that `read_entries` yields in the place of a damaged line.
 UNREADABLE_EVENT = "unreadable"
+_ORDER_FILE = "fixity.order"
 
 
 class _Entry(msgspec.Struct):
@@ -26,6 +30,7 @@ class _Entry(msgspec.Struct):
     download: str | None = None
     message: str | None = None
     part: PartialCopySize | None = None
+    order: int | None = None  # See `next_entry_order`. Earlier releases wrote none.
 
 
 class FixityLog:
@@ -44,7 +49,6 @@ class FixityLog:
 
     def read_entries(self, *, with_unreadable: bool = False) -> Iterator[dict[str, Any]]:
         """Yields the entries that are well-formed, oldest first."""
-        time = ""
         with contextlib.suppress(FileNotFoundError), open(self.path, "rb") as log:
             for line in log:
                 try:
@@ -55,14 +59,26 @@ class FixityLog:
                 except (ValueError, msgspec.ValidationError):
                     is_sound = False
                 if is_sound:
-                    time = entry["time"]
                     yield entry
                 elif with_unreadable and line.strip():
-                    yield {"event": UNREADABLE_EVENT, "time": time}
+                    yield {"event": UNREADABLE_EVENT}
 
     def last_check_times(self) -> dict[str, str]:
         """Returns the time of the most recent complete check of each path."""
         return {entry["path"]: entry["time"] for entry in self.read_entries() if entry["event"] == "checked"}
+
+
+def next_entry_order(home: Home) -> int:
+    """Returns a number above that of every entry that this home has written, to whichever log.
+
+    It is never below the time in milliseconds, so that it also rises in a home that was restored or is full.
+    """
+    order = time.time_ns() // 1_000_000
+    with contextlib.suppress(OSError, ValueError):
+        order = max(order, int((home.path / _ORDER_FILE).read_bytes()) + 1)
+    with contextlib.suppress(OSError, Refused):
+        home.write_file_atomically(_ORDER_FILE, str(order))
+    return order
 
 
 def _checksum(entry: dict[str, Any]) -> int:

@@ -48,6 +48,7 @@ from lanternfish.store.source import matches_merkle_root
 
 # The most intact pieces that are held in memory at once while being copied out of damaged files.
 SALVAGE_BATCH_PIECES = 64
+_SCRATCH_PREFIX = "repair-"
 
 
 def files_possibly_edited_by_user(
@@ -214,9 +215,7 @@ def locked_for_change(path: Path) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         try:
             if LOCAL_DISK.stat(folder):
-                stack.enter_context(
-                    Place(LOCAL_DISK, folder.with_name(LOCAL_DISK.resolve(path).name or "top")).locked()
-                )
+                stack.enter_context(place_of(path).locked())
         except OSError as error:
             if error.errno == errno.EBUSY:
                 raise StoreError(
@@ -226,6 +225,18 @@ def locked_for_change(path: Path) -> Iterator[None]:
             if error.errno not in (errno.EROFS, errno.EACCES):
                 raise
         yield
+
+
+def place_of(path: Path) -> Place:
+    return Place(LOCAL_DISK, _working_folder_of(path).with_name(LOCAL_DISK.resolve(path).name or "top"))
+
+
+def tell_repairs_of_acceptance(path: Path) -> None:
+    """Stops any repair that is waiting, even another home's. It is called within `locked_for_change`."""
+    folder = _working_folder_of(path)
+    with contextlib.suppress(OSError):  # An acceptance must work on a disk that cannot be written to.
+        if any(name.startswith(_SCRATCH_PREFIX) for name in LOCAL_DISK.list_folder(folder)):
+            place_of(path).record_acceptance()
 
 
 def _replace_file(path: Path, new: Path, aside: Path) -> None:
@@ -263,7 +274,10 @@ def _record_of(collection: LocalCollection) -> Path:
 
 
 def _scratch_of(collection: LocalCollection) -> Path:
-    return _working_folder_of(collection.path) / f"repair-{staging_folder_name(collection.manifest.uri)}"
+    return (
+        _working_folder_of(collection.path)
+        / f"{_SCRATCH_PREFIX}{staging_folder_name(collection.manifest.uri)}"
+    )
 
 
 def _uri_of(collection: LocalCollection | None) -> ShareUri | None:

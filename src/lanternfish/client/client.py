@@ -119,7 +119,7 @@ class Client:
         if network:
             self.connect_to_network(network, now)
         self._sync_tasks_with_choices(now)
-        self._unread = [task for task in self.transfers.values() if isinstance(task, DownloadTask)]
+        self._unread = [*self.transfers.values()]
         self._unread_until = now + LEDGER_READING_PATIENCE_S
         for task in self._unread:
             task.read_progress_from_ledger()

@@ -192,6 +192,25 @@ class TransferTask(Task):
     def __init__(self, client: "Client", id: str, transfer: Transfer) -> None:
         super().__init__(client, id)
         self.transfer = transfer  # The client replaces this whenever the stored transfer changes.
+        self.has_read_ledger = True  # False while the home's figures await `read_progress_from_ledger`.
+
+    def read_progress_from_ledger(self) -> None:
+        """Replaces the home's figures, which may be old or unwritten, with the destination's own."""
+
+        def finished(*_: object) -> None:
+            self.has_read_ledger = True
+            self.client.news.notify()
+
+        self.has_read_ledger = False
+        self.host.spawn(self.catch_up_with_destination(), finished)
+
+    async def catch_up_with_destination(self) -> None:
+        """Does the work of `read_progress_from_ledger`. After an error, the home's figures stand."""
+        return
+
+    @property
+    def has_looked_at_destination(self) -> bool:
+        return self.has_read_ledger
 
     @property
     def link(self) -> str | None:

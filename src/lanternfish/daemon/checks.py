@@ -8,6 +8,7 @@ import os
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 from functools import partial
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -117,6 +118,7 @@ class FixityScheduler:
             results.append(dict(latest or _result(path, "unchecked")))
         for result in results:
             result.pop("unsound", None)
+            result.pop("names", None)
             if (subject := result.pop("download", None)) and download and subject != download:
                 result.update(_result(result["path"], "unchecked"))
         schedules = list(filter(None, map(self._client.choices.schedules.get, paths)))
@@ -213,19 +215,8 @@ class FixityScheduler:
 
 
 def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
-    def entries(path: Path) -> Iterator[FixityLogEntry]:
-        with contextlib.suppress(OSError):
-            yield from FixityLog(path).read_entries(with_unreadable=True)
-
     results: dict[str, dict[str, Any]] = {}
-    now = datetime.now(UTC).isoformat()
-
-    def rank(entry: FixityLogEntry) -> str:
-        """A future date never favours a pass. Damage keeps its date, since this clock may be behind."""
-        is_bad_news = entry["event"] in ("failed", UNREADABLE_EVENT) or entry.get("intact") is False
-        return entry["time"] if is_bad_news or entry["time"] <= now else ""
-
-    for entry in heapq.merge(*map(entries, paths), key=rank):
+    for _, entry in heapq.merge(*map(_ranked_entries, paths), key=itemgetter(0)):
         with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):
             if entry["event"] != UNREADABLE_EVENT:
                 datetime.fromisoformat(entry["time"])
@@ -234,6 +225,31 @@ def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
         # The damaged line may have reported damage to any path, so no earlier pass still stands.
         results = {path: one for path, one in results.items() if one["state"] in ("damaged", "failed")}
     return results
+
+
+def _ranked_entries(path: Path) -> Iterator[tuple[tuple[float, str], FixityLogEntry]]:
+    """Yields a log's entries, each with its place among those of all the logs.
+
+    Dates decide only among the entries of earlier releases. What cannot be read is placed as late as it may
+    have been written.
+    """
+    now, unreadable, is_damaged = datetime.now(UTC).isoformat(), {"event": UNREADABLE_EVENT}, False
+    try:
+        for entry in FixityLog(path).read_entries(with_unreadable=True):
+            if entry == unreadable:
+                is_damaged = True
+                continue
+            # A future date never favours a pass. Damage keeps its date, since this clock may be behind.
+            is_bad_news = entry["event"] == "failed" or entry.get("intact") is False
+            rank = entry.get("order") or 0, entry["time"] if is_bad_news or entry["time"] <= now else ""
+            if is_damaged:
+                yield rank, unreadable
+            yield rank, entry
+            is_damaged = False
+    except OSError:
+        is_damaged = True
+    if is_damaged:
+        yield (math.inf, ""), unreadable
 
 
 def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) -> None:
@@ -245,6 +261,8 @@ def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) 
         state = {True: "intact", False: "damaged", None: "recorded"}[entry["intact"]]
         if damaged := entry["damaged"] + entry["missing"]:
             message = f"damaged or missing: {join_truncated(damaged, 3)}"
+    elif state == "repaired" and (left := sorted({*(unsound or ())}.difference(entry["files"]))):
+        state, message = "damaged", f"damaged or missing: {join_truncated(left, 3)}"
     elif state == "repaired":
         message = f"replaced with sound copies: {join_truncated(entry['files'], 3)}."
         if entry["kept_in"]:
@@ -252,15 +270,19 @@ def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) 
     elif state == "failed" and ("changed" in entry or results.get(path, {}).get("state") == "damaged"):
         state = "damaged"  # After a failed repair, keep reporting the damage that made the repair necessary.
     if state in STATES_WORST_FIRST:
-        results[path] = _result(path, state) | {
+        root = entry.get("root") or path
+        names = results.get(root, {}).get("names", frozenset()) | {path, root}
+        result = _result(path, state) | {
             "time": entry["time"],
             "message": message,
             "part": entry.get("part"),
             "download": entry.get("download"),
             "unsound": unsound,
+            "names": names,
         }
-        # Also store the result under the resolved path, so that it applies to other paths to the same folder.
-        results[entry.get("root") or path] = results[path]
+        # The result applies to each name of the folder, unless that name has since led to another folder.
+        shared = (name for name in names if results.get(name) is results.get(root))
+        results.update(dict.fromkeys([*shared, path, root], result))
 
 
 def _result(path: str, state: str) -> dict[str, Any]:

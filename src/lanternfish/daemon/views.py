@@ -145,7 +145,9 @@ class TransferStatusViews:
             pace = 0
         is_away = isinstance(transfer, DownloadTask) and transfer.missing_files_event
         saved = known.saved if transfer.goal_reached and not is_away else None
-        if isinstance(transfer, DownloadTask) and not transfer.has_read_ledger:
+        if isinstance(transfer, DownloadTask) and not (
+            transfer.has_read_ledger or (saved and not known.part)
+        ):
             known = replace(known, verified_bytes=0, total_bytes=None)
         if isinstance(transfer, DownloadTask) and saved and transfer.request.files and not known.part:
             transfer.load_manifest_and_pieces(now)

@@ -58,6 +58,7 @@ class Transfer(StoredRecord, frozen=True):
     # Why the latest request was refused. The results of earlier requests remain in effect.
     refusal: str | None = None
     # For an update, the edition that was saved when it was requested (see `store.place.edition_saved_as`).
+    # For any other download, the edition that had already replaced it by then (see `successor_of` there).
     replaces_edition: str | None = None
     # The remaining fields apply only to shares and published catalogues.
     roots: dict[str, str] = {}

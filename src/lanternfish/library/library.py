@@ -73,7 +73,7 @@ from lanternfish.store import (
 )
 from lanternfish.store.exclusions import resolve_exclusions
 from lanternfish.store.hashes import HashesByPath
-from lanternfish.store.place import edition_saved_as
+from lanternfish.store.place import edition_saved_as, successor_of
 from lanternfish.store.source import FULL_DISK_ERRORS
 
 if TYPE_CHECKING:
@@ -417,9 +417,9 @@ class Library:
         match request:
             case DownloadRequest():
                 get = self._validated_get(request)
-                return Transfer(
-                    get, replaces_edition=get.replace and edition_saved_as(Path(get.to), get.replace)
-                )
+                if get.replace:
+                    return Transfer(get, replaces_edition=edition_saved_as(Path(get.to), get.replace))
+                return Transfer(get, replaces_edition=successor_of(ShareUri.parse(get.link), Path(get.to)))
             case MirrorCatalogueRequest():
                 return Transfer(
                     replace(

@@ -44,7 +44,7 @@ def asked_again(id: str, old: Transfer, new: Transfer, progress: ResumeData, sta
             if not again.replace and name in (None, before.replace):
                 merged = replace(merged, replace=before.replace)
             is_new_update = bool(again.replace) and new.replaces_edition != old.replaces_edition
-            if is_new_update:
+            if is_new_update or not merged.replace:
                 old = replace(old, replaces_edition=new.replaces_edition)
             # Restart the task, which also verifies again any files that were saved.
             if is_new_update or not staged or progress.saved:

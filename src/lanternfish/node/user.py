@@ -252,6 +252,13 @@ class UserNode:
     def _is_downloading(self, uri: Hashable | None) -> bool:
         return any(download.fetch and uri in (None, download.uri) for download in self._downloads)
 
+    def is_whole_copy_of_another_home(self, uri: ShareUri, descriptor: SeederDescriptor) -> bool:
+        return descriptor.complete and not self._is_own_key(uri, descriptor)
+
+    def count_whole_copies(self, uri: ShareUri) -> int:
+        seedings = (seeding for (seeded, _), seeding in self._seedings.items() if seeded == uri)
+        return sum(seeding.is_complete and not seeding.closed for seeding in seedings)
+
     def _has_whole_copy(self) -> bool:
         return any(seeding.is_complete and not seeding.closed for seeding in self._seedings.values())
 

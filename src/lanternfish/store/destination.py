@@ -13,6 +13,7 @@
     DIR/.lanternfish/ID/mending        exists until the files that were moved back are saved again
     DIR/.lanternfish/ID/updating-N     exists while this download is replacing an earlier edition
     DIR/.lanternfish/ID/lineage        a hash of the editions that were saved as DIR/NAME before this one
+    DIR/.lanternfish/former-ID         the NAME that this edition had before another replaced it
     DIR/.lanternfish/name-HASH.*       the lock and the journal of DIR/NAME itself (see `place`)
     DIR/.lanternfish/replaced/         the old versions of files that were repaired or replaced
 

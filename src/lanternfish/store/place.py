@@ -3,6 +3,7 @@
     DIR/.lanternfish/name-HASH.lock      locked while files move into or out of DIR/NAME
     DIR/.lanternfish/name-HASH.journal   a download is about to save these files there
     DIR/.lanternfish/name-HASH.swap      the same journal, renamed once an update is ready to swap folders
+    DIR/.lanternfish/name-HASH.accepted  has a byte for each time that edits were accepted during a repair
 
 A journal is synced before the first file moves, and is deleted once the records say what the folder holds.
 Whoever takes the lock first finishes or undoes what a journal describes. So the holder of the lock always
@@ -19,7 +20,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from lanternfish.manifest import HASH_SIZE, Manifest, shown
+from lanternfish.manifest import HASH_SIZE, Manifest, ShareUri, shown
 from lanternfish.manifest.names import file_name_collision_key
 from lanternfish.store.added import CannotLinkError, StandIns
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
@@ -30,6 +31,7 @@ from lanternfish.store.saved import (
     LocalCollection,
     downloads_saved_in_folder,
     edition_identity,
+    name_of_former_edition,
     record_saved_files,
     records_saved_under_name,
     staging_folder_name,
@@ -64,6 +66,7 @@ class Place:
         self._lock = self._folder / f"name-{_digest(file_name_collision_key(path.name))}.lock"
         self._journal = self._folder / f"name-{_digest(path.name)}.journal"
         self._swap_journal = self._journal.with_suffix(".swap")
+        self._acceptances = self._journal.with_suffix(".accepted")
         self._is_locked = False
 
     @contextlib.contextmanager
@@ -94,6 +97,15 @@ class Place:
         """Deletes the lock's file, so that an abandoned destination keeps no trace of the download."""
         with self.locked():
             delete_working_files(self._disk, self._lock)
+
+    def count_acceptances(self) -> int:
+        entry = self._disk.stat(self._acceptances)
+        return entry.size if entry else 0
+
+    def record_acceptance(self) -> None:
+        """Tells any home's waiting repair that edits have been accepted. The lock must be held."""
+        count = self.count_acceptances()
+        self._disk.write(self._acceptances, count, b"\0", count + 1)
 
     def save_files(self, manifest: Manifest, locations: FileLocations, files: Sequence[int]) -> None:
         """Moves verified files into the folder, and records them as saved. The lock must be held."""
@@ -251,6 +263,15 @@ def edition_saved_as(folder: Path, name: str, disk: Disk = LOCAL_DISK) -> str:
     return edition_identity(disk, records[0].path) if records else ""
 
 
+def successor_of(uri: ShareUri, folder: Path, disk: Disk = LOCAL_DISK) -> str | None:
+    """Returns the `edition_identity` of the edition that has since been saved in this one's place."""
+    staging = disk.resolve(folder) / STAGING_FOLDER / staging_folder_name(uri)
+    if disk.stat(staging / "saved") or not (name := name_of_former_edition(disk, staging)):
+        return None
+    saved = edition_saved_as(folder, name, disk)
+    return saved if saved and not saved.startswith(staging.name) else None
+
+
 def sole_collection_saved_in(folder: Path, disk: Disk) -> str | None:
     """Returns the name of the only collection saved in a folder, or None if there is none.
 
@@ -271,11 +292,17 @@ def sole_collection_saved_in(folder: Path, disk: Disk) -> str | None:
 
 def _read(disk: Disk, path: Path) -> _Journal | None:
     """Returns a journal, or None if it is incomplete. An error is raised, since it may not recur."""
-    entry = disk.stat(path)
-    stored = disk.read(path, 0, entry.size) if entry else b""
-    for copy in stored[: len(stored) // 2], stored[len(stored) // 2 :]:
+    half, failure = entry.size // 2 if (entry := disk.stat(path)) else 0, None
+    for offset in (0, half) if half else ():
+        try:
+            copy = disk.read(path, offset, half)
+        except OSError as error:
+            failure = error
+            continue
         if copy[:HASH_SIZE] == hashlib.sha256(copy[HASH_SIZE:]).digest():
             return msgspec.msgpack.decode(copy[HASH_SIZE:], type=_Journal)
+    if failure:
+        raise failure
     return None
 
 

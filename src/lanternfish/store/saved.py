@@ -13,6 +13,7 @@ from typing import TypedDict
 
 from lanternfish.manifest import MAX_MANIFEST_BYTES, Manifest, ShareUri, shown
 from lanternfish.manifest.encoding import recover_collection_name
+from lanternfish.manifest.names import invalid_name_reason
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.removal import delete_working_files
 from lanternfish.store.source import STAGING_FOLDER, StoreError, read_or_empty_if_damaged
@@ -84,6 +85,26 @@ def edition_identity(disk: Disk, staging: Path) -> str:
     return staging.name + read_or_empty_if_damaged(disk, staging / LINEAGE_FILE, 0, LINEAGE_BYTES).hex()
 
 
+def record_former_edition(disk: Disk, staging: Path, name: str) -> None:
+    """Records that an edition was saved as `name`, before another takes its place and its records go."""
+    path, encoded = _former_edition_file(staging), name.encode()
+    disk.write(path, 0, encoded, len(encoded))
+    disk.sync(path)
+    disk.sync(path.parent)
+
+
+def name_of_former_edition(disk: Disk, staging: Path) -> str | None:
+    """Returns the name that `record_former_edition` recorded for this staging folder, if any."""
+    path = _former_edition_file(staging)
+    stored = read_or_empty_if_damaged(disk, path, 0, _NAME_TAIL_BYTES) if disk.stat(path) else b""
+    name = stored.decode(errors="replace")
+    return name if name and not invalid_name_reason(name) else None
+
+
+def _former_edition_file(staging: Path) -> Path:
+    return staging.with_name(f"former-{staging.name}")
+
+
 def read_staging_format_version(disk: Disk, staging: Path) -> int:
     version = _stamped_version(disk, staging)
     return STAGING_FORMAT_VERSION if version == _SWAPPING_FORMAT_VERSION else version
@@ -153,6 +174,8 @@ def unmark_other_saved_editions(disk: Disk, staging: Path, name: str) -> None:
                 recover_collection_name(tail) == name
                 and read_staging_format_version(disk, record.path) <= STAGING_FORMAT_VERSION
             ):
+                with contextlib.suppress(OSError):  # Recovery must work on a full disk.
+                    record_former_edition(disk, record.path, name)
                 delete_working_files(disk, record.path / "saved")
                 disk.sync(record.path)
 

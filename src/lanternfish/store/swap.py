@@ -30,6 +30,7 @@ from lanternfish.store.removal import (
 from lanternfish.store.saved import (
     LocalCollection,
     close_to_earlier_releases,
+    record_former_edition,
     record_saved_files,
     reopen_to_earlier_releases,
     require_supported_staging_format,
@@ -84,6 +85,8 @@ class EditionSwap:
         """Gathers the new edition's selected files, and suspends the earlier editions' records."""
         disk, new = self._disk, self._new
         self._update.record_lineage()
+        for record in self._records:
+            record_former_edition(disk, record, new.manifest.name)
         for record in self._staging, *self._records:
             close_to_earlier_releases(disk, record)
         make_folders(disk, self._kept_records, inside=self._staging.parent)

@@ -80,6 +80,8 @@ def _record_arrivals(disk: Disk, manifest: Manifest, update: EditionUpdate) -> N
         return bool(disk.stat(path)) and matches_merkle_root(disk, path, *manifest.files[file][1:])
 
     present, _ = locations.scan_existing_files(update.final)
+    if any(disk.stat(locations.path_under_root(locations.draft, file)) for file in present):
+        return  # That file has not arrived, so somebody has copied the earlier edition back.
     is_empty = all(entry.kind is EntryKind.FOLDER for _, entry in walk_folder_tree(disk, update.final))
     if not (is_empty or any(manifest.files[file].size and is_intact(update.final, file) for file in present)):
         return  # Somebody has given the name to something else.

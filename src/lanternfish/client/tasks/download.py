@@ -11,6 +11,12 @@ from lanternfish import system
 from lanternfish.client import events
 from lanternfish.client.events import Event
 from lanternfish.client.task import TransferTask, close_on_exit
+from lanternfish.client.tasks.premises import (
+    SupersededError,
+    edition_to_replace,
+    is_superseded,
+    remove_superseded,
+)
 from lanternfish.client.tasks.stored_download import (
     PlaybackStore,
     match_patterns,
@@ -37,10 +43,9 @@ from lanternfish.store import (
     mount_point,
     staging_folder_name,
 )
-from lanternfish.store.place import edition_saved_as, settle_places_in
+from lanternfish.store.place import settle_places_in
 from lanternfish.store.saved import DownloadRecord
 from lanternfish.store.source import FULL_DISK_ERRORS
-from lanternfish.store.update import edition_named_by_marker
 from lanternfish.swarm.download import Download, disk_job_queue_name
 
 if TYPE_CHECKING:
@@ -92,24 +97,31 @@ class DownloadTask(TransferTask):
         self._next_check_at = 0.0
         self._playback_store = PlaybackStore(self._uri)
         self._playback_timer = self.host.timer(self._close_playback_store)
-        self.has_read_ledger = True  # False while the home's figures await `read_progress_from_ledger`.
         self._look_for_replaced_editions()
 
-    def read_progress_from_ledger(self) -> None:
-        """Replaces the home's figures, which may be old or unwritten, with the destination's own."""
-
-        def found(figures: object, now: float) -> None:
-            self.has_read_ledger = True
-            if isinstance(figures, dict) and self.client.transfers.get(self.id) is self:
-                self.update_resume_data(**figures)
-            self.client.news.notify()
+    async def catch_up_with_destination(self) -> None:
+        def read() -> dict[str, Any] | None:
+            """It is a single job, so that it runs before the download locks its destination."""
+            if is_superseded(transfer):
+                raise SupersededError
+            # A saved part may have grown since the home was written, but a whole collection cannot have.
+            return None if was_saved and not part else stored_progress(self.request, was_saved=was_saved)
 
         self.check_saved_files(self.host.now)
-        # A saved part may have grown since the home was written, but a whole collection cannot have.
-        if not self.success_event or self.resume_data.part:
-            self.has_read_ledger = False
-            read = partial(stored_progress, self.request, was_saved=bool(self.success_event))
-            self.host.run(self._queue, read, found, found)
+        transfer, was_saved, part = self.transfer, bool(self.success_event), self.resume_data.part
+        try:
+            figures = await self.host.await_blocking_job(self._queue, read)
+        except SupersededError:
+            await self._remove_as_superseded(transfer)
+        else:
+            if figures and self.client.transfers.get(self.id) is self:
+                self.update_resume_data(**figures)
+
+    async def _remove_as_superseded(self, transfer: Transfer) -> None:
+        with contextlib.suppress(OSError, Refused):  # In a full home, it stays listed as having failed.
+            await self.client.run_library_transaction(
+                partial(remove_superseded, self.client.library, self.id, transfer.round)
+            )
 
     @property
     def has_looked_at_destination(self) -> bool:
@@ -155,6 +167,10 @@ class DownloadTask(TransferTask):
             attempt = partial(self._claim_or_explain, self.request, self.resume_data, asked_again)
             try:
                 found = await self.host.await_blocking_job(self._queue, attempt, undo=_release_claim)
+            except SupersededError:
+                if not asked_again:
+                    await self._remove_as_superseded(self.transfer)
+                raise
             except OSError as error:
                 if error.errno not in FULL_DISK_ERRORS:
                     raise
@@ -189,6 +205,8 @@ class DownloadTask(TransferTask):
         """Locks the destination, or returns a message that says what is missing. It runs as a job."""
         folder, home = Path(request.to), self.client.library.home
         settle_places_in(LOCAL_DISK.resolve(folder))
+        if not request.replace and is_superseded(self.transfer):
+            raise SupersededError
         mount, staged = mount_point(folder), has_staging_folder(request)
         if not staged:
             if known.mount not in (None, mount):
@@ -226,31 +244,7 @@ class DownloadTask(TransferTask):
         return _Claim(destination, mount, staged)
 
     def _edition_to_replace(self) -> str | None:
-        """Returns the edition that this update may replace. It runs as a job.
-
-        Earlier releases recorded that only in the staging folder, once the manifest had arrived. Failing
-        that, the edition must be one that this home had asked for before it asked for the update.
-        """
-        request, recorded = self.request, self.transfer.replaces_edition
-        if recorded is not None or not request.replace:
-            return recorded
-        if marked := edition_named_by_marker(LOCAL_DISK, self.staging):
-            return marked
-        saved = edition_saved_as(Path(request.to), request.replace)
-        if not saved or saved.startswith(self.staging.name):
-            return saved
-        for id, transfer in self.client.choices.transfers.items():
-            if id == self.id:
-                break
-            if isinstance(earlier := transfer.request, DownloadRequest) and (earlier.to, saved) == (
-                request.to,
-                staging_folder_name(ShareUri.parse(earlier.link)),
-            ):
-                return saved
-        raise StoreError(
-            "an earlier release did not record which edition this update replaces, so nothing was changed;"
-            " to replace the edition that is there now, use --update again"
-        )
+        return edition_to_replace(self.id, self.transfer, self.client.choices.transfers)
 
     async def _chosen_files(self, manifest: Manifest) -> list[int] | None:
         """Returns the indexes of the files to download, or None for all of them.

@@ -30,7 +30,7 @@ from lanternfish.client.events import (
 from lanternfish.client.task import TransferTask, user_message_for_error
 from lanternfish.client.tasks.curator import MIRROR_JOB_QUEUE, MirrorCurator
 from lanternfish.client.tasks.fetching import AwaitableDownload
-from lanternfish.client.tasks.subscriber import CatalogueSubscriber
+from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, CatalogueSubscriber
 from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library import requests
 from lanternfish.library.choices import ResumeData, Transfer, hashed_record_key
@@ -312,6 +312,25 @@ class MirrorTask(TransferTask):
         self._manifests: WeakValueDictionary[str, Manifest] = WeakValueDictionary()
         self._refused: dict[str, Manifest] = {}
         self._verdicts: dict[str, tuple[int, bool]] = {}  # By link, with the version of the exclusions.
+
+    async def catch_up_with_destination(self) -> None:
+        """Raises the home's figures to the copies that the folder records as saved."""
+        database, job = self.client.library.database, self.host.await_blocking_job
+        known = await job(CATALOGUE_JOB_QUEUE, partial(SubscriptionTable(database).get, self._uri))
+        if not (known and (catalogue := known.catalogue)):
+            return
+        copies = MirrorFolder(LOCAL_DISK, Path(self.request.to), self._uri)
+        saved = await job(
+            MIRROR_JOB_QUEUE,
+            lambda: [
+                one for one in catalogue.collections if copies.is_recorded_as_saved(ShareUri.parse(one.link))
+            ],
+        )
+        size = sum({item.link: item.bytes for item in saved if not self._is_private(item.link)}.values())
+        figures = self.resume_data
+        is_current = self._mirror and self._mirror.title is not None and self._mirror.knows_what_it_wants
+        if size > figures.verified_bytes and not is_current and self.client.transfers.get(self.id) is self:
+            self.update_resume_data(verified_bytes=size, total_bytes=max(size, figures.total_bytes or 0))
 
     async def run(self) -> None:
         client, request, home = self.client, self.request, self.client.library.home

@@ -117,21 +117,22 @@ async def count_seeders(
 async def _count_complete(user: UserNode, side: Side, uri: ShareUri, seeders: int) -> int | None:
     """Returns how many seeders say that they have every piece, or None if no ring relay answers.
 
-    Only their descriptors say so, and the ring relays cannot read those.
+    Only their descriptors say so, and the ring relays cannot read those. This home's descriptors are left
+    out, since one may be from before a restart, and its copies are counted directly.
     """
-    if seeders <= 1:
-        return seeders
+    if seeders <= min(1, user.count_whole_copies(uri)):
+        return user.count_whole_copies(uri)
     host, news, is_complete = user.host, ConditionVariable(user.host), dict[bytes, bool]()
 
     def found(descriptor: SeederDescriptor, now: float) -> None:
-        is_complete[descriptor.key] = descriptor.complete
+        is_complete[descriptor.key] = user.is_whole_copy_of_another_home(uri, descriptor)
         news.notify()
 
     lookup = SeederLookup(host, user.circuit_manager(side), user.directory_client, uri, host.now, found)
     lookup.counts_as_download = False
     with close_on_exit(host, lookup):
         await news.wait_until(lambda: len(is_complete) >= seeders, DESCRIPTOR_COUNT_PATIENCE_S)
-    return sum(is_complete.values()) if lookup.answered else None
+    return user.count_whole_copies(uri) + sum(is_complete.values()) if lookup.answered else None
 
 
 class OnDemandPieceFetcher:

@@ -21,8 +21,14 @@ from lanternfish.archive.fixity import (
     has_fixity_record,
     load_expected_collection,
 )
-from lanternfish.archive.fixity_log import FixityLog
-from lanternfish.archive.repair import CollectionRepair, files_possibly_edited_by_user, locked_for_change
+from lanternfish.archive.fixity_log import FixityLog, next_entry_order
+from lanternfish.archive.repair import (
+    CollectionRepair,
+    files_possibly_edited_by_user,
+    locked_for_change,
+    place_of,
+    tell_repairs_of_acceptance,
+)
 from lanternfish.client.events import FixityCheckLogged, WaitingEvent
 from lanternfish.client.task import OneShotTask, user_message_for_error
 from lanternfish.client.tasks.one_shots import fetch_copies
@@ -214,7 +220,7 @@ class FixityCheck:
                 rules=rules,
                 before_accepting=self._before_accepting,
             )
-        self._premise = baseline_version(path, baselines), shared and shared.uri, _link_of(saved)
+        self._premise = self._acceptance_version(), shared and shared.uri, _link_of(saved)
         # Record which download was checked, so that the result is not shown for another edition at the same
         # path.
         if self.holding.downloaded:
@@ -258,6 +264,7 @@ class FixityCheck:
 
     def _before_accepting(self, changed: list[str]) -> None:
         self._refuse_unseen_changes(changed)
+        tell_repairs_of_acceptance(self._path)
         self._accepted = changed
 
     def _refuse_unseen_changes(self, changed: list[str]) -> None:
@@ -327,11 +334,18 @@ class FixityCheck:
     def _refuse_if_owner_has_decided(self) -> None:
         """Stops a repair if the owner has accepted, shared or updated the folder since the check."""
         shared, _ = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(self._path))
-        baseline = baseline_version(self._path, self._library.home.ensure_folder("fixity"))
-        if (baseline, shared and shared.uri, _link_of(self._saved_download())) != self._premise:
+        if (
+            self._acceptance_version(),
+            shared and shared.uri,
+            _link_of(self._saved_download()),
+        ) != self._premise:
             raise StoreError(
                 "the folder was accepted, shared or updated meanwhile, so nothing was repaired; verify again"
             )
+
+    def _acceptance_version(self) -> object:
+        baseline = baseline_version(self._path, self._library.home.ensure_folder("fixity"))
+        return baseline, place_of(self._path).count_acceptances()
 
     def log_repair(self) -> FixityLogEntry | None:
         """Logs the files that have been repaired, if there are any."""
@@ -410,6 +424,7 @@ class FixityCheck:
             "event": event,
             "time": datetime.now(UTC).isoformat(timespec="seconds"),
             "path": str(self._path),
+            "order": next_entry_order(self._library.home),
         } | self._subject
         self._log.append_entry(entry | fields)
         return entry | fields

@@ -1,0 +1,22 @@
+# After a restart, `list` showed an earlier pass in the place of later damage
+
+**How it showed.** A daemon that had restarted called a rotten folder intact, or repaired, in each of these cases:
+
+- The pass was in one log and the damage in another (`--log`), and the clock had gone back or not moved between them.
+- Damage to a different folder was dated in the future, and held back the rest of its log.
+- The line with the damage was unreadable, and another log had a pass that was later than the line before it.
+- A bad sector ended the reading of a log early.
+- The pass was logged under a symbolic link to the folder, and the clock had gone back.
+- A repair had restored only some of the damaged files, and was killed before it logged the rest.
+
+**Cause.** The order of checks was inferred from their dates, and a read error was taken for the end of the log.
+
+**Fix.** Each entry has an `order`, which rises with every entry that the home writes to any log. Dates now order only the
+entries of earlier releases. What cannot be read cancels every pass that it may have followed. A result applies to each name
+of its folder, and a repair clears only the damage that it names.
+
+**Test.** The first six tests in `tests/client/test_risk.py`.
+
+**Cost.** A new field in the log, and the file `fixity.order` in the home, which costs a sync or two for each entry. While a
+log cannot be read, or ends with a damaged line, each start of the daemon repeats the scheduled checks. If the home is restored
+or full while its clock is also behind, two logs can still be misordered.

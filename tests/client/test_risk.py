@@ -1,0 +1,152 @@
+"""Tests that a collection is never shown as safer than it is, whatever clocks, logs and seeders do."""
+
+import errno
+from datetime import datetime
+
+import pytest
+
+from lanternfish.archive.fixity_log import FixityLog
+from lanternfish.client.tasks import verify
+from lanternfish.daemon.checks import _read_logs
+from lanternfish.library.library import Library
+from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.runtime import Home
+from tests.client.test_destinations import copy_home, restore_home, share
+from tests.client.test_reconciling import VOICES, voices  # noqa: F401
+from tests.client.test_saved_downloads import folder, get  # noqa: F401
+from tests.store.rig import link, put, rot
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def check_in(tmp_path, monkeypatch):
+    """Returns a function that checks a folder in a given year, and logs the result to a given log."""
+
+    def check(year, path, log=None):
+        class Clock(datetime):
+            @classmethod
+            def now(cls, tz=None):
+                return datetime(year, 1, 1, tzinfo=tz)
+
+        monkeypatch.setattr(verify, "datetime", Clock)
+        options = FixityCheckOptions(repair=False, log=log and str(tmp_path / log))
+        verify.FixityCheck(Library(Home(tmp_path / "home")), path, options).verify_and_log()
+
+    return check
+
+
+def results_in(tmp_path):
+    return _read_logs([tmp_path / "home" / "fixity.log", tmp_path / "other"])
+
+
+@pytest.mark.parametrize("logs", [(None, "other"), ("other", None)])
+@pytest.mark.parametrize("year", [1971, 2020, 9000])
+def test_the_later_of_two_logs_results_stands_whatever_the_clock_said(tmp_path, check_in, logs, year):
+    path = put(tmp_path / "voices", VOICES)
+    for _ in range(2):
+        check_in(2020, path, logs[0])
+    rot(path / "tape")
+    check_in(year, path, logs[1])
+    assert results_in(tmp_path)[str(path)]["state"] == "damaged"
+    rot(path / "tape")
+    check_in(2020, path, logs[0])
+    assert results_in(tmp_path)[str(path)]["state"] == "intact"
+
+
+def test_misdated_damage_to_one_folder_does_not_hide_damage_to_another(tmp_path, check_in):
+    first, second = (put(tmp_path / name, VOICES) for name in ("first", "second"))
+    for path in first, second:
+        check_in(2019, path)
+    rot(first / "tape")
+    check_in(9000, first)
+    check_in(2020, second)
+    rot(second / "tape")
+    check_in(2021, second, "other")
+    assert results_in(tmp_path)[str(second)]["state"] == "damaged"
+
+
+def test_a_damaged_line_does_not_bring_back_another_logs_pass(tmp_path, check_in):
+    path = put(tmp_path / "voices", VOICES)
+    check_in(2019, path)
+    check_in(2020, path, "other")
+    rot(path / "tape")
+    check_in(2021, path)
+    rot(tmp_path / "home" / "fixity.log", -10)
+    assert str(path) not in results_in(tmp_path)
+
+
+def test_a_log_that_cannot_be_read_to_its_end_does_not_bring_back_a_pass(tmp_path, check_in, monkeypatch):
+    path, read_entries = put(tmp_path / "voices", VOICES), FixityLog.read_entries
+    for _ in range(2):
+        check_in(2020, path)
+    rot(path / "tape")
+    check_in(2021, path)
+
+    def read_until_a_bad_sector(log, **options):
+        for entry in read_entries(log, **options):
+            if entry["intact"] is False:
+                raise OSError(errno.EIO, "bad sector")
+            yield entry
+
+    monkeypatch.setattr(FixityLog, "read_entries", read_until_a_bad_sector)
+    assert str(path) not in results_in(tmp_path)
+
+
+def test_a_pass_under_another_name_of_a_folder_does_not_outlast_its_damage(tmp_path, check_in):
+    path = put(tmp_path / "voices", VOICES)
+    link(tmp_path / "alias", path)
+    for _ in range(2):
+        check_in(2021, tmp_path / "alias")
+    rot(path / "tape")
+    check_in(2020, path)
+    assert {one["state"] for one in results_in(tmp_path).values()} == {"damaged"}
+
+
+def test_a_repair_of_some_files_leaves_the_others_damaged(tmp_path):
+    log, entry = FixityLog(tmp_path / "other"), {"path": "/voices", "time": "2020-01-01T00:00:00+00:00"}
+    log.append_entry(entry | {"event": "checked", "intact": False, "damaged": ["a", "b"], "missing": []})
+    log.append_entry(entry | {"event": "repaired", "files": ["a"], "kept_in": None})
+    assert results_in(tmp_path)["/voices"]["state"] == "damaged"
+
+
+def counted(world, daemon, id):
+    world.sim.run(20)
+    daemon.call("count_seeders")
+    world.sim.run(60)
+    summary = daemon.call("summary", id=id)
+    return summary["seeders"], summary["at_risk"]
+
+
+def test_a_partial_copy_does_not_count_itself(world, owner, reader, get):
+    put(owner.folder / "holdings" / "voices", {"large": bytes(600_000)})
+    get |= {"link": share(owner, owner.folder / "holdings" / "voices")["link"]}
+    id = reader.do("get", seed=True, only=["tape"], **get)["id"]
+    owner.kill()
+    world.sim.run(900)
+    assert counted(world, reader, id) == (0, True)
+
+
+def test_a_seeder_that_restarts_does_not_count_itself_twice(world, owner, reader, get):
+    id = reader.do("get", seed=True, **get)["id"]
+    owner.kill()
+    world.sim.run(900)
+    reader.kill()
+    reader.start()
+    assert counted(world, reader, id) == (1, True)
+
+
+@pytest.mark.parametrize("paused", [False, True])
+def test_an_old_homes_first_answer_has_a_mirrors_progress(world, owner, voices, reader, tmp_path, paused):
+    catalogue = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    id = reader.call("mirror", link=catalogue, to=str(reader.folder / "mirror"))["id"]
+    world.sim.run_until(lambda: reader.client.transfers[id].resume_data.total_bytes, 300)
+    assert not reader.call("summary", id=id)["verified_bytes"]
+    if paused:
+        reader.call("pause", id=id)
+    copy_home(reader, tmp_path / "backup")
+    reader.call("resume", id=id)
+    world.sim.run_until(lambda: reader.call("summary", id=id)["verified_bytes"], 300)
+    restore_home(reader, tmp_path / "backup")
+    summary = reader.run(reader.api._summary(reader.client.transfers[id]))
+    assert summary["verified_bytes"] == sum(map(len, VOICES.values()))
