@@ -100,4 +100,6 @@ administrators, and a download would no longer be a folder that can be moved or 
 collection that is a single file, which takes the same two renames although one replacing rename could serve.
 
 Where an added file cannot be linked, for example because it belongs to another user, the added files likewise return only
-with the next command. Copying them would close that gap, at the price of room and time without bound, and was not tried.
+with the next command
+(`test_a_killed_update_leaves_added_files_in_the_folder_although_they_cannot_be_linked`).
+Copying them would close that gap, at the price of room and time without bound, and was not tried.

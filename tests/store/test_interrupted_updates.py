@@ -360,3 +360,13 @@ def test_a_bad_sector_in_one_copy_of_the_journal_stops_no_recovery(bad_byte):
         disk.read = read
         Place(disk, FINAL).settle()
         assert_one_recorded_edition_with_notes(disk)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without links, they move after the exchange")
+def test_a_killed_update_leaves_added_files_in_the_folder_although_they_cannot_be_linked(monkeypatch):
+    def refuse(disk, original, link):
+        raise OSError(errno.EPERM, "it belongs to another user")
+
+    monkeypatch.setattr(MemoryDisk, "hard_link", refuse)
+    for disk in stopped_at_each_step(first_edition_with_notes, update):
+        assert NOTES.items() <= disk.contents(FINAL).items()
