@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import time
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,13 +10,10 @@ from typing import Any
 import msgspec
 
 from lanternfish import system
-from lanternfish.runtime.errors import Refused
-from lanternfish.runtime.home import Home
 from lanternfish.store import LOCAL_DISK, PartialCopySize
 
 # The event that `read_entries` yields in the place of a damaged line.
 UNREADABLE_EVENT = "unreadable"
-_ORDER_FILE = "fixity.order"
 
 
 class _Entry(msgspec.Struct):
@@ -30,7 +26,7 @@ class _Entry(msgspec.Struct):
     download: str | None = None
     message: str | None = None
     part: PartialCopySize | None = None
-    order: int | None = None  # See `next_entry_order`. Earlier releases wrote none.
+    order: int | None = None  # It rises with each entry that a home writes. Earlier releases wrote none.
 
 
 class FixityLog:
@@ -66,19 +62,6 @@ class FixityLog:
     def last_check_times(self) -> dict[str, str]:
         """Returns the time of the most recent complete check of each path."""
         return {entry["path"]: entry["time"] for entry in self.read_entries() if entry["event"] == "checked"}
-
-
-def next_entry_order(home: Home) -> int:
-    """Returns a number above that of every entry that this home has written, to whichever log.
-
-    It is never below the time in milliseconds, so that it also rises in a home that was restored or is full.
-    """
-    order = time.time_ns() // 1_000_000
-    with contextlib.suppress(OSError, ValueError):
-        order = max(order, int((home.path / _ORDER_FILE).read_bytes()) + 1)
-    with contextlib.suppress(OSError, Refused):
-        home.write_file_atomically(_ORDER_FILE, str(order))
-    return order
 
 
 def _checksum(entry: dict[str, Any]) -> int:

@@ -4,6 +4,7 @@ The `verify` command and the daemon's scheduled checks both use this module.
 """
 
 import contextlib
+import time
 from collections.abc import Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -21,7 +22,7 @@ from lanternfish.archive.fixity import (
     has_fixity_record,
     load_expected_collection,
 )
-from lanternfish.archive.fixity_log import FixityLog, next_entry_order
+from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.archive.repair import (
     CollectionRepair,
     files_possibly_edited_by_user,
@@ -58,6 +59,7 @@ from lanternfish.store.selection import join_truncated
 from lanternfish.swarm.download import disk_job_queue_name
 
 FIXITY_LOG_NAME = "fixity.log"
+FIXITY_ORDER_NAME = "fixity.order"
 FIXITY_JOB_QUEUE = "checking"
 # These errors end a check, and are written to the log as its result.
 FIXITY_CHECK_EXCEPTIONS = StoreError, Refused, OSError
@@ -139,6 +141,19 @@ def open_fixity_log(home: Home, options: FixityCheckOptions) -> FixityLog:
     system.ensure_owner_only_file(path)
     path.touch()  # Fail now if the log cannot be written, and not after hours of reading.
     return FixityLog(path)
+
+
+def next_entry_order(home: Home) -> int:
+    """Returns a number above that of every entry that this home has written, to whichever log.
+
+    It is never below the time in milliseconds, so that it also rises in a home that was restored or is full.
+    """
+    order = time.time_ns() // 1_000_000
+    with contextlib.suppress(OSError, ValueError):
+        order = max(order, int((home.path / FIXITY_ORDER_NAME).read_bytes()) + 1)
+    with contextlib.suppress(OSError, Refused):
+        home.write_file_atomically(FIXITY_ORDER_NAME, str(order))
+    return order
 
 
 def fixity_check_passed(last: FixityLogEntry) -> bool:
