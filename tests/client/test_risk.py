@@ -1,6 +1,7 @@
 """Tests that a collection is never shown as safer than it is, whatever clocks, logs and seeders do."""
 
 import errno
+import shutil
 from datetime import datetime
 
 import pytest
@@ -152,3 +153,14 @@ def test_an_old_homes_first_answer_has_a_mirrors_progress(world, owner, voices, 
     restore_home(reader, tmp_path / "backup")
     summary = reader.run(reader.api._summary(reader.client.transfers[id]))
     assert summary["verified_bytes"] == sum(map(len, VOICES.values()))
+
+
+def test_a_paused_mirror_does_not_count_a_deleted_copy_again(world, owner, voices, reader):
+    catalogue = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    id = reader.do("mirror", link=catalogue, to=str(reader.folder / "mirror"))["id"]
+    owner.kill()
+    shutil.rmtree(next((reader.folder / "mirror").glob("*/voices")))
+    world.sim.run_until(lambda: not reader.call("summary", id=id)["verified_bytes"], 120)
+    reader.call("pause", id=id)
+    reader.start()
+    assert not reader.call("summary", id=id)["verified_bytes"]

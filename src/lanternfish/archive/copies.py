@@ -108,9 +108,10 @@ class MirrorFolder:
         return mirrored_copy_folder(uri, self._folder)
 
     def is_recorded_as_saved(self, uri: ShareUri) -> bool:
-        return bool(
-            self._disk.stat(self.folder_of_copy(uri) / STAGING_FOLDER / staging_folder_name(uri) / "saved")
-        )
+        """Whether a copy's record says that it is saved, and the copy has not since been deleted."""
+        place = self.folder_of_copy(uri)
+        record = self._disk.stat(place / STAGING_FOLDER / staging_folder_name(uri) / "saved")
+        return bool(record) and self._disk.list_folder(place) != [STAGING_FOLDER]
 
     def open_copy(
         self,
