@@ -4,7 +4,6 @@ The `verify` command and the daemon's scheduled checks both use this module.
 """
 
 import contextlib
-import time
 from collections.abc import Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -148,7 +147,7 @@ def next_entry_order(home: Home) -> int:
 
     It is never below the time in milliseconds, so that it also rises in a home that was restored or is full.
     """
-    order = time.time_ns() // 1_000_000
+    order = int(datetime.now(UTC).timestamp() * 1000)
     with contextlib.suppress(OSError, ValueError):
         order = max(order, int((home.path / FIXITY_ORDER_NAME).read_bytes()) + 1)
     with contextlib.suppress(OSError, Refused):
