@@ -101,7 +101,16 @@ class Confirming(Scene):
         def restore():
             shutil.rmtree(self.owner.home)
             (self.root / "backup").rename(self.owner.home)
-            self.known, self.backup = self.backup, None
+            later, self.known, self.backup = self.known, self.backup, None
+            # The home catches up with what has been excluded since.
+            self.known.has_excluded |= later.has_excluded
+            self.known.exclusions |= later.exclusions
+            self.known.withdrawn |= later.withdrawn
+            self.known.given_out = {
+                entry
+                for entry in self.known.given_out
+                if not self._is_excluded(entry[1][0], later.exclusions)
+            }
 
         if self.backup:
             self.kill_and_start(restore)

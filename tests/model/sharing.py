@@ -227,8 +227,12 @@ class Sharing(Scene):
         require(listed == signed, "a link is dead: readers are offered another edition than was published")
 
     def would_confirm(self, listed_files: list[str]) -> bool:
-        """This owner moves no files. But one who has never excluded anything must not be asked."""
-        return self.has_excluded
+        """This owner moves no files. But one who has never excluded anything is asked only about rot.
+
+        The model's rot is a write that keeps the date, and so cannot be told from a redaction.
+        """
+        lineages = (self.files.lineage(Path(path).read_bytes()) for path in listed_files)
+        return self.has_excluded or all(len(lineage) > 1 for lineage in lineages)
 
     # The invariants.
 
