@@ -22,7 +22,7 @@ from lanternfish.store import (
     staging_folder_name,
 )
 from lanternfish.store.place import Place, edition_saved_as
-from tests.store.rig import FILES, Stopped, contents, edit, link, linux_only, put, rot
+from tests.store.rig import FILES, Stopped, contents, edit, link, linux_only, posix_only, put, rot
 from tests.store.test_editions import FINAL, OUT, STORIES, Edition, Story
 
 ONE = Edition({"kept": b"kept", "edition": b"1", "pages/a": b"a"})
@@ -344,6 +344,7 @@ def test_proofs_are_served_although_the_last_checkpoint_failed(fetch):
     assert all(store.read_piece(piece) == fetch.shared_path.read_piece(piece) for piece in store.pieces())
 
 
+@posix_only  # On Windows, such names are escaped.
 def test_a_file_is_saved_although_the_disk_refuses_the_name_of_another_in_its_piece():
     disk, edition = MemoryDisk(), Edition({"answer": b"yes", "question?": b"is it so"})
 
@@ -361,6 +362,7 @@ def refuse_question_marks(operation, path):
         raise OSError(errno.ENOENT, "this is how exFAT refuses a name")
 
 
+@posix_only
 @pytest.mark.parametrize("name", ["question?", "questions?/first"])
 def test_a_file_with_a_refused_name_is_seeded_and_gets_its_name_once_it_can(name):
     disk, edition = MemoryDisk(), Edition({"answer": b"yes", "other": b"no", name: b"is it so"})
@@ -374,6 +376,7 @@ def test_a_file_with_a_refused_name_is_seeded_and_gets_its_name_once_it_can(name
     assert disk.contents(FINAL) == edition.files
 
 
+@posix_only
 def test_a_selected_file_with_a_refused_name_is_an_error():
     disk, edition = MemoryDisk(), Edition({"answer": b"yes", "question?": b"is it so"})
     disk.before = refuse_question_marks
