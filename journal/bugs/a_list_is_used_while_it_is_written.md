@@ -20,7 +20,8 @@ replacement requires the warning, and the newest list once the disk answers.
 
 **Cost.** Each list after the first comes into use one synced write later. A node whose disk hangs, is read-only, or is a full
 copy-on-write file system stays on its last saved list. A user's transfers then begin to fail as that list ages, until the
-disk is repaired. An ordinary full disk has no such effect, because of the reserve files.
+disk is repaired. An ordinary full disk has no such effect, because of the reserve files, unless it was already too
+full for them when the home was made or upgraded.
 
 **Failed attempts.** At first a list was used anyway if the disk refused it or did not answer for 30 s. Such a node
 restarted with an earlier list.
