@@ -6,8 +6,8 @@ from dataclasses import replace
 import pytest
 
 from lab.rigs.directory import consensus_of, directory_client, production_federation
-from lanternfish.directory.consensus import ABANDONED_AFTER_S, COUNTER_EXTENSION_TYPE
-from lanternfish.directory.periods import HOUR
+from lanternfish.directory.consensus import ABANDONED_AFTER_S, COUNTER_EXTENSION_TYPE, is_later_document
+from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.host import RESERVE_CONSENSUS_KEY, SAVED_CONSENSUS_KEY
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire import NO_EXTENSIONS
@@ -54,15 +54,9 @@ def test_a_restart_does_not_bring_back_an_abandoned_list_from_the_reserve():
 
 def test_an_old_list_with_a_future_date_cannot_displace_a_fresh_one_as_its_date_draws_near():
     # A hostile authority can get one signed by a colleague whose clock is ahead, and keep it to itself.
-    federation = production_federation(relays=4)
-    user = federation.user()
-    federation.periods(1)
-    client = directory_client(user)
-    held = client.consensus
-    first_counter = NO_EXTENSIONS | {COUNTER_EXTENSION_TYPE: bytes(8)}
-    header = replace(held.header, serial=held.serial + ABANDONED_AFTER_S + 1, extensions=first_counter)
-    client.adopt_consensus(replace(held, signed=replace(held.signed, header=header)), federation.sim.now)
-    assert client.consensus == held
+    fresh, withheld = document_of(serial=HOUR, counter=100), document_of(HOUR + ABANDONED_AFTER_S + 1, 50)
+    assert not is_later_document(withheld, fresh, unix_time=HOUR + 10 * MINUTE)
+    assert is_later_document(withheld, fresh, unix_time=5 * HOUR)
 
 
 def document_of(serial, counter):
