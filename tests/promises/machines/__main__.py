@@ -1,6 +1,6 @@
 """A storm over a whole network of real processes, which is recorded and then checked against the promises.
 
-    python -m tests.promises.machines SEED [--minutes M] [--command LANTERNFISH] [--keep DIR]
+    python -m tests.promises.machines SEED [--minutes M] [--command LANTERNFISH] [--keep DIR] [--only SCENE]
     python -m tests.promises.machines.report DIR/record.jsonl    # checks a kept record again
 
 Every node is a machine of its own on the yardstick's emulated internet (80-300 ms, 1-5% loss), with its own
@@ -32,7 +32,7 @@ from pathlib import Path
 from random import Random
 
 from tests.promises.machines.faults import Faults
-from tests.promises.machines.ordeals import Ordeals
+from tests.promises.machines.ordeals import SCENES, Ordeals
 from tests.promises.machines.people import People
 from tests.promises.machines.record import FINISH_WITHIN_S
 from tests.promises.machines.report import report
@@ -42,7 +42,7 @@ from yardstick.wan import Wan
 
 
 class Storm(Rivals, Ordeals, People, Faults):
-    def play(self):
+    def play(self, only=None):
         stage = self.stage
         self.found_network()
         for observer in (stage.watch_folders, stage.watch_machines):
@@ -51,6 +51,18 @@ class Storm(Rivals, Ordeals, People, Faults):
             stage.thread(stage.watch_status, node)
         self.within(180, self.start_network)
         self.within(180, self.start_seeders, self.start_publisher, self.start_strangers)
+        with contextlib.suppress(Over):
+            if only:
+                stage.note("calm")
+            else:
+                self.work_through_faults()
+                self.audit()
+            self.try_ordeals(only)
+            stage.note("complete")
+        stage.note("last")
+
+    def work_through_faults(self):
+        stage = self.stage
         people = [(self.read, node) for node in self.cast("reader", "reseeder")]
         for labels in ["recording", "recording", "photos"], ["maps", "atlas0"]:  # One transfer for each link.
             people += [(functools.partial(self.use_daemon, labels), node) for node in self.cast("daemon")]
@@ -65,12 +77,7 @@ class Storm(Rivals, Ordeals, People, Faults):
         stage.note("calm")
         for node in self.cast("daemon"):
             stage.thread(self.remove_leftovers, node)
-        with contextlib.suppress(Over):
-            self.within(FINISH_WITHIN_S * 2, self.hear_pong, *[thread.join for thread in working])
-            self.audit()
-            self.try_ordeals()
-            stage.note("complete")
-        stage.note("last")
+        self.within(FINISH_WITHIN_S * 2, self.hear_pong, *[thread.join for thread in working])
 
     def audit(self):
         """Tries the links that were given out, first without the publisher and then without the mirror."""
@@ -127,6 +134,9 @@ def main():
     parser.add_argument(
         "--keep", type=Path, help="a folder in which to leave record.jsonl and the nodes' homes"
     )
+    parser.add_argument(
+        "--only", action="append", choices=[*SCENES, "besiege"], help="skip the faults, and play this ordeal"
+    )
     options = parser.parse_args()
     if os.getuid() or not shutil.which(options.command):
         parser.error("the storm needs root, and a COMMAND that exists")
@@ -146,7 +156,7 @@ def main():
             stage = Stage(os.path.abspath(shutil.which(options.command)), wan, root, record)
             stage.note("settings", seed=options.seed, minutes=options.minutes)
             try:
-                Storm(stage, options.seed, options.minutes).play()
+                Storm(stage, options.seed, options.minutes).play(options.only)
             except Over:
                 stage.note("storm_error", text="The network did not start in time.")
             finally:

@@ -263,7 +263,7 @@ def no_machine_sees_both_kinds(r):
     for relay in r.all("node", role="relay"):
         seeders, readers = (
             sorted(name for name in heard[relay["node"]] if r.nodes[name]["role"] in roles)
-            for roles in (("seeder", "lender", "sharer"), ("reader", "rival", "visitor"))
+            for roles in (("seeder", "lender", "sharer", "guest"), ("reader", "rival", "visitor"))
         )
         if seeders or readers:
             yield seeders and readers and f"{relay['node']} heard from {seeders} and from {readers}"
@@ -310,31 +310,39 @@ def homes_are_private(r):
 def serials(r):
     for e in r.all("status"):
         held = e["status"].get("list") or e["status"].get("relay_list") or e["status"]
-        if held.get("serial") and r.role(e) not in SEVERAL_PROCESSES:
+        if held.get("serial"):
             yield e, held
 
 
-@check("P10 P11 P82", lambda r: last(serials(r))[1].update(serial=1, counter=0))
+def forge_older_list(r):
+    last(serials(r), lambda seen: r.role(seen[0]) == "relay")[1].update(serial=1, counter=0)
+
+
+@check("P10 P11 P82", forge_older_list)
 def lists_never_go_back(r):
-    """A new list with the same contents is stored only once a minute, so a restart may lose that much.
+    """Where a home has several processes at once, each is compared only with itself.
 
     A later list, which has a higher counter, may have an earlier date if most directories' clocks were wrong.
+    A build without counters stores an unchanged list only once a minute, so its restart may lose that much.
     """
     before = {}
     for e, held in serials(r):
-        earlier, was = before.get(e["node"], (None, None))
-        before[e["node"]] = e, held
+        holder = e["node"], r.role(e) in SEVERAL_PROCESSES and e["status"]["pid"]
+        (earlier, was), before[holder] = before.get(holder, (None, None)), (e, held)
         if earlier and not r.forgot(e["node"], earlier["began"], math.inf, e["t"]):
-            restarted = earlier["status"]["pid"] != e["status"]["pid"]
+            slack_s = 63 * (earlier["status"]["pid"] != e["status"]["pid"] and "counter" not in held)
             lost_s, gained = was["serial"] - held["serial"], held.get("counter", 0) - was.get("counter", 0)
-            if lost_s > 63 * restarted and not (gained > 0 and most_clocks_were_wrong(r, e["t"])):
+            if lost_s > slack_s and not (gained > 0 and most_clocks_were_wrong(r, e["t"])):
                 yield f"{at(e)}: its list is {lost_s} s older than it was"
             else:
-                yield gained < 0 and not restarted and f"{at(e)}: its list's counter fell by {-gained}"
+                yield gained < 0 and f"{at(e)}: its list's counter fell by {-gained}"
 
 
 def most_clocks_were_wrong(r, until):
-    return sum(r.suffered(e["node"], "wrong clock", 0, until) for e in r.all("node", role="directory")) > 1
+    """Whether two directories have had a wrong clock at the same moment."""
+    names = [e["node"] for e in r.all("node", role="directory")]
+    moments = [e["t"] for e in r.all("fault", fault="wrong clock") if e["node"] in names and e["t"] < until]
+    return any(sum(r.suffered(name, "wrong clock", t, t) for name in names) > 1 for t in moments)
 
 
 @check(

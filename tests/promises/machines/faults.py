@@ -238,7 +238,7 @@ class Faults(Town):
 
     @contextlib.contextmanager
     def attacked(self, relays, attack):
-        """Sets a stranger on the relays. `attack` is "lies" or "flood"."""
+        """Sets strangers on the relays. `attack` is "lies" or "flood"."""
         stranger = self.liar if attack == "lies" else self.flooder
         with stranger.under_fault["line"]:
             for relay in dict.fromkeys(relays):

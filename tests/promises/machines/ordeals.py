@@ -2,42 +2,75 @@
 
 import functools
 import sys
+from random import Random
 
 from tests.promises import planted
 from tests.promises.machines.faults import HOUR_S
 from tests.promises.machines.record import FINISH_WITHIN_S
-from tests.promises.machines.town import Town
+from tests.promises.machines.town import MB, Town
 
 HONEST_SEEDER_AWAY_S = 25
+TALKS = 12  # An error of eight hours changes the day of only one link in three.
 QUIET_S, SIEGE_S = 15, 40
 FULL_FLOOD = 4  # Times the storm's floods. That fills any relay's uplink.
 STRANGERS_RTT_MS = 10  # A liar that is near reports before any honest neighbour can disagree.
+# These run side by side, and `besiege` follows them.
+SCENES = (
+    "get_past_bad_seeders",
+    "get_beside_a_twin",
+    "read_early",
+    "share_late",
+    "get_past_two_slow_seeders",
+    "get_past_two_liars",
+    "read_talks_early",
+    "share_talks_late",
+    "trade",
+)
 
 
 class Ordeals(Town):
     def start_strangers(self):
-        for stranger, attack in (self.liar, "lies"), (self.flooder, "flood"):
-            (stranger.disk / "victims").touch()
+        attacks = {self.liar: "lies", self.flooder: "flood"} | dict.fromkeys(self.chorus, "chorus")
+        for stranger, attack in attacks.items():
+            victims = (self.liar if attack == "chorus" else stranger).disk / "victims"
+            victims.touch()
             for relay in self.cast("relay"):
                 self.stage.wan.link(stranger.host, relay.host, STRANGERS_RTT_MS, 0)
-            stranger.command = sys.executable
-            stranger.environment["PYTHONPATH"] = str(planted.REPOSITORY)
-            run = stranger.start("-m", "tests.promises.machines.strangers", attack, stranger.disk / "victims")
-            self.stage.thread(self.require_running, run)
+            self.start_hostile(stranger, "strangers", attack, victims)
+
+    def start_hostile(self, node, module, *arguments):
+        node.command = sys.executable
+        node.environment["PYTHONPATH"] = str(planted.REPOSITORY)
+        run = node.start("-m", f"tests.promises.machines.{module}", *arguments)
+        self.stage.thread(self.require_running, run)
+        return run
 
     def require_running(self, run):
         run.wait()
         raise RuntimeError(f"{run.node.name} has ended, so it attacks nobody. Its stderr is in the record.")
 
-    def try_ordeals(self):
+    def try_ordeals(self, only=None):
         self.stage.note("ordeals")
-        readers = self.cast("reader")
-        scenes = self.get_past_bad_seeders, self.get_beside_a_twin, self.read_early, self.share_late
+        visitors = [*self.cast("reader")[:4], *self.cast("rival"), self.prober, self.critic, self.traders]
+        jobs = [
+            functools.partial(getattr(self, scene), visitor)
+            for scene, visitor in zip(SCENES, visitors, strict=True)
+            if scene in (only or SCENES)
+        ]
         try:
-            jobs = [functools.partial(scene, node) for scene, node in zip(scenes, readers, strict=False)]
             self.within(FINISH_WITHIN_S + HONEST_SEEDER_AWAY_S + 60, *jobs)
         finally:
-            self.within(FINISH_WITHIN_S, self.besiege)
+            if not only or "besiege" in only:
+                self.within(FINISH_WITHIN_S, self.besiege)
+
+    def new_collection(self, name, size):
+        folder = self.originals[name] = self.stage.root / "originals" / name / name
+        self.write(folder, {"first.wav": size}, Random(f"{self.seed} {name}"))
+        return folder
+
+    def note_link(self, name, link, source):
+        self.links[name] = link
+        self.note_original(self.originals[name], link, source)
 
     def fetch(self, node, label, what, **options):
         with self.fresh_folder(node, label) as folder:
@@ -50,6 +83,27 @@ class Ordeals(Town):
         self.stage.sleep(HONEST_SEEDER_AWAY_S)
         self.singer.up.set()
         with self.stage.task(node, "get past bad seeders"):
+            self.stage.until(lambda: not reading.is_alive())
+
+    def get_past_two_slow_seeders(self, node):
+        self.get_past(node, "hymns", 30 * MB, 0, "slow", "slow and partial")
+
+    def get_past_two_liars(self, node):
+        self.get_past(node, "psalms", MB, 1, "even liar", "odd liar")
+
+    def get_past(self, node, name, size, scene, *kinds):
+        """Two bad seeders keep the download busy, and are never banned. The honest one is new to it."""
+        folder, honest = self.new_collection(name, size), self.guests[scene]
+        runs = [
+            self.start_hostile(trickster, "bad_seeders", kind, "share", folder, "--public")
+            for trickster, kind in zip(self.tricksters[2 * scene :], kinds, strict=False)
+        ]
+        self.note_link(name, self.stage.until(lambda: runs[0].said("sharing"))[0]["link"], honest)
+        self.stage.sleep(3)
+        reading = self.stage.thread(self.fetch, node, name, "get")
+        self.stage.sleep(HONEST_SEEDER_AWAY_S)
+        honest.serve("share", folder)
+        with self.stage.task(node, "get past bad seeders", link=self.links[name]):
             self.stage.until(lambda: not reading.is_alive())
 
     def get_beside_a_twin(self, node):
@@ -72,8 +126,57 @@ class Ordeals(Town):
             worth_it = not_blaming_the_clock(self.lender)
             self.fetch(node, "loans", "wrong clock works or is reported", worth_it=worth_it)
 
+    def read_talks_early(self, node):
+        self.fetch_talks(node, self.guests[2], node)
+
+    def share_talks_late(self, node):
+        self.fetch_talks(node, self.guests[3], self.guests[3])
+
+    def fetch_talks(self, node, seeder, mistaken):
+        """The collections are new, so no announcement from a time when the clock was right can help."""
+        what, worth_it = "wrong clock works or is reported", not_blaming_the_clock(mistaken)
+        names = [f"talk-{seeder.name}-{n}" for n in range(TALKS)]
+
+        def fetch_some(some):
+            for name in some:
+                self.fetch(node, name, what, worth_it=worth_it)
+
+        with self.wrong_clock(mistaken, (8 if mistaken is seeder else -8) * HOUR_S):
+            seeder.serve("share", *[self.new_collection(name, 20_000) for name in names])
+            with self.stage.task(seeder, what):
+                self.stage.until(lambda: len(seeder.said("sharing")) >= TALKS or not worth_it())
+            if worth_it():
+                for name, link in self.links_of(seeder, TALKS).items():
+                    self.note_link(name, link, seeder)
+                self.within(
+                    FINISH_WITHIN_S + 60, *[functools.partial(fetch_some, names[n::3]) for n in range(3)]
+                )
+
+    def trade(self, traders):
+        """Two daemons on equal lines download from each other, so each seeds as fast as it downloads."""
+        names = [f"wares-of-{trader.name}" for trader in traders]
+
+        def share(trader, name):
+            trader.serve("daemon")
+            folder = self.new_collection(name, 8 * MB)
+            with self.stage.task(trader, "share", folder=folder):
+                self.request(trader, "share", folder, path=folder, **self.waiver)
+                while (transfer := self.transfers_at(trader, folder)[0])["state"] != "seeding":
+                    self.stage.sleep(1)
+            self.note_link(name, transfer["link"], trader)
+
+        def fetch(trader, name):
+            with self.fresh_folder(trader, name) as folder:
+                self.get(trader, self.links[name], folder, to_daemon=True)
+                for transfer in self.transfers_at(trader, folder.parent):
+                    self.request(trader, "remove", folder.parent, id=transfer["id"])
+
+        for job, order in (share, names), (fetch, names[::-1]):
+            jobs = [functools.partial(job, *pair) for pair in zip(traders, order, strict=True)]
+            self.within(FINISH_WITHIN_S + 5, *jobs)
+
     def besiege(self):
-        """Echoes cells on a quiet circuit, first alone, and then beside downloads, a liar and a flood."""
+        """Echoes cells on a quiet circuit, first alone, and then beside downloads, liars and a flood."""
         stage = self.stage
         ping = self.newcomer.start("ping", self.links["maps"], "--interval", "0.1", service=True)
         with stage.task(self.newcomer, "ping"):

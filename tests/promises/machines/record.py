@@ -31,6 +31,12 @@ class Record:
         # Nothing is promised of what a hostile node does.
         hostile = {e["node"] for e in entries if e["kind"] == "node" and e["role"] == "hostile"}
         self.entries = [e for e in entries if e.get("node") not in hostile or e["kind"] == "node"]
+        # A stranger reads the lists, and so tells which machine has each relay's id.
+        names = {e["address"]: e["node"] for e in entries if e["kind"] == "node"}
+        said = [e["event"] for e in entries if e["kind"] == "event" and e["node"] in hostile]
+        self.machines = {
+            event["id"]: names[event["address"]] for event in said if event.get("event") == "found"
+        }
         self._kinds, self._found = defaultdict(list), {}
         for entry in self.entries:
             self._kinds[entry["kind"]].append(entry)

@@ -9,7 +9,13 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from tests.promises.machines import check_commands, check_files, check_network, check_sharing  # noqa: F401
+from tests.promises.machines import (  # noqa: F401
+    check_commands,
+    check_files,
+    check_network,
+    check_paths,
+    check_sharing,
+)
 from tests.promises.machines.check_network import usage
 from tests.promises.machines.record import CHECKS, Record
 

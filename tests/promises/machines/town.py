@@ -104,6 +104,11 @@ class Town:
         for name, bug in ("forger0", "lies"), ("forger1", "lies"), ("withholder", "withholds"):
             self.bad_seeders.append(Node(stage, name, "hostile", 10))
             self.bad_seeders[-1].command = planted.command(stage.root, bug)
+        self.chorus = [Node(stage, f"chorister{n}", "hostile", 50) for n in range(3)]
+        # These start only in the ordeals, so that nobody has met them before.
+        self.tricksters = [Node(stage, f"trickster{n}", "hostile", 10) for n in range(4)]
+        self.guests = [Node(stage, f"guest{n}", "guest", 20, seeds=True) for n in range(4)]
+        self.traders = [Node(stage, f"trader{n}", "trader", 3, downloads=True, seeds=True) for n in range(2)]
         for node in self.cast("relay")[:2] + self.cast("daemon")[:1]:
             node.never_killed = True  # So that a leak has time to show.
         stage.wan.mangle(garble_pct=0.1, duplicate_pct=0.3)
