@@ -162,10 +162,15 @@ def relay_memory_is_bounded(record: Record) -> Trials:
 
 
 def no_relay_is_next_to_both_ends(record: Record) -> Trials:
-    """A downloader with --seed has both roles, so the direction of its data tells its relays apart."""
+    """A downloader with --seed has both roles, so the direction of its data tells its relays apart.
+
+    That fails where as much flows each way, so the simulator also records where it `entered` in each role.
+    """
     relays = {part.name for part in record.cast("relay")}
     seeding = relays & set().union(*(record.neighbours(part.name) for part in record.cast("seeder", "liar")))
     flows, stayers = record.data_flows(), {part.name for part in record.cast("downloader") if part.stays}
+    for line in record.find("entered"):
+        flows.add((line["node"], line["at"]) if line["role"] == "seed" else (line["at"], line["node"]))
     seeding |= relays & {to for sender, to in flows if sender in stayers}
     for part in record.cast("downloader", "waiter", "pinger"):
         feeding = {sender for sender, to in flows if to == part.name}

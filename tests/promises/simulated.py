@@ -19,6 +19,7 @@ from lanternfish.host import Event
 from lanternfish.store import STAGING_FOLDER
 from lanternfish.wire import Address
 from tests.promises import bugs
+from tests.promises.machines.check_paths import circuits_of
 from tests.promises.record import MANY_DATAGRAMS, Part, Record
 from tests.promises.storm import Storm, figures, head_start, look, usual_cast
 
@@ -101,6 +102,7 @@ class Simulated:
         self._by_machine: dict[Machine, Node] = {}
         self._names: dict[str, str] = {}  # by IP address
         self._seen: set[tuple[Machine, str, int]] = set()
+        self._entered: set[tuple[str, str, str]] = set()
         self._counts: Counter[tuple[Machine, str]] = Counter()
         self.sim.listeners[:] = [self._hear]  # the world's own checks are not the ones on trial
         self.sim.taps.append(self._tap)
@@ -116,6 +118,20 @@ class Simulated:
 
     def wait(self, seconds: float) -> None:
         self.sim.run(seconds)
+        for node in self.nodes.values():
+            if node.part.stays and node.running:
+                self._note_first_hops(node)
+
+    def _note_first_hops(self, node: Node) -> None:
+        listed = node.machine.node.directory_client.current
+        for role, circuit in circuits_of({"downloads": [node.user.download.status(self.now())]}):
+            if (key := (node.part.name, role, circuit["relays"][0])) not in self._entered:
+                for relay in listed.relays:
+                    if relay.id.hex().startswith(circuit["relays"][0]):
+                        self._entered.add(key)
+                        self.record.add(
+                            node.part.name, "entered", role=role, at=self._names[relay.address[0]]
+                        )
 
     def create(self, node: Node) -> None:
         part, world = node.part, self.world

@@ -85,6 +85,20 @@ def test_a_downloader_who_also_seeds_is_caught_on_the_wrong_side(bug):
     assert held == [bug is nullcontext]
 
 
+@pytest.mark.parametrize("bug", [nullcontext, bugs.enters_on_the_wrong_side])
+def test_such_a_downloader_is_caught_even_if_its_data_shows_no_direction(bug):
+    cast = [part for part in usual_cast(12, 0, Random(1)) if part.role in ("directory", "relay")]
+    cast += [Part("seeder", "seeder"), Part("downloader", "downloader", stays=True)]
+    stage = Simulated(cast, Weather(), [2_000_000], seed=1)
+    with bug():
+        stage.nodes["downloader"].start()
+        while not stage.record.find("saved") and stage.now() < TIMEOUT:
+            stage.wait(0.1)
+    stage.record.lines = [line for line in stage.record.lines if line["event"] != "sent_many"]
+    held = [held for _, held, _ in no_relay_is_next_to_both_ends(stage.record)]
+    assert held == [bug is nullcontext]
+
+
 def test_a_crowd_in_trouble_stalls_nobody_else():
     runs = [crowding.measure(seed) for seed in range(1, 5)]
     for figures in runs:
