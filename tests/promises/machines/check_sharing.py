@@ -51,12 +51,10 @@ def moved_secret_never_arrives(r):
 
 
 def probes(r):
-    """The attempts to fetch a withdrawn link, unless its owner's home had lost the withdrawal."""
+    """The attempts to fetch a withdrawn link. An old home is no excuse for serving it."""
     for run in r.runs.values():
         if run.get("probe") and run["exit"]:
-            e = r.all("withdrawn", link=run["probe"])[0]
-            if not r.forgot(e["node"], e["began"], e["t"], run["exit"]["t"]):
-                yield run, e
+            yield run, r.all("withdrawn", link=run["probe"])[0]
 
 
 @check("P41", lambda r: next(probes(r))[0]["events"].append({"event": {"event": "manifest"}}))
