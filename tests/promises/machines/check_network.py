@@ -7,6 +7,7 @@ import re
 import statistics
 from collections import Counter, defaultdict
 
+from tests.promises.machines.check_paths import roles_at
 from tests.promises.machines.record import at, check, last
 
 RELAY_MIB, CLIENT_MIB, CLIENT_GROWTH_MIB, CLIENT_GROWTH_FILES = 256, 400, 64, 64
@@ -150,12 +151,16 @@ def carried_for(r, user, sample, sender, receiver):
     """As `carried`, between a user and a relay. Somebody who has both roles needs a stricter measure.
 
     Such a user's acknowledgements and retries to a download guard in trouble look like data. So the flow must
-    be steady, both ends must be up, and most of the user's other packets must go the same way.
+    be steady, both ends must be up, and most of the user's other packets must go the same way. So do a
+    stalled download's requests, and the user's own circuits must therefore not explain the flow.
     """
     count = carried(sample, sender, receiver)
     if count and r.nodes[user].get("seeds") and r.nodes[user].get("downloads"):
         ends = [(name, fault) for name in (sender, receiver) for fault in OUTAGES]
         if count < STEADY_PACKETS or any(r.suffered(*end, sample["t"] - 10, sample["t"]) for end in ends):
+            return 0
+        relay, other_role = (receiver, "download") if user == sender else (sender, "seed")
+        if roles_at(r, user, relay, sample["t"]) == {other_role}:
             return 0
         sent = sum(sample["packets"][user].values())
         received = sum(packets.get(user, 0) for packets in sample["packets"].values())

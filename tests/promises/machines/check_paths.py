@@ -9,6 +9,8 @@ from collections import defaultdict
 
 from tests.promises.machines.record import at, check, last
 
+BETWEEN_STATUSES_S = 6
+
 
 def circuits_of(status):
     """Yields the role and the status of each circuit that a user's process has."""
@@ -19,6 +21,17 @@ def circuits_of(status):
     for share in status.get("shares", []) + [each["seeding"] for each in downloads if each.get("seeding")]:
         for circuit in share["circuits"]:
             yield "seed", circuit
+
+
+def roles_at(r, user, machine, t):
+    """The roles in which a user entered at a machine around that time. An unknown id may be any machine."""
+    return {
+        role
+        for e in r.all("status", node=user)
+        if abs(e["t"] - t) < BETWEEN_STATUSES_S
+        for role, circuit in circuits_of(e["status"])
+        if r.machines.get(circuit["relays"][0], machine) == machine
+    }
 
 
 def entrances(r):
