@@ -16,7 +16,7 @@ plan of faults, but not the timing. Seven seeds in a row bring every kind of dis
 fail at once. The hostile nodes always run this checkout, whichever command is on trial.
 
 It needs root, loop devices, mkfs.ext4, nftables and what yardstick/wan.py needs. A run takes four cores, 6 GB
-of memory, and about M + 6 minutes, so it is not part of CI.
+of memory, and about M + 7 minutes, so it is not part of CI.
 """
 
 import argparse
