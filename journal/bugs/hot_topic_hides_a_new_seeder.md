@@ -9,7 +9,8 @@ those replicas, a download that had seeders read only the first page, which hold
 
 **Fix.** A topic counts as hot only once two relays have said so, and a lone circuit asks a second relay at once. A slow
 download pauses no longer at a hot topic than at any other, and reads all the pages of an overflow replica. Of 36 new
-seeders in those scenes, each was then found within 46 s.
+seeders in those scenes, each was then found within 46 s. The lone circuit also never visits one relay twice in a row, so a
+relay that withholds a descriptor costs it one visit at a time.
 
 **Test.** `test_ring_relays_that_call_a_topic_hot_do_not_stall_a_congested_lookup` in
 `tests/rendezvous/test_hostile_relays.py`.

@@ -1,7 +1,7 @@
 """What one dishonest ring relay, introduction point or rendezvous point can do to those who use it."""
 
 from dataclasses import replace
-from itertools import count
+from itertools import count, pairwise
 
 import pytest
 
@@ -9,6 +9,7 @@ from lab import Weather
 from lab.rigs.rendezvous import Downloader, Seeder, machine_of, ring_of
 from lab.world import Original, World
 from lanternfish.relay.last_hop import LastHop
+from lanternfish.rendezvous.client.lookup import _RingReader
 from lanternfish.rendezvous.messages import AnnouncementReceipt
 from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWorkQuote
 from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore, _StoredTopic
@@ -33,6 +34,22 @@ def test_a_ring_relay_that_lists_nobody_does_not_keep_a_congested_lookup(monkeyp
     monkeypatch.setattr(DescriptorStore, "_store", swallow)
     offer = Seeder(world).offer()
     world.sim.run_until(lambda: offer.key in reader.peers, 60)
+
+
+def test_a_congested_lookup_never_relies_on_one_ring_relay_twice_in_a_row(monkeypatch):
+    world, visited, on_open = World(1, LOSSY), [], _RingReader._on_circuit_open
+    Seeder(world).offer()
+    world.sim.run(20)
+
+    def record(reader, page, now):
+        visited.append(reader.relay_id)
+        on_open(reader, page, now)
+
+    monkeypatch.setattr(_RingReader, "_on_circuit_open", record)
+    reader = Downloader(world).search()
+    reader.finder.congested, reader.finder.wants_more_seeders = True, False
+    world.sim.run(500)
+    assert len(visited) > 12 and all(one != other for one, other in pairwise(visited))
 
 
 @pytest.mark.parametrize("complete", [False, True])

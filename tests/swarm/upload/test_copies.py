@@ -55,10 +55,13 @@ def keys_on_the_ring(world: World) -> set[bytes]:
 def test_cloned_machines_are_both_found_and_a_restart_leaves_no_old_announcement():
     world = World(1)
     archive = world.seeder(MAPS)
-    clone = twin_of(world.seeder(MAPS), archive)
+    clone = world.seeder(MAPS)
+    secret = archive.machine.host.persistent_secret(SAVED_SEEDER_SECRET_KEY)
+    clone.machine.memory[SAVED_SEEDER_SECRET_KEY] = secret
     clone.machine.restart()
     world.sim.run(8)
     archive.machine.restart()
     world.sim.run(8)
     keys = {user.seedings[0].key for user in (archive, clone)}
+    assert archive.machine.node._is_own_key(MAPS.uri, clone.seedings[0]._offer.descriptor)
     assert len(keys) == 2 and keys_on_the_ring(world) == keys

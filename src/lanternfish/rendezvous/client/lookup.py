@@ -452,7 +452,10 @@ class _RingReader:
         if done_here:
             self._leave(lookup._pause_at_hot_topic_s(now) * jitter, now)
         elif self._found and accepted_all and not behind and lookup._should_save_traffic(now):
-            self._leave(CONGESTED_LOOKUP_PAUSE_S * jitter, now)
+            # The next visit goes to another relay, because this one may be withholding a descriptor.
+            pause = CONGESTED_LOOKUP_PAUSE_S * jitter
+            lookup._avoided_until[self.relay_id] = now + pause + AVOID_FAILED_RING_RELAY_S / 2
+            self._leave(pause, now)
         # This is checked here as well as on the timer, because each incoming page postpones the timer.
         elif self._should_move(now):
             self._move(now)
