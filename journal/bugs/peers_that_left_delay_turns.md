@@ -5,8 +5,8 @@ seeders that had left. A download remembers up to 256 peers.
 
 **Cause.** All peers waited in one line, and each took 8 s of it, whether or not it had ever answered.
 
-**Fix.** Peers whose last invitation went unanswered wait in a second line, with its own interval. The same runs took 12
-to 44 s, most of it for the lookup.
+**Fix.** Peers whose last invitation went unanswered wait in a second line, with its own interval. The same runs took 16
+to 38 s.
 
 **Test.** `test_peers_that_have_left_do_not_delay_a_newcomers_turn` in `tests/swarm/download/test_peer_turns.py`.
 

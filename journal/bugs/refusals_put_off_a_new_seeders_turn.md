@@ -8,10 +8,10 @@ minutes. A turn whose introduction was refused then cost the peer its place.
 
 **Fix.** Refusals put off only the turns of peers that have already been reached. Once they have lasted 30 s, a newly
 announced peer gets its turn at the usual interval, until it answers or has failed six times. An unanswered turn is
-repeated after 16 s at first. The same 18 runs took 10 to 65 s.
+repeated after 16 s at first. The same 18 runs took 10 to 74 s.
 
 **Test.** `test_a_fast_seeder_is_soon_tried_while_relays_refuse_circuits` and the two tests before it, in
 `tests/swarm/download/test_peer_turns.py`.
 
 **Cost.** On an overloaded network, a download opens one connection to each peer that it learns of, at most one every
-8 s. The crowd in `tests/swarm/download/test_overload.py` costs the relays 11.0 to 12.2 times its content, where 16 is allowed.
+8 s. The crowd in `tests/swarm/download/test_overload.py` costs the relays 11.4 to 12.0 times its content, where 16 is allowed.
