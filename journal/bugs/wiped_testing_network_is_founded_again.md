@@ -6,18 +6,24 @@ signed empty lists, which a newcomer would have used, until a relay gave them th
 **Cause.** Founding waits half a period for relays to knock. Relays knock after three missed probes, which is three minutes
 on a real network, but three whole periods on a testing one.
 
-**Fix.** An empty authority that has no relay to ask waits 21 s on a testing network, which is longer than a relay's longest
-pause between knocks. One that has admitted a relay asks it for a list, as before, so a new network starts as fast as ever.
+**Fix.** Open. The new lists have low counters, so no node that holds the real list accepts them, unless it runs an earlier
+release. Real networks are not affected.
 
-One case is open. If a new relay starts together with the wiped authorities, it answers that it has no list, and they sign
-a few lists without the other relays. Those have low counters, so no node that holds the real list accepts them, unless it
-runs an earlier release. Real networks are not affected, because half of their period is as long as that pause.
+**Test.** `test_a_testing_network_is_not_founded_again_when_all_its_authorities_lose_their_disks`, an expected failure.
 
-**Test.** `test_a_testing_network_is_not_founded_again_when_all_its_authorities_lose_their_disks`, and the two tests after it,
-of which the second is an expected failure.
+**Cost.** None.
 
-**Cost.** A testing network without a reachable relay signs its first list after 21 s instead of 3 s.
+**Failed attempts.** Three were built, and each passed the test. The authorities cannot tell a wiped network from a new one
+until a relay knocks, which can take 15 s, so each also delayed new networks.
 
-**Failed attempts.** Founding only after some relay had answered kept a network whose only relay is behind a firewall
-from ever listing it, and failed eight tests. Waiting the 21 s in every case closes the open case, but the relays of every
-testing network were then ready after 27 s instead of 9 to 14 s (seeds 1 to 5). That defeats the purpose of `--testing`.
+1. Founding only after some relay had said that it has no list. A network whose only relay is behind a firewall then never
+   listed it, and eight tests failed.
+2. Always waiting 21 s. The relays of every testing network were then ready after 27 s instead of 9 to 14 s (seeds 1 to 5),
+   and two tests failed.
+3. Waiting 21 s only while there was no relay to ask. Small networks started as fast as before. But a crowd of relays now
+   arrived before the first list, and 300 of them were all listed after 90, 100 and 100 s instead of 90, 85 and 70 s (seeds 1
+   to 3, sampled every 5 s). That failed `test_more_relays_than_the_authorities_can_answer_are_listed_in_turn`. The likely
+   cause is that a node without a list asks every authority each second. Besides, one new relay that started together with the
+   wiped authorities still had them sign three lists without the others.
+
+The slower start would affect every large testing network, and the bug only one that is wiped, so the third was undone too.

@@ -20,8 +20,6 @@ class DirectoryTimings:
     # A relay counts as dead after this many consecutive unanswered probes. A bad link loses about one probe
     # in ten.
     misses: int
-    # How long an empty authority waits for a relay of an existing network to miss its probes and knock.
-    first_knock: float
     probation: float  # How long a new relay must be up before an authority votes for it.
     # The uptime that a relay needs to be a guard or to join the hash ring. It is longer than the time for
     # which a ring's order is known in advance.
@@ -56,7 +54,6 @@ PRODUCTION_TIMINGS = DirectoryTimings(
     probe=MINUTE,
     retry=5,
     misses=24,
-    first_knock=5 * MINUTE,
     probation=5 * MINUTE,
     stable_after=4 * DAY,
     measure=12 * HOUR,
@@ -78,7 +75,6 @@ TEST_NETWORK_TIMINGS = DirectoryTimings(
     probe=3,
     retry=0.5,
     misses=16,
-    first_knock=21,
     probation=0,
     stable_after=0,
     measure=HOUR,

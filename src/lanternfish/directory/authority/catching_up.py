@@ -26,7 +26,7 @@ RELAY_ANSWER_WAIT_RETRIES = 2
 MAX_UNANSWERED_POLLS = 64  # When more sources than this have not answered, the oldest is forgotten.
 # A new network waits this many periods for all its authorities, and then starts with a majority of them.
 FOUNDING_TIMEOUT_PERIODS = 12
-# An empty authority waits this long before it founds a network, even if a relay has said that it has no list.
+# An empty authority first waits this long for the relays of an existing network to miss its probes and knock.
 FOUNDING_DELAY_PERIODS = 0.5
 
 
@@ -52,7 +52,6 @@ class CatchUp:
         self._lifetime = ANSWER_LIFETIME_PROBES * self._periods.probe
         self._unanswered: dict[Link, AddressAndKey] = {}
         self._found_at = now + FOUNDING_DELAY_PERIODS * self._periods.consensus
-        self._found_without_relays_at = now + self._periods.first_knock
         self._found_without_all_at = now + FOUNDING_TIMEOUT_PERIODS * self._periods.consensus
         # One of this network's authorities that has signed a list as a member of another set.
         self._earlier_signer: AuthorityInfo | None = None
@@ -104,8 +103,6 @@ class CatchUp:
 
     def _may_found(self, now: float) -> bool:
         if now < self._found_at or self._earlier_signer or not self._is_confirmed(now):
-            return False
-        if now < self._found_without_relays_at and not self._relays():
             return False
         return (
             self._confirming_colleagues(now) == len(self._colleagues()) or now >= self._found_without_all_at
