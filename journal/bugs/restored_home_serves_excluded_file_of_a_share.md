@@ -23,6 +23,7 @@ These cases remain open:
   home's key file. The machine is then in a state in which it once rightly served the file, so no local check can help.
   Only [a newer edition](restored_home_signs_over_newer_edition.md) reveals it.
 - A backup from before the home's first share, or from before this fix, has no key to the file. It is like an empty home.
+- A home that has been used on two computers knows on each only what was excluded there.
 - An exclusion that was committed while the file could not be written, if no later commit wrote it.
 - Under rule 2, downloads and mirrors go on seeding. A command with neither a daemon nor a terminal asks only if the home
   knows that it has excluded something, because it may be a service that is starting again. An empty home would give out

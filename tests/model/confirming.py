@@ -45,6 +45,7 @@ class Confirming(Scene):
         self.top = self.disk / "holdings"
         self.known, self.backup = Records(), None
         self.newest_edition = b""
+        self.has_withdrawn = False  # Whether the last request that was declined said that it withdrew a file.
         for folder in FOLDERS[:2]:
             for name in "index", *NAMES[:3]:
                 self.files.write(self.top / folder / name, self.files.content(f"{folder}/{name}"))
@@ -147,9 +148,11 @@ class Confirming(Scene):
             pattern = None
         is_behind = method == "publish" and known.edition != self.newest_edition
         listed = self._ask(method, answer, params | {"public": True, "all_new_files": answer == "waive"})
-        if listed is None:
-            return
         everything = {file for root in roots for file in files[root]}
+        if listed is None:
+            if pattern and self.has_withdrawn:
+                self._exclude(roots[0], pattern, everything)
+            return
         confirmed = (
             everything if answer == "waive" else {file for file in everything if str(file[0]) in listed}
         )
@@ -182,6 +185,7 @@ class Confirming(Scene):
         except Refused as refusal:
             require("may be private" in str(refusal), f"a valid request was refused: {refusal}")
             if answer == "decline":
+                self.has_withdrawn = "no longer served" in str(refusal)
                 return None
             self.owner.call(method, confirm=str(refusal).split()[-1], **params)
             tally["questions confirmed"] += 1
