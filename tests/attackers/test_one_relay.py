@@ -17,8 +17,9 @@ from lanternfish.onion.relay_claims import RelayClaims
 from lanternfish.store import SharedPath
 from tests.attackers.side_channels.both_addresses import shares
 
-# Without the rule on sides, a run of 30 transfers has about three breaches, and one run in eight has none.
-SEEDS = range(101, 105)
+# Without the rule on sides, a run of 30 transfers has two or three breaches on average, and one run in five
+# has none. The control therefore averages over more runs, because four can fall short by chance.
+SEEDS, CONTROL_SEEDS = range(101, 105), range(101, 117)
 
 
 @pytest.mark.parametrize(
@@ -41,11 +42,12 @@ def test_the_promise_holds_among_relays_behind_nat_which_are_only_ever_downloade
     assert found["short downloader paths"] == found["addresses read"] == 0
 
 
+@pytest.mark.slow
 def test_the_check_fails_without_the_sides_rule():
     with without_sides():
-        runs = [audit(seed, 30) for seed in SEEDS]
+        runs = [audit(seed, 30) for seed in CONTROL_SEEDS]
     assert all(run["next to both ends of anything"] >= run["next to both ends of a channel"] for run in runs)
-    assert sum(run["next to both ends of a channel"] for run in runs) >= len(SEEDS)
+    assert sum(run["next to both ends of a channel"] for run in runs) >= len(CONTROL_SEEDS)
 
 
 @pytest.mark.parametrize("spell", [str.encode, socket.inet_aton])
