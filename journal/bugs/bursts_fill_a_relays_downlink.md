@@ -17,3 +17,5 @@ many established users start downloads in the same second, and for longer on a d
 
 **Failed attempts.** Limiting the relay in advance left a peak of 98 ms at 80% of the downlink, and 51 ms at 60%. With
 lower pacing gains as well, 80% left 81 ms. A limit in advance would also slow every relay whose downlink is ample.
+A fixed limit does not help a starting crowd either: 400 circuits on 10 Mbit/s lines added up to 816 ms at 80%, and 1.1 s
+at 90%. A connection sends its first round trips before any relay's rate can reach it.

@@ -17,9 +17,10 @@ every step, from the onset that was first claimed.
 
 That still counted addresses as parties. Twelve addresses cut an idle relay at once, and forty a busy one, since they
 were both many and a majority. Thirty could feign a full downlink. The listed relays among the neighbours therefore also
-vote by themselves: there is no cut if more of them deny the queue than see it, evidence is weak unless two of them give
-it, and other neighbours cannot use up the limits on their reports. A party that runs most of the listed relays that a
-relay is talking to can still cut it.
+vote by themselves: there is no cut if more of them deny the queue than see it, evidence is weak unless five of them give
+it, and other neighbours cannot use up the limits on their reports. Five or more [decide
+alone](many_addresses_hide_or_deepen_a_queue.md). A party that runs most of the listed relays that a relay is talking to
+can still cut it.
 
 **Test.** `test_a_liar_with_many_addresses_cannot_feign_a_full_downlink` in `tests/link/test_relay_lines.py`, and
 `test_a_liar_with_many_addresses_cannot_outvote_the_relays`,

@@ -1,6 +1,7 @@
 """A relay cuts its rate only on evidence that cannot be one party's."""
 
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -116,3 +117,101 @@ def test_a_relay_that_falls_idle_during_a_drain_does_not_stay_at_half_its_rate()
         end.link.close(rig.now)
     rig.run(5)
     assert uplink.rate > 6 * MBIT
+
+
+def busy_relay_with_strangers(strangers, relays=6):
+    """Returns a busy relay that has other relays as neighbours, and its own ends of some strangers' links."""
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(20, up=20 * MBIT)
+    for other in neighbours(rig, relay, relays):
+        rig.bulk(relay, other)
+    ends = [rig.steady(rig.user(), relay, 9) for _ in range(strangers)]
+    rig.run(3)
+    links = [rig.feed(relay, relay.node.sinks[end.id], 9).link for end in ends]
+    rig.run(2)
+    return rig, relay, links
+
+
+def make_report(link, queue_s):
+    """Replaces the queue that a neighbour reports with a function of the real one."""
+    honest = link.meter._outward.queue_delay_s
+    link.meter._outward = SimpleNamespace(queue_delay_s=lambda *sample: queue_s(honest(*sample) or 0))
+
+
+@pytest.mark.parametrize(
+    ("addresses", "relays"),
+    [
+        (3, 6),
+        (40, 6),
+        pytest.param(3, 3, marks=pytest.mark.xfail(strict=True, reason="too few relays to decide")),
+    ],
+)
+def test_a_liar_with_many_addresses_cannot_hide_a_queue(addresses, relays):
+    rig, relay, links = busy_relay_with_strangers(addresses, relays)
+    for link in links:
+        make_report(link, lambda _: 0.0)
+    relay.up.rate = 12 * MBIT
+    rig.run(10)
+    for _ in range(100):
+        rig.run(0.1)
+        assert relay.up.delay(rig.now) < 0.05
+
+
+def test_a_liar_with_many_addresses_cannot_deepen_a_real_cut():
+    rig, relay, links = busy_relay_with_strangers(40)
+    for link in links:
+        link._losses = SimpleNamespace(delivery_fraction=0.1, inward=0, update_inbound_loss=lambda *_: None)
+    relay.up.rate = 18 * MBIT
+    rig.run(5)
+    assert rig.mbit_sent(relay, 10) > 0.9 * 18
+
+
+def test_a_liar_with_many_addresses_cannot_keep_a_relay_from_regaining_its_line():
+    rig, relay, links = busy_relay_with_strangers(40)
+    relay.up.rate = 10 * MBIT
+    rig.run(8)
+    relay.up.rate = 20 * MBIT
+    for link in links:
+        make_report(link, lambda _: 0.02 * (rig.now % 4 < 0.6))
+    rig.run(30)
+    assert rig.mbit_sent(relay, 2) > 0.95 * 20
+
+
+@pytest.mark.parametrize(
+    ("listed", "unlisted", "busy"),
+    [
+        (2, 12, False),
+        (9, 12, False),
+        (9, 12, True),
+        pytest.param(
+            10, 0, True, marks=pytest.mark.xfail(strict=True, reason="they outvote the honest relays")
+        ),
+    ],
+)
+def test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones(listed, unlisted, busy):
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(20, up=20 * MBIT)
+    for other in neighbours(rig, relay, 3):
+        if busy:
+            rig.bulk(relay, other)
+    links = relay.node.links
+    for _ in range(listed):
+        add_liar(rig, relay, [0], 0.11)
+    rig.run(2)
+    links.is_relay = {link.address for link in links._incoming}.__contains__
+    for _ in range(unlisted):
+        add_liar(rig, relay, [0], 0.11)
+    for _ in range(100):
+        rig.run(0.1)
+        assert links.uplink.estimator.cuts == 0
+
+
+def test_two_listed_relays_among_twelve_cannot_hide_a_queue():
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(20, up=20 * MBIT)
+    ends = [rig.bulk(relay, other) for other in neighbours(rig, relay, 12)]
+    for end in ends[:2]:
+        make_report(end.link, lambda _: 0.0)
+    relay.up.rate = 6 * MBIT
+    rig.run(10)
+    assert relay.up.delay(rig.now) < 0.05

@@ -9,7 +9,8 @@ is often empty, which keeps the delay meters' base delays accurate.
 
 Anybody can become a relay's neighbour, and the nearest neighbours report first. A relay therefore never acts
 on one neighbour's word, and acts on a minority's only after the others have had time to disagree. One
-party can have any number of addresses, so the listed relays among the neighbours also vote by themselves.
+party can have any number of addresses, and could invent, hide or exaggerate a queue with them. While enough
+listed relays report, a relay therefore ignores all other neighbours.
 
 Rates are in bytes per second, and durations in seconds. journal/uplink-estimator.md has the measurements
 behind the constants.
@@ -63,8 +64,9 @@ NEIGHBOURS_PINGED_FOR_DELAY = 3  # Weak evidence is put to this many other neigh
 # A relay does not choose its neighbours, so its evidence is weak for as long as those that it asks could
 # outvote it.
 MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE_AT_RELAY = REPORTS_OUTVOTED_BY_A_DENIAL * NEIGHBOURS_PINGED_FOR_DELAY
-# It is also weak, however many neighbours give it, unless this many of them are listed relays.
-MIN_RELAYS_FOR_STRONG_EVIDENCE = 2
+# It is also weak, however many neighbours give it, unless this many of them are listed relays. So many relays
+# can outvote one that lies, so they decide alone.
+MIN_RELAYS_FOR_STRONG_EVIDENCE = REPORTS_OUTVOTED_BY_A_DENIAL + 2
 # A neighbour is expected to report again if it has reported within this many seconds.
 REPORTER_LIFETIME_S = 2.0
 MAX_REPORTERS = 512  # Beyond this many, the neighbour that has been silent for longest is forgotten.
@@ -141,14 +143,14 @@ class UplinkEstimator:
         self.cuts = 0
         self._ask_others = ask_others
         self._at_relay = at_relay
-        # When each neighbour's latest sample was accepted, oldest first.
-        self._reporters: dict[str, float] = {}
+        # When each neighbour's latest sample was accepted, oldest first. A relay keeps the listed relays in
+        # the second table, so that users cannot crowd them out.
+        self._reporters: tuple[dict[str, float], dict[str, float]] = {}, {}
         # Samples for cells that were sent after the last drain ended.
         self._samples: deque[DelaySample] = deque(maxlen=MAX_STORED_DELAY_SAMPLES)
         # Samples for cells that were sent during the last drain.
         self._drain_samples: deque[DelaySample] = deque(maxlen=MAX_STORED_DELAY_SAMPLES)
-        # A relay has a separate limit on the samples from other relays, so that users cannot crowd them out.
-        self._intake = TokenBucket(DELAY_SAMPLE_BURST), TokenBucket(DELAY_SAMPLE_BURST)
+        self._intake = TokenBucket(DELAY_SAMPLE_BURST), TokenBucket(DELAY_SAMPLE_BURST)  # One for each table.
         self._stamp_at = self._step_at = self._reported_at = -math.inf
         self._cut_at = self._drained_at = self._queue_seen_at = -math.inf
         # While other neighbours are given time to deny a queue: when that time began, and when the queue was
@@ -174,7 +176,9 @@ class UplinkEstimator:
         self._best = ceiling or self._best
         self._set(self.rate)
 
-    def set_downlink_capacity(self, capacity: float) -> None:
+    def set_downlink_capacity(self, capacity: float, carried_rate: float) -> None:
+        """Limits the rate to a fraction of the downlink's capacity, but not to less than `carried_rate`."""
+        capacity = max(capacity, carried_rate / USABLE_FRACTION_OF_DOWNLINK)
         if capacity != self._downlink:
             self._downlink = capacity
             self._set(self.rate)
@@ -230,11 +234,15 @@ class UplinkEstimator:
         self._step(now)
 
     def _accepts_report(self, neighbour: str, is_relay: bool, now: float) -> bool:
-        reporters, per_second = self._reporters, 2 * DELAY_SAMPLES_PER_S
-        while reporters and reporters[oldest := next(iter(reporters))] < now - REPORTER_LIFETIME_S:
-            del reporters[oldest]
+        for reporters in self._reporters:
+            while reporters and reporters[oldest := next(iter(reporters))] < now - REPORTER_LIFETIME_S:
+                del reporters[oldest]
+        is_listed = is_relay and self._at_relay
+        if not is_listed and len(self._reporters[True]) >= MIN_RELAYS_FOR_STRONG_EVIDENCE:
+            return False
+        reporters, per_second = self._reporters[is_listed], 2 * DELAY_SAMPLES_PER_S
         too_soon = now - reporters.get(neighbour, -math.inf) < (len(reporters) + 1) / per_second
-        if too_soon or not self._intake[is_relay and self._at_relay].try_take(per_second, now):
+        if too_soon or not self._intake[is_listed].try_take(per_second, now):
             return False
         reporters.pop(neighbour, None)
         reporters[neighbour] = now
@@ -351,7 +359,7 @@ class UplinkEstimator:
         )
         is_weak = len(onsets) <= few or (self._at_relay and accusing_relays < MIN_RELAYS_FOR_STRONG_EVIDENCE)
         is_weak = is_weak and self._ask_others(onsets, now)
-        is_minority = 2 * len(onsets) <= len(self._reporters)
+        is_minority = 2 * len(onsets) <= sum(map(len, self._reporters))
         if is_weak or is_minority:
             self._doubt = doubt
             if now - doubted_at < CONFIRM_WEAK_QUEUE_EVIDENCE_AFTER_S:

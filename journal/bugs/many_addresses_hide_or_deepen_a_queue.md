@@ -1,0 +1,40 @@
+# Strangers could hide a relay's queue, deepen its cut, or keep it slow
+
+**How it showed.** In the simulator, a relay of 20 Mbit/s sent to six other relays, and its line then slowed.
+
+| who lied | the lie | the result |
+|---|---|---|
+| 3 addresses | There is no queue. | The relay never cut its rate, and every cell waited 250 ms in its modem. |
+| 40 addresses | Nine cells in ten are lost. | The relay sent 4.5 Mbit/s on a line of 18. |
+| 40 addresses | A queue begins every four seconds. | Thirty seconds after its line had returned to 20 Mbit/s, the relay still sent 9.6. |
+
+Ten addresses could also hide a full downlink. And two listed relays with twelve addresses cut an idle relay that had no
+queue at all, before it had asked its three honest neighbours.
+
+**Cause.** Listed relays [had a vote of their own](sim_one_liar_throttles_a_relay.md) only against a cut. Everywhere else
+addresses still counted as parties: in denying a queue, in the depth of a cut, and in turning a probe back.
+
+**Fix.** While five listed relays are reporting, a relay ignores the reports of all its other neighbours, in both
+directions. Five can outvote one that lies. A queue that fewer than five report is put to three other neighbours first.
+Cutting a relay that has three honest neighbours now takes ten listed relays, however many other addresses help.
+
+Two cases are open. While fewer than five relays report, the other neighbours still count, so a few addresses can hide or
+deepen a real queue. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
+runs a quarter can hide one. Ten such relays cut a relay with three honest neighbours to 3% of its rate.
+
+No vote can remove the second case. A relay that hears ten neighbours report a queue and three deny it hears the same
+whether the ten lie or the three do, since either group can choose its reports, and can delay its echoes to match them.
+A rule can only choose which lie is the dearer. Weighing the votes by the relays' listed weights has not been tried.
+
+**Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue` and
+`test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones`, each with one expected failure,
+`test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and
+`test_a_liar_with_many_addresses_cannot_keep_a_relay_from_regaining_its_line`. In `tests/link/test_relay_lines.py`:
+`test_a_liar_with_many_addresses_cannot_hide_a_full_downlink`.
+
+**Cost.** Honest users no longer help to outvote lying relays. A relay whose queue only two to four relays report may
+wait a second longer before it cuts. Neither formats nor the protocol changed.
+
+**Failed attempts.** Letting any two relays veto a cut stopped the ten liars. But two liars among twelve then kept a
+relay's modem full after its line had slowed, which is a far cheaper attack.
+`test_two_listed_relays_among_twelve_cannot_hide_a_queue` guards against that.
