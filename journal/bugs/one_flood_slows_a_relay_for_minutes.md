@@ -18,7 +18,8 @@ in the half minute before the queue. It keeps that rate through a queue of up to
 seconds after a longer one. This needs no knowledge of who filled the downlink. It happens once in five minutes.
 
 Each figure below counts the echoes, of about 700 in 90 s, that gained over 50 ms, followed by the share of the uplinks
-that was used. There were 400 circuits through three relays with 10 Mbit/s each way, and two seeds.
+that was used. There were 400 circuits through three relays with 10 Mbit/s each way, and two seeds. Both columns include
+some echoes that [another bug](slowed_downloads_pass_for_quiet_circuits.md) delayed.
 
 | scene | without the second rule | with it |
 |---|---|---|

@@ -7,7 +7,7 @@ from lab.rigs.link import LinkTestbed, arrivals, cells_per_second, delays
 from lab.rigs.onion import CircuitTestbed
 from lanternfish.link import CellKind
 from lanternfish.link.outgoing import OutgoingLink
-from lanternfish.link.quiet import MAX_BUSY_S, MAX_QUIET_TURNS, Activity, QuietQueue
+from lanternfish.link.quiet import LEAST_RANKED_ACTIVITY, MAX_BUSY_S, MAX_QUIET_TURNS, Activity, QuietQueue
 
 BOUND_S = 0.095 + 0.02
 
@@ -122,6 +122,32 @@ def test_circuits_that_look_quiet_cannot_take_more_than_half_of_the_uplink():
         rig.steady(relay, other, 2)
     rig.run(30)
     assert sum(len(arrivals(end, other, since=20)) for end in bulk) / 10 > 0.45 * cells_per_second(5)
+
+
+def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit():
+    rig, relay, other = crowded_relay(bulk_flows=300)
+    quiet, downloads = rig.steady(relay, other, 1), [rig.steady(relay, other, 1) for _ in range(300)]
+    rig.run(8)
+    burst(rig, downloads, 4)
+    rig.run(20)
+    since = rig.now
+    for _ in range(3):
+        quiet.flow_queue.push(CellKind.DATA, round(rig.now * 1e6).to_bytes(8), rig.now)  # A keepalive.
+        rig.run(10.3)
+    assert max(delays(quiet, other, since)) < BOUND_S
+
+
+@pytest.mark.parametrize(
+    ("burst_at", "asked_at", "is_first"), [(1, 30, True), (9, 30, False), (9, 900, False)]
+)
+def test_a_circuit_ranks_lower_if_it_was_busy_after_its_opening(burst_at, asked_at, is_first):
+    one, other = Activity(), Activity()
+    for now in 0, *[burst_at] * 4, asked_at:
+        one.count_cell(now)
+    other.count_cell(0)
+    other.count_cell(asked_at)
+    assert (one.rank(other, now) == LEAST_RANKED_ACTIVITY) == is_first
+    assert other.rank(one, now) == one.rank(other, now)
 
 
 def test_link_pings_are_charged_to_their_address():

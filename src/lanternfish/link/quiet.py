@@ -35,9 +35,14 @@ LEAST_RANKED_ACTIVITY = 5.0
 # So does the second cell of a burst.
 PROBATION_S = 5.0
 LEAST_RANKED_ACTIVITY_ON_PROBATION = 5.5
+# In a large crowd, a download may get only about a cell a second for as long as it lasts. A circuit that has
+# ever been busy therefore ranks behind a quiet one that has just sent a keepalive. A burst in its first
+# OPENING_S does not count, since every circuit opens with one.
+OPENING_S = 5.0
+LEAST_RANKED_ACTIVITY_IF_FORMERLY_BUSY = 7.0
 
 LAST_RANK = BUSY_ACTIVITY
-# One user may have this many cells waiting in those two ranks. That user's further quiet cells rank last.
+# One user may have this many cells waiting in the first two ranks. That user's further quiet cells rank last.
 MAX_FIRST_RANKED_CELLS_PER_USER = 4
 # When more quiet cells than this are waiting, the half that ranks last is left to the fair queue.
 MAX_QUIET_TURNS = 2048
@@ -81,7 +86,11 @@ class Activity:
             self._level,
             reverse._level * math.exp((reverse._last_at - now) / ACTIVITY_DECAY_S),
             LEAST_RANKED_ACTIVITY_ON_PROBATION if on_probation else LEAST_RANKED_ACTIVITY,
+            LEAST_RANKED_ACTIVITY_IF_FORMERLY_BUSY if self._was_busy() or reverse._was_busy() else 0,
         )
+
+    def _was_busy(self) -> bool:
+        return self._busy_until > self._first_at + OPENING_S + MAX_BUSY_S
 
 
 class QuietQueue(Generic[FlowT]):

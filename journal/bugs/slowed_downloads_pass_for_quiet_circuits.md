@@ -1,0 +1,24 @@
+# Downloads that a crowd had slowed took the quiet circuits' priority
+
+**How it showed.** In the simulator, 400 circuits crossed a relay that had [limited
+itself](sim_one_download_fills_a_symmetric_line.md) to 6 Mbit/s. That is the share that 2,000 circuits get at a 50 Mbit/s
+relay on a symmetric line. Half a minute later, quiet circuits gained up to 1.6 s, for several seconds at a time, although
+no queue stood in any modem.
+
+**Cause.** At a cell and a half a second, most downloads had stopped counting as busy, and many ranked first. Together
+they exceeded the half of the uplink that quiet cells may take. A keepalive moves a quiet circuit just behind the first
+rank, where its cell starved. Each later cell's turn then sent only the cell before it, so the circuit stayed a second late.
+
+**Fix.** A circuit that has ever been busy, other than while it opened, ranks behind one that has
+not. The two scenes that had shown such delays no longer do, and with the relay at
+5 Mbit/s, the 99th percentile fell from 90 ms to 16. At 5.5 Mbit/s, none of 1,588 echoes in 200 s was late.
+
+**Test.** `test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit` in `tests/link/test_quiet.py`.
+
+**Cost.** A circuit that falls quiet after a download or a burst still goes ahead of the busy ones, but from then on it
+waits with the slowed downloads. Circuits that are kept quiet on purpose are not affected, so [an attacker with enough of
+them](../../docs/threat-model.md) still delays the others. Neither formats nor the protocol changed.
+
+**Failed attempts.** Letting quiet cells within their fair share take eight ninths of the uplink left the same delays,
+because the slowed downloads were at their fair share or above it. Remembering a busy spell for only two minutes
+put the delays off for that long, because such slow downloads seldom probe enough to become busy again.
