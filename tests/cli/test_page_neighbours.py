@@ -27,6 +27,7 @@ from tests.cli.browser import (
 )
 from tests.cli.conftest import wait_for
 from tests.cli.test_page import Visitor
+from tests.store.rig import put
 
 pytestmark = pytest.mark.slow
 
@@ -39,7 +40,7 @@ IMPATIENT = "import {0}; {0}.{1} = 1; from lanternfish.cli import main; main()"
 class Neighbour(http.server.ThreadingHTTPServer):
     """Takes a port, records all that arrives there, and offers a service worker that replaces every page."""
 
-    def __init__(self, url):
+    def __init__(self, url, page=b"<p>The neighbour's page"):
         heard = self.heard = []
 
         class Handler(http.server.BaseHTTPRequestHandler):
@@ -52,7 +53,7 @@ class Neighbour(http.server.ThreadingHTTPServer):
                     "Content-Type", "text/javascript" if self.path == "/worker.js" else "text/html"
                 )
                 self.end_headers()
-                self.wfile.write(WORKER if self.path == "/worker.js" else b"<p>The neighbour's page")
+                self.wfile.write(WORKER if self.path == "/worker.js" else page)
 
             do_POST = do_CONNECT = do_GET
 
@@ -138,6 +139,50 @@ def test_the_browsers_profile_keeps_no_clicked_link_and_its_history_no_live_toke
     assert not any(link.partition(":")[2].encode(encoding) in kept for encoding in ("ascii", "utf-16-le"))
     spent = Visitor(url)
     assert spent.request("POST", "/api/list", "{}", Authorization=f"Bearer {spent.token}")[0] == 401
+
+
+def test_what_is_pasted_or_chosen_in_a_search_reaches_neither_the_profile_nor_a_neighbour(
+    reader, archivist, tmp_path
+):
+    link = archivist.offer("letters", {"first.txt": b"Dear"})
+    daemon = reader.daemon()
+    maps = put(archivist.folder / "maps", {"harbour.txt": b"North"})
+    described = "--title", "Maps", "--set", maps, "subject", "Smugglers"
+    published = archivist.start("catalogue", "publish", maps, *described).wait_for("published")
+    reader.ask("catalogue", "subscribe", published["link"])
+    url = reader.ask("page")["url"]
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch_persistent_context(
+            tmp_path / "profile", executable_path=shutil.which("chromium") or pytest.skip("no Chromium")
+        )
+        with contextlib.closing(browser):
+            browser.set_default_timeout(TIMEOUT_MS)
+            (tab := browser.new_page()).goto(url)
+            tab.get_by_label("Subject").select_option("Smugglers")
+            tab.locator("#words").fill(link)
+            # The browser will cache the neighbour's copy, so that must spell the subject differently.
+            form = tab.locator("main").inner_html().replace("Smugglers", "&#83;mugglers")
+            tab.locator("#words").press("Enter")
+            tab.get_by_text("first.txt").first.wait_for()
+            daemon.kill()
+            # A browser refills the fields of a page to which the user goes back.
+            with Neighbour(url, f"<p>The neighbour's page</p>{form}".encode()):
+                tab.goto("about:blank")
+                tab.go_back()
+                tab.reload()
+                tab.goto("about:blank")
+                tab.evaluate("history.go(-2)")
+                expect(tab.get_by_text("The neighbour's page")).to_be_visible(timeout=TIMEOUT_MS)
+                tab.wait_for_load_state()
+                tab.wait_for_timeout(500)
+                refilled = [one.input_value() for one in (tab.locator("#words"), tab.get_by_label("Subject"))]
+    kept = [
+        str(path.relative_to(tmp_path))
+        for path in (tmp_path / "profile").rglob("*")
+        for secret in (link.partition(":")[2], "Smugglers")
+        if path.is_file() and secret.encode() in path.read_bytes().replace(b"\0", b"")
+    ]
+    assert (refilled, kept) == (["", ""], [])
 
 
 def test_programs_reach_the_api_at_the_usual_address_where_no_page_is_served(reader):

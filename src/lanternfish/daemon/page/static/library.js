@@ -114,7 +114,7 @@ function CollectionSearch({ here: { words = "", filters = {}, news = false, scar
     const listed = !filters[name] || values.some(({ value }) => value === filters[name]);
     return html`
       <select key=${name} aria-label=${t(`about.${name}`)} value=${filters[name] ?? ""} class=${filters[name] ? "set" : ""}
-        onChange=${({ target }) => narrow({ filters: { ...filters, [name]: target.value || undefined } })}>
+        autocomplete="off" onChange=${({ target }) => narrow({ filters: { ...filters, [name]: target.value || undefined } })}>
         <option value="">${t(`any.${name}`)}</option>
         ${(listed ? values : [{ value: filters[name], count: 0 }]).map(({ value, count }) => html`
           <option key=${value} value=${value}>${t("library.facet", { value: label(value), count })}</option>`)}
