@@ -16,7 +16,7 @@ HTTP of a real daemon, 20 times each. The machine's 32 cores had a load of 37.
 | three common words | 9,678 | 29 ms | 36 ms |
 | sixteen single letters | 5,338 | 50 ms | 88 ms |
 
-The index is SQLite's FTS5, in memory. Building it takes 1.5 s. The first search used to pay that, and took 1,416 ms.
+The index is SQLite's FTS5, in memory [unless it is very large](bugs/several_large_catalogues_add_up.md). Building it takes 1.5 s. The first search used to pay that, and took 1,416 ms.
 Now a thread builds it when the daemon starts and when an edition arrives, and the first search takes 33 ms. One that is
 asked in that second and a half still waits for it, and `catalogue search`, a process of its own, builds it each time.
 On disk it would be paid once, but there would be a stored format to keep, and words left behind after unsubscribing.

@@ -24,3 +24,9 @@ both indexes existed, and 529 MiB until the limit on values was lowered from 2.1
 **A bug in the fix.** The upgrade of a c5145e2 home took one refused catalogue for a damaged database, and dropped the
 subscriptions after it. It now keeps that catalogue's pointer without its edition
 (`test_a_refused_catalogue_in_an_old_home_costs_no_subscription`).
+
+**Two more bugs in the fix.** The upgrade stored each edition as decoding had cut it, so a home's own edition with a very
+long title no longer matched its signature. It now keeps the bytes
+(`test_an_old_homes_edition_keeps_its_signed_bytes_although_decoding_cuts_it`). And an edition just within the limit on
+values exceeded it once it was stored with its defaults. It replaced the previous edition, and could then not be read. It
+is now refused (`test_an_edition_that_could_not_be_read_back_is_refused_rather_than_stored`).

@@ -1,19 +1,33 @@
-# Several large catalogues together take a daemon past 512 MiB
+# Several large catalogues together took a daemon past 512 MiB
 
 **How it showed.** A daemon that followed six catalogues, each with 25,000 collections and 800,000 one-character
 strings, took 699 MiB. One invitation can name sixteen catalogues. A daemon that mirrored one catalogue of 110,000
 collections took 338 MiB, then 631 at its second edition and 814 at its third.
 
-**Cause.** The limits apply to each catalogue. The daemon keeps all of them, and their search index, in memory. A
-mirror also builds its tables for a new edition while it still holds those of the old one.
+**Cause.** The limits applied to each catalogue, and the memory went to four places.
 
-**Fix.** Open. The index, and the entries that a search returns, would have to move to the disk.
+- The search index, and every subscriber, held whole decoded catalogues, of up to 100 MB each.
+- Several jobs decoded editions at the same time, and decoding itself held each entry twice.
+- The GNU allocator kept freed buffers of 16 to 30 MB for each thread. That was up to 214 MiB.
+- A mirror's tables take about 800 bytes for each listed collection, and nothing limited the number of mirrors.
 
-**Test.** `test_several_costly_catalogues_keep_a_daemon_within_512_mib` and
-`test_a_mirror_of_costly_editions_keeps_a_daemon_within_512_mib`, which are expected failures.
+**Fix.** A daemon keeps no whole catalogue. The index holds the entries, filters and sort keys itself, and what exceeds
+24 MiB goes to a private file in the home, which has no name except on Windows. Queries stay in memory. Only one job at a
+time holds whole editions, and a mirror keeps only each entry's name, link and size. The daemon has the allocator return
+large buffers at once. One home's mirrors may list 120,000 collections in all, and beyond that the longest fails and says
+why. The six catalogues now take about 200 MiB, and the mirror 333, 403 and 437.
 
-**Cost.** None.
+Each followed catalogue still costs about 40 bytes for each collection that is new in its last edition, and as much again
+during a search that matches them all. Counting a catalogue's seeders keeps a record for each of its collections.
 
-**Failed attempts.** Releasing the subscriber's reference to the old edition left the mirror above 700 MiB, and was undone.
-A limit on the sum was rejected, because honest catalogues of that size cost nearly
-as much, and their readers would lose the search of catalogues that they can search now.
+**Test.** The three tests in `tests/cli/test_many_catalogues.py` measure a real daemon.
+`tests/daemon/test_indexing.py` has the index on a full disk and during an update, and
+`test_the_longest_mirror_gives_way_when_they_list_too_many_in_all` has the limit.
+
+**Cost.** Rebuilding the index decodes every catalogue again, and `catalogues` and `search` wait for that. A large index
+needs room in the home, and a search is refused without it. Beyond 20,000 collections, a transfer's title may appear a
+moment late. An archive that mirrors more than three catalogues of the largest honest size needs a second home.
+
+**Failed attempts.** Releasing the subscriber's reference to the old edition left the mirror above 700 MiB. With only the
+index moved, it took 437 and then 572 MiB. Without the limit on mirrors, five of 140,000 collections took 609 MiB. A limit
+on the sum of followed catalogues was rejected, because readers would lose the search of honest ones.

@@ -309,10 +309,8 @@ def test_a_strangers_covers_and_descriptions_are_bounded():
     facets = count_facets(SearchIndex([Catalogue("", "", (item,))]).search(""))
     assert len(facets["subject"]) == len(facets["decade"]) == MAX_FACET_VALUES
     many = (CatalogueEntry("name", item.link, 1, 1, about=DublinCore(date="1000-2999")),) * 20_000
-    assert (
-        sum(len(hit.facets) for hit in SearchIndex([Catalogue("", "", many)]).hits)
-        == MAX_INDEXED_FACET_VALUES
-    )
+    indexed = SearchIndex([Catalogue("", "", many)]).database.execute("SELECT count(*) FROM facets")
+    assert indexed.fetchone() == (MAX_INDEXED_FACET_VALUES,)
 
 
 def test_folders_of_one_name_keep_their_own_descriptions(owner):

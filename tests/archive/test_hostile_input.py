@@ -143,3 +143,24 @@ def test_a_refused_catalogue_in_an_old_home_costs_no_subscription(tmp_path):
     table = SubscriptionTable(Library(Home(home)).database)
     followed = [table.get(signer.uri) for signer in signers]
     assert [one and one.has_newest_edition for one in followed] == [False, True]
+
+
+def test_an_edition_that_could_not_be_read_back_is_refused_rather_than_stored(monkeypatch):
+    stored = Catalogue.decode(content := document(names=["a"] * 10)).encode()
+    monkeypatch.setattr(catalogue, "MAX_CATALOGUE_VALUES", stored.count(b","))
+    assert Catalogue.decode(content) == Catalogue.decode(stored)
+    monkeypatch.setattr(catalogue, "MAX_CATALOGUE_VALUES", content.count(b","))
+    with pytest.raises(Malformed, match="too many values"):
+        Catalogue.decode(content)
+
+
+def test_an_old_homes_edition_keeps_its_signed_bytes_although_decoding_cuts_it(tmp_path):
+    content = Catalogue("A long title " * 30, "", ()).encode()
+    pointer = sign_edition(signer := load_or_create_signer(Home(tmp_path / "keys")), content, None, 1e9)
+    (home := tmp_path / "archive").mkdir()
+    with contextlib.closing(sqlite3.connect(home / "catalogues.db")) as old, old:
+        old.execute("CREATE TABLE catalogues (key, pointer, held, document)")
+        row = pointer.key, pointer.encode(), pointer.version, content
+        old.execute("INSERT INTO catalogues VALUES (?, ?, ?, ?)", row)
+    database = Library(Home(home)).database
+    assert database.load_document(database.read_snapshot().catalogues[str(signer.uri)].document) == content

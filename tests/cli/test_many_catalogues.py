@@ -42,7 +42,6 @@ def peak_mib(running):
     return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
 
 
-@pytest.mark.xfail(strict=True, reason="every followed catalogue is held in memory, with no limit on the sum")
 def test_several_costly_catalogues_keep_a_daemon_within_512_mib(tmp_path):
     about = DublinCore(subject=tuple(chr(0x4E00 + n) for n in range(10)))
     entry = CatalogueEntry("poems", str(ShareUri(bytes(32), 100)), 1, 1, "", ("\u0100",) * 22, about)
@@ -57,7 +56,6 @@ def test_several_costly_catalogues_keep_a_daemon_within_512_mib(tmp_path):
         assert peak_mib(daemon) <= 512
 
 
-@pytest.mark.xfail(strict=True, reason="a mirror holds the old edition and the new, in several tables each")
 def test_a_mirror_of_costly_editions_keeps_a_daemon_within_512_mib(archivist, reader):
     archivist.command = [sys.executable, "-c", HOSTILE_PUBLISHER]
     daemon, client = reader.daemon(), DaemonClient(Home(reader.home))
@@ -70,4 +68,18 @@ def test_a_mirror_of_costly_editions_keeps_a_daemon_within_512_mib(archivist, re
         wait_for(lambda: not client.call("catalogues")[0]["updating"])
         assert client.call("search")["matches"] == 110_000
         publisher.kill()
+        assert peak_mib(daemon) <= 512
+
+
+def test_several_mirrors_of_costly_catalogues_keep_a_daemon_within_512_mib(reader):
+    subscriptions = SubscriptionTable(Library(Home(reader.home)).database)
+    entries = tuple(
+        CatalogueEntry("\u0100", str(ShareUri(n.to_bytes(32), 100)), 1, 1) for n in range(110_000)
+    )
+    daemon, client = reader.daemon(), DaemonClient(Home(reader.home))
+    for n in range(CATALOGUES):
+        signer = CatalogueSigner.from_master_key(bytes([n]) * 32)
+        subscriptions.store_if_newer(sign_edition(signer, b"{}", None, 1e9), Catalogue("Poems", "", entries))
+        id = client.change("mirror", link=str(signer.uri), to=str(reader.folder / "mirror"))["id"]
+        wait_for(lambda id=id: (one := client.change("show", id=id))["total_bytes"] or one["error"])
         assert peak_mib(daemon) <= 512

@@ -10,6 +10,7 @@ import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer
+from lanternfish.client.tasks import mirror as mirroring
 from lanternfish.client.tasks import publish
 from lanternfish.library.keys import WORKING_KEY_FILE, rotate_working_key
 from lanternfish.library.subscriptions import SubscriptionTable
@@ -271,3 +272,24 @@ def test_damage_to_the_record_of_editions_does_not_end_a_doubt(owner, voices, ta
         database.execute(f"DELETE FROM {table}")
     owner.start()
     assert "names.csv" not in settle(owner)
+
+
+@pytest.mark.parametrize("order", [(3, 2), (2, 3)])
+def test_the_longest_mirror_gives_way_when_they_list_too_many_in_all(
+    world, reader, tmp_path, monkeypatch, order
+):
+    def summary(id):
+        return reader.call("summary", id=id)
+
+    monkeypatch.setattr(mirroring, "MAX_MIRRORED_COLLECTIONS", 4)
+    ids = {}
+    for length in order:
+        archive = SimulatedDaemon(world, tmp_path / f"archive {length}")
+        paths = [str(put(archive.folder / f"{length}-{n}", {"a": b"x"})) for n in range(length)]
+        link = archive.do("publish", paths=paths, title=f"Of {length}")["link"]
+        ids[length] = reader.call("mirror", link=link, to=str(reader.folder / "copies"))["id"]
+        world.sim.run(60)
+    assert "lists 3 collections" in summary(ids[3])["error"]
+    assert summary(ids[2])["state"] == "seeding"
+    reader.call("remove", id=ids[2])
+    world.sim.run_until(lambda: summary(ids[3])["state"] == "seeding", 400, step=5)

@@ -1,7 +1,13 @@
+import gc
 import os
+import sqlite3
+import sys
+
+import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
 from lab.world import World
+from lanternfish.archive import search
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.pointer import SignedEditionPointer
 from lanternfish.archive.search import SearchIndex
@@ -9,7 +15,7 @@ from lanternfish.daemon import catalogues
 from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri
-from lanternfish.runtime import Home
+from lanternfish.runtime import Home, Refused
 
 URI = ShareUri(bytes(32), 100)
 
@@ -21,12 +27,12 @@ def test_the_index_is_built_at_the_start_and_for_each_edition_without_waiting_fo
         pointer = SignedEditionPointer.sign(os.urandom(32), 5, URI)
         subscriptions.store_if_newer(pointer, Catalogue(title, "", (CatalogueEntry(title, str(URI), 1, 1),)))
 
-    def index(editions):
-        if editions:
+    def index(editions, *database):
+        if editions := [*editions]:
             built.append({one.title for one in editions})
             # Indexing must run as a worker job, so that it does not block the event loop.
             assert daemon.client.host.task is None
-        return SearchIndex(editions)
+        return SearchIndex(editions, *database)
 
     built, world = [], World(1, relays=3)
     monkeypatch.setattr(catalogues, "SearchIndex", index)
@@ -44,10 +50,10 @@ def test_the_index_is_built_at_the_start_and_for_each_edition_without_waiting_fo
 
 
 def test_a_catalogue_that_cannot_be_indexed_does_not_end_the_daemon(tmp_path, monkeypatch):
-    def index(editions):
-        if editions:
+    def index(editions, *database):
+        if editions := [*editions]:
             raise MemoryError
-        return SearchIndex(editions)
+        return SearchIndex(editions, *database)
 
     monkeypatch.setattr(catalogues, "SearchIndex", index)
     pointer = SignedEditionPointer.sign(os.urandom(32), 5, URI)
@@ -55,3 +61,60 @@ def test_a_catalogue_that_cannot_be_indexed_does_not_end_the_daemon(tmp_path, mo
     daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
     daemon.sim.run(1)
     assert daemon.call("list")["transfers"] == []
+
+
+def follow(database, secret, title, version=5, collections=1):
+    items = tuple(
+        CatalogueEntry(f"{title} {n}", str(ShareUri(secret[:28] + n.to_bytes(4), 100)), 1, 1, title * 200)
+        for n in range(collections)
+    )
+    SubscriptionTable(database).store_if_newer(
+        SignedEditionPointer.sign(secret, version, URI), Catalogue(title, "", items)
+    )
+    return items
+
+
+def test_no_catalogue_stays_in_memory_and_a_large_index_leaves_no_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(search, "MAX_CACHE_BYTES", 64 << 10)
+    monkeypatch.setattr(catalogues, "MAX_PRELOADED_TITLES", 10)
+    items = follow(Database(Home(tmp_path / "home")), bytes([1]) * 32, "maps", collections=500)
+    daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
+    found = daemon.call("search", words="maps 499")["collections"]
+    assert [one["link"] for one in found] == [items[-1].link]
+    assert not any(isinstance(one, Catalogue) and len(one.collections) == 500 for one in gc.get_objects())
+    assert sys.platform == "win32" or not (tmp_path / "home" / catalogues.SEARCH_INDEX_FILE).exists()
+    id = daemon.call("get", link=items[-1].link, to=str(tmp_path / "out"))["id"]
+    daemon.sim.run(1)
+    assert daemon.call("show", id=id)["title"] == "maps 499"
+
+
+def test_an_index_without_room_refuses_searches_and_still_lists_the_catalogues(tmp_path, monkeypatch):
+    def full(home):
+        (database := sqlite3.connect(":memory:")).execute("PRAGMA max_page_count = 20")
+        return database
+
+    for n, title in enumerate(["maps", "talks"]):
+        follow(Database(Home(tmp_path / "home")), bytes([n]) * 32, title, collections=500)
+    with monkeypatch.context() as patch:
+        patch.setattr(catalogues, "_new_database", full)
+        daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
+        with pytest.raises(Refused, match="Free some space"):
+            daemon.call("search")
+        assert {one["title"] for one in daemon.call("catalogues")} == {"maps", "talks"}
+    assert daemon.call("search")["matches"] == 1000
+
+
+def test_an_edition_that_arrives_while_the_index_is_built_hides_no_catalogue(tmp_path, monkeypatch):
+    def load_edition(table, digest):
+        monkeypatch.undo()
+        loaded = table.load_edition(digest)
+        for n in range(2):
+            follow(Database(Home(tmp_path / "home")), bytes([n]) * 32, f"later {n}", version=6)
+        return loaded
+
+    daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
+    daemon.sim.run(1)
+    for n in range(2):
+        follow(Database(Home(tmp_path / "home")), bytes([n]) * 32, f"first {n}")
+    monkeypatch.setattr(SubscriptionTable, "load_edition", load_edition)
+    assert all(one["title"] for one in daemon.call("catalogues"))

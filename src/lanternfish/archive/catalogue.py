@@ -55,9 +55,6 @@ class CatalogueEntry(msgspec.Struct, frozen=True):
     about: DublinCore | msgspec.UnsetType = msgspec.UNSET
     cover: JpegBytes | msgspec.UnsetType = msgspec.UNSET
 
-    def __post_init__(self) -> None:
-        ShareUri.parse(self.link)
-
     def to_dublin_core(self) -> DublinCore:
         """Returns the collection's metadata, without its empty elements."""
         return replace(self.about or DublinCore(), description=self.description).truncated_to_limits()
@@ -105,18 +102,31 @@ class Catalogue(msgspec.Struct, frozen=True, weakref=True):
     @classmethod
     def decode(cls, document: bytes) -> "Catalogue":
         """Parses a catalogue, and cuts off whatever exceeds the limits that an honest publisher keeps."""
-        if document.count(b",") > MAX_CATALOGUE_VALUES:
-            raise Malformed("the catalogue has too many values")
+        values = _count_values(document)
         try:
             whole = msgspec.json.decode(document, type=cls)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            for item in whole.collections:
+                ShareUri.parse(item.link)
+        except (msgspec.DecodeError, ValueError, RecursionError):
             raise Malformed("the file is not a valid catalogue") from None
-        items, room_for_names, room_for_subjects = [], MAX_FILE_NAMES_BYTES, MAX_SUBJECTS
-        for item in whole.collections:
-            items.append(item := _within_limits(item, room_for_names, room_for_subjects))
+        title, publisher, items = whole.title, whole.publisher, [*whole.collections]
+        del whole  # Each entry is then freed as it is replaced, so the catalogue is never in memory twice.
+        room_for_names, room_for_subjects = MAX_FILE_NAMES_BYTES, MAX_SUBJECTS
+        for at, unchecked in enumerate(items):
+            items[at] = item = _within_limits(unchecked, room_for_names, room_for_subjects)
             room_for_names -= sum(map(_size_of_name, item.names or ()))
             room_for_subjects -= len(item.about.subject or ()) if item.about else 0
-        return cls(whole.title[:MAX_NAME_CHARACTERS], whole.publisher[:MAX_NAME_CHARACTERS], tuple(items))
+        catalogue = cls(title[:MAX_NAME_CHARACTERS], publisher[:MAX_NAME_CHARACTERS], tuple(items))
+        # A reader stores the catalogue with every description spelled out, and must read that back.
+        if values + len(items) > MAX_CATALOGUE_VALUES:
+            _count_values(msgspec.json.encode(catalogue))
+        return catalogue
+
+
+def _count_values(document: bytes) -> int:
+    if (count := document.count(b",")) > MAX_CATALOGUE_VALUES:
+        raise Malformed("the catalogue has too many values")
+    return count
 
 
 def file_names_that_fit(names: Iterable[str], room: int) -> tuple[str, ...]:

@@ -50,8 +50,8 @@ class EditionCache:
             self._disk.sync(path)
             self._disk.sync(path.parent)
 
-    def load_newest_edition(self) -> tuple[SignedEditionPointer, Catalogue, int] | None:
-        """Returns the newest edition that is stored intact, with its pointer and its size in bytes."""
+    def find_newest_edition(self) -> tuple[SignedEditionPointer, Path] | None:
+        """Returns the pointer and the file of the newest valid edition that is stored intact."""
         disk, pointers = self._disk, []
         for name in disk.list_folder(self._cache) if disk.stat(self._cache) else []:
             with contextlib.suppress(Malformed, OSError):
@@ -59,11 +59,11 @@ class EditionCache:
                 pointers.append(SignedEditionPointer.decode(self._catalogue, encoded))
         for pointer in sorted(pointers, key=lambda pointer: -pointer.version):
             with contextlib.suppress(Malformed, OSError):
-                document = disk.read(
-                    self._place_of(pointer.edition) / CATALOGUE_FILE_NAME, 0, MAX_CATALOGUE_BYTES
-                )
+                path = self._place_of(pointer.edition) / CATALOGUE_FILE_NAME
+                document = disk.read(path, 0, MAX_CATALOGUE_BYTES)
                 if document and InMemoryEditionSource(document).manifest.uri == pointer.edition:
-                    return pointer, Catalogue.decode(document), len(document)
+                    Catalogue.decode(document)
+                    return pointer, path
         return None
 
     def _place_of(self, edition: ShareUri) -> Path:

@@ -1,19 +1,30 @@
 """Searches catalogues by title, Dublin Core description and file name, with SQLite's full-text index.
 
-The index is kept in memory, so neither it nor any query touches the disk. One thread may use it at a time.
+The index holds all that a search needs, including the entries, so its user need not keep any catalogue in
+memory. What exceeds `MAX_CACHE_BYTES` goes to a file. Queries and their results never touch the disk. One
+thread may use an index at a time.
 """
 
-import heapq
 import re
 import sqlite3
 import unicodedata
-from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from array import array
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from itertools import islice
 from typing import NamedTuple
+
+import msgspec
 
 from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
 from lanternfish.archive.dublin_core import SEARCH_FILTERS
 
+MAX_CACHE_BYTES = 24 << 20  # The rest of a larger index is written to its file.
+MAX_TITLE_CHARACTERS = (
+    200  # A collection's title is cut to this length, for lists of transfers and for sorting.
+)
 # Only this many characters and words of a search query are used.
 MAX_QUERY_CHARACTERS = 10_000
 MAX_QUERY_WORDS = 16
@@ -33,67 +44,167 @@ _UNSPACED = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u30ff\u3
 _WORD = re.compile(r"[^\W_]+")
 
 
+_SCHEMA = (
+    "CREATE VIRTUAL TABLE texts USING fts5(title, description, names, content='', prefix='1 2')",
+    "CREATE TABLE items (row INTEGER PRIMARY KEY, item BLOB)",
+    "CREATE TABLE entries (row INTEGER PRIMARY KEY, link TEXT, title TEXT, sort_key BLOB)",
+    "CREATE INDEX by_link ON entries (link)",
+    "CREATE INDEX by_title ON entries (sort_key)",
+    "CREATE TABLE facets (name, folded, text, row, PRIMARY KEY (name, folded, text, row)) WITHOUT ROWID",
+)
+
+
 class SearchHit(NamedTuple):
     """One collection in the results of a search."""
 
     catalogue: int  # The catalogue's index in the list of indexed catalogues.
     item: CatalogueEntry
     place: int  # The collection's index within its catalogue.
-    facets: tuple[tuple[str, str], ...]
 
 
 class SearchIndex:
-    """An in-memory full-text index of the collections in several catalogues."""
+    """A full-text index of the collections in several catalogues. Each collection has one row."""
 
-    def __init__(self, catalogues: Sequence[Catalogue]) -> None:
-        self.hits = [hit for at, one in enumerate(catalogues) for hit in _hits_of(one, at)]
-        self._database = sqlite3.connect(":memory:", check_same_thread=False)
-        self._database.execute("PRAGMA temp_store = MEMORY")
-        self._database.execute(
-            "CREATE VIRTUAL TABLE texts USING fts5(title, description, names, content='', prefix='1 2')"
-        )
-        self._database.executemany(
+    def __init__(self, catalogues: Iterable[Catalogue], database: sqlite3.Connection | None = None) -> None:
+        """Indexes the catalogues, one at a time, in an empty database. By default that is in memory."""
+        self.database = database or sqlite3.connect(":memory:", check_same_thread=False)
+        self.size = 0
+        self._first_rows: list[int] = []
+        for setting in "temp_store = MEMORY", "journal_mode = OFF", f"cache_size = -{MAX_CACHE_BYTES >> 10}":
+            self.database.execute(f"PRAGMA {setting}")
+        # The transaction is never committed, so SQLite writes only the pages that do not fit in its cache.
+        self.database.execute("BEGIN")
+        for statement in _SCHEMA:
+            self.database.execute(statement)
+        for catalogue in catalogues:
+            self._add(catalogue.collections)
+            del catalogue  # Otherwise it would stay in memory while the next one is decoded.
+
+    def _add(self, items: tuple[CatalogueEntry, ...]) -> None:
+        def rows() -> Iterator[tuple[int, CatalogueEntry]]:
+            return enumerate(items, self.size)
+
+        insert = self.database.executemany
+        insert(
             "INSERT INTO texts (rowid, title, description, names) VALUES (?, ?, ?, ?)",
+            ((row, *(_spaced(_plain(text)) for text in _texts(item))) for row, item in rows()),
+        )
+        insert(
+            "INSERT INTO items VALUES (?, ?)", ((row, msgspec.msgpack.encode(item)) for row, item in rows())
+        )
+        insert(
+            "INSERT INTO entries VALUES (?, ?, ?, ?)",
+            ((row, item.link, title := _title(item), _natural(title)) for row, item in rows()),
+        )
+        facets = ((row, facet) for row, item in rows() if item.about for facet in item.about.search_facets())
+        insert(
+            "INSERT INTO facets VALUES (?, ?, ?, ?)",
             (
-                (row, *(_spaced(_plain(text)) for text in _texts(hit.item)))
-                for row, hit in enumerate(self.hits)
+                (name, _folded(text), text, row)
+                for row, (name, text) in islice(facets, MAX_INDEXED_FACET_VALUES)
             ),
         )
-        self._database.commit()
+        self._first_rows.append(self.size)
+        self.size += len(items)
 
-    def search(self, query: str) -> list[SearchHit]:
-        """Returns the matching collections, best first.
+    def search(
+        self,
+        query: str,
+        filters: Mapping[str, str] | None = None,
+        *,
+        link: str | None = None,
+        by_title: bool = False,
+    ) -> "SearchResults":
+        """Returns the collections that match the query and every filter, ignoring case.
 
-        Each word of the query must match the start of a word, ignoring case and accents.
+        Each word of the query must match the start of a word, ignoring accents too. The best match comes
+        first. Without a query, the order is that of the catalogues, or of the titles if `by_title` is set.
         """
-        if not (words := _words(query)):
-            return [] if query.strip() else self.hits
-        rows = self._database.execute(
-            "SELECT rowid FROM texts WHERE texts MATCH ? ORDER BY bm25(texts, 10, 3, 1)",
-            [" ".join(f'"{_spaced(word)}"*' for word in words)],
-        )
-        return [self.hits[row] for (row,) in rows]
-
-
-def apply_search_filters(hits: list[SearchHit], filters: Mapping[str, str]) -> list[SearchHit]:
-    """Returns the search results that match every filter, ignoring case."""
-    for name, value in filters.items():
-        wanted = value.casefold()
-        hits = [
-            hit for hit in hits if any(one == name and text.casefold() == wanted for one, text in hit.facets)
+        conditions: list[tuple[str, tuple[str | bytes, ...]]] = [
+            ("+rowid IN (SELECT row FROM facets WHERE name = ? AND folded = ?)", (name, _folded(value)))
+            for name, value in (filters or {}).items()
         ]
-    return hits
+        if link:
+            conditions.append(("+rowid IN (SELECT row FROM entries WHERE link = ?)", (link,)))
+        if words := _words(query):
+            conditions.append(("texts MATCH ?", (" ".join(f'"{_spaced(word)}"*' for word in words),)))
+            table, order = "texts", "bm25(texts, 10, 3, 1)"
+        elif query.strip():
+            return SearchResults(self, array("I"))
+        else:
+            table, order = "entries", "sort_key, rowid" if by_title else "rowid"
+        where = " AND ".join(["1", *(condition for condition, _ in conditions)])
+        rows = self.database.execute(
+            f"SELECT rowid FROM {table} WHERE {where} ORDER BY {order}",
+            [value for _, values in conditions for value in values],
+        )
+        return SearchResults(self, array("I", (row for (row,) in rows)))
+
+    def locate(self, row: int) -> tuple[int, int]:
+        """Returns the index of a row's catalogue, and the collection's index within it."""
+        at = bisect_right(self._first_rows, row) - 1
+        return at, row - self._first_rows[at]
+
+    def hit(self, row: int) -> SearchHit:
+        (encoded,) = self.database.execute("SELECT item FROM items WHERE row = ?", [row]).fetchone()
+        at, place = self.locate(row)
+        return SearchHit(at, msgspec.msgpack.decode(encoded, type=CatalogueEntry), place)
+
+    def links_and_titles(self) -> Iterator[tuple[str, str]]:
+        """Yields the link and the title in each row, in order."""
+        return self.database.execute("SELECT link, title FROM entries ORDER BY row")
+
+    def title_of(self, link: str) -> str | None:
+        rows = self.database.execute("SELECT title FROM entries WHERE link = ? ORDER BY row LIMIT 1", [link])
+        return next((title for (title,) in rows), None)
 
 
-def count_facets(hits: Sequence[SearchHit]) -> dict[str, list[tuple[str, int]]]:
-    """Returns each filter's commonest values among the search results, with a count for each."""
-    counts: dict[str, dict[str, tuple[str, int]]] = {name: {} for name in SEARCH_FILTERS}
-    for (name, text), count in Counter(facet for hit in hits for facet in hit.facets).most_common():
-        commonest_spelling, others = counts[name].get(text.casefold(), (text, 0))
-        counts[name][text.casefold()] = commonest_spelling, count + others
+@dataclass(frozen=True, slots=True)
+class SearchResults:
+    """The rows that a search found, in order. An entry is read from the index only when it is asked for."""
+
+    index: SearchIndex
+    rows: "array[int]"
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def __iter__(self) -> Iterator[SearchHit]:
+        return map(self.index.hit, self.rows)
+
+    def only(self, is_wanted: Callable[[int, int], bool]) -> "SearchResults":
+        """Keeps the results whose catalogue and place are wanted."""
+        rows = (row for row in self.rows if is_wanted(*self.index.locate(row)))
+        return SearchResults(self.index, array("I", rows))
+
+    def sorted_by_link(self, rank: Callable[[str], float]) -> "SearchResults":
+        """Sorts the results by the rank of their links. Those of equal rank keep their order."""
+        ranks = array("d", (rank(link) for link, _ in self.index.links_and_titles()))
+        groups: defaultdict[float, array[int]] = defaultdict(lambda: array("I"))
+        for row in self.rows:
+            groups[ranks[row]].append(row)
+        return SearchResults(self.index, array("I", (row for one in sorted(groups) for row in groups[one])))
+
+
+def count_facets(results: SearchResults) -> dict[str, list[tuple[str, int]]]:
+    """Returns each filter's commonest values among the results, in their commonest spelling, with counts."""
+    is_found = bytearray(results.index.size)
+    for row in results.rows:
+        is_found[row] = 1
+    # Both queries group in the order of the table's key, so they need no memory for the groups.
+    among = "FROM facets WHERE substr(?, row + 1, 1) = x'01' AND name = ?"
+    values = f"SELECT folded, count(*) {among} GROUP BY folded ORDER BY 2 DESC, min(text) LIMIT ?"
+    spelling = f"SELECT text {among} AND folded = ? GROUP BY text ORDER BY count(*) DESC, min(row) LIMIT 1"
+    execute = results.index.database.execute
     return {
-        name: heapq.nsmallest(MAX_FACET_VALUES, values.values(), key=lambda pair: (-pair[1], pair[0]))
-        for name, values in counts.items()
+        name: sorted(
+            (
+                (execute(spelling, [is_found, name, folded]).fetchone()[0], count)
+                for folded, count in execute(values, [is_found, name, MAX_FACET_VALUES]).fetchall()
+            ),
+            key=lambda pair: (-pair[1], pair[0]),
+        )
+        for name in SEARCH_FILTERS
     }
 
 
@@ -106,12 +217,17 @@ def file_names_matching_query(item: CatalogueEntry, query: str) -> list[str]:
     return [name for name, score in zip(names, scores, strict=True) if score == best] if best else [*names]
 
 
-def _hits_of(catalogue: Catalogue, at: int) -> Iterator[SearchHit]:
-    room = MAX_INDEXED_FACET_VALUES
-    for place, item in enumerate(catalogue.collections):
-        facets = tuple(item.about.search_facets())[:room] if item.about and room else ()
-        room -= len(facets)
-        yield SearchHit(at, item, place, facets)
+def _title(item: CatalogueEntry) -> str:
+    return ((item.about and item.about.title) or item.name)[:MAX_TITLE_CHARACTERS]
+
+
+def _natural(title: str) -> bytes:
+    """Returns a natural sort key, by which "Box 2" comes before "box 10"."""
+    return _folded(re.sub("[0-9]+", lambda number: number[0].zfill(10), title))
+
+
+def _folded(text: str) -> bytes:
+    return text.casefold().encode(errors="surrogatepass")
 
 
 def _texts(item: CatalogueEntry) -> tuple[str, str, str]:

@@ -306,21 +306,13 @@ def browse(common: CommonOptions, which: str | None, news: bool) -> None:
 @common
 def search(common: CommonOptions, words: tuple[str, ...], **options: str | None) -> None:
     """Find collections by title, description and file name. The words never leave this machine."""
-    from lanternfish.archive.search import SearchIndex, apply_search_filters
+    from lanternfish.archive.search import SearchIndex
 
     filters = {name: value for name, value in options.items() if value}
     if not (words or filters):
         raise click.UsageError("Give some words to look for, or a filter such as --subject.")
     found = [
-        (
-            known,
-            [
-                hit.place
-                for hit in apply_search_filters(
-                    SearchIndex([known.catalogue]).search(" ".join(words)), filters
-                )
-            ],
-        )
+        (known, [hit.place for hit in SearchIndex([known.catalogue]).search(" ".join(words), filters)])
         for known in _chosen(common, None)
         if known.catalogue
     ]

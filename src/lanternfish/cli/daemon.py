@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from lanternfish import system
 from lanternfish.cli.options import CommonOptions, common, configurable_option, limits
 from lanternfish.cli.output import (
     describe_partial_copy,
@@ -62,6 +63,7 @@ def daemon(
         client.stop(now)
         process.schedule_shutdown(now)
 
+    system.return_large_buffers_at_once()
     with NodeProcess(common, "daemon") as process:
         process.enter_context(common.home.lock_role("daemon"))
         driver, network = process.driver, common.network_if_configured

@@ -400,7 +400,7 @@ class Api:
         )
 
     def _title(self, task: TransferTask) -> str | None:
-        return self._catalogues.titles.get(task.link or "", task.resume_data.name)
+        return self._catalogues.title_of(task.link or "") or task.resume_data.name
 
     def _risk_status(self, task: TransferTask) -> dict[str, Any]:
         """Returns a transfer's fixity status and seeder count, and whether either puts it at risk.

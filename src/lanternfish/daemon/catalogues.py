@@ -3,19 +3,24 @@
 import base64
 import contextlib
 import math
-import re
-from collections.abc import Sequence
+import sqlite3
+from bisect import bisect_left
+from collections import deque
+from collections.abc import Callable, Generator, Sequence
 from functools import partial
-from typing import Annotated, Any
+from itertools import islice
+from typing import Annotated, Any, NamedTuple, TypeVar
 
 import msgspec
 
-from lanternfish.archive.catalogue import Catalogue, CatalogueEntry
+from lanternfish import system
+from lanternfish.archive.catalogue import Catalogue, CatalogueEntry, EditionChanges
 from lanternfish.archive.dublin_core import SEARCH_FILTERS
-from lanternfish.archive.pointer import CatalogueUri, unix_time_of_version
+from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, unix_time_of_version
 from lanternfish.archive.search import (
+    MAX_CACHE_BYTES,
+    MAX_TITLE_CHARACTERS,
     SearchIndex,
-    apply_search_filters,
     count_facets,
     file_names_matching_query,
 )
@@ -25,6 +30,7 @@ from lanternfish.client.tasks.one_shots import count_seeders
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_catalogues
 from lanternfish.daemon.views import media_kind_of_file
 from lanternfish.directory import Side
+from lanternfish.host import no_op_callback
 from lanternfish.library.choices import SubscriptionRecord
 from lanternfish.library.requests import (
     NonNegativeCount,
@@ -33,22 +39,26 @@ from lanternfish.library.requests import (
     SubscribeToCatalogue,
     UnsubscribeFromCatalogue,
 )
-from lanternfish.library.subscriptions import Subscription, SubscriptionTable
+from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, SubscriptionTable
 from lanternfish.library.validation import normalise_catalogue_link, normalise_share_link
 from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.home import Home
 
 UPDATE_TIMEOUT_S = 120  # Seconds to wait for a catalogue's newest edition before reporting a failure.
 # The most catalogue updates at once, including failed ones that are still displayed. Further ones are
 # refused.
 MAX_CONCURRENT_UPDATES = 64
-# A title or publisher's name is truncated to this many characters, since every search result repeats it.
-MAX_TITLE_CHARACTERS = 200
+# The titles of this many collections are kept in memory. Any other is looked up when a transfer needs it.
+MAX_PRELOADED_TITLES = 20_000
 MAX_NAMES_SHOWN = 5  # The most matching file names returned for each collection in a search result.
 # A collection's seeders are counted again after this many seconds.
 RECOUNT_SEEDERS_AFTER_S = 3600
 # A count of zero seeders is repeated sooner, because a new seeder may not have been announced yet.
 RECOUNT_NO_SEEDERS_AFTER_S = 120
 SEARCH_INDEX_JOB_QUEUE = "index"
+SEARCH_INDEX_FILE = "run/search-index.db"
+
+ResultT = TypeVar("ResultT")
 
 
 class SearchCatalogues(Request, tag="search", frozen=True):
@@ -64,6 +74,14 @@ class SearchCatalogues(Request, tag="search", frozen=True):
     limit: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 20
 
 
+class _Outline(NamedTuple):
+    """All that the daemon keeps in memory of an edition."""
+
+    title: str
+    publisher: str
+    collections: int
+
+
 class CatalogueService:
     """Updates, lists and searches the catalogues to which the user subscribes."""
 
@@ -71,17 +89,18 @@ class CatalogueService:
         self.seeders: dict[str, int] = {}  # The most recently counted number of seeders, by collection link.
         # The same for the collections that this node seeds, counting only seeders that have every piece.
         self.complete_seeders: dict[str, int] = {}
-        # The title of each listed collection, by link. Another thread replaces the whole mapping at once.
-        self.titles: dict[str, str] = {}
+        # Listed collections' titles, by link. Another thread adds to the mapping, or replaces it at once.
+        self._titles: dict[str, str | None] = {}
+        self._has_every_title = True
         self._client = client
         self._host = client.host
         self._updates: dict[str, OneShotTask] = {}  # The most recent update task of each catalogue, by link.
         self._counts: dict[Side, OneShotTask] = {}
         self._counted_at: dict[tuple[Side, str], float] = {}
-        # The following three attributes are used only by jobs on the search index's queue.
+        # The following attributes are used only by jobs on the search index's queue.
         self._indexed: dict[str, SubscriptionRecord] = {}
-        self._known: list[Subscription] = []
-        self._index = SearchIndex([])
+        self._outlines: dict[str, _Outline] = {}  # By link, in the order of the index's catalogues.
+        self._index: SearchIndex | None = SearchIndex([])  # None if it could not be written.
         self.start_updates([])
         client.host.spawn(self._keep_indexed())
 
@@ -89,18 +108,24 @@ class CatalogueService:
         # Take the list of unfinished updates before reading the database. An update that has already finished
         # has then stored its edition in time for that read.
         updates = {link: one_shot.error for link, one_shot in self._unfinished_updates().items()}
-        known = {
-            str(one.uri): one
-            for one in await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
-        }
+        known = await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
         transfers = self._client.transfers.values()
         own = {task.link for task in transfers if isinstance(task.transfer.request, PublishCatalogueRequest)}
         return [
-            _heading(link, known.get(link))
+            (known.get(link) or _heading(link))
             | {"yours": link in own, "counting": self._is_counting(Side.DOWNLOAD)}
             | {"updating": link in updates and not updates[link], "error": updates.get(link)}
             for link in {**known, **updates}
         ]
+
+    def title_of(self, link: str) -> str | None:
+        """Returns a listed collection's title. Among very many, it may be known only a moment later."""
+        if link and not self._has_every_title and link not in self._titles:
+            self._titles[link] = None
+            self._host.run(
+                SEARCH_INDEX_JOB_QUEUE, partial(self._look_up_title, link), no_op_callback, no_op_callback
+            )
+        return self._titles.get(link)
 
     async def subscribe(self, request: SubscribeToCatalogue) -> None:
         link = normalise_catalogue_link(request.link)
@@ -139,7 +164,9 @@ class CatalogueService:
     async def search(self, asked: SearchCatalogues) -> dict[str, Any]:
         if asked.filters.keys() - SEARCH_FILTERS:
             raise Refused(f"There is no such filter. The filters are {', '.join(SEARCH_FILTERS)}.")
-        return await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, partial(self._search, asked))
+        return await self._host.await_blocking_job(
+            SEARCH_INDEX_JOB_QUEUE, partial(self._with_index, partial(self._search, asked))
+        )
 
     async def count_seeders(self, catalogue: str | None) -> None:
         """Counts the seeders of every collection in a catalogue, or of every collection that this node seeds.
@@ -148,13 +175,8 @@ class CatalogueService:
         relays.
         """
         if catalogue:
-            known = await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
-            if not (edition := next((one.catalogue for one in known if str(one.uri) == catalogue), None)):
-                raise Refused(
-                    "That catalogue has not arrived yet. Subscribe to it first, and wait for it to be"
-                    " fetched."
-                )
-            side, links = Side.DOWNLOAD, [item.link for item in edition.collections]
+            listed = partial(self._with_index, partial(self._links_in, catalogue))
+            side, links = Side.DOWNLOAD, await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, listed)
         # Queries about our own collections go through seeding-side relays, like the rest of our seeding
         # traffic.
         else:
@@ -208,43 +230,96 @@ class CatalogueService:
 
     # The methods below run on the search index's job queue.
 
-    def _refresh(self) -> Sequence[Subscription]:
-        """Returns the subscriptions, rebuilding the search index if their editions have changed.
+    def _refresh(self) -> dict[str, dict[str, Any]]:
+        """Returns the subscriptions' headings, rebuilding the search index if their editions have changed.
 
         The database is read on every call, because other commands may have written to it.
         """
-        database = self._client.library.database
-        if (followed := database.read_snapshot().catalogues) != self._indexed:
-            known = SubscriptionTable(database).list_all()
-            if _editions(known) != _editions(self._known):
-                # Release the old editions first, because two large indexes would not fit in memory at once.
-                self._known, self._indexed, self._index = [], {}, SearchIndex([])
-                self._index = SearchIndex(_editions(known))
-                self.titles = {hit.item.link: _title(hit.item) for hit in reversed(self._index.hits)}
-            self._known, self._indexed = known, followed
-        return self._known
+        followed = self._client.library.database.read_snapshot().catalogues
+        may_be_mended = followed != self._indexed and _documents(followed).keys() != self._outlines.keys()
+        if may_be_mended or _documents(followed) != _documents(self._indexed):
+            with contextlib.suppress(Refused):  # The catalogues are still listed, and a search tries again.
+                self._rebuild()
+        else:
+            self._indexed = followed
+        return {
+            link: _heading(link, record, self._outlines.get(link))
+            for link, record in self._indexed.items()
+            if record.newest
+        }
 
-    def _search(self, asked: SearchCatalogues) -> dict[str, Any]:
-        known = [one for one in self._refresh() if one.catalogue]
-        headings, news = (
-            [_heading(str(one.uri), one) for one in known],
-            [one.change_status_by_index() for one in known],
-        )
-        within = asked.catalogue and normalise_catalogue_link(asked.catalogue)
+    def _rebuild(self) -> SearchIndex:
+        """Indexes the editions, with one in memory at a time. Raises Refused if the disk is full."""
+
+        def editions() -> Generator[Catalogue, None, None]:
+            for link in links:
+                with WHOLE_EDITIONS_LOCK:
+                    # A new edition may have replaced this one while the others were being indexed.
+                    followed[link] = database.read_snapshot().catalogues.get(link, SubscriptionRecord())
+                    if catalogue := SubscriptionTable(database).load_edition(followed[link].document):
+                        outlines[link] = _Outline(
+                            catalogue.title[:MAX_TITLE_CHARACTERS],
+                            catalogue.publisher[:MAX_TITLE_CHARACTERS],
+                            len(catalogue.collections),
+                        )
+                        yield catalogue
+                    del catalogue
+
+        outlines: dict[str, _Outline] = {}
+        followed: dict[str, SubscriptionRecord] = {}
+        database = self._client.library.database
+        links = iter([*database.read_snapshot().catalogues])
+        self._close_index()
+        try:
+            with contextlib.closing(editions()) as each:
+                index = SearchIndex(each, _new_database(self._client.library.home))
+            titles = dict(reversed([*islice(index.links_and_titles(), MAX_PRELOADED_TITLES)]))
+        except sqlite3.Error as error:
+            deque(editions(), maxlen=0)  # The remaining catalogues must still be listed.
+            self._outlines, self._indexed = outlines, followed
+            raise _index_failure(error) from None
+        self._titles, self._has_every_title = {**titles}, index.size <= MAX_PRELOADED_TITLES
+        self._outlines, self._indexed, self._index = outlines, followed, index
+        return index
+
+    def _close_index(self) -> None:
+        if self._index:
+            self._index.database.close()
+        self._index = None
+
+    def _with_index(self, use: Callable[[SearchIndex], ResultT]) -> ResultT:
+        self._refresh()
+        try:
+            return use(self._index or self._rebuild())
+        except sqlite3.Error as error:
+            self._close_index()
+            raise _index_failure(error) from None
+
+    def _look_up_title(self, link: str) -> None:
+        with contextlib.suppress(sqlite3.Error):
+            self._titles[link] = self._index.title_of(link) if self._index else None
+
+    def _links_in(self, catalogue: str, index: SearchIndex) -> list[str]:
+        if catalogue not in self._outlines:
+            raise Refused(
+                "That catalogue has not arrived yet. Subscribe to it first, and wait for it to be fetched."
+            )
+        at = [*self._outlines].index(catalogue)
+        return [link for row, (link, _) in enumerate(index.links_and_titles()) if index.locate(row)[0] == at]
+
+    def _search(self, asked: SearchCatalogues, index: SearchIndex) -> dict[str, Any]:
+        headings = [_heading(link, self._indexed[link], one) for link, one in self._outlines.items()]
+        news = [self._indexed[link].news for link in self._outlines]
         link = asked.link and normalise_share_link(asked.link)
-        hits = [
-            hit
-            for hit in apply_search_filters(self._index.search(asked.words), asked.filters)
-            if (not within or headings[hit.catalogue]["link"] == within)
-            and (not link or hit.item.link == link)
-            and (not asked.only_news or hit.place in news[hit.catalogue])
-        ]
-        if not asked.words.strip():
-            hits.sort(key=lambda hit: _natural(self.titles[hit.item.link]))
+        hits = index.search(asked.words, asked.filters, link=link, by_title=True)
+        if within := asked.catalogue and normalise_catalogue_link(asked.catalogue):
+            hits = hits.only(lambda at, _: headings[at]["link"] == within)
+        if asked.only_news:
+            hits = hits.only(lambda at, place: _change_status(news[at], place) is not None)
         if asked.scarce_first:
-            hits.sort(key=lambda hit: self.seeders.get(hit.item.link, 1.5))
+            hits = hits.sorted_by_link(lambda link: self.seeders.get(link, 1.5))
         found = []
-        for at, item, place, _ in hits[asked.offset : asked.offset + asked.limit]:
+        for at, item, place in map(index.hit, hits.rows[asked.offset : asked.offset + asked.limit]):
             heading, names = headings[at], file_names_matching_query(item, asked.words)[:MAX_NAMES_SHOWN]
             about = item.to_dublin_core()
             found.append(
@@ -256,7 +331,7 @@ class CatalogueService:
                 }
                 | {"catalogue": heading["title"], "catalogue_link": heading["link"]}
                 | {"publisher": heading["publisher"], "signer": heading["signer"]}
-                | {"seeders": self.seeders.get(item.link), "news": news[at].get(place)}
+                | {"seeders": self.seeders.get(item.link), "news": _change_status(news[at], place)}
                 | {"names": [{"path": name, "media": media_kind_of_file(name)} for name in names]}
             )
         facets = {
@@ -266,13 +341,39 @@ class CatalogueService:
         return {"matches": len(hits), "facets": facets, "collections": found}
 
 
-def _title(item: CatalogueEntry) -> str:
-    return (item.to_dublin_core().title or item.name)[:MAX_TITLE_CHARACTERS]
+def _new_database(home: Home) -> sqlite3.Connection:
+    """Opens an empty private file for the index. Except on Windows, it then loses its name."""
+    try:
+        home.ensure_folder("run")
+        home.delete_file(SEARCH_INDEX_FILE)
+        system.ensure_owner_only_file(home.path / SEARCH_INDEX_FILE)
+        database = system.open_sqlite_database(home.path / SEARCH_INDEX_FILE, check_same_thread=False)
+    except (OSError, sqlite3.Error):
+        # Where no file can be made, a small index must still work.
+        database = sqlite3.connect(":memory:", check_same_thread=False)
+        database.execute("PRAGMA page_size = 4096")
+        database.execute(f"PRAGMA max_page_count = {MAX_CACHE_BYTES // 4096}")
+    with contextlib.suppress(OSError):
+        home.delete_file(SEARCH_INDEX_FILE)
+    return database
 
 
-def _natural(title: str) -> str:
-    """Returns a natural sort key, by which "Box 2" comes before "box 10"."""
-    return re.sub("[0-9]+", lambda number: number[0].zfill(10), title.casefold())
+def _index_failure(error: sqlite3.Error) -> Refused:
+    return Refused(
+        f"The catalogues cannot be searched, because their index cannot be kept in the home ({error})."
+        " Free some space there, or unsubscribe from a catalogue."
+    )
+
+
+def _documents(followed: dict[str, SubscriptionRecord]) -> dict[str, str]:
+    return {link: record.document for link, record in followed.items() if record.document}
+
+
+def _change_status(news: EditionChanges | None, place: int) -> str | None:
+    for status, places in (("new", news.new), ("changed", news.changed)) if news else ():
+        if place in places[(at := bisect_left(places, place)) : at + 1]:
+            return status
+    return None
 
 
 def _cover_url(item: CatalogueEntry) -> str | None:
@@ -281,19 +382,18 @@ def _cover_url(item: CatalogueEntry) -> str | None:
     return f"data:image/jpeg;base64,{base64.b64encode(item.cover).decode()}"
 
 
-def _editions(known: Sequence[Subscription]) -> list[Catalogue]:
-    return [one.catalogue for one in known if one.catalogue]
-
-
-def _heading(link: str, known: Subscription | None) -> dict[str, Any]:
-    catalogue = known and known.catalogue
+def _heading(
+    link: str, record: SubscriptionRecord | None = None, held: _Outline | None = None
+) -> dict[str, Any]:
+    uri = CatalogueUri.parse(link)
+    newest = SignedEditionPointer.decode(uri, record.newest) if record and record.newest else None
     return {
         "link": link,
-        "signer": CatalogueUri.parse(link).fingerprint,
-        "title": catalogue and catalogue.title[:MAX_TITLE_CHARACTERS],
-        "publisher": catalogue and catalogue.publisher[:MAX_TITLE_CHARACTERS],
-        "collections": catalogue and len(catalogue.collections),
-        "edition": known and known.version and unix_time_of_version(known.version),
-        "newest_edition": known and unix_time_of_version(known.newest.version),
-        "news": known and known.news and known.news.counts_by_kind(),
+        "signer": uri.fingerprint,
+        "title": held and held.title,
+        "publisher": held and held.publisher,
+        "collections": held and held.collections,
+        "edition": held and record and record.version and unix_time_of_version(record.version),
+        "newest_edition": newest and unix_time_of_version(newest.version),
+        "news": held and record and record.news and record.news.counts_by_kind(),
     }

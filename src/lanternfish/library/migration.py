@@ -208,7 +208,9 @@ class _LegacyImporter:
                     digest = None
                     # One catalogue that this release refuses must not cost the other subscriptions.
                     with contextlib.suppress(Malformed):
-                        digest = document and self._add_document(Catalogue.decode(document).encode())
+                        # The bytes are kept as they are, since the home may have signed them.
+                        if document and Catalogue.decode(document):
+                            digest = self._add_document(document)
                     awaited = link in self.choices.catalogues
                     self.choices.catalogues[link] = SubscriptionRecord(
                         pointer, int(held) if digest else None, digest, awaited

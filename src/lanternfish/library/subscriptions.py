@@ -6,6 +6,7 @@ update it at once.
 """
 
 import contextlib
+import threading
 from dataclasses import dataclass
 from weakref import WeakValueDictionary
 
@@ -19,6 +20,9 @@ from lanternfish.wire import Malformed
 
 # The catalogues that are in use, by their documents' digests. One can take 100 MB, so its users share it.
 _DECODED: WeakValueDictionary[str, Catalogue] = WeakValueDictionary()
+# A daemon's job holds this while it has whole editions in memory, so that no two jobs do so at once. It is
+# taken before the database's locks.
+WHOLE_EDITIONS_LOCK = threading.Lock()
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,16 +59,18 @@ class SubscriptionTable:
         links = self._database.read_snapshot().catalogues
         return list(filter(None, (self.get(CatalogueUri.parse(link)) for link in links)))
 
-    def get(self, uri: CatalogueUri) -> Subscription | None:
+    def get(self, uri: CatalogueUri, earlier: Subscription | None = None) -> Subscription | None:
         """Returns a subscription, or None if no pointer has been seen for the catalogue yet.
 
-        A stored edition that is damaged is treated as not downloaded.
+        A stored edition that is damaged is treated as not downloaded. If `earlier` has the stored
+        edition, its catalogue is used, which saves decoding it again.
         """
         followed = self._database.read_snapshot().catalogues.get(str(uri))
         if not (followed and followed.newest):
             return None
         newest = SignedEditionPointer.decode(uri, followed.newest)
-        if catalogue := self._load(followed.document):
+        same = earlier.catalogue if earlier and earlier.version == followed.version else None
+        if catalogue := same or self.load_edition(followed.document):
             return Subscription(uri, newest, followed.version, catalogue, followed.news)
         return Subscription(uri, newest, None, None)
 
@@ -84,12 +90,13 @@ class SubscriptionTable:
             document = self._database.add_document(catalogue.encode())
             _DECODED.setdefault(document, catalogue)
             if followed.document not in (None, document):
-                held = self._load(followed.document)
+                held = self.load_edition(followed.document)
                 followed = replace(followed, news=catalogue.changes_since(held) if held else None)
             followed = replace(followed, version=pointer.version, document=document, awaited=False)
         draft.catalogues[str(uri)] = followed
 
-    def _load(self, digest: str | None) -> Catalogue | None:
+    def load_edition(self, digest: str | None) -> Catalogue | None:
+        """Returns a stored edition, or None if it is damaged. A daemon must not hold on to it."""
         if digest and (document := self._database.load_document(digest)):
             # An earlier release may have stored a catalogue that this one refuses.
             with contextlib.suppress(Malformed):

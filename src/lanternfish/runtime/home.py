@@ -22,7 +22,7 @@ edition/                    editions of catalogues, while they are being fetched
 catalogue.key               a publisher's signing key
 catalogue-working.key       takes the place of catalogue.key, once that has been moved elsewhere
 NAME.damaged-N              a file that was found damaged, and set aside
-run/                        a control socket for each running command, and locks
+run/                        a control socket for each running command, locks, and the daemon's temporary files
 """
 
 import contextlib

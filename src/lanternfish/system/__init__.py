@@ -52,6 +52,7 @@ configure_encoding_and_limits = _this.configure_encoding_and_limits
 resident_memory_bytes = _this.resident_memory_bytes
 release_free_memory = _this.release_free_memory
 major_page_faults = _this.major_page_faults
+return_large_buffers_at_once = _this.return_large_buffers_at_once
 
 LOCK_POLL_INTERVAL_S = 0.005
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")

@@ -23,6 +23,10 @@ _RENAME_NOREPLACE = 1  # The flag that stops a rename from overwriting its targe
 _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on macOS.
 _RENAME_EXCHANGE = 2  # The flag that makes a rename exchange two names, on Linux and on macOS.
 _SYNC_FILE_RANGE_WRITE = 2
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
+
+LARGE_BUFFER_BYTES = 4 << 20  # Pieces are smaller than this, so their buffers are still reused.
 
 # The limit on open files is raised to this, which is Linux's default. The default on macOS is only 256.
 MIN_OPEN_FILE_LIMIT = 1024
@@ -202,6 +206,16 @@ def configure_encoding_and_limits() -> None:
     if sys.platform == "darwin":
         soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(MIN_OPEN_FILE_LIMIT, hard)), hard))
+
+
+def return_large_buffers_at_once() -> None:
+    """Has this process give a large buffer's memory back to the system as soon as the buffer is freed.
+
+    The GNU allocator otherwise keeps freed buffers of up to 32 MiB, separately for each thread.
+    """
+    if sys.platform == "linux" and hasattr(_LIBC, "mallopt"):
+        _LIBC.mallopt(_M_MMAP_THRESHOLD, LARGE_BUFFER_BYTES)
+        _LIBC.mallopt(_M_TRIM_THRESHOLD, 2 * LARGE_BUFFER_BYTES)
 
 
 def resident_memory_bytes() -> int:

@@ -252,6 +252,10 @@ def show_error_dialog(message: str) -> None:
         ctypes.windll.user32.MessageBoxW(None, message, "Lanternfish", 0x10)
 
 
+def return_large_buffers_at_once() -> None:
+    pass
+
+
 def configure_encoding_and_limits() -> None:
     for name in "stdout", "stderr":
         stream = getattr(sys, name)

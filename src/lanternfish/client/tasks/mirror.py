@@ -35,10 +35,11 @@ from lanternfish.host import Semaphore, TaskGroup, no_op_callback
 from lanternfish.library import requests
 from lanternfish.library.choices import ResumeData, Transfer, hashed_record_key
 from lanternfish.library.roles import seeding_roles_of
-from lanternfish.library.subscriptions import SubscriptionTable
+from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, SubscriptionTable
 from lanternfish.manifest import Manifest, ShareUri, shown
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.disks import MountCheckingDisk, missing_disk_message, remember_mount_point
+from lanternfish.runtime.errors import Refused
 from lanternfish.store import (
     LOCAL_DISK,
     Disk,
@@ -56,6 +57,9 @@ MAX_CONCURRENT_MIRROR_DOWNLOADS = 3
 # The most tasks that wait for their first slot. Further collections wait without a task, since one takes
 # 4 kB, and a stranger's catalogue can list 150,000 collections.
 MAX_QUEUED_MIRROR_DOWNLOADS = 2000
+# The most collections that one node's mirrors may list in all, since each takes about 800 bytes of memory.
+# Beyond this, the mirror with the longest list fails, so that one publisher cannot stop the smaller mirrors.
+MAX_MIRRORED_COLLECTIONS = 120_000
 # A download that receives nothing for this long yields its slot to a waiting download.
 MIRROR_STALL_TIMEOUT_S = 60.0
 MIRROR_REVIEW_INTERVAL_S = 5.0
@@ -80,14 +84,17 @@ class CatalogueMirror:
         limit: int | None = None,
         is_private: Callable[[str], bool] = lambda link: False,
         has_private_file: Callable[[Manifest], bool] = lambda manifest: False,
+        make_room: Callable[[int], None] = lambda collections: None,
     ) -> None:
         """Collections whose links `is_private` accepts are neither downloaded nor seeded.
 
-        Each manifest is shown to `has_private_file` before any of its pieces is seeded.
+        Each manifest is shown to `has_private_file` before any of its pieces is seeded. `make_room` is given
+        the length of each edition before it is followed, and may raise to end the mirror.
         """
         self.skipped: dict[str, str] = {}  # The names of those collections, by link.
         self._is_private = is_private
         self._has_private_file = has_private_file
+        self._make_room = make_room
         self.links: frozenset[str] = frozenset()  # The links of all collections in the current edition.
         self.title: str | None = None
         self.public = public
@@ -142,17 +149,21 @@ class CatalogueMirror:
                 parts.spawn("pruning", subscriber.prune_editions())
             while not await self._news.wait_until(self._edition, MIRROR_REVIEW_INTERVAL_S):
                 self._report(subscriber.make_waiting_event(MIRROR_REVIEW_INTERVAL_S, self._link))
-            if edition := self._edition():
-                listed = [ShareUri.parse(item.link) for item in edition[1].collections]
-                with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
-                    self._unchecked = await self._host.await_blocking_job(
-                        MIRROR_JOB_QUEUE, lambda: {*filter(self._copies.is_recorded_as_saved, listed)}
-                    )
+            self._make_room(len(self._listed()))
+            with contextlib.suppress(OSError):  # Each download reports what is wrong with the disk.
+                self._unchecked = await self._host.await_blocking_job(MIRROR_JOB_QUEUE, self._recorded_copies)
             if self._curator:
                 parts.spawn(self._curator, self._curator.run())
             while edition := self._edition():
                 await self._follow(*edition)
             raise StoreError("the home's record of this catalogue has gone")
+
+    def _listed(self) -> tuple[CatalogueEntry, ...]:
+        return edition[1].collections if (edition := self._edition()) else ()
+
+    def _recorded_copies(self) -> set[ShareUri]:
+        uris = (ShareUri.parse(item.link) for item in self._listed())
+        return {*filter(self._copies.is_recorded_as_saved, uris)}
 
     def set_wanted_collections(self, uris: Iterable[ShareUri]) -> None:
         """Downloads and seeds these collections, in this order, and stops all others."""
@@ -191,14 +202,14 @@ class CatalogueMirror:
         def is_complete() -> bool:
             return len(self.saved) == len(self._wanted) and self.knows_what_it_wants
 
+        self._make_room(len(catalogue.collections))
         self.title = catalogue.title[:MAX_TITLE_CHARS]
         self._items = {ShareUri.parse(item.link): item for item in catalogue.collections}
         self.links = frozenset(item.link for item in self._items.values())
         self.skipped = {item.link: item.name for item in self._items.values() if self._is_private(item.link)}
         self._items = {uri: item for uri, item in self._items.items() if item.link not in self.skipped}
         if self._curator:
-            reserved = self._subscriber.edition_bytes or len(catalogue.encode())
-            self._curator.set_candidate_collections(self._items, reserved=reserved)
+            self._curator.set_candidate_collections(self._items, reserved=self._subscriber.edition_bytes)
         else:
             self.set_wanted_collections(self._items)
         message = f"Following {self.title}, which lists {len(self.links)} in all."
@@ -307,6 +318,7 @@ class MirrorTask(TransferTask):
         self._outcome: MirrorUpToDate | None = None
         self._places: dict[ShareUri, Path] = {}  # The copies' paths when the summary was last refreshed.
         self._holdings: str | None = None
+        self._listed = 0  # The number of collections in the edition that `_mirror` holds.
         self._real_folder = Path(self.request.to)  # Exclusions are stored by real path.
         # The manifests that are in use, and those that were refused, so that the mirror can skip their links.
         self._manifests: WeakValueDictionary[str, Manifest] = WeakValueDictionary()
@@ -315,18 +327,22 @@ class MirrorTask(TransferTask):
 
     async def catch_up_with_destination(self) -> None:
         """Raises the home's figures to the copies that the folder records as saved."""
-        database, job = self.client.library.database, self.host.await_blocking_job
-        known = await job(CATALOGUE_JOB_QUEUE, partial(SubscriptionTable(database).get, self._uri))
-        if not (known and (catalogue := known.catalogue)):
+
+        def listed() -> dict[str, int]:
+            with WHOLE_EDITIONS_LOCK:
+                known = SubscriptionTable(self.client.library.database).get(self._uri)
+                items = known.catalogue.collections if known and known.catalogue else ()
+                return {item.link: item.bytes for item in items}
+
+        job = self.host.await_blocking_job
+        if not (sizes := await job(CATALOGUE_JOB_QUEUE, listed)):
             return
         copies = MirrorFolder(LOCAL_DISK, Path(self.request.to), self._uri)
         saved = await job(
             MIRROR_JOB_QUEUE,
-            lambda: [
-                one for one in catalogue.collections if copies.is_recorded_as_saved(ShareUri.parse(one.link))
-            ],
+            lambda: [link for link in sizes if copies.is_recorded_as_saved(ShareUri.parse(link))],
         )
-        size = sum({item.link: item.bytes for item in saved if not self._is_private(item.link)}.values())
+        size = sum(sizes[link] for link in saved if not self._is_private(link))
         figures = self.resume_data
         is_current = self._mirror and self._mirror.title is not None and self._mirror.knows_what_it_wants
         if size > figures.verified_bytes and not is_current and self.client.transfers.get(self.id) is self:
@@ -358,10 +374,29 @@ class MirrorTask(TransferTask):
                 limit=request.disk,
                 is_private=self._is_private,
                 has_private_file=self._has_private_file,
+                make_room=self._make_room,
             )
             with TaskGroup(self.host) as group:
                 group.spawn("counting", self._refresh_summary_periodically())
                 await self._mirror.run()
+
+    def _make_room(self, collections: int) -> None:
+        """Ends the longest mirrors until the rest fit. Raises Refused if this is one of them."""
+        self._listed = collections
+        others = [
+            one for one in self.client.transfers.values() if isinstance(one, MirrorTask) and one is not self
+        ]
+        mirrors = sorted([*others, self], key=lambda one: one._listed)
+        while sum(one._listed for one in mirrors) > MAX_MIRRORED_COLLECTIONS:
+            longest = mirrors.pop()
+            message = (
+                f"This catalogue lists {longest._listed:,} collections, and one home's mirrors may list"
+                f" {MAX_MIRRORED_COLLECTIONS:,} in all. Remove a mirror, or use another home for it."
+            )
+            longest._mirror, longest._listed = None, 0
+            if longest is self:
+                raise Refused(message)
+            longest.interrupt(message)
 
     async def _refresh_summary_periodically(self) -> None:
         """Refreshes the progress summary on a timer.

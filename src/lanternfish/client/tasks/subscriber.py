@@ -7,6 +7,7 @@ import contextlib
 import math
 import shutil
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from lanternfish.archive.catalogue import (
     MAX_CATALOGUE_BYTES,
     MAX_EDITION_MANIFEST_BYTES,
     Catalogue,
+    CatalogueEntry,
 )
 from lanternfish.archive.edition_cache import EditionCache
 from lanternfish.archive.pointer import CatalogueUri, SignedEditionPointer, format_version_date
@@ -29,7 +31,7 @@ from lanternfish.client.tasks.announcing import (
 from lanternfish.client.tasks.fetching import AwaitableDownload
 from lanternfish.directory import Side
 from lanternfish.host import ConditionVariable, TaskGroup, no_op_callback
-from lanternfish.library.subscriptions import Subscription, SubscriptionTable
+from lanternfish.library.subscriptions import WHOLE_EDITIONS_LOCK, Subscription, SubscriptionTable
 from lanternfish.node.user import UserNode
 from lanternfish.runtime.errors import Refused
 from lanternfish.store import LOCAL_DISK, Disk, EntryKind, StoreError
@@ -63,6 +65,7 @@ class CatalogueSubscriber:
         If `seed` is True, the subscriber also seeds the editions, starting with the one that it already has.
         """
         self.uri = uri
+        # Its catalogue is cut down to what a mirror needs, since a whole one can take 100 MB.
         self.subscription: Subscription | None = None
         # The newest pointer found on the ring, which may be older than the stored one.
         self.newest_on_ring: SignedEditionPointer | None = None
@@ -139,12 +142,12 @@ class CatalogueSubscriber:
 
     async def _resume_stored_edition(self, editions: TaskGroup) -> None:
         """Seeds the newest edition in the folder, even if the home knows only of an older or a newer one."""
-        with contextlib.suppress(OSError, StoreError):
+        with contextlib.suppress(OSError, StoreError, Malformed):
             if held := await self._host.await_blocking_job(
-                CATALOGUE_JOB_QUEUE, self._cache.load_newest_edition
+                CATALOGUE_JOB_QUEUE, self._cache.find_newest_edition
             ):
-                pointer, catalogue, self.edition_bytes = held
-                await self._remember(pointer, catalogue)
+                pointer, path = held
+                await self._remember(pointer, path)
                 self._requested = self._seeded = pointer
                 editions.spawn(pointer, self._fetch(pointer, editions))
 
@@ -176,10 +179,7 @@ class CatalogueSubscriber:
                                 await host.await_blocking_job(
                                     CATALOGUE_JOB_QUEUE, partial(self._cache.store_pointer, pointer)
                                 )
-                        catalogue, self.edition_bytes = await host.await_blocking_job(
-                            CATALOGUE_JOB_QUEUE, partial(self._decode, path)
-                        )
-                        await self._remember(pointer, catalogue)
+                        await self._remember(pointer, path)
                         if not self._seed:
                             return
                         self._seeded = pointer
@@ -196,21 +196,39 @@ class CatalogueSubscriber:
                 self._report(TaskFailed(str(uri), user_message_for_error(error)))
             await host.sleep(EDITION_RETRY_S)
 
-    def _decode(self, path: Path) -> tuple[Catalogue, int]:
-        entry = self._disk.stat(path)
-        if path.name != CATALOGUE_FILE_NAME or not entry or entry.kind is not EntryKind.FILE:
-            raise Malformed("the downloaded edition is not a catalogue file")
-        return Catalogue.decode(self._disk.read(path, 0, MAX_CATALOGUE_BYTES)), entry.size
+    def _read(self, path: Path) -> bytes:
+        try:
+            entry = self._disk.stat(path)
+            if path.name != CATALOGUE_FILE_NAME or not entry or entry.kind is not EntryKind.FILE:
+                raise Malformed("the downloaded edition is not a catalogue file")
+            return self._disk.read(path, 0, MAX_CATALOGUE_BYTES)
+        except OSError as error:  # The edition must be fetched again, so `_remember` must not retry.
+            raise StoreError(user_message_for_error(error)) from None
+
+    def _cut_down(self, known: Subscription | None) -> Subscription | None:
+        before = self.subscription and self.subscription.catalogue
+        if not (known and (whole := known.catalogue)) or whole is before:
+            return known
+        if self._seed:
+            self.edition_bytes = self.edition_bytes or len(whole.encode())
+        needed = whole.collections if self._seed else ()
+        items = tuple(CatalogueEntry(one.name, one.link, one.files, one.bytes) for one in needed)
+        return replace(known, catalogue=Catalogue(whole.title, whole.publisher, items))
 
     async def _remember(
-        self, pointer: SignedEditionPointer | None, catalogue: Catalogue | None = None
+        self, pointer: SignedEditionPointer | None, edition: Path | None = None
     ) -> Subscription | None:
-        """Stores a pointer and optionally its catalogue, retrying until the write to disk succeeds."""
+        """Stores a pointer and optionally its edition's file, retrying until the write to disk succeeds."""
 
+        # One job decodes the edition and lets go of it, so that subscribers never hold several at once.
         def commit() -> Subscription | None:
-            if pointer:
-                self._subscriptions.store_if_newer(pointer, catalogue)
-            return self._subscriptions.get(self.uri)
+            document = self._read(edition) if edition else None
+            with WHOLE_EDITIONS_LOCK:
+                catalogue = None if document is None else Catalogue.decode(document)
+                if pointer:
+                    self._subscriptions.store_if_newer(pointer, catalogue)
+                self.edition_bytes = len(document) if document else self.edition_bytes
+                return self._cut_down(self._subscriptions.get(self.uri, self.subscription))
 
         while True:
             try:
