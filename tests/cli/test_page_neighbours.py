@@ -65,6 +65,18 @@ class Neighbour(http.server.ThreadingHTTPServer):
         self.server_close()
 
 
+@contextlib.contextmanager
+def browser_with_profile(folder):
+    program = shutil.which("chromium") or pytest.skip("no Chromium")
+    with (
+        sync_playwright() as playwright,
+        contextlib.closing(
+            playwright.chromium.launch_persistent_context(folder, executable_path=program)
+        ) as browser,
+    ):
+        yield browser
+
+
 @pytest.fixture
 def tab():
     with chromium() as browser:
@@ -119,21 +131,17 @@ def test_the_browsers_profile_keeps_no_clicked_link_and_its_history_no_live_toke
     link = archivist.offer("letters", {"first.txt": b"Dear"})
     reader.daemon()
     url = reader.ask("open", link, "--no-browser")["url"]
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch_persistent_context(
-            tmp_path / "profile", executable_path=shutil.which("chromium") or pytest.skip("no Chromium")
-        )
-        with contextlib.closing(browser):
-            expect.set_options(TIMEOUT_MS)
-            (tab := browser.new_page()).goto(url)
-            expect(tab.get_by_text(link)).to_be_visible()
-            click(tab, "Open")
-            click(tab, "Read first.txt")
-            expect(tab.locator("#stage pre")).to_have_text("Dear")
-            tab.reload()
-            expect(tab.locator("#stage pre")).to_have_text("Dear")
-            (stranger := browser.new_page()).goto(url)
-            expect(stranger.get_by_role("alert")).to_contain_text("no longer connected")
+    with browser_with_profile(tmp_path / "profile") as browser:
+        expect.set_options(TIMEOUT_MS)
+        (tab := browser.new_page()).goto(url)
+        expect(tab.get_by_text(link)).to_be_visible()
+        click(tab, "Open")
+        click(tab, "Read first.txt")
+        expect(tab.locator("#stage pre")).to_have_text("Dear")
+        tab.reload()
+        expect(tab.locator("#stage pre")).to_have_text("Dear")
+        (stranger := browser.new_page()).goto(url)
+        expect(stranger.get_by_role("alert")).to_contain_text("no longer connected")
     kept = b"".join(path.read_bytes() for path in (tmp_path / "profile").rglob("*") if path.is_file())
     assert origin_of(url).encode() in kept
     assert not any(link.partition(":")[2].encode(encoding) in kept for encoding in ("ascii", "utf-16-le"))
@@ -151,31 +159,27 @@ def test_what_is_pasted_or_chosen_in_a_search_reaches_neither_the_profile_nor_a_
     published = archivist.start("catalogue", "publish", maps, *described).wait_for("published")
     reader.ask("catalogue", "subscribe", published["link"])
     url = reader.ask("page")["url"]
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch_persistent_context(
-            tmp_path / "profile", executable_path=shutil.which("chromium") or pytest.skip("no Chromium")
-        )
-        with contextlib.closing(browser):
-            browser.set_default_timeout(TIMEOUT_MS)
-            (tab := browser.new_page()).goto(url)
-            tab.get_by_label("Subject").select_option("Smugglers")
-            tab.locator("#words").fill(link)
-            # The browser will cache the neighbour's copy, so that must spell the subject differently.
-            form = tab.locator("main").inner_html().replace("Smugglers", "&#83;mugglers")
-            tab.locator("#words").press("Enter")
-            tab.get_by_text("first.txt").first.wait_for()
-            daemon.kill()
-            # A browser refills the fields of a page to which the user goes back.
-            with Neighbour(url, f"<p>The neighbour's page</p>{form}".encode()):
-                tab.goto("about:blank")
-                tab.go_back()
-                tab.reload()
-                tab.goto("about:blank")
-                tab.evaluate("history.go(-2)")
-                expect(tab.get_by_text("The neighbour's page")).to_be_visible(timeout=TIMEOUT_MS)
-                tab.wait_for_load_state()
-                tab.wait_for_timeout(500)
-                refilled = [one.input_value() for one in (tab.locator("#words"), tab.get_by_label("Subject"))]
+    with browser_with_profile(tmp_path / "profile") as browser:
+        browser.set_default_timeout(TIMEOUT_MS)
+        (tab := browser.new_page()).goto(url)
+        tab.get_by_label("Subject").select_option("Smugglers")
+        tab.locator("#words").fill(link)
+        # The browser will cache the neighbour's copy, so that must spell the subject differently.
+        form = tab.locator("main").inner_html().replace("Smugglers", "&#83;mugglers")
+        tab.locator("#words").press("Enter")
+        tab.get_by_text("first.txt").first.wait_for()
+        daemon.kill()
+        # A browser refills the fields of a page to which the user goes back.
+        with Neighbour(url, f"<p>The neighbour's page</p>{form}".encode()):
+            tab.goto("about:blank")
+            tab.go_back()
+            tab.reload()
+            tab.goto("about:blank")
+            tab.evaluate("history.go(-2)")
+            expect(tab.get_by_text("The neighbour's page")).to_be_visible(timeout=TIMEOUT_MS)
+            tab.wait_for_load_state()
+            tab.wait_for_timeout(500)
+            refilled = [one.input_value() for one in (tab.locator("#words"), tab.get_by_label("Subject"))]
     kept = [
         str(path.relative_to(tmp_path))
         for path in (tmp_path / "profile").rglob("*")
@@ -270,16 +274,12 @@ def test_no_live_token_stays_in_the_browsers_profile(reader, tmp_path):
     ]
     reader.daemon()
     url = reader.ask("page")["url"]
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch_persistent_context(
-            tmp_path / "profile", executable_path=shutil.which("chromium") or pytest.skip("no Chromium")
-        )
-        with contextlib.closing(browser):
-            (tab := browser.new_page()).goto(url)
-            expect(tab.get_by_role("navigation")).to_be_visible(timeout=TIMEOUT_MS)
-            assert tab.evaluate("sessionStorage.length + localStorage.length") == 0
-            tab.goto(f"{origin_of(url)}en.json")
-            (tmp_path / "profile/what-a-reload-would-find").write_text(tab.evaluate("sessionStorage.token"))
+    with browser_with_profile(tmp_path / "profile") as browser:
+        (tab := browser.new_page()).goto(url)
+        expect(tab.get_by_role("navigation")).to_be_visible(timeout=TIMEOUT_MS)
+        assert tab.evaluate("sessionStorage.length + localStorage.length") == 0
+        tab.goto(f"{origin_of(url)}en.json")
+        (tmp_path / "profile/what-a-reload-would-find").write_text(tab.evaluate("sessionStorage.token"))
     wait_for(lambda: not live_tokens(url, tmp_path / "profile"))
 
 
