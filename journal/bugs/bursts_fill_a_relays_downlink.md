@@ -4,6 +4,10 @@
 downlinks for its first two or three seconds. A whole crowd that started at once on symmetric lines added 320 ms (p99)
 in its first 20 s at 50 Mbit/s, and 1.1 s at 10 Mbit/s.
 
+On real processes, at ed1ce007 and caa98c39, 2,000 circuits added 270 and 313 ms while they started, and at most 36 ms
+afterwards. Busy circuits' gaps reached 3.2 and 2.8 s (p99), so the first run also missed their bound of 3 s, in the
+minute after the start. No test shows that miss yet.
+
 **Cause.** A relay [learns its downlink's capacity](sim_one_download_fills_a_symmetric_line.md) only by seeing it full,
 and a sender hears of a queue only a round trip later. By reasoning, the same happens when a measurement expires, when
 many established users start downloads in the same second, and for longer on a downlink that is much slower than
