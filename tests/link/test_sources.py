@@ -237,3 +237,36 @@ def test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart(monkeypa
     end = everybody.open(address(10))
     rig.run(5)
     assert end.cells
+
+
+def addresses_with_links(relay):
+    return Counter(link.address[0] for link in relay.node.links._incoming)
+
+
+@pytest.mark.parametrize("is_listed", [False, True], ids=["a stranger", "a listed relay"])
+def test_a_source_that_holds_links_cannot_take_the_only_link_of_a_user_in_a_large_subnet(
+    monkeypatch, is_listed
+):
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 10)
+    rig = LinkTestbed()
+    everybody = Stranger(rig, relay := rig.relay(100))
+    relay.node.links.is_relay = lambda address: is_listed and address == LISTED
+    for address in [LISTED, ("30.7.0.1", 7000), ("30.7.0.2", 7000)] * 3 + [("30.7.9.9", 7000), LISTED]:
+        everybody.open(address)
+        rig.run(1)
+    assert addresses_with_links(relay) == {LISTED[0]: 3, "30.7.0.1": 3, "30.7.0.2": 3, "30.7.9.9": 1}
+
+
+def test_a_protected_link_does_not_shield_the_rest_of_its_subnet(monkeypatch):
+    monkeypatch.setattr(links, "MAX_INCOMING_LINKS", 10)
+    rig = LinkTestbed()
+    provider = Stranger(rig, relay := rig.relay(100))
+    for number in range(10):
+        provider.open((f"30.7.{number}.1", 7000))
+        rig.run(1)
+    table = relay.node.links
+    latest = list(table._incoming)[-1]
+    table.standing[latest.neighbour_key], table.is_outbound_relay = latest, lambda key: True
+    provider.open(("31.0.0.1", 7000))
+    rig.run(2)
+    assert {"31.0.0.1", latest.address[0]} <= addresses_with_links(relay).keys()

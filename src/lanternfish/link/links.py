@@ -357,8 +357,9 @@ class Links:
         """Chooses the link that gives way to a source, if any does.
 
         The first choice is an idle link that has been silent for some time. The second is the least used link
-        of the source that holds the most. The third is one of the subnet that holds the most. The last is any
-        idle link of a source that holds more than the newcomer, in a subnet that holds no fewer.
+        of the source that holds the most. The third, only for a newcomer's first link, is one of the subnet
+        that holds the most. The last is any idle link of a source that holds more than the newcomer, in a
+        subnet that holds no fewer. No source therefore loses a link in use to one that holds as many.
         """
         held, held_nearby = (
             len(self._by_source.get(newcomer, ())),
@@ -376,14 +377,17 @@ class Links:
             self._incoming[link] = self._incoming.pop(link)
         most = max(self._by_source.values(), key=len, default={})
         loser = self._least_used(most if len(most) > held + 1 else ())
-        return loser or self._loser_in_largest_subnet(held_nearby) or just_used
+        if not loser and not held:
+            loser = self._loser_in_largest_subnet(held_nearby)
+        return loser or just_used
 
     def _loser_in_largest_subnet(self, held: int) -> SealedLink | None:
-        """Chooses a link of the subnet that holds the most, if that is clearly more than `held`."""
+        """Chooses the latest arrival of the subnet that holds the most, if that clearly exceeds `held`."""
         for subnet, count in self._links_per_subnet.most_common(1):
             if count > held + 1:
-                inside = (source for source in reversed(self._by_source) if subnet_of(source) == subnet)
-                return self._least_used(self._by_source[next(inside)])  # That is its latest arrival.
+                for source, links in reversed(self._by_source.items()):
+                    if subnet_of(source) == subnet and (loser := self._least_used(links)):
+                        return loser
         return None
 
     def _least_used(self, links: Iterable[SealedLink]) -> SealedLink | None:
