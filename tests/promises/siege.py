@@ -32,6 +32,7 @@ from lanternfish.directory.relay import cache
 from lanternfish.directory.relays import ONION_KEY_EXTENSION_TYPE
 from lanternfish.host import Host, budget, no_op_callback
 from lanternfish.link import CellKind, Links, acceptor, handshake
+from lanternfish.link.links import MAX_INCOMING_LINKS
 from lanternfish.link.meters import DelayMeter
 from lanternfish.link.outgoing import OutgoingLink
 from lanternfish.link.uplink import MAX_QUEUED_CELLS
@@ -137,7 +138,7 @@ class Siege:
         """Asks for each circuit, and once more for those that were refused."""
         for number in list(range(CIRCUITS)) * 2:
             if number not in self._held or self._held[number].closed:
-                links = self._bot(address_of(0, number % LINKS))
+                links = self._bot(address_in_own_subnet(number % LINKS))
                 self._held[number] = self._build(links, ServiceRequest.LISTEN, claim_of(number))
                 yield
 
@@ -247,6 +248,11 @@ def address_of(block: int, number: int) -> Address:
     return f"30.{block + number // 250}.{number % 250}.1", PORT
 
 
+def address_in_own_subnet(number: int) -> Address:
+    """Strangers who shared subnets would evict each other's links, and so lighten the relay."""
+    return f"{40 + number // 250}.{number % 250}.0.1", PORT
+
+
 def claim_of(number: int) -> bytes:
     return number.to_bytes(CLAIM_SECRET_SIZE)
 
@@ -289,6 +295,7 @@ def measure(home: Path) -> float:
         # A relay that turned an attack away at the door would be light for the wrong reason.
         assert status["circuits"] > 0.9 * CIRCUITS, "the circuits were not held"
         assert status["links"]["links"] > 0.9 * (LINKS + OTHER_RELAYS), "the links were not opened"
+        assert status["links"]["links"] > 0.99 * (MAX_INCOMING_LINKS + OTHER_RELAYS), "links were evicted"
         assert admitted > 0.9 * FLOODED_INTRO_CIRCUITS * introduction_point.MAX_QUEUED_PER_INTRO_CIRCUIT
         limits = {
             "announcements": MAX_STORED_DESCRIPTORS,
