@@ -270,3 +270,17 @@ def test_a_protected_link_does_not_shield_the_rest_of_its_subnet(monkeypatch):
     provider.open(("31.0.0.1", 7000))
     rig.run(2)
     assert {"31.0.0.1", latest.address[0]} <= addresses_with_links(relay).keys()
+
+
+def test_a_household_cannot_spend_the_handshakes_of_its_neighbours():
+    def admitted(flooding_households):
+        acceptor, counts = LinkTestbed().relay(100).node.links._acceptor, Counter()
+        for tick in range(1000):
+            flooder = f"2600:1:2:{1 + tick % flooding_households:x}{tick % 256:02x}::1", 7000
+            counts["flood"] += acceptor._admits_proven(flooder, tick / 100)
+            if tick % 100 == 99:
+                counts["neighbour"] += acceptor._admits_proven(("2600:1:2::1", 7000), tick / 100)
+        return counts
+
+    one, many = admitted(1), admitted(255)
+    assert one["neighbour"] == 10 and one["flood"] <= 16 + 4 * 10 and many["flood"] <= 2 * (16 + 4 * 10)

@@ -430,7 +430,6 @@ def test_new_users_share_a_limit_that_spares_their_first_circuits_and_establishe
     assert still_open(many(bed, 20)) == 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="users in one source share its limits")
 def test_a_user_gets_a_circuit_although_a_neighbour_in_the_same_source_floods():
     table, _ = neighbours(0)
     table._links.is_relay = lambda address: False
@@ -440,3 +439,45 @@ def test_a_user_gets_a_circuit_although_a_neighbour_in_the_same_source_floods():
     for _ in range(1000):
         table.admit_or_refuse(neighbour, 0)
     assert isinstance(table.admit_or_refuse(user, 0), admission.CircuitSource)
+
+
+def flood_from_a_shared_source(households: int) -> Counter[str]:
+    """Counts the admitted circuits of a flood, of its neighbour in one /48, and of a user elsewhere."""
+    table, _ = neighbours(0)
+    table._links.is_relay, admitted = lambda address: False, Counter()
+
+    def ask(who, ip, now):
+        link = SimpleNamespace(address=(ip, 7000), neighbour_key=b"")
+        admitted[who] += isinstance(table.admit_or_refuse(link, now), admission.CircuitSource)
+
+    for tick in range(-1000, 6000):
+        if tick >= 0:
+            ask("flood", f"2600:1:2:{1 + tick % households:x}{tick % 256:02x}::1", tick / 100)
+        if tick % 50 == 0:
+            ask("neighbour", "2600:1:2::1", tick / 100)
+            ask("elsewhere", "30.0.0.1", tick / 100)
+        if tick % 300 == 0:
+            table.forget_idle_sources(tick / 100)
+    return admitted
+
+
+def test_a_household_cannot_spend_its_neighbours_handshakes_and_a_whole_source_counts_at_most_twice():
+    one, many = flood_from_a_shared_source(1), flood_from_a_shared_source(255)
+    assert one["neighbour"] == one["elsewhere"] == many["elsewhere"] == 140
+    assert many["flood"] < 2 * (one["flood"] + one["neighbour"])
+
+
+def test_a_household_that_holds_all_its_sources_circuits_leaves_room_for_a_neighbour():
+    table, _ = neighbours(0)
+    table._links.is_relay = lambda address: False
+    hoarder, user = (
+        SimpleNamespace(address=(f"2600:1:2:{number}00::1", 7000), neighbour_key=b"") for number in (1, 2)
+    )
+    table.admit_or_refuse(hoarder, 0).hops = dict.fromkeys(range(admission.PER_USER_CIRCUIT_LIMITS.hops))
+    assert table.admit_or_refuse(hoarder, 60) is admission.CircuitRefusal.SOURCE_HOPS
+    assert isinstance(table.admit_or_refuse(user, 60), admission.CircuitSource)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a source has only two sets of limits")
+def test_a_user_gets_its_circuits_although_several_households_in_the_same_source_flood():
+    assert flood_from_a_shared_source(255)["neighbour"] == 140

@@ -7,7 +7,7 @@ package knows circuits only by their ids.
 from lanternfish.link.cell import CELL_WIRE_BYTES, DATA_CELL_KIND, MAX_MESSAGE_BYTES, CellKind
 from lanternfish.link.link import CircuitEndpoint, Link
 from lanternfish.link.links import Links
-from lanternfish.link.sources import AllowancePerSource, SharedRation, Source, subnet_of
+from lanternfish.link.sources import AllowancePerSource, SharedRation, Source, household_of, subnet_of
 from lanternfish.link.uplink import FlowQueue, Uplink
 
 __all__ = [
@@ -23,5 +23,6 @@ __all__ = [
     "SharedRation",
     "Source",
     "Uplink",
+    "household_of",
     "subnet_of",
 ]

@@ -15,7 +15,7 @@ from lanternfish.host import Host, TokenBucket, budget, evict_oldest_entries
 from lanternfish.link import handshake, probe
 from lanternfish.link.cell import CELL_WIRE_BYTES, SESSION_INDEX_SIZE
 from lanternfish.link.session import Session
-from lanternfish.link.sources import SharedRation, Source, UnprovenRation, netblock_of
+from lanternfish.link.sources import SharedRation, Source, UnprovenRation, household_of, netblock_of
 from lanternfish.link.uplink import Uplink
 from lanternfish.wire import Address, Malformed
 
@@ -196,15 +196,23 @@ class LinkAcceptor:
     def _admits_proven(self, source: Address, now: float) -> bool:
         if not self._is_relay(source):
             netblock = netblock_of(source, self._testing)
-            if netblock not in self._netblocks:
-                self._netblocks[netblock] = TokenBucket(HANDSHAKE_BURST_PER_NETBLOCK)
-                evict_oldest_entries(self._netblocks, MAX_TRACKED_NETBLOCKS)
-            if self._is_busy() or not self._netblocks[netblock].try_take(HANDSHAKES_PER_NETBLOCK_PER_S, now):
+            # An IPv6 household has the limit to itself, and its /48 has twice that, so one cannot spend all.
+            limits = [(netblock, 1)]
+            if household := household_of(source):
+                limits = [(f"{netblock} {household}", 1), (netblock, 2)]
+            if self._is_busy() or not all(self._take_handshake(*limit, now) for limit in limits):
                 return False
         charged = self.source_at(source)
         return self._proven.try_take(charged, PROVEN_HANDSHAKES_PER_S, now) and self._proven_replies.try_take(
             charged, self._cells_per_s(REPLY_UPLINK_FRACTION), now
         )
+
+    def _take_handshake(self, payer: str, shares: int, now: float) -> bool:
+        if payer not in self._netblocks:
+            self._netblocks[payer] = TokenBucket(shares * HANDSHAKE_BURST_PER_NETBLOCK)
+        bucket = self._netblocks[payer] = self._netblocks.pop(payer)
+        evict_oldest_entries(self._netblocks, MAX_TRACKED_NETBLOCKS)
+        return bucket.try_take(shares * HANDSHAKES_PER_NETBLOCK_PER_S, now)
 
     def _may_send_cookie(self, address: Address, now: float) -> bool:
         return self._cookies.try_take(self.source_at(address), self._cells_per_s(COOKIE_UPLINK_FRACTION), now)

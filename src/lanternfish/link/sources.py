@@ -48,6 +48,11 @@ def ipv6_number_of(address: Address) -> int:
     return int(ipaddress.IPv6Address(address[0])) if ":" in address[0] else 0
 
 
+def household_of(address: Address) -> int:
+    """Returns an IPv6 address's /56 as a number, and zero for IPv4."""
+    return ipv6_number_of(address) >> 128 - IPV6_HOUSEHOLD_BITS[0]
+
+
 class SharedRation:
     """One rate limit for all sources, under which those that have lately taken the most are refused first.
 

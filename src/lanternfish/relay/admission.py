@@ -8,6 +8,9 @@ Limits apply to each source, which is a listed relay or a user's netblock. When 
 source with the most circuits loses one, so that a few addresses cannot lock everybody else out. A relay is
 singled out for this only if it holds a large fraction of the table. Otherwise a relay's new circuit can
 replace only an idle circuit.
+
+Several households may share an IPv6 /48. While it is at its limits, all but its heaviest household use a
+second set of limits. One household therefore cannot shut out the rest, and a whole /48 counts at most twice.
 """
 
 import math
@@ -15,7 +18,7 @@ from dataclasses import dataclass, field
 from enum import Enum
 
 from lanternfish.host import Host, TokenBucket, budget
-from lanternfish.link import CELL_WIRE_BYTES, Link, Links, SharedRation, Source
+from lanternfish.link import CELL_WIRE_BYTES, Link, Links, SharedRation, Source, household_of
 from lanternfish.relay.hop import Hop
 
 # The most circuits that one relay carries. lab/benchmarks/circuit_flood.py measures the memory that they use.
@@ -57,6 +60,10 @@ PER_RELAY_CIRCUIT_LIMITS = SourceLimits(
     min_fair_rate=0.5,
     max_sharing_sources=4,
 )
+
+# The heaviest household of a source is found by Boyer and Moore's majority vote over its handshakes. A lead
+# stops growing at this many, so that a household that starts to flood soon takes it over.
+MAX_HOUSEHOLD_LEAD = 16
 
 # One further handshake limit applies to all other relays together, and leaves room for honest relays beside
 # one that floods. Anybody can send a circuit through any relay and see whether it is refused here. If each
@@ -134,6 +141,17 @@ class CircuitSource:
     refilled_at: float  # The time at which this source's handshake allowance will be full again.
     hops: OrderedHopSet = field(default_factory=dict)
     arrived_at: float = -math.inf
+    heaviest_household: int = 0
+    household_lead: int = 0
+
+    def is_too_fast(self, now: float) -> bool:
+        return (self.refilled_at - now) * self.limits.handshakes_per_second >= self.limits.handshake_burst
+
+    def count_household(self, household: int) -> None:
+        if not self.household_lead:
+            self.heaviest_household = household
+        change = 1 if household == self.heaviest_household else -1
+        self.household_lead = min(self.household_lead + change, MAX_HOUSEHOLD_LEAD)
 
     def is_paced(self, now: float) -> bool:
         """Whether this source's next circuit counts towards the limit for all new users."""
@@ -190,7 +208,7 @@ class AdmissionControl:
             return CircuitRefusal.UPLINK
         if len(source.hops) >= limits.hops:
             return CircuitRefusal.SOURCE_HOPS
-        if (source.refilled_at - now) * limits.handshakes_per_second >= limits.handshake_burst:
+        if source.is_too_fast(now):
             return CircuitRefusal.SOURCE_RATE
         if limits is PER_RELAY_CIRCUIT_LIMITS and not self._from_relays.try_take(
             ALL_RELAYS_HANDSHAKES_PER_CELL * self._uplink_cells_per_s, now
@@ -207,6 +225,7 @@ class AdmissionControl:
         source.refilled_at = max(source.refilled_at, now) + min(1 / rate, MAX_HANDSHAKE_CHARGE_S)
         if source.refilled_at > now + ACTIVE_SOURCE_THRESHOLD_S:
             active.add(source)
+        source.count_household(household_of(link.address))
         return source
 
     def allows_repeat(self, link: Link, now: float, earlier_repeats: int = 0) -> bool:
@@ -300,7 +319,20 @@ class AdmissionControl:
 
     def _source_of(self, link: Link, now: float) -> CircuitSource | None:
         key = self._links.source_of(link)
-        limits = PER_USER_CIRCUIT_LIMITS if isinstance(key, str) else PER_RELAY_CIRCUIT_LIMITS
+        if not isinstance(key, str):
+            return self._track(key, PER_RELAY_CIRCUIT_LIMITS, now, now)
+        source = self._track(key, PER_USER_CIRCUIT_LIMITS, now, now)
+        if (
+            source
+            and (source.is_too_fast(now) or len(source.hops) >= source.limits.hops)
+            and household_of(link.address) != source.heaviest_household
+        ):
+            return self._track(f"the rest of {key}", source.limits, source.arrived_at, now)
+        return source
+
+    def _track(
+        self, key: Source, limits: SourceLimits, arrived_at: float, now: float
+    ) -> CircuitSource | None:
         if key not in self._sources and len(self._sources) < MAX_TRACKED_CIRCUIT_SOURCES:
-            self._sources[key] = CircuitSource(limits, now, arrived_at=now)
+            self._sources[key] = CircuitSource(limits, now, arrived_at=arrived_at)
         return self._sources.get(key)
