@@ -216,3 +216,46 @@ def test_the_sources_of_one_provider_cannot_take_the_uplink_with_routine_updates
         mirror.run(0.01)
     sent = sum(len(asker.parts) for asker in askers)
     assert 0.09 < sent / 20 / CELLS_PER_S < 0.115
+
+
+@pytest.mark.parametrize(
+    "has_polled_before",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has saved nothing yet"),
+        ),
+    ],
+)
+def test_strangers_in_a_users_subnet_cannot_see_it_poll(has_polled_before):
+    def watch(user_polls):
+        mirror, user, filler = Mirror(), Asker("30.1.9.9"), Asker("30.0.0.1")
+        held, spies = mirror.lists[-10], [Asker(f"30.1.0.{number}") for number in range(9)]
+        if has_polled_before:
+            mirror.ask(user, held.serial, held.header.digest, parts=[0])
+        for number in range(part_queue.MAX_UPDATING_SOURCES):  # These try to make the relay forget the user.
+            mirror.ask(
+                Asker(f"2600:1:{number:x}::1"), mirror.lists[-1].serial, mirror.lists[-1].header.digest
+            )
+        mirror.run(600)
+        for _ in range(3):
+            mirror.ask(filler, parts=[0])
+            mirror.ask(filler, name=mirror.whole, parts=range(32))
+        if user_polls:
+            mirror.ask(user, held.serial, held.header.digest, parts=range(4))
+        for spy in spies * 16:
+            mirror.ask(spy, held.serial, held.header.digest, parts=[0])
+        return sum(len(spy.parts) for spy in spies)
+
+    assert watch(True) == watch(False)
+
+
+def test_what_the_sources_of_one_provider_save_up_comes_to_a_small_part_of_the_uplink():
+    mirror = Mirror()
+    old, askers = mirror.lists[0], [Asker(f"2600:1:{number:x}::1") for number in range(6000)]
+    mirror.ask(scout := Asker("30.0.0.1"), old.serial, old.header.digest, parts=[0])
+    for asker in askers * 3:
+        mirror.ask(asker, old.serial, old.header.digest, scout.parts[0].name, range(4))
+        mirror.run(0.01)
+    assert sum(len(asker.parts) for asker in askers) / 180 / CELLS_PER_S < 0.1 + 0.12

@@ -27,6 +27,10 @@ UNQUEUED_UPDATE_PARTS, UNQUEUED_UPDATE_PARTS_PER_S = 16, 0.1
 # All the sources of one subnet together get this much, so that their number cannot multiply it at will.
 SUBNET_UPDATE_PARTS, SUBNET_UPDATE_PARTS_PER_S = 128, 1.0
 MAX_UPDATING_SOURCES = budget.INCOMING_LINKS.max_entries  # Beyond this, the longest silent is forgotten.
+# Others in a subnet can watch its allowance, so a source first uses the parts that it has saved up since it
+# began to poll here. A full table of savers takes a new one only in place of one that has long been silent.
+SECONDS_PER_SAVED_PART = 40.0
+FORGET_SAVER_AFTER_S = 2 * HOUR
 
 # Beyond this allowance, which is about forty whole lists, a source gets one part for each request. A trickle
 # of requests could otherwise use up a relay's monthly quota.
@@ -59,6 +63,7 @@ class PartQueue:
         self._unqueued_in_subnet = AllowancePerSource(
             SUBNET_UPDATE_PARTS, SUBNET_UPDATE_PARTS_PER_S, MAX_UPDATING_SOURCES
         )
+        self._saving_since: dict[Source, float] = {}  # The source that asked longest ago is first.
         self._amplified = AllowancePerSource(AMPLIFIED_PARTS, AMPLIFIED_PARTS_PER_S, MAX_WAITING_PARTS)
         self._timer = host.timer(self._send_due_parts)
 
@@ -79,9 +84,20 @@ class PartQueue:
             self._send_due_parts(now)
 
     def _may_skip_queue(self, source: Source, now: float) -> bool:
-        return self._unqueued.try_take(source, now) and self._unqueued_in_subnet.try_take(
-            subnet_of(source), now
+        return self._unqueued.try_take(source, now) and (
+            self._take_saved_part(source, now) or self._unqueued_in_subnet.try_take(subnet_of(source), now)
         )
+
+    def _take_saved_part(self, source: Source, now: float) -> bool:
+        savers = self._saving_since
+        since = max(savers.pop(source, now), now - UNQUEUED_UPDATE_PARTS * SECONDS_PER_SAVED_PART)
+        if len(savers) >= MAX_UPDATING_SOURCES:
+            if savers[oldest := next(iter(savers))] > now - FORGET_SAVER_AFTER_S:
+                return False
+            del savers[oldest]
+        has_part = now - since >= SECONDS_PER_SAVED_PART
+        savers[source] = since + has_part * SECONDS_PER_SAVED_PART
+        return has_part
 
     def _line_for(self, source: Source, now: float) -> Source:
         if source in self._line_of:
