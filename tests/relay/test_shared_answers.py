@@ -127,3 +127,25 @@ def test_a_relay_is_told_that_the_next_is_busy_although_another_relay_floods_it(
         attempt = bed.begin(path=(1, 0), user=user)
         bed.sim.run(1.03)
         assert attempt.why is CloseReason.BUSY
+
+
+@pytest.mark.parametrize(
+    "earlier_repeats",
+    [
+        0,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="new circuits rank first")
+        ),
+    ],
+)
+def test_a_repeated_create_is_answered_although_another_relay_floods_with_new_circuits(earlier_repeats):
+    table, (flooder, other) = neighbours(2)
+    repeats, answered = [], 0  # The flood repeats whichever of its circuits has had the fewest answers.
+    for tick in range(10_000):
+        if tick % 33 == 0:  # This is as fast as the relay admits circuits from one neighbour.
+            repeats.append(0)
+        least = repeats.index(min(repeats))
+        repeats[least] += table.allows_repeat(flooder, tick / 1000, repeats[least])
+        if tick % 500 == 499:
+            answered += table.allows_repeat(other, tick / 1000, earlier_repeats)
+    assert answered == 20
