@@ -64,4 +64,5 @@ Nanoseconds, the best of 15 loops, in two runs on a shared machine:
 With old lists, introductions and a full socket, the siege came to 198 of the 200 MiB that its test allows. The two
 ciphers of each hop were 14 MiB of that. A hop now makes one for each cell, which takes sealing or opening a cell from
 0.97 microseconds to 1.62 (the best of 15 loops, in two runs on a shared machine). Links still keep theirs. With the whole
-queue of introductions full as well, the siege comes to 187 MiB.
+queue of introductions full as well, the siege comes to 189.5 MiB, with 7,704 links and 5,392 circuits. It came to 187 while
+its strangers shared 21 subnets and evicted each other's links, so each now has its own.

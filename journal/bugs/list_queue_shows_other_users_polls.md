@@ -24,5 +24,7 @@ test's case of a flood that has just begun from a subnet each is a strict expect
 **Cost.** Updates come on top of the tenth of the uplink. A crowd behind one address gets whole lists slowly from a
 relay after about the fortieth. From the third, it shares a turn with any flood. The allowances take up to 1 MiB.
 
-**Failed attempts.** None. A flood that has just begun, with one request from each subnet, is the same to a relay as a
-crowd of honest users, so no order of service can tell the newcomer from it.
+**Failed attempts.** Serving the newest line first was built, against a flood that has just begun. Of 61 askers in 61
+subnets who each wanted 20 parts, the last then got 8 in half a second instead of none, but the one in the middle got none
+instead of one. Either way the relay sent 79 parts, and one asker finished. No order can do much better: the askers look
+alike, the stranger chooses when to ask, and 79 parts satisfy at most three of them.

@@ -11,11 +11,15 @@ had the most answers to retransmissions are refused first, and a circuit whose a
 holds through any number of relays, and depends on no relay's identity. A flood can compete only with new circuits,
 which have their own limits.
 
-One part is open. The BUSY answers to relays go to whoever asks first, so during a flood through one relay, a circuit
+Two parts are open. A flood that opens new circuits as fast as they are admitted, 30 a second at the slowest relays,
+leaves an honest circuit its free retransmissions and one more. The next was answered 0 times of 20, as it was before the
+ranking. Five new circuits a second leave it 20 of 20. Only the relay that carries them sets such circuits apart.
+
+The BUSY answers to relays go to whoever asks first, so during a flood through one relay, a circuit
 that is refused anyway may learn so from a timeout. A refused circuit has no state by which to rank it.
 
 **Test.** `test_one_source_cannot_use_up_the_resets_that_announce_a_restart` in `tests/link/test_sources.py`, and
-`tests/relay/test_shared_answers.py`, where the open part is a strict expected failure.
+`tests/relay/test_shared_answers.py`, where each open part is a strict expected failure.
 
 **Cost.** One source alone gets three quarters of the BUSY answers, and half the burst of answers to retransmissions. A
 circuit that has often been retransmitted gets less of the burst.

@@ -21,6 +21,12 @@ loop and 100 circuits of one hop in five seconds. On a fast disk the median time
 bytes written from 63 KB to 2.6 MB. With 200 ms added to each commit, as on a memory card, each hop took 310 ms. With a
 disk that stalls for ten seconds, no circuit opened, where all 100 do now. That is worse than the bug, so it was undone.
 
-No fix can avoid that wait. A relay that acts before its disk knows of a CREATE restarts in the same state whether the
-CREATE came or not, and a CREATE has no date. It could only refuse all of them, by erasing its onion key, and would be
-useless until every user had the next list.
+Refusing every CREATE for ten seconds after a start was built too. It stopped a replay after one second, but not one after
+twelve. A time bound that is written ahead fails in the same way: a CREATE has no date to compare with it, and stays valid
+for as long as its onion key.
+
+With this CREATE cell, no fix for a power cut can avoid the wait for the disk. A relay that acts before its disk knows of
+a CREATE restarts in the same state whether the CREATE came or not, so it must treat a replay as it treats a new cell. It
+could only refuse all of them, by erasing its onion key, and would be useless until every user had the next list. Two
+partial remedies have not been built. A date inside CREATE would change the protocol, and would not protect the users of
+earlier releases. Writing each fingerprint without syncing it would cover a killed process, but not a power cut.

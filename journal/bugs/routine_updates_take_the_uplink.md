@@ -10,10 +10,17 @@ than a 10 Mbit/s relay's whole uplink.
 limit for all subnets together was not added, because any stranger could watch it, and would again see when somebody
 else polled.
 
-**Test.** `test_the_sources_of_one_provider_cannot_take_the_uplink_with_routine_updates` in
-`tests/directory/test_cache.py`.
+Strangers in a user's subnet could watch that subnet's limit too: they got 125 answers instead of 128 if the user had
+polled. A source therefore first spends its own savings, which grow by one part every 40 seconds from its first poll, up
+to 16. A flood cannot push a source out of the table of savers. What savings do not cover still shows, above all a
+source's first poll, and every poll of a source that arrives while 4,704 others fill that table. That is open, because
+parts given to unknown sources without any shared limit are the bug itself.
 
-**Cost.** A stranger with eight or more addresses in a user's own subnet can see when that subnet polls a relay. The sum
-still grows with the number of an attacker's subnets, by at most one part a second for each.
+**Test.** `test_the_sources_of_one_provider_cannot_take_the_uplink_with_routine_updates` in
+`tests/directory/test_cache.py`, and `test_strangers_in_a_users_subnet_cannot_see_it_poll`, whose case of a first poll is
+a strict expected failure.
+
+**Cost.** All savings together add at most 118 parts a second, or 12% of a 10 Mbit/s uplink, and their table under 1 MiB. The
+sum still grows with the number of an attacker's subnets, by at most one part a second for each.
 
 **Failed attempts.** None.

@@ -7,29 +7,46 @@ link with an idle circuit. No newcomer could connect, and the victim was deliste
 was never closed to make room.
 
 **Fix.** Every source may hold 128 links, listed relays included. In a full table, a long-silent idle link goes first,
-then the least used link of the source that holds the most, and then the latest arrival of the IPv4 /16 or IPv6 /32 that
-holds the most. In a full IPv6 source, the /56 or /64 that holds the most gives way. The rations of handshakes, cookies
-and path challenges had the same flaw, and now refuse their heaviest user first.
+and then the least used link of the source that holds the most. If no source holds more than one, a source's first link
+replaces the latest arrival of the IPv4 /16 or IPv6 /32 that holds the most. In a full IPv6 source, the /56 or /64 that
+holds the most gives way. The rations of handshakes, cookies and path challenges had the same flaw, and now refuse their
+heaviest user first.
 
-Two cases are open: one link from each of 4,704 subnets, and a user who holds all the links of an IPv4 address that
-others share. The relay then sees exactly what it would see if the links were honest users'. Any rule that lets the
-newcomer in therefore also lets a stranger close honest users' links, and their circuits, by arriving. A neighbour in
-the same /48 can also still use up that source's circuits and handshakes.
+One /56 also cannot spend its neighbours' handshakes or circuits. It has the limit on link handshakes to itself, and its
+/48 has twice that. While a /48 is at its limits on circuits, all but its heaviest /56 use a second set of limits.
+
+Three cases are open: one link from each of 4,704 subnets, a user who holds all that an IPv4 address or IPv6 /56 may
+have, and a flood from several /56s of one /48. The relay then sees exactly what it would see if these were honest
+users. Any rule that lets the newcomer in therefore also lets a stranger displace honest users by arriving.
 
 **Test.** `test_in_a_full_link_table_the_largest_holder_gives_way_and_cannot_grow_back`,
 `test_a_newcomer_gets_a_link_although_each_is_held_by_another_source`,
 `test_a_user_gets_a_link_although_a_neighbour_in_the_same_source_holds_them_all`,
 `test_a_listed_relay_gets_no_more_links_than_anybody_else` and `test_one_source_cannot_use_up_the_answers_to_handshakes`
-in `tests/link/test_sources.py`. `test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart` is a strict
-expected failure. So is `test_a_user_gets_a_circuit_although_a_neighbour_in_the_same_source_floods` in
-`tests/relay/test_circuit_table.py`.
+in `tests/link/test_sources.py`, with `test_a_source_that_holds_links_cannot_take_the_only_link_of_a_user_in_a_large_subnet`
+and `test_a_household_cannot_spend_the_handshakes_of_its_neighbours`. For circuits, see
+`test_a_user_gets_a_circuit_although_a_neighbour_in_the_same_source_floods` in `tests/relay/test_circuit_table.py`.
+`test_a_newcomer_gets_a_link_although_nothing_sets_the_holders_apart` and
+`test_a_user_gets_its_circuits_although_several_households_in_the_same_source_flood` are strict expected failures.
 
 **Cost.** In a full table, honest users can lose a link that carries circuits, if their address or their subnet holds
-the most. Whoever has filled a table can count the links of a subnet in which it has addresses.
+the most. Whoever has filled a table can count the links of a subnet in which it has addresses. The owner of a whole /48
+can have twice the circuits and handshakes of an IPv4 address.
 
 **Failed attempts.** Comparing subnets only after every idle link let the flood close a newcomer's link before its first
-circuit.
+circuit. Comparing them for every newcomer let a source with many links close the only link of a user in a large subnet,
+which a stranger could make large. One protected link could also shield its subnet.
+
+Three rules for a table in which nothing sets the holders apart were built and run. A table of 40 held 20 established
+users, and for a minute a stranger opened four links a second, each from a new subnet. Nine newcomers arrived.
+
+| the link that gives way | established users left | newcomers who kept a link for 5 s |
+|---|---|---|
+| none, which is the rule | 20 | 0 |
+| the latest arrival | 20 | 0 |
+| a random one | 0 | 6 |
+| the one heard from longest ago | 0 | 8 |
 
 Making each /56 a source gives the neighbour its circuit, but lets the owner of a /48 count 256 times. In a minute's
 flood at a 5 Mbit/s relay, that owner got 4,829 circuits instead of 380, and a user elsewhere got 19 of 120 instead of
-all. Limits for households inside each source's limits on circuits and handshakes have not been tried.
+all.
