@@ -9,25 +9,29 @@ that it had to vote on, and needed both a and b to sign one more.
 **Fix.** A node without a list accepts a handover to its own set if a majority of that set are among the signers. An
 authority waits half a voting step for such signatures.
 
-A hostile b could still publish the handover with only the signatures of a and c, and then fall silent. Lists also stopped
-if c was merely down while d was being added to the three. An authority therefore signs a handover only if it stays on, and
-only if a majority of the new set have voted. After an attempt, the next list is an ordinary one, so that an authority who
-withholds its signature holds up only the handover. It could always do that by not voting for it.
+Lists also stopped if c was merely down while d was being added to the three. An authority therefore signs a handover only
+if a majority of the new set have voted. After an attempt, the next list is an ordinary one.
 
-Two cases are open. A retiring authority of an earlier release still signs. And when three authorities become four or
-five, two honest signatures bind the old set but are no majority of the new one, so a hostile third can vote and then fall
-silent. No order of signing prevents that, as whoever is to sign last already holds two signatures. To d, such a handover
-looks like one that its signers have forged, so d must refuse it. Its operator is told to start d once with the earlier
-network file, after which lists resume.
+A hostile c could still vote for adding d and then fall silent, because two signatures bind the set of three but are no
+majority of the four. They are, however, more than a hostile minority can supply. An authority without a list therefore
+accepts a handover that half of its set has signed, if that is at least two. Users still need a majority. Going from three
+to five in one step is refused, because two of five may be hostile.
 
-**Test.** `test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover`, and the tests after it, of which two are
-expected failures. An earlier test required that the retiring authority's signature complete a handover. That was the very
-handover that stopped lists, and its replacement requires that lists go on.
+**Open.** When c is replaced by d, a hostile b can let a and c complete the handover, and then fall silent. To d, that looks
+like a handover that a has forged, so d must refuse it. Its operator is told to start d once with the earlier network file,
+after which lists resume.
+
+**Test.** `test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover`, and the tests after it. Two expected
+failures show the open case.
 
 **Cost.** No format changes. A handover can be 15 s later, or two periods later if a signature is lost. The retiring
-authority can no longer stand in for a remaining one that is down.
+authority can no longer stand in for a remaining one that is down. In a set of four, two hostile authorities can give a
+forged list to a third whose disk is empty, which used to take three. Three authorities become five in two steps.
 
 **Failed attempts.** Waiting for the new set's signatures without a limit, and without ordinary lists in between, let a
 hostile b stop every list, by voting for the handover and never signing it. One idea was rejected without being built: d
 could trust the old set on seeing b's old votes. A hostile a could replay those for ever, and forge a handover for a wiped
 d with the retired key.
+
+For a while, only the authorities that stay on signed a handover. That closed the open case, but let b
+[roll back and fork the network](withheld_handover_rolls_the_list_back.md), which is worse, so it was undone.

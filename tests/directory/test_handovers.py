@@ -1,5 +1,6 @@
 """A change of authorities is never forgotten or undone, and never founds a second network."""
 
+from contextlib import suppress
 from itertools import pairwise
 
 import pytest
@@ -13,7 +14,7 @@ from lab.rigs.directory import (
     network_of,
     production_federation,
 )
-from lanternfish.directory.consensus import Consensus, SignatureSubject
+from lanternfish.directory.consensus import Consensus, SignatureSubject, SignedHeader
 from lanternfish.directory.messages import ConsensusPart, document_id
 from lanternfish.directory.periods import HOUR, MINUTE
 from lanternfish.wire import Malformed
@@ -68,6 +69,55 @@ def test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover(fail
     assert held.header.network == successors and not held.lacks_handovers and held.handovers
 
 
+def test_an_authority_that_withholds_its_signature_cannot_hold_up_a_handover_that_it_voted_for():
+    federation = production_federation(relays=4)
+    successors = replace_c(federation)
+    federation.c.restart()
+    federation.b.node.authority.voting._sign = lambda *_: None
+    federation.sim.run_until(lambda: directory_client(federation.a).network == successors, 30 * MINUTE, 1)
+
+
+def keep_handovers_secret(hostile):
+    """Makes an authority sign all but handovers. Returns a function that completes the first of those."""
+    voting, rounds = hostile.node.authority.voting, []
+    send = voting._sign_and_broadcast
+
+    def send_all_but_handovers(voting_round, subject, *rest):
+        if subject is SignatureSubject.LIST and voting_round.outcome[0].successor:
+            rounds.append(voting_round)
+        else:
+            send(voting_round, subject, *rest)
+
+    def complete():
+        header, records = rounds[0].outcome
+        heard = rounds[0].unequivocal_messages(SignatureSubject.LIST)
+        signatures = {seat: message.signature for seat, message in heard.items()}
+        seat = header.network.authority_index(voting._secret.public)
+        signatures[seat] = voting._secret.sign(header.bytes_to_sign)
+        return rounds[0].base.build_successor(SignedHeader(header, signatures), records)
+
+    voting._sign_and_broadcast = send_all_but_handovers
+    return complete
+
+
+TWO_FAULTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="whoever signs last can wait")
+
+
+@pytest.mark.parametrize("c_still_runs", [True, pytest.param(False, marks=TWO_FAULTS)])
+def test_a_handover_that_is_published_hours_late_takes_nobody_back(c_still_runs):
+    federation = production_federation(relays=4)
+    replace_c(federation)
+    if c_still_runs:
+        federation.c.restart()
+    complete = keep_handovers_secret(federation.b)
+    federation.sim.run(2 * HOUR)
+    client = directory_client(federation.relays[0])
+    before = client.current.counter
+    with suppress(Malformed):
+        client.adopt_consensus(client.consensus.parse_and_verify_next(complete().encode_document()), 0)
+    assert client.current.counter >= before
+
+
 def publish_without_own_signature(hostile):
     """Makes an authority vote but never sign, and adopt whatever the others' signatures are enough for."""
     voting = hostile.node.authority.voting
@@ -88,6 +138,7 @@ def longest_wait_for_a_list(federation, duration):
     return max(later - earlier for earlier, later in pairwise([*times, sim.now]))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member's word cannot introduce a list")
 @pytest.mark.parametrize("c_has_the_new_file", [False, True])
 def test_an_authority_that_withholds_its_signature_from_a_handover_cannot_stop_lists(c_has_the_new_file):
     federation = production_federation(relays=4)
@@ -117,12 +168,41 @@ def test_an_authority_that_is_down_while_a_fourth_is_added_does_not_stop_lists()
     assert directory_client(federation.a).network == enlarged and is_fresh(federation, federation.d)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two signatures of three bind the old set")
 def test_an_authority_that_withholds_its_signature_while_a_fourth_is_added_cannot_stop_lists():
     federation = production_federation(relays=4)
     add_d(federation)
     publish_without_own_signature(federation.c)
     assert longest_wait_for_a_list(federation, 2 * HOUR) < 32 * MINUTE
+
+
+def test_half_of_a_set_introduces_it_to_a_member_but_not_to_a_user():
+    def is_accepted(by, names, is_member):
+        document = consensus_of(RELAYS, by=by, successor=network_of(names)).encode_document()
+        with suppress(Malformed):
+            return bool(Consensus.empty(network_of(names)).parse_and_verify_next(document, is_member))
+        return False
+
+    assert is_accepted("ab", "abcd", is_member=True) and not is_accepted("ab", "abcd", is_member=False)
+    assert not any(is_accepted("ab", names, is_member=True) for names in ["ad", "acd", "acde", "abcde"])
+
+
+def test_a_new_member_that_restarts_keeps_the_handover_that_half_of_its_set_signed():
+    federation = production_federation(relays=4)
+    add_d(federation)
+    publish_without_own_signature(federation.c)
+    federation.sim.run_until(lambda: directory_client(federation.d).current, 30 * MINUTE, 1)
+    federation.d.restart()
+    assert len(directory_client(federation.d).consensus.signed.signatures) == 2
+
+
+def test_adding_two_authorities_at_once_is_refused():
+    federation = production_federation(relays=4)
+    federation.machines["e"] = federation.sim.machine("e")
+    for name in "abcde":
+        federation.start(name, federation.network_of("abcde", testing=False))
+    federation.sim.run(30 * MINUTE)
+    assert "too many directories at once" in federation.a.reported("warning")[0]["message"]
+    assert directory_client(federation.a).network == federation.network and is_fresh(federation, federation.a)
 
 
 def test_a_handover_introduces_a_set_only_if_a_majority_of_that_set_signed_it():
@@ -138,7 +218,7 @@ def test_a_handover_introduces_a_set_only_if_a_majority_of_that_set_signed_it():
             Consensus.empty(successors).parse_and_verify_next(other.encode_document())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release signs its own retirement")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one member's word cannot introduce a list")
 def test_lists_go_on_if_a_hostile_authority_leaves_its_signature_out_of_the_handover():
     federation = production_federation(relays=4)
     successors, held = replace_c(federation), directory_client(federation.a).consensus

@@ -31,7 +31,7 @@ def _cached(function: Callable, key: Callable) -> Callable:
 
 def share_lists() -> None:
     Consensus.parse_and_verify_next = _cached(
-        Consensus.parse_and_verify_next, lambda held, document: (held.header.digest, document)
+        Consensus.parse_and_verify_next, lambda held, *arguments: (held.header.digest, *arguments)
     )
     Consensus.encode_document = _cached(
         Consensus.encode_document, lambda held, since=0, base=None: (id(held), since, id(base))

@@ -62,6 +62,16 @@ def _needs_early_consensus(listed: EncodedRelayRecords, opinion: EncodedRelayRec
     ) > EARLY_CONSENSUS_CHURN_FRACTION * len(listed)
 
 
+def _may_hand_over(network: Network, successor: Network, voters: Iterable[int]) -> bool:
+    """Whether enough of the authorities that stay on have voted to introduce the new set.
+
+    Every honest authority must give the same answer, whether it stays or retires. If only some signed, a
+    hostile one could add its signature at any later time, and take everybody back to that consensus.
+    """
+    staying = (successor.authority_index(network.authorities[seat].key) is not None for seat in voters)
+    return sum(staying) >= successor.majority_size
+
+
 class VotingRound:
     """The votes and signatures that one authority has received in one period, and its merged result."""
 
@@ -272,20 +282,11 @@ class Voting:
             voting_round.outcome = header, records
             if header.successor:
                 self._handover_tried_on = base.header
-                if not self._may_hand_over(header.network, header.successor, votes):
+                if not _may_hand_over(header.network, header.successor, votes):
                     return
             is_leading = voting_round.leader is not None and not expected
             seats = bytes(votes.keys()) if is_leading else b""
             self._sign_and_broadcast(voting_round, SignatureSubject.LIST, header.digest, seats, now)
-
-    def _may_hand_over(self, network: Network, successor: Network, voters: Iterable[int]) -> bool:
-        """Whether this authority stays on, and enough of those that do have voted to introduce the new set.
-
-        A handover without their signatures would bind the old set, although the new members cannot verify it.
-        """
-        staying = [successor.authority_index(network.authorities[seat].key) is not None for seat in voters]
-        is_staying = successor.authority_index(self._secret.public) is not None
-        return is_staying and sum(staying) >= successor.majority_size
 
     def _stop_waiting_for_signatures(self, voting_round: VotingRound, now: float) -> None:
         """Settles for any majority, or fetches the consensus in case the others signed one without us.
