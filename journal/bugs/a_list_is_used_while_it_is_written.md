@@ -14,6 +14,11 @@ to keep the promise is not to use it. A disk that holds no list at all holds non
 an hour a relay has itself delisted and an authority stops voting, because others would suffer from their old lists. Both
 return by themselves when the disk does (`directory/client/unsaved_lists.py`).
 
+Two gaps were closed later. Two commands that wrote the reserve files at once could choose the same file, so the slower erased a
+list that the other was using. They now hold a lock from the comparison to the end of the write, and one that finds it
+taken holds its list back until the next retry. And `doctor` compared the clock
+with the list in use, so it blamed the clock for a list that the disk had held back. It now goes by the newest verified list.
+
 **Test.** `test_a_list_is_not_used_before_it_is_on_the_disk` and the tests after it in `tests/runtime/test_reserve.py`, and
 `tests/directory/test_stuck_disks.py`. An earlier test required the opposite, that a list be used unsaved after 30 s. Its
 replacement requires the warning, and the newest list once the disk answers.

@@ -6,6 +6,7 @@ import sqlite3
 import pytest
 
 from lab.rigs.directory import NETWORK, OfflineDirectoryClient, consensus_of, fake_relay
+from lanternfish.cli.doctor import check_clock
 from lanternfish.directory.client.client import DirectoryClient
 from lanternfish.directory.client.unsaved_lists import MAX_SAVE_WAIT_S, UNSAVED_LIST_MESSAGE
 from lanternfish.host import SAVED_CONSENSUS_KEY
@@ -81,6 +82,24 @@ def test_no_number_of_slower_commands_erases_a_newer_list(tmp_path, is_full):
             assert restored_serial(path) == 30
         save_list(SavedState(path), 31)
         assert restored_serial(path) == 31
+
+
+def test_two_commands_that_write_the_reserve_at_once_erase_no_list_that_is_in_use(tmp_path, monkeypatch):
+    path = tmp_path / "user.db"
+    save_list(SavedState(path), 1)
+    quick, slow = SavedState(path), SavedState(path)
+    write = slow._reserve.save
+
+    def be_overtaken(value):
+        save_list(quick, 30)
+        return write(value)
+
+    monkeypatch.setattr(slow._reserve, "save", be_overtaken)
+    with full_disk(tmp_path):
+        save_list(slow, 20)
+        assert quick.holds_outdated_consensus or restored_serial(path) == 30
+        quick.save()
+        assert not quick.holds_outdated_consensus and restored_serial(path) == 30
 
 
 def test_a_commit_waits_until_its_journal_is_gone_from_the_disk(tmp_path):
@@ -174,6 +193,11 @@ def test_a_list_that_even_the_reserve_refuses_is_used_only_once_a_retry_has_save
     node.turn(SAVE_RETRY_AFTER_S)
     node.finish_write()
     assert node.serial_in_use == restored_serial(tmp_path / "relay.db") == 2
+
+
+def test_the_doctor_does_not_blame_the_clock_for_a_list_that_the_disk_holds_back(node):
+    node.client.adopt_consensus(consensus_of(RELAYS, 10**6), 0)
+    assert node.serial_in_use == 1 and check_clock(node.client, 10**6).verdict == "ok"
 
 
 @pytest.mark.parametrize("has_database", [False, True])

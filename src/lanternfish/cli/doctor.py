@@ -19,6 +19,7 @@ from lanternfish.cli.options import SECONDS_PARAM_TYPE, CommonOptions, common
 from lanternfish.cli.output import print_json, print_notice, print_result
 from lanternfish.cli.process import NodeProcess
 from lanternfish.directory import RelayList, Side
+from lanternfish.directory.client import DirectoryClient
 from lanternfish.host import no_op_callback
 from lanternfish.link.probe import PathMtuProbe
 from lanternfish.runtime import Refused, UdpSockets, describe_os_error
@@ -186,7 +187,7 @@ def _join(common: CommonOptions, patience: float) -> Iterator[DiagnosticResult]:
             "Tell whoever runs your network.",
         )
         return
-    yield check_clock_skew(process.host.unix_time(process.driver.now()) - relays.serial)
+    yield check_clock(user.directory_client, process.host.unix_time(process.driver.now()))
     yield check_relay_counts(relays)
     if circuits:
         yield DiagnosticResult("circuits", "ok", "built one through three relays")
@@ -209,6 +210,11 @@ def check_udp_buffer_sizes(udp: UdpSockets) -> DiagnosticResult:
         advice = "For more than about 50 Mbit/s, have root run: sysctl -w net.core.rmem_max=4194304"
         return DiagnosticResult("UDP buffer", "warning", found, advice)
     return DiagnosticResult("UDP buffer", "ok", found)
+
+
+def check_clock(directory_client: DirectoryClient, unix_time: float) -> DiagnosticResult:
+    # The list in use may be far older than the newest, if the disk takes no writes.
+    return check_clock_skew(unix_time - directory_client.consensus.serial)
 
 
 def check_clock_skew(list_age: float) -> DiagnosticResult:

@@ -7,6 +7,7 @@ a power cut during a write leaves the previous value.
 import contextlib
 import struct
 import zlib
+from collections.abc import Callable
 from pathlib import Path
 
 from lanternfish import system
@@ -36,6 +37,11 @@ class DiskReserve:
                         file.write(bytes(2 * (size + RESERVE_GROWTH_BYTES) - present))
                     system.fsync_path(path)
                     system.fsync_path(path.parent)
+
+    def lock(self) -> Callable[[], None]:
+        """Keeps other commands from writing until the returned function is called, or raises OSError."""
+        self._paths[0].stat()  # Locking would otherwise create the file.
+        return system.lock_file(self._paths[0])
 
     def load(self) -> bytes:
         """Returns the last value that was written whole, or an empty one."""

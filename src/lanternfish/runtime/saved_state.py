@@ -143,13 +143,18 @@ class SavedState:
 
     def _save_in_reserve(self, ours: bytes) -> bool:
         """Returns whether the reserve now holds this consensus, or another process's later one."""
-        theirs, name = self._reserve.load(), RESERVE_CONSENSUS_KEY.encode()
-        is_unseen = _crc(name, theirs) != self._seen.get(RESERVE_CONSENSUS_KEY)
-        if is_unseen and is_later_document(theirs, ours, self.unix_time()):
-            return True
-        if is_saved := self._reserve.save(ours):
-            self._seen[RESERVE_CONSENSUS_KEY] = _crc(name, ours)
-        return is_saved
+        with contextlib.ExitStack() as held:
+            try:
+                held.callback(self._reserve.lock())
+            except OSError:
+                return False
+            theirs, name = self._reserve.load(), RESERVE_CONSENSUS_KEY.encode()
+            is_unseen = _crc(name, theirs) != self._seen.get(RESERVE_CONSENSUS_KEY)
+            if is_unseen and is_later_document(theirs, ours, self.unix_time()):
+                return True
+            if is_saved := self._reserve.save(ours):
+                self._seen[RESERVE_CONSENSUS_KEY] = _crc(name, ours)
+            return is_saved
 
     def _may_hold_consensus(self) -> bool:
         values: dict[str, bytes] = {}
