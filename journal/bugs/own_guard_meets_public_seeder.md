@@ -32,11 +32,15 @@ seeder at a guard of a separate `share`. A claim that cannot be shown is now gra
 commands derive from what is already on the disk. Seeding may use the saved sample except for its newest member, and
 downloads may use every other relay. The last three tests in `tests/onion/test_seed_guards.py` show it. Their rig now lets
 the commands share one sample, as real ones do; by mistake, each used to draw its own. The cost is that
-such a home seeds through no newly drawn guard, and that one with no saved sample waits to seed and says why. An unshown
-claim is tried again every two seconds (`tests/runtime/test_other_commands.py`), so for that long after the disk recovers,
-a download in a network with at most six `seed` relays can still miss it.
+such a home seeds through no newly drawn guard, and that one with no saved sample waits to seed and says why. A command on
+IPv6 has a sample of its own, and at first divided the relays by that one, so it disagreed with a command on IPv4. All now go by
+the IPv4 sample (`tests/runtime/test_other_commands.py`), and a share on IPv6 usually waits until files can be created.
 
-**Failed attempts.** None.
+**Open.** An unshown claim is tried again every two seconds. For that long after the disk recovers, another command can miss it, which
+is likely only in a network with at most six `seed` relays. That is an expected failure in the same file.
+
+**Failed attempts.** The division was applied at all times, so that no claim needed to be seen. That closed the gap, but failed six tests of
+healthy homes. With one `seed` relay, for example, a home could never seed.
 
 **A test that changed.** Drawing the seeding guards changes the random numbers of every simulated download, after which
 `test_slow_relays_carry_their_part` failed on its only seed. Over 30 seeds, slow relays carried 3.4 Mbit/s on average

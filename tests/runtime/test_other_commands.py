@@ -1,6 +1,8 @@
 """The commands of one home agree on their guards, and notice when the saved ones are lost."""
 
 import contextlib
+from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
@@ -77,3 +79,37 @@ def test_a_claim_that_could_not_be_shown_is_shown_once_files_can_be_created_agai
         guards._review(CLAIM_REVIEW_INTERVAL_S)
         other = RelayClaims(command(tmp_path, Side.SEED, 2)[0].host, testing=False)
         assert other.is_claimed(guard, RelayUse.SEEDING_GUARD)
+
+
+def seed_guards_of(node):
+    return SeedGuards(node.host, Links(node.host), node.directory_client, lambda _: False, lambda: True)
+
+
+def may_meet_at(guards, relay):
+    guards.paths.sampled_guards(0)
+    return guards.claim_rendezvous_point(SimpleNamespace(path=[relay]), "collection", 0)
+
+
+@pytest.mark.parametrize("on_ipv6", [[False, True], [True, False]])
+def test_commands_on_different_ip_versions_divide_the_relays_alike_without_claims(tmp_path, on_ipv6):
+    relays = [replace(relay, address6=(f"2600:{n}::1", 7)) for n, relay in enumerate(RELAYS)]
+    (tmp_path / "run").touch()
+    commands = []
+    for seed, is_on_ipv6 in enumerate(on_ipv6):
+        node, _ = command(tmp_path, Side.SEED, seed)
+        node.publish(relays)
+        node.host.has_ipv4 = not is_on_ipv6
+        commands.append(seed_guards_of(node))
+        commands[-1].paths.sampled_guards(0)
+    share, get = commands
+    assert not any(may_meet_at(get, guard) for guard in share.paths.refresh_guards(0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unshown claim is retried every two seconds")
+def test_a_claim_that_could_not_be_shown_holds_from_the_moment_that_the_disk_recovers(tmp_path):
+    (tmp_path / "run").touch()
+    guard = seed_guards_of(command(tmp_path, Side.SEED, 1)[0]).paths.refresh_guards(0)[0]
+    (tmp_path / "run").unlink()
+    node, _ = command(tmp_path, Side.SEED, 2)
+    with contextlib.closing(node.host.other_commands):
+        assert not may_meet_at(seed_guards_of(node), guard)

@@ -8,7 +8,7 @@ is not enough in a network with no other `seed` relay, or when a new guard is dr
 therefore claimed first, and whichever use comes second does without that relay until the first has ended.
 
 While no file can be created in the home, its commands cannot show each other their claims. They then divide
-the relays without a word: seeding has the saved sample except for its newest member, and downloads the rest.
+the relays silently: seeding has the saved IPv4 sample but for its newest member, and downloads the rest.
 """
 
 import math
