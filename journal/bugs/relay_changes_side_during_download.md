@@ -32,8 +32,14 @@ recently listed. They passed the tests for one key and one family, and added up 
 only 100 keys of 300 or of 3,000, so ordinary turnover or an attacker's new keys would empty them, and they did nothing for
 subnets. They were removed. No table can be complete for keys and families: the list is the only record that survives such a
 loss, earlier releases refuse header extensions beyond 1,024 bytes, and the number of keys has no limit. Nor would it stop an
-attacker, who can always take a new key and family in a new subnet. For subnets, a complete record of about one bit for each
-might fit. That was not tried, because it would change the side of every new subnet between releases.
+attacker, who can always take a new key and family in a new subnet.
+
+For subnets, a complete record was built. When the exceptions overflowed their table, the header gained a mask, found by solving one
+linear equation for each listed subnet. A subnet's side was the usual one, reversed if the mask and a hash of the subnet had an odd
+number of bits in common. For 1,000 subnets that took 130 bytes, and none could change sides after a wipe, where 377 can today. For 3,000 it
+would take 380 bytes, in two extensions. But such a record stores no names, so it also reversed 485 of 1,000 subnets that were not
+listed when it was made. Those whose relays were only away could then change sides, which is the same bug for relays that are safe today.
+Relays of e2e0ed49 derive their side without the mask, and would be refused in those subnets. It was removed.
 
 Deriving every side from the subnet would leave one network of three relays in four
 without one of the sides, and would delist relays of existing networks.
