@@ -83,18 +83,21 @@ def test_a_download_avoids_the_guards_of_a_share_in_another_command(scene_with, 
     assert not scene.next_to_both()
 
 
-@pytest.mark.parametrize("in_one_command", [False, True])
-def test_a_share_that_begins_during_a_download_uses_none_of_its_rendezvous_points(scene_with, in_one_command):
+@pytest.mark.parametrize("where", ["one command", "another command", "another command with new guards"])
+def test_a_share_that_begins_during_a_download_uses_none_of_its_rendezvous_points(scene_with, where):
     scene = scene_with(12)
     reader = sharer = scene.get()
     scene.sim.run(10)
-    if in_one_command:
+    if where == "one command":
         reader.disk.put(SHARED / "notes", NOTES.files)
         reader.machine.node.start_seeding(
             SharedPath.open(SHARED / "notes", None, disk=reader.disk), scene.sim.now
         )
     else:
         sharer = scene.share()
+    if where == "another command with new guards":
+        # Having seen the saved sample, the command replaces it. Only the claims then keep the two apart.
+        sharer.machine.host.other_commands._saved_state.load()
     scene.sim.run_until(lambda: sharer.machine.reported("sharing"), 15)
     assert not reader.saved_at
     scene.sim.run_until(lambda: reader.saved_at, 120)
