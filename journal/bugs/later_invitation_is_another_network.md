@@ -9,7 +9,13 @@ network. `--network` accepted the same file.
 their directories. The home keeps its own file, so an invitation cannot add a directory to it. Only
 `join --leave-network` replaces the file. Once a majority has been replaced, both still refuse the new file.
 
-**Test.** `test_an_invitation_from_after_a_replacement_is_accepted_and_replaces_nothing` and
+The rule at first hid a false invitation. One hostile directory can write one that names itself, an honest directory and a
+key of its own, and so holds the majority. Somebody who had joined by it, and then gave `join` the genuine invitation, saw
+the genuine fingerprint and "Joined", but stayed on the false network. The two files look just as they would after a
+replacement, so `join` and the page now say that the home keeps other directories, and how to take the invitation's.
+
+**Test.** `test_join_says_when_the_home_keeps_directories_that_the_invitation_does_not_name`,
+`test_an_invitation_from_after_a_replacement_is_accepted_and_replaces_nothing` and
 `test_a_daemon_accepts_an_invitation_in_which_one_directory_differs`.
 
 **Cost.** None.

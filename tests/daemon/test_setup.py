@@ -86,6 +86,7 @@ def test_a_daemon_accepts_an_invitation_in_which_one_directory_differs(newcomer,
     newcomer.call("join", text=str(Invitation.create("Driftwood", network([1, 2, 3]), {})))
     later = str(Invitation.create("Driftwood", network([1, 2, 4]), Invitation.parse(invitation).catalogues))
     assert newcomer.call("invitation", text=later)["network"] == "same"
+    assert newcomer.call("invitation", text=later)["keeps_other_directories"]
     assert newcomer.call("join", text=later)["catalogues"][0]["followed"]
     assert newcomer.client.network == load_network_file(newcomer.client.library.home) == network([1, 2, 3])
 

@@ -74,3 +74,11 @@ def test_an_invitation_from_after_a_replacement_is_accepted_and_replaces_nothing
     assert load_network_file(home) == network([1, 2, 3])
     settings = Library(home).database.read_snapshot().current_settings
     assert settings.federation_name_for_network(network([1, 2, 3]).digest) == "Driftwood"
+
+
+@pytest.mark.parametrize("members", [[1, 2, 3], [1, 2, 4]])
+def test_join_says_when_the_home_keeps_directories_that_the_invitation_does_not_name(home, members):
+    invitation = Invitation.create("Driftwood", network(members), {})
+    command = [sys.executable, "-m", "lanternfish", "join", "--yes", str(invitation), "--home", home.path]
+    said = subprocess.run(command, capture_output=True, text=True, check=True).stderr
+    assert ("--leave-network" in said) == (4 in members)

@@ -56,6 +56,11 @@ def join(
     if own and not is_same_network(own, invitation.network):
         raise Refused(joining.OTHER_NETWORK_MESSAGE)
     _present(invitation)
+    if own and own != invitation.network:
+        print_notice(
+            "Some of its directories differ from this home's, as they do once one has been replaced. The home"
+            " keeps its own. If you doubt the invitation that you first joined by, add --leave-network."
+        )
     if not yes and not (sys.stdin.isatty() and click.confirm("Join?", err=True)):
         raise Refused("Nothing was joined. To join without being asked, add --yes.")
     # A file that the user has named is trusted before the invitation's.

@@ -99,6 +99,7 @@ class SetupService:
             "fingerprint": invitation.fingerprint,
             "testing": invitation.network.testing,
             "network": "none" if current is None else "same" if is_same else "other",
+            "keeps_other_directories": bool(is_same) and current != invitation.network,
             "catalogues": [
                 {"link": str(uri), "signer": uri.fingerprint, "title": title or None}
                 | {"followed": str(uri) in followed}

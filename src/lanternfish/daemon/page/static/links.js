@@ -106,6 +106,7 @@ function Invitation({ text }) {
       <${DefinitionList} facts=${[[t("invitation.fingerprint"), html`<code>${fingerprint}</code>`]]} />
       <p>${t("invitation.trust")}</p>
       ${network === "other" && html`<${Notice} bad>${t("invitation.other")}<//>`}
+      ${result.keeps_other_directories && html`<${Notice}>${t("invitation.differs")}<//>`}
       ${errorMessage}
       <div class="actions">
         ${network !== "other" && html`
