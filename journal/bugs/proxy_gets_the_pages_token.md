@@ -13,6 +13,9 @@ daemon's answer, so the browser stays on the private file, which says what to ex
 A proxy on the same machine that is told to carry loopback does reach the daemon, which cannot tell it from a browser. On
 Windows and macOS, `open` passes the address itself, and relies on the browser's own exemption. A program should call
 127.0.0.1, as [the API's document](../../docs/api.md) does, because curl and Python exempt nothing by themselves.
+None of these is a way in for somebody who merely holds a port: in each, the owner has told a program to send its loopback
+traffic through a proxy, which then acts for that program. On Windows and macOS the address comes from the running daemon
+just before it is opened, holds no link, and its token ends with that daemon.
 
 **Test.** `test_a_proxy_from_which_only_the_usual_address_is_exempt_gets_no_link_and_no_token`, in Chromium.
 

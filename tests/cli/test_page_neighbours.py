@@ -35,6 +35,18 @@ WORKER = b"""onfetch = (event) => event.respondWith(new Response("planted"))"""
 
 # The `lanternfish` command, altered so that a test need not wait long for something to expire.
 IMPATIENT = "import {0}; {0}.{1} = 1; from lanternfish.cli import main; main()"
+# A busy machine may take longer than that to write the file that is to expire.
+EXPIRES_ONCE_WRITTEN = """
+import time
+from lanternfish.daemon import bookmark
+
+def delete_once_written(home, holding="", delete=bookmark.delete_handovers):
+    while holding and not (home.path / "written").exists():
+        time.sleep(0.05)
+    delete(home, holding)
+
+bookmark.delete_handovers = delete_once_written
+"""
 
 
 class Neighbour(http.server.ThreadingHTTPServer):
@@ -205,6 +217,30 @@ def test_a_bookmark_works_again_after_a_tab_has_spent_its_address(tab, reader):
         expect(fresh.get_by_role("navigation")).to_be_visible()
 
 
+def test_a_reload_works_in_a_browser_that_closes_the_connection_before_it_hides_the_page(tab, reader):
+    tab.add_init_script(
+        "WebSocket = class extends WebSocket { constructor(...all) { window.socket = super(...all) } }"
+    )
+    visit(tab, reader)
+    expect(tab.get_by_role("navigation")).to_be_visible()
+    tab.evaluate("socket.close()")  # Firefox does this as a reload begins.
+    expect(tab.get_by_role("alert")).to_contain_text("lost touch")
+    tab.reload()
+    expect(tab.get_by_role("navigation")).to_be_visible()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a browser loads whatever answers at an address"
+)
+def test_reloading_an_old_tab_does_not_show_the_neighbour_who_has_taken_the_address(tab, reader):
+    daemon = visit(tab, reader)
+    tab.get_by_role("navigation").wait_for()
+    daemon.kill()
+    with Neighbour(tab.url):
+        tab.reload()
+        assert "The neighbour's page" not in tab.content()
+
+
 def handed_to_browser(person):
     """Runs `lanternfish open` with a browser that does nothing, and returns the file that it was given."""
     before = {*person.home.glob("run/*.html")}
@@ -258,11 +294,12 @@ def test_an_address_that_no_browser_took_does_not_stay_in_the_home(reader):
     reader.command = [
         sys.executable,
         "-c",
-        IMPATIENT.format("lanternfish.daemon.bookmark", "HANDOVER_LIFETIME_S"),
+        EXPIRES_ONCE_WRITTEN + IMPATIENT.format("lanternfish.daemon.bookmark", "HANDOVER_LIFETIME_S"),
     ]
     reader.daemon()
     url = reader.ask("page")["url"]
     (file := reader.home / "run/handover-1.html").write_text(url)
+    (reader.home / "written").touch()
     wait_for(lambda: not file.exists())
 
 

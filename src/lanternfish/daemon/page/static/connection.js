@@ -17,7 +17,8 @@ export function connect(onEnd) {
   let own = sessionStorage.getItem("token");
   sessionStorage.removeItem("token");
   addEventListener("pagehide", () => {
-    if (own && !ending) sessionStorage.setItem("token", own);
+    // Firefox has closed the connection by now, so a tab that has ended must store its token too.
+    if (own) sessionStorage.setItem("token", own);
     socket.close();
   });
   // The browser may bring a page back as it was, without its connection.
