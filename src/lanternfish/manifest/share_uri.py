@@ -5,6 +5,7 @@ Anyone who has the URI can download the collection, so it must never appear in l
 
 import base64
 import hashlib
+import re
 from dataclasses import dataclass, field
 from typing import ClassVar
 
@@ -16,6 +17,9 @@ URI_CHECKSUM_SIZE = 4
 # The largest manifest, in bytes. The size is limited because a downloader must hold a whole manifest in
 # memory before verifying it. A manifest of 100,000 files takes about 9 MB.
 MAX_MANIFEST_BYTES = 16 << 20
+
+_BASE32 = re.compile("[a-z2-7]+")
+_AS_DIGITS = str.maketrans("abcdefghijklmnopqrstuvwxyz234567", "0123456789abcdefghijklmnopqrstuv")
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,13 +66,14 @@ def parse_uri_body(text: str, scheme: str, size: int) -> bytes:
     if not text.startswith(scheme):
         raise ValueError(f"this is not a link of the right kind; give one that starts with '{scheme}'")
     letters = text.removeprefix(scheme)
-    try:
-        body = base64.b32decode(letters + "=" * (-len(letters) % 8), casefold=True)[:-URI_CHECKSUM_SIZE]
-    except ValueError:
-        body = b""
-    if len(body) != size or format_uri(scheme, body) != text:
-        raise ValueError("this link is cut short or mistyped; copy the whole of it again")
-    return body
+    # `base64` takes five times as long, which adds up to seconds for the links in a large catalogue.
+    spare_bits = 5 * len(letters) - 8 * (size + URI_CHECKSUM_SIZE)
+    if 0 <= spare_bits < 5 and _BASE32.fullmatch(letters):
+        number, padding = divmod(int(letters.translate(_AS_DIGITS), 32), 1 << spare_bits)
+        decoded = number.to_bytes(size + URI_CHECKSUM_SIZE)
+        if not padding and decoded[size:] == _checksum(scheme, decoded[:size]):
+            return decoded[:size]
+    raise ValueError("this link is cut short or mistyped; copy the whole of it again")
 
 
 def _checksum(scheme: str, body: bytes) -> bytes:
