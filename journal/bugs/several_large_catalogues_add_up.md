@@ -19,12 +19,13 @@ why. The six catalogues now take about 200 MiB, and the mirror 333, 403 and 437.
 
 Each followed catalogue still costs about 40 bytes for each collection that is new in its last edition, and as much again
 during a search that matches them all. Counting a catalogue's seeders keeps a record for each of its collections.
+Each count first forgets all but the latest 120,000 of those. A mirror that gives way stops seeding, and deletes nothing.
 
 **Test.** The three tests in `tests/cli/test_many_catalogues.py` measure a real daemon.
-`tests/daemon/test_indexing.py` has the index on a full disk and during an update, and
+`tests/daemon/test_indexing.py` has the index on a full disk, during an update and left by an earlier daemon, and the counts;
 `test_the_longest_mirror_gives_way_when_they_list_too_many_in_all` has the limit.
 
-**Cost.** Rebuilding the index decodes every catalogue again, and `catalogues` and `search` wait for that. A large index
+**Cost.** Rebuilding the index decodes every catalogue again, and [`search` waits for that](search_waits_for_the_whole_index.md). A large index
 needs room in the home, and a search is refused without it. Beyond 20,000 collections, a transfer's title may appear a
 moment late. An archive that mirrors more than three catalogues of the largest honest size needs a second home.
 

@@ -293,3 +293,22 @@ def test_the_longest_mirror_gives_way_when_they_list_too_many_in_all(
     assert summary(ids[2])["state"] == "seeding"
     reader.call("remove", id=ids[2])
     world.sim.run_until(lambda: summary(ids[3])["state"] == "seeding", 400, step=5)
+
+
+@pytest.mark.parametrize("limit", [{}, {"disk": 10**9}])
+def test_a_mirror_that_gives_way_keeps_its_copies(world, reader, tmp_path, monkeypatch, limit):
+    def mirror(length):
+        archive = SimulatedDaemon(world, tmp_path / f"archive {length}")
+        paths = [str(put(archive.folder / f"{length}-{n}", {"a": b"x"})) for n in range(length)]
+        link = archive.do("publish", paths=paths, title=f"Of {length}")["link"]
+        id = reader.call("mirror", link=link, to=str(reader.folder / f"copies {length}"), **limit)["id"]
+        world.sim.run_until(lambda: reader.call("summary", id=id)["verified_bytes"] == length, 3600, step=5)
+        return id
+
+    monkeypatch.setattr(mirroring, "MAX_MIRRORED_COLLECTIONS", 4)
+    longest = mirror(3)
+    mirror(2)
+    world.sim.run(300)
+    summary = reader.call("summary", id=longest)
+    assert "lists 3 collections" in summary["error"]
+    assert summary["verified_bytes"] == len([*reader.folder.glob("copies 3/**/3-?/a")]) == 3

@@ -2,6 +2,7 @@ import gc
 import os
 import sqlite3
 import sys
+from unittest.mock import Mock
 
 import pytest
 
@@ -16,6 +17,7 @@ from lanternfish.library.database import Database
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.manifest import ShareUri
 from lanternfish.runtime import Home, Refused
+from lanternfish.runtime.control_socket import REQUEST_TIMEOUT_S
 
 URI = ShareUri(bytes(32), 100)
 
@@ -81,7 +83,7 @@ def test_no_catalogue_stays_in_memory_and_a_large_index_leaves_no_file(tmp_path,
     daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
     found = daemon.call("search", words="maps 499")["collections"]
     assert [one["link"] for one in found] == [items[-1].link]
-    assert not any(isinstance(one, Catalogue) and len(one.collections) == 500 for one in gc.get_objects())
+    assert not any(isinstance(one, Catalogue) and one.collections == items for one in gc.get_objects())
     assert sys.platform == "win32" or not (tmp_path / "home" / catalogues.SEARCH_INDEX_FILE).exists()
     id = daemon.call("get", link=items[-1].link, to=str(tmp_path / "out"))["id"]
     daemon.sim.run(1)
@@ -118,3 +120,62 @@ def test_an_edition_that_arrives_while_the_index_is_built_hides_no_catalogue(tmp
         follow(Database(Home(tmp_path / "home")), bytes([n]) * 32, f"first {n}")
     monkeypatch.setattr(SubscriptionTable, "load_edition", load_edition)
     assert all(one["title"] for one in daemon.call("catalogues"))
+
+
+def test_the_catalogues_are_listed_while_a_slow_index_is_built(tmp_path):
+    follow(Database(Home(tmp_path / "home")), bytes([1]) * 32, "maps")
+    daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
+    assert not daemon.call("catalogues")[0]["indexing"]
+    follow(daemon.client.library.database, bytes([2]) * 32, "talks")
+    daemon.machine.job_seconds, began = 100, daemon.sim.now
+    listed = daemon.run(daemon.api._catalogues.describe_subscriptions())
+    assert daemon.sim.now - began < REQUEST_TIMEOUT_S
+    assert [(one["title"], one["updating"], one["indexing"]) for one in listed] == [
+        ("maps", True, True),
+        (None, True, True),
+    ]
+    daemon.machine.job_seconds = 0.001
+    assert daemon.call("search")["matches"] == 2
+    assert [(one["title"], one["updating"]) for one in daemon.call("catalogues")] == [
+        ("maps", False),
+        ("talks", False),
+    ]
+
+
+def test_an_index_that_an_earlier_daemon_left_goes_although_nothing_is_followed(tmp_path):
+    Home(tmp_path / "home").ensure_folder("run")
+    (left := tmp_path / "home" / catalogues.SEARCH_INDEX_FILE).write_text("a catalogue that was followed")
+    SimulatedDaemon(World(1, relays=3), tmp_path).sim.run(1)
+    assert not left.exists()
+
+
+def test_an_index_that_has_filled_the_disk_is_given_up_at_once(tmp_path, monkeypatch):
+    (full := sqlite3.connect(":memory:")).execute("PRAGMA max_page_count = 20")
+    monkeypatch.setattr(catalogues, "_new_database", lambda home: full)
+    follow(Database(Home(tmp_path / "home")), bytes(32), "maps", collections=500)
+    SimulatedDaemon(World(1, relays=3), tmp_path).sim.run(1)
+    with pytest.raises(sqlite3.ProgrammingError, match="closed"):
+        full.execute("SELECT 1")
+
+
+def test_counts_of_seeders_do_not_add_up_without_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr(catalogues, "MAX_REMEMBERED_COUNTS", 3)
+    for n in range(4):
+        follow(Database(Home(tmp_path / "home")), bytes([n]) * 32, "maps", collections=3)
+    daemon = SimulatedDaemon(World(1, relays=12), tmp_path)
+    daemon.sim.run(60)
+    for one in daemon.call("catalogues"):
+        daemon.call("count_seeders", catalogue=one["link"])
+        daemon.sim.run_until(lambda: not daemon.call("catalogues")[0]["counting"], 600, step=1)
+    assert len(daemon.api._catalogues.seeders) == len(daemon.api._catalogues._counted_at) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any new edition has the whole index rebuilt")
+def test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again(tmp_path, monkeypatch):
+    follow(Database(Home(tmp_path / "home")), bytes([1]) * 32, "maps")
+    daemon = SimulatedDaemon(World(1, relays=3), tmp_path)
+    daemon.call("search")
+    monkeypatch.setattr(search, "_texts", texts := Mock(wraps=search._texts))
+    follow(daemon.client.library.database, bytes([2]) * 32, "talks")
+    daemon.call("search")
+    assert {call.args[0].name for call in texts.call_args_list} == {"talks 0"}

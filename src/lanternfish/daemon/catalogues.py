@@ -30,7 +30,7 @@ from lanternfish.client.tasks.one_shots import count_seeders
 from lanternfish.client.tasks.subscriber import CATALOGUE_JOB_QUEUE, update_catalogues
 from lanternfish.daemon.views import media_kind_of_file
 from lanternfish.directory import Side
-from lanternfish.host import no_op_callback
+from lanternfish.host import ConditionVariable, no_op_callback
 from lanternfish.library.choices import SubscriptionRecord
 from lanternfish.library.requests import (
     NonNegativeCount,
@@ -55,6 +55,10 @@ MAX_NAMES_SHOWN = 5  # The most matching file names returned for each collection
 RECOUNT_SEEDERS_AFTER_S = 3600
 # A count of zero seeders is repeated sooner, because a new seeder may not have been announced yet.
 RECOUNT_NO_SEEDERS_AFTER_S = 120
+# Before each count of seeders, all but this many of the latest earlier counts are forgotten.
+MAX_REMEMBERED_COUNTS = 120_000
+# The list of catalogues waits this long for the index. It is then given as it last stood.
+INDEXING_PATIENCE_S = 10.0
 SEARCH_INDEX_JOB_QUEUE = "index"
 SEARCH_INDEX_FILE = "run/search-index.db"
 
@@ -97,6 +101,7 @@ class CatalogueService:
         self._updates: dict[str, OneShotTask] = {}  # The most recent update task of each catalogue, by link.
         self._counts: dict[Side, OneShotTask] = {}
         self._counted_at: dict[tuple[Side, str], float] = {}
+        self._headings: dict[str, dict[str, Any]] = {}  # The last result of `_refresh`.
         # The following attributes are used only by jobs on the search index's queue.
         self._indexed: dict[str, SubscriptionRecord] = {}
         self._outlines: dict[str, _Outline] = {}  # By link, in the order of the index's catalogues.
@@ -108,15 +113,34 @@ class CatalogueService:
         # Take the list of unfinished updates before reading the database. An update that has already finished
         # has then stored its edition in time for that read.
         updates = {link: one_shot.error for link, one_shot in self._unfinished_updates().items()}
-        known = await self._host.await_blocking_job(SEARCH_INDEX_JOB_QUEUE, self._refresh)
+        is_indexing = not await self._refresh_unless_slow()
+        followed = self._client.library.database.choices.catalogues
+        known = {link: None for link in followed if followed[link].newest} if is_indexing else self._headings
         transfers = self._client.transfers.values()
         own = {task.link for task in transfers if isinstance(task.transfer.request, PublishCatalogueRequest)}
         return [
-            (known.get(link) or _heading(link))
+            (self._headings.get(link) or _heading(link))
             | {"yours": link in own, "counting": self._is_counting(Side.DOWNLOAD)}
-            | {"updating": link in updates and not updates[link], "error": updates.get(link)}
+            | {"updating": is_indexing or (link in updates and not updates[link])}
+            | {"indexing": is_indexing, "error": updates.get(link)}
             for link in {**known, **updates}
         ]
+
+    async def _refresh_unless_slow(self) -> bool:
+        """Brings the headings up to date, or returns False if indexing takes too long to wait for."""
+
+        def end(outcome: object, now: float) -> None:
+            outcomes.append(outcome)
+            ended.notify()
+
+        outcomes: list[object] = []
+        ended = ConditionVariable(self._host)
+        self._host.run(SEARCH_INDEX_JOB_QUEUE, self._refresh, end, end)
+        if await ended.wait_until(lambda: outcomes, INDEXING_PATIENCE_S) and isinstance(
+            outcomes[0], Exception
+        ):
+            raise outcomes[0]
+        return bool(outcomes)
 
     def title_of(self, link: str) -> str | None:
         """Returns a listed collection's title. Among very many, it may be known only a moment later."""
@@ -187,6 +211,8 @@ class CatalogueService:
         if (links := [link for link in links if self._is_stale(side, link)]) and not self._is_counting(side):
             if side in self._counts:
                 self._client.release_one_shot(self._counts[side], self._host.now)
+            for counts in self._counted_at, self.seeders:
+                _forget_oldest(counts)
             self._counted_at |= {(side, link): self._host.now for link in links}
             self._counts[side] = self._client.start_one_shot(
                 partial(count_seeders, links, self.seeders, None if catalogue else self.complete_seeders),
@@ -230,8 +256,8 @@ class CatalogueService:
 
     # The methods below run on the search index's job queue.
 
-    def _refresh(self) -> dict[str, dict[str, Any]]:
-        """Returns the subscriptions' headings, rebuilding the search index if their editions have changed.
+    def _refresh(self) -> None:
+        """Updates the subscriptions' headings, rebuilding the search index if their editions have changed.
 
         The database is read on every call, because other commands may have written to it.
         """
@@ -242,7 +268,10 @@ class CatalogueService:
                 self._rebuild()
         else:
             self._indexed = followed
-        return {
+        if not self._outlines:
+            with contextlib.suppress(OSError):  # On Windows, an earlier daemon leaves its index behind.
+                self._client.library.home.delete_file(SEARCH_INDEX_FILE)
+        self._headings = {
             link: _heading(link, record, self._outlines.get(link))
             for link, record in self._indexed.items()
             if record.newest
@@ -270,11 +299,13 @@ class CatalogueService:
         database = self._client.library.database
         links = iter([*database.read_snapshot().catalogues])
         self._close_index()
+        storage = _new_database(self._client.library.home)
         try:
             with contextlib.closing(editions()) as each:
-                index = SearchIndex(each, _new_database(self._client.library.home))
+                index = SearchIndex(each, storage)
             titles = dict(reversed([*islice(index.links_and_titles(), MAX_PRELOADED_TITLES)]))
         except sqlite3.Error as error:
+            storage.close()  # The home needs back the space that the unfinished index took.
             deque(editions(), maxlen=0)  # The remaining catalogues must still be listed.
             self._outlines, self._indexed = outlines, followed
             raise _index_failure(error) from None
@@ -363,6 +394,11 @@ def _index_failure(error: sqlite3.Error) -> Refused:
         f"The catalogues cannot be searched, because their index cannot be kept in the home ({error})."
         " Free some space there, or unsubscribe from a catalogue."
     )
+
+
+def _forget_oldest(counts: dict[Any, Any]) -> None:
+    for key in [*islice(counts, max(0, len(counts) - MAX_REMEMBERED_COUNTS))]:
+        del counts[key]
 
 
 def _documents(followed: dict[str, SubscriptionRecord]) -> dict[str, str]:

@@ -16,7 +16,7 @@ let hasLookedForEditions = false; // Catalogues are checked for new editions onc
 export function LibraryPage({ here, node }) {
   const { result: catalogues } = useQuery("catalogues");
   useEffect(() => {
-    if (!catalogues || hasLookedForEditions) return;
+    if (!catalogues || hasLookedForEditions || catalogues.some(({ indexing }) => indexing)) return;
     hasLookedForEditions = true;
     for (const { link, yours, updating } of catalogues) if (!yours && !updating) call("subscribe", { link }).catch(() => {});
   }, [catalogues]);

@@ -1,0 +1,22 @@
+# While the index was rebuilt, the daemon seemed not to answer
+
+**How it showed.** On a busy machine, two of the tests in `tests/cli/test_many_catalogues.py` failed with "The daemon does
+not answer". The page's library stays blank until the same call returns.
+
+**Cause.** `catalogues` and `search` waited for the whole index, which takes 2.7 to 4.6 processor-seconds for each
+catalogue that is as costly as the limits allow. Other calls were answered within half a second meanwhile. A mirror also
+parsed an edition's 110,000 links on the event loop, which took 1.6 processor-seconds, and up to 11 s on that machine.
+
+**Fix.** `catalogues` waits ten seconds at most. It then gives the earlier figures, with `indexing` and `updating` true.
+Links are parsed without `base64`, in a fifth of the time. The old and new parsers agreed on 150,000 altered links.
+
+**Still open.** A search waits for the index, because a partial answer would be a wrong one, and any new edition has all the
+catalogues indexed again. Replacing one catalogue's rows has not been attempted: the full-text table keeps no text, so it
+cannot delete them.
+
+**Test.** In `tests/daemon/test_indexing.py`, `test_the_catalogues_are_listed_while_a_slow_index_is_built`.
+`test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again` is an expected failure.
+
+**Cost.** The API has one more field.
+
+**Failed attempts.** None.
