@@ -16,6 +16,8 @@ collections took 338 MiB, then 631 at its second edition and 814 at its third.
 time holds whole editions, and a mirror keeps only each entry's name, link and size. The daemon has the allocator return
 large buffers at once. One home's mirrors may list 120,000 collections in all, and beyond that the longest fails and says
 why. The six catalogues now take about 200 MiB, and the mirror 333, 403 and 437.
+Subscribing to sixteen of 110,000 collections at once took 290 MiB. On that overloaded machine, four of them had not been
+stored within the two minutes that an update waits, and said to try again later.
 
 Each followed catalogue still costs about 40 bytes for each collection that is new in its last edition, and as much again
 during a search that matches them all. Counting a catalogue's seeders keeps a record for each of its collections.
