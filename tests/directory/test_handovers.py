@@ -1,7 +1,9 @@
 """A change of authorities is never forgotten or undone, and never founds a second network."""
 
 from contextlib import suppress
-from itertools import pairwise
+from itertools import pairwise, product
+from operator import ne
+from string import ascii_lowercase
 
 import pytest
 
@@ -75,6 +77,22 @@ def test_an_authority_that_withholds_its_signature_cannot_hold_up_a_handover_tha
     federation.c.restart()
     federation.b.node.authority.voting._sign = lambda *_: None
     federation.sim.run_until(lambda: directory_client(federation.a).network == successors, 30 * MINUTE, 1)
+
+
+def test_relays_hear_of_a_handover_at_once_although_it_changes_every_seat():
+    federation = production_federation(relays=4)
+    sim, first = federation.sim, federation.network
+    federation.machines |= dict.fromkeys(ascii_lowercase[4:], federation.d)
+    names, successors = next(
+        (names, successors)
+        for names in map("".join, product(["ab", "ac", "bc"], ascii_lowercase[3:]))
+        if all(map(ne, first.authorities, (successors := federation.network_of(names, False)).authorities))
+    )
+    for name in names:
+        federation.start(name, successors)
+    sim.run_until(lambda: directory_client(federation.machines[names[0]]).network == successors, HOUR, 1)
+    sim.run(2 * MINUTE)
+    assert all(directory_client(relay).network == successors for relay in federation.relays)
 
 
 def keep_handovers_secret(hostile):

@@ -509,10 +509,14 @@ class RelayPublisher:
         not know yet.
         """
         seat, signature, members = reader.uint(1), reader.take(SIGNATURE_SIZE), self._authorities()
+        # A known credential counts under any seat, because a handover that we have not fetched moves seats.
+        for member in members:
+            if signature == self._contact(member).credential:
+                return member, self._contact(member)
         if seat >= len(members):
             return None, None
         member, contact = members[seat], self._contact(members[seat])
-        if signature != contact.credential and not self._verifier.is_genuine(
+        if not self._verifier.is_genuine(
             member.key, authority_credential_to_sign(self._relay.key), signature, link.address, now
         ):
             return None, None
