@@ -2,6 +2,7 @@
 
 import functools
 import sys
+from pathlib import Path
 from random import Random
 
 from tests.promises import planted
@@ -176,24 +177,35 @@ class Ordeals(Town):
             self.within(FINISH_WITHIN_S + 5, *jobs)
 
     def besiege(self):
-        """Echoes cells on a quiet circuit, first alone, and then beside downloads, liars and a flood."""
+        """Echoes on a quiet circuit: alone, and then beside downloads, liars and a flood at its guard."""
         stage = self.stage
         ping = self.newcomer.start("ping", self.links["maps"], "--interval", "0.1", service=True)
         with stage.task(self.newcomer, "ping"):
             stage.until(lambda: len(ping.said("pong")) > 10)
         quiet = stage.now(), stage.now() + QUIET_S
+        before = self.newcomer.host.stats()["sent_to"]
         stage.sleep(QUIET_S)
+        after, waits_before = self.newcomer.host.stats()["sent_to"], self.processor_waits()
+        guard = max(self.cast("relay"), key=lambda relay: after[relay.host.index] - before[relay.host.index])
         for node in self.cast("reader")[:3]:
             stage.thread(self.fetch, node, "recording", "get")
         with (
             self.attacked(self.cast("relay"), "lies"),
-            self.attacked([self.busiest_relay("download")] * FULL_FLOOD, "flood"),
+            self.attacked([guard] * FULL_FLOOD, "flood"),
         ):
             stage.sleep(SIEGE_S)
-        stage.note(
-            "siege", node=self.newcomer.name, run=ping.number, quiet=quiet, loud=(quiet[1], stage.now())
+        waited_ns, turns = (
+            end - start for start, end in zip(waits_before, self.processor_waits(), strict=True)
         )
+        times = {"quiet": quiet, "loud": (quiet[1], stage.now()), "wait_ms": waited_ns / max(1, turns) / 1e6}
+        stage.note("siege", node=self.newcomer.name, run=ping.number, **times)
         ping.interrupt()
+
+    def processor_waits(self):
+        """The nanoseconds for which the relays have waited for a processor, and how often they got one."""
+        paths = [Path(f"/proc/{relay.service.process.pid}/schedstat") for relay in self.cast("relay")]
+        rows = [path.read_text().split() for path in paths if path.exists()]
+        return [sum(int(row[column]) for row in rows) for column in (1, 2)]
 
 
 def not_blaming_the_clock(node):

@@ -4,6 +4,7 @@ python -m tests.promises.machines.report RECORD
 """
 
 import json
+import math
 import pickle
 import sys
 from collections import Counter
@@ -49,6 +50,10 @@ def report(path):
     print(f"{faults.total()} faults {dict(faults)}; {len(r.all('look', why='saved'))} downloads saved.")
     print(f"Without faults, the slowest task took {max([0, *late]):.0f} s.")
     print(f"The largest relay used {peaks[0]} MiB, and the largest other node {peaks[1]} MiB.")
+    for e in r.all("siege"):
+        print(
+            f"In the siege, a relay waited {e.get('wait_ms', math.nan):.1f} ms for a processor at each turn."
+        )
     if any(e["share"] > 0.02 for e in r.all("lateness")):
         print("The emulator was often late, so this machine was too busy: distrust the times.")
     for e in r.all("storm_error"):
