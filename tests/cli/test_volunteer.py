@@ -88,6 +88,28 @@ def test_a_relay_whose_log_is_on_a_full_disk_goes_on(reader, form):
             relay.kill()
 
 
+# The command, on a disk that has no room for the folder `run` for three seconds after it is first needed.
+ON_A_FULL_DISK = """
+import errno, functools, os, time
+from lanternfish import cli
+mkdir, first_try = os.mkdir, functools.cache(time.monotonic)
+
+def mkdir_if_there_is_room(path, *arguments, **options):
+    if os.path.basename(path) == "run" and first_try() + 3 > time.monotonic():
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), path)
+    mkdir(path, *arguments, **options)
+
+os.mkdir = mkdir_if_there_is_room
+cli.main()
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="it refuses the home, and exits")
+def test_a_relay_whose_disk_is_full_at_its_first_start_waits_for_room(reader):
+    reader.command = [sys.executable, "-c", ON_A_FULL_DISK]
+    start_relay(reader).wait_for("ready")
+
+
 def test_a_relay_whose_log_nobody_reads_goes_on_and_can_be_stopped(reader):
     [listen] = free_addresses(1)
     ip, port = listen.split(":")
