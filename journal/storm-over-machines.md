@@ -7,9 +7,9 @@ write the code, to check [the list of promises](../docs/promise-list.md) without
 
 ## The runs
 
-Every run up to the last commit in the table is here, and no seed was run twice. The **first** form of the storm had
-only crashes, pauses, cuts, power cuts, old and empty homes and full disks, on 16 relays. The **full** form is the one
-in the repository. "Minutes" is how long the faults lasted, and "saved" counts downloads. Each run had four cores of a
+Every run up to the last commit in the table is here, and a seed was run again only after its bug was fixed. The **first** form of the storm had
+only crashes, pauses, cuts, power cuts, old and empty homes and full disks, on 16 relays. The **full** form added hostile
+nodes, wrong clocks and rival commands, and the **harsher** one is in the repository now. "Minutes" is how long the faults lasted, and "saved" counts downloads. Each run had four cores of a
 machine with 32, and "load" is that machine's load average over the run's last five minutes. The machine was busy with
 other work, so no time here is a measurement.
 
@@ -41,6 +41,18 @@ other work, so no time here is a measurement.
 | e5df7186 | 38019 | first | 5 | 35 | 160 | 76 | held |
 | 1d790938 | 38016 | first | 5 | 48 | | | `work_finishes` held. It broke `old_home_catches_up` and `requests_survive`, over [a revived download](bugs/old_home_revives_a_replaced_download.md) |
 | 1d790938 | 39005 | full | 5 | | | | broke `bad_seeders_stop_nobody` ([the bug](bugs/seeder_whose_clock_was_ahead_is_found_late.md)), and was stopped before the other checks |
+| be7f61bf | 40001 | full | 5 | 30 | 275 | 87 | held. Checked again without the excuse for old homes, its record breaks `withdrawn_is_not_served` ([the bug](bugs/restored_home_serves_excluded_file_of_a_share.md)) |
+| be7f61bf | 40002 | full | 5 | 30 | 275 | 107 | held |
+| be7f61bf | 40003 | full | 5 | 38 | 259 | 93 | broke `no_relay_between_both_ends`. This was a mistake in the check, described below |
+| be7f61bf | 40004 | harsher | 5 | 40 | 264 | 127 | broke `no_relay_between_both_ends`, by the same mistake |
+| be7f61bf | 40005 | harsher | 5 | 57 | 270 | 127 | broke `strangers_delay_nobody`, by adding 75 ms. See [the siege](#the-delay-in-the-siege) |
+| be7f61bf | 40006 | harsher | 5 | 55 | 295 | 136 | broke `waits_are_explained` ([a new bug](bugs/a_trickle_silences_a_download.md)) |
+| be7f61bf | 40007 | harsher | 5 | 31 | 306 | 146 | broke `full_disk_is_waited_out` ([a new bug](bugs/a_full_disk_refuses_a_first_start.md)), and `strangers_delay_nobody` by adding 98 ms |
+| be7f61bf | 41001 | first | 5 | 30 | 184 | 112 | held |
+| be7f61bf | 41002 | first | 5 | 40 | 175 | 75 | held |
+| 10e3a503 | 39005 | harsher | 5 | 51 | 285 | 151 | `bad_seeders_stop_nobody` held. It broke `strangers_delay_nobody`, by adding 52 ms |
+| 10e3a503 | 39004 | harsher | 5 | 50 | 213 | 105 | `old_home_catches_up` held. It broke `waits_are_explained` as 40006 did, and `strangers_delay_nobody` by adding 91 ms |
+| 88b53023 | 38016 | first | 5 | 68 | 169 | 73 | held |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -54,9 +66,13 @@ The later runs found two bugs in the fixes:
 - **Seed 38017.** `get` beside a daemon had learnt to wait for a full home disk, but still exited if the destination's
   disk was full when the daemon checked it. e5df7186 [fixed that](bugs/full_destination_refuses_a_download.md).
 
-**Seed 39004 is undecided.** An old home brought back a download whose edition the user had since replaced. Its
-`verified_bytes` fell from 12 MB to the 27,000 that were left of that edition, and the daemon said that another edition
-had taken its place. Nothing was lost or undone, so the check may be too literal here. It has not been changed.
+Seed 39004 showed [an old home reviving a replaced download](bugs/old_home_revives_a_replaced_download.md). The check was
+left as it was, and the daemon was fixed.
+
+## The delay in the siege
+
+The runs at be7f61bf shared eight cores, two at a time. In both that broke `strangers_delay_nobody`, the other storm had
+taken those cores to over 90%. In 40007 the added delay was 25 ms until that moment. Later runs had four cores each.
 
 ## Can the checks fail?
 
@@ -65,7 +81,16 @@ record, but not that the storm reaches the bug. The runs against e2e0ed49 show t
 `two_commands_never_mix`, `moved_secret_never_arrives`, `a_partial_copy_hides_no_seeder`, `own_guard_meets_no_seeder`,
 `no_machine_sees_both_kinds`, `floods_cost_only_their_bytes` and `strangers_delay_nobody`. The last of those missed its
 bound by only 2 ms, on a busy machine. `bad_seeders_stop_nobody`, `wrong_clocks_work_or_are_reported` and
-`liars_throttle_no_relay` held at e2e0ed49 too, so they are weaker than the simulator's tests of the same bugs.
+`liars_throttle_no_relay` held at e2e0ed49 in the full form, so the harsher form has the simulator's scenes for those bugs.
+Two runs with `--only`, and so without the faults, show that they now fail when they should:
+
+| build | seed | load | scenes | result |
+|---|---|---|---|---|
+| e2e0ed49 | 42001 | 28 | two slow seeders; two liars who take turns; twelve new collections under each of two wrong clocks; `trade`; `besiege`, with three more liars in chorus | Neither download beside bad seeders had finished after 355 s. Three downloads under a wrong clock waited until it was corrected. The liars cut the rate of 9 of 18 relays. It also broke `work_finishes`, `waits_are_explained`, `floods_cost_only_their_bytes` and `no_machine_sees_both_kinds` |
+| be7f61bf, with `enters_on_the_wrong_side` planted in the traders | 42002 | 31 | `trade`, in which two daemons download from each other at one rate | `no_machine_has_both_roles` broke on 4 of 7 relays. `no_relay_between_both_ends` could judge nothing, and `no_machine_sees_both_kinds` held |
+
+Every check was tried, and caught its forgery, in the harsher runs. At be7f61bf, 31 of the 32 mutations that the list of
+promises named were caught. The one for P34 was not caught by that promise's test, and the list now names one that is.
 
 ## Mistakes in the checks
 
@@ -73,9 +98,15 @@ bound by only 2 ms, on a busy machine. `bad_seeders_stop_nobody`, `wrong_clocks_
   which role a relay has. But a download with 36 circuits to lying seeders sent one guard 340 packets in two seconds and
   received 108, while its status showed that it had served nothing. Such a user's flow now counts only if it is steady, both
   ends are up, and most of that user's packets go the same way. The rule for everybody else is unchanged.
+  That was not enough: in 40003 and 40004, stalled downloads that had served nothing sent a guard 280 requests a second. A
+  flow is now also discounted if the user's statuses name that relay only in the other role. `no_machine_has_both_roles`
+  judges those names at any rate of traffic. Both records pass the corrected check.
+- **`requests_survive` confused two downloads at one path.** After an old home, it now ignores a download of a link that none
+  of the requests in question named.
 - **A line that is cut carries nothing,** although the relay counts what it sends. Floods on such a line are not weighed.
 - **A list's date may go back** after most directories' clocks were ahead and are corrected, now that a counter orders the
-  lists. `lists_never_go_back` allows that only if the counter rose and at least two directories have had a wrong clock.
+  lists. `lists_never_go_back` allows that only if the counter rose and two directories have had a wrong clock at once.
+  It missed a counter that fell across a restart, and skipped homes with several processes. It now covers both.
 
 ## Tests that had become looser
 
