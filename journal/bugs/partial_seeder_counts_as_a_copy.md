@@ -16,5 +16,33 @@ counted one after another, for at most 10 s each. The protocol is unchanged.
 **Gaps in that fix.** A daemon that had downloaded a collection and then restarted counted itself twice, because the descriptor
 from before the restart had another key. It therefore said that the only copy was not at risk. A lone partial seeder also
 counted itself as complete. A home now leaves its own descriptors out, and counts its whole copies directly
-(`test_a_seeder_that_restarts_does_not_count_itself_twice`, `test_a_partial_copy_does_not_count_itself`). Another home's
-descriptor still counts until it expires.
+(`test_a_seeder_that_restarts_does_not_count_itself_twice`, `test_a_partial_copy_does_not_count_itself`).
+
+## Another home's restarts counted as more copies
+
+**How it showed.** The only whole copy's machine rebooted three times. A reader who seeded one of its files was then told that
+the collection had four seeders, and was not at risk.
+
+**Cause.** Descriptors were counted by key. A seeder has new keys at each start, and after a reboot its old descriptors stay
+until they expire.
+
+**Fix.** A complete descriptor has an owner tag in the four bytes that were reserved, and seeders are counted by tag. The tag is
+the start of the key that e2e0ed49 used for that home and collection, so an upgrade from that release also counts once.
+
+**Test.** `test_another_homes_restarts_do_not_count_as_more_copies`, and the test of tags in
+`tests/rendezvous/test_descriptors.py`.
+
+**Cost.** The descriptor has no spare bytes left. Whoever has the link can recognise a complete seeder after a restart, as they
+could by its key in e2e0ed49. Clones of one home count as one copy. Earlier releases ignore the tag, and still count by key. A
+seeder counts twice until its old descriptor expires if it loses its home, changes between hidden and public, or is upgraded from
+be7f61bf. A seeder that has stopped also counts until then.
+
+**Failed attempts.** None. Probing each seeder was rejected unbuilt. A connection would have both its ends on the seeding side,
+and an introduction point vouches for a crashed seeder until its circuit times out.
+
+## Open: a catalogue's counts
+
+The count beside each collection of a catalogue still comes from the ring relays alone, which cannot read tags, so it includes
+the descriptors that restarts have left (`test_restarts_do_not_raise_the_count_in_a_catalogue`). It does not decide "at risk", or
+whether a mirror may delete a copy. Reading the descriptors would take a lookup for each of up to 10,000 collections. Keeping a
+seeder's ring slots across reboots was the first design, and let [clones hide each other](twin_home_hides_the_seeder.md).

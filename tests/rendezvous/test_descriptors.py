@@ -40,6 +40,15 @@ def test_versions_rise_from_a_number_that_links_no_two_collections():
     assert elsewhere.key != first.key and elsewhere.connection_key != first.connection_key
 
 
+def test_an_owner_tag_links_only_one_homes_complete_descriptors_of_one_collection():
+    def tag(nonce, secret=SECRET, uri=URI, complete=True):
+        return SeederKeys(secret, uri, nonce).sign(False, complete, INTRO_CIRCUITS).owner_tag
+
+    assert tag(b"1") == tag(b"2") == tag(b"", complete=False)  # Earlier releases have no nonce and no tag.
+    others = tag(b"1", secret=b"another"), tag(b"1", uri=OTHER), tag(b"1", complete=False)
+    assert tag(b"1") not in others
+
+
 def test_an_announcement_decrypts_only_with_its_own_link_and_day():
     sealed = Topic.for_day(URI, 5).encrypt_descriptor(b"record", Random(1))
     assert Topic.for_day(URI, 5).decrypt_descriptor(sealed) == b"record"

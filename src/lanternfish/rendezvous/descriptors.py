@@ -17,8 +17,8 @@ from lanternfish.wire import Malformed, Reader, parity
 INTRO_CIRCUITS_PER_DESCRIPTOR = 3
 INTRO_CIRCUIT_ID_SIZE = 12
 DESCRIPTOR_VERSION_SIZE = 6
-# Space in the descriptor for future fields, which is signed but currently ignored. It must be reserved in
-# advance, because ring relays store descriptors of only one size.
+# These bytes were reserved in advance, because ring relays store descriptors of only one size. They now hold
+# the owner tag, which earlier releases send as zeros and ignore.
 DESCRIPTOR_RESERVED_BYTES = 4
 _INTRO_CIRCUITS_SIZE = INTRO_CIRCUITS_PER_DESCRIPTOR * (RELAY_ID_SIZE + INTRO_CIRCUIT_ID_SIZE)
 DESCRIPTOR_SIZE = (
@@ -34,6 +34,7 @@ DESCRIPTOR_SIZE = (
 _PUBLIC, _COMPLETE, _PARITY, _BUNDLES = 1, 2, 4, 8
 _SIGNATURE_CONTEXT = b"lanternfish peer"
 _NO_RELAY = bytes(RELAY_ID_SIZE)
+_NO_OWNER_TAG = bytes(DESCRIPTOR_RESERVED_BYTES)
 
 
 class Descriptor(Protocol):
@@ -88,6 +89,12 @@ class SeederDescriptor:
         """Returns the signed descriptor, which is always `DESCRIPTOR_SIZE` bytes long."""
         return self._encoded
 
+    @property
+    def owner_tag(self) -> bytes:
+        """What a complete seeder's descriptors have in common across restarts, so that it is counted once."""
+        tag = self._encoded[:-SIGNATURE_SIZE][-DESCRIPTOR_RESERVED_BYTES:]
+        return self.key[:DESCRIPTOR_RESERVED_BYTES] if tag == _NO_OWNER_TAG else tag
+
     @classmethod
     def decode(cls, encoded: bytes) -> "SeederDescriptor":
         """Parses a descriptor, ignoring trailing bytes. Raises `Malformed` if the signature is invalid."""
@@ -132,7 +139,7 @@ class SeederKeys:
 
     A seeder draws a new `nonce` each time. Nothing that was signed with earlier keys, or sent to them, then
     concerns the new ones, whatever has happened to the seeder's clock or disk. Only somebody who knows
-    `secret` can link the keys to the same seeder's other keys.
+    `secret` can link the keys to the same seeder's keys for other collections.
     """
 
     def __init__(self, secret: bytes, uri: ShareUri, nonce: bytes = b"") -> None:
@@ -140,6 +147,8 @@ class SeederKeys:
         self._signer = SigningKey(derive_key(self.secret, b"signing"))
         self.key = self._signer.public
         self.connection_key = _connection_key(secret, self.key)
+        # The tag begins the lasting key that earlier releases use, so it also matches their descriptors.
+        self._owner_tag = (SeederKeys(secret, uri) if nonce else self).key[:DESCRIPTOR_RESERVED_BYTES]
         # Versions count from a secret number, so that equal counts do not link one seeder's collections.
         self._version = int.from_bytes(derive_key(self.secret, b"version", DESCRIPTOR_VERSION_SIZE - 1))
 
@@ -158,6 +167,6 @@ class SeederKeys:
             body
             + places.ljust(_INTRO_CIRCUITS_SIZE, b"\0")
             + SUPPORTED_PROTOCOL_VERSIONS.encode()
-            + bytes(DESCRIPTOR_RESERVED_BYTES)
+            + (self._owner_tag if complete else _NO_OWNER_TAG)
         )
         return SeederDescriptor.decode(body + self._signer.sign(_SIGNATURE_CONTEXT + body))

@@ -118,21 +118,23 @@ async def _count_complete(user: UserNode, side: Side, uri: ShareUri, seeders: in
     """Returns how many seeders say that they have every piece, or None if no ring relay answers.
 
     Only their descriptors say so, and the ring relays cannot read those. This home's descriptors are left
-    out, since one may be from before a restart, and its copies are counted directly.
+    out, since one may be from before a restart, and its copies are counted directly. Another home
+    counts once, however many descriptors its restarts have left.
     """
     if seeders <= min(1, user.count_whole_copies(uri)):
         return user.count_whole_copies(uri)
-    host, news, is_complete = user.host, ConditionVariable(user.host), dict[bytes, bool]()
+    host, news, latest = user.host, ConditionVariable(user.host), dict[bytes, SeederDescriptor]()
 
     def found(descriptor: SeederDescriptor, now: float) -> None:
-        is_complete[descriptor.key] = user.is_whole_copy_of_another_home(uri, descriptor)
+        latest[descriptor.key] = descriptor
         news.notify()
 
     lookup = SeederLookup(host, user.circuit_manager(side), user.directory_client, uri, host.now, found)
     lookup.counts_as_download = False
     with close_on_exit(host, lookup):
-        await news.wait_until(lambda: len(is_complete) >= seeders, DESCRIPTOR_COUNT_PATIENCE_S)
-    return user.count_whole_copies(uri) + sum(is_complete.values()) if lookup.answered else None
+        await news.wait_until(lambda: len(latest) >= seeders, DESCRIPTOR_COUNT_PATIENCE_S)
+    owners = {one.owner_tag for one in latest.values() if user.is_whole_copy_of_another_home(uri, one)}
+    return user.count_whole_copies(uri) + len(owners) if lookup.answered else None
 
 
 class OnDemandPieceFetcher:
