@@ -83,6 +83,19 @@ or between a crash and its recovery, may come back or be kept in `replaced`. Aft
 same files and permissions, but without its extended attributes. A journal that lists links has one more field, so be7f61bf
 stops with an error in that folder until this release has recovered it.
 
+## An added file that was saved just after the exchange was put back as it had been
+
+**How it showed.** An editor saved the reader's notes, by renaming a new file over them, just after the editions were exchanged.
+The update ended with the earlier notes in the folder, and the new ones in `replaced`.
+
+**Cause.** Whenever a stand-in and its original differed, the original was taken to be the later one.
+
+**Fix.** A stand-in that is no longer the link that was made has been saved since the exchange, and it stays in the folder.
+
+**Test.** `test_an_added_file_that_is_saved_around_the_exchange_keeps_its_last_version`.
+
+**Cost.** Two more looks at each added file.
+
 ## Open: disks that cannot exchange two names
 
 `test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_exchange` still fails, and no order of steps can

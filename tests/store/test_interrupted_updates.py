@@ -370,3 +370,35 @@ def test_a_killed_update_leaves_added_files_in_the_folder_although_they_cannot_b
     monkeypatch.setattr(MemoryDisk, "hard_link", refuse)
     for disk in stopped_at_each_step(first_edition_with_notes, update):
         assert NOTES.items() <= disk.contents(FINAL).items()
+
+
+def save_in_an_editor(path, content, year):
+    put(path.parent, {"temporary": content})
+    os.utime(path.with_name("temporary"), (0, (year - 1970) * 365 * 86400))
+    path.with_name("temporary").replace(path)
+
+
+@linux_only
+@pytest.mark.parametrize("name", ["top", "mine/deep/a"])
+@pytest.mark.parametrize(("before", "after"), [(None, 2002), (None, 1990), (2001, 2002), (1990, None)])
+def test_an_added_file_that_is_saved_around_the_exchange_keeps_its_last_version(
+    tmp_path, monkeypatch, name, before, after
+):
+    """`before` and `after` are the dates of the versions that are saved then, if any."""
+    destination, store = filled(ONE, LOCAL_DISK, out=tmp_path)
+    folder, exchange = put(store.verify_and_move_into_place(), ADDED), LocalDisk.exchange
+    destination.close()
+
+    def save_meanwhile(disk, one, other):
+        if one == folder and before:
+            save_in_an_editor(folder / name, b"before", before)
+        is_exchanged = exchange(disk, one, other)
+        if one == folder and after:
+            save_in_an_editor(folder / name, b"after", after)
+        return is_exchanged
+
+    monkeypatch.setattr(LocalDisk, "exchange", save_meanwhile)
+    destination, store = filled(TWO, LOCAL_DISK, out=tmp_path, replace="maps")
+    store.verify_and_move_into_place()
+    destination.close()
+    assert contents(folder) == TWO.files | ADDED | {name: b"after" if after else b"before"}

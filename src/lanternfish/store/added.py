@@ -2,8 +2,9 @@
 
 Before the swap, the waiting edition gets a stand-in for each added file and folder, made of hard links. After
 the swap, each original changes places with its stand-in, because it may have changed meanwhile, and because
-only the original folder has its owner, its attributes and the programs that work in it. The update's merge
-then deletes the spare links. After a crash, the stand-ins simply stay.
+only the original folder has its owner, its attributes and the programs that work in it. A file that was
+saved over a link meanwhile is newer still, and stays. The update's merge then deletes the spare links. After
+a crash, the stand-ins simply stay.
 """
 
 import contextlib
@@ -36,6 +37,7 @@ class StandIns:
         self.linked = list(linked)  # The files' paths inside the collection.
         self._roots: list[Parts] = []  # The added files and folders that are not inside an added folder.
         self._folders: list[Parts] = []  # The added folders and those above the roots, outermost first.
+        self._inodes: dict[Parts, int] = {}  # Those of the links, by path.
 
     @classmethod
     def plan(cls, disk: Disk, final: Path, old: Collection[Path], new: Collection[Path]) -> "StandIns":
@@ -81,6 +83,7 @@ class StandIns:
                 disk.copy_permissions(final.joinpath(*parts), incoming.joinpath(*parts))
             for original, link in zip(self.paths_under(final), self.paths_under(incoming), strict=True):
                 disk.hard_link(original, link)
+                self._inodes[link.relative_to(incoming).parts] = disk.inode_and_ctime(link)[0]
             for parts in self._folders:
                 disk.sync(incoming.joinpath(*parts))
             if files_below(disk, incoming) != expected:
@@ -90,13 +93,23 @@ class StandIns:
 
     def exchange_with_originals(self, final: Path, earlier: Path) -> None:
         """Runs just after the swap, which must be synced. Where this fails, the stand-in stays."""
-        disk = self._disk
+        disk, exchanged = self._disk, set[Parts]()
         for parts in self._roots:
             stand_in, original = final.joinpath(*parts), earlier.joinpath(*parts)
             with contextlib.suppress(OSError):
-                if not disk.is_same_file(stand_in, original):
-                    exchange_with_replaced(disk, stand_in, original)
-        for parts in sorted({root[:-1] for root in self._roots}):
+                if not disk.is_same_file(stand_in, original) and exchange_with_replaced(
+                    disk, stand_in, original
+                ):
+                    exchanged.add(parts)
+        changed = {root[:-1] for root in self._roots}
+        # The links are examined only now that they have left the folder, so nobody can still save over one.
+        for parts, inode in self._inodes.items():
+            if any(parts[: depth + 1] in exchanged for depth in range(len(parts))):
+                with contextlib.suppress(OSError):
+                    if disk.inode_and_ctime(earlier.joinpath(*parts))[0] != inode:
+                        exchange_with_replaced(disk, final.joinpath(*parts), earlier.joinpath(*parts))
+                        changed.add(parts[:-1])
+        for parts in sorted(changed):
             for folder in filter(disk.stat, [final.joinpath(*parts), earlier.joinpath(*parts)]):
                 disk.sync(folder)
 
