@@ -18,8 +18,23 @@ first answer, even for a paused download, and again whenever a download locks it
 `test_an_old_home_does_not_bring_back_a_file_that_an_update_dropped`, and the three tests after it.
 
 **Cost.** One small file stays for each replaced edition, and a swap makes two more syncs. A daemon also drops, at its next
-start, a download that a command in another home has updated. Updates by earlier releases left no such record, so their
-replaced downloads stay listed, as before.
+start, a download that a command in another home has updated.
 
 **Failed attempts.** None. Removing every saved download whose folder holds another edition was rejected unbuilt: the folder may
 be on another disk at the same mount point, and an early backup does not know the folder's name.
+
+## Updates that an earlier release made
+
+**How it showed.** Those updates wrote no `former-ID`, so an old home still revived the download, and could bring back a file
+that the update had dropped.
+
+**Fix.** An update that changes or drops a file keeps the earlier edition's records in `replaced`, and has done so in every
+release. They now serve as `former-ID` does.
+
+**Test.** `test_an_old_home_does_not_bring_back_a_file_that_an_earlier_releases_update_dropped`.
+
+**Cost.** Starting a download that is not saved lists the `replaced` folder.
+
+**Open.** If such an update only added files, or `replaced` has been emptied, the download is still revived
+(`test_an_old_home_does_not_revive_a_download_whose_update_left_no_trace`). No fix can tell that destination from one to which
+only the later edition was ever downloaded, such as another disk at the same mount point, where the request must be kept.

@@ -16,7 +16,12 @@ from lanternfish.manifest.encoding import recover_collection_name
 from lanternfish.manifest.names import invalid_name_reason
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.removal import delete_working_files
-from lanternfish.store.source import STAGING_FOLDER, StoreError, read_or_empty_if_damaged
+from lanternfish.store.source import (
+    REPLACED_FILES_FOLDER,
+    STAGING_FOLDER,
+    StoreError,
+    read_or_empty_if_damaged,
+)
 from lanternfish.wire.stamps import (
     FORMAT_VERSION_FILE_NAME,
     MAX_FORMAT_STAMP_BYTES,
@@ -94,11 +99,18 @@ def record_former_edition(disk: Disk, staging: Path, name: str) -> None:
 
 
 def name_of_former_edition(disk: Disk, staging: Path) -> str | None:
-    """Returns the name that `record_former_edition` recorded for this staging folder, if any."""
-    path = _former_edition_file(staging)
+    """Returns the name that this staging folder's edition had before another replaced it, if one has."""
+    path, replaced = _former_edition_file(staging), staging.with_name(REPLACED_FILES_FOLDER)
     stored = read_or_empty_if_damaged(disk, path, 0, _NAME_TAIL_BYTES) if disk.stat(path) else b""
-    name = stored.decode(errors="replace")
-    return name if name and not invalid_name_reason(name) else None
+    if (name := stored.decode(errors="replace")) and not invalid_name_reason(name):
+        return name
+    # Earlier releases left only the edition's records, beside any of its files that the update dropped.
+    with contextlib.suppress(OSError):
+        for update in disk.list_folder(replaced):
+            kept = replaced / update / STAGING_FOLDER / staging.name
+            if disk.stat(kept) and (manifest := DownloadRecord(disk, kept, None).manifest()):
+                return manifest.name
+    return None
 
 
 def _former_edition_file(staging: Path) -> Path:
