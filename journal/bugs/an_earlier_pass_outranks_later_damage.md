@@ -18,5 +18,19 @@ of its folder, and a repair clears only the damage that it names.
 **Test.** The first six tests in `tests/client/test_risk.py`.
 
 **Cost.** A new field in the log, and the file `fixity.order` in the home, which costs a sync or two for each entry. While a
-log cannot be read, or ends with a damaged line, each start of the daemon repeats the scheduled checks. If the home is restored
-or full while its clock is also behind, two logs can still be misordered.
+log cannot be read, or ends with a damaged line, each start of the daemon repeats the scheduled checks.
+
+## Gaps in that fix
+
+**How it showed.** A pass in one log still hid later damage in another if the home was restored or full while its clock was
+behind, or if an earlier release had logged the damage.
+
+**Cause.** The counter was kept only in the home, and entries without an `order` ranked before all others.
+
+**Fix.** A new entry's `order` also exceeds the last one in each log that the daemon reads. Damage that an earlier release has
+logged stands against every pass that is dated before it.
+
+**Test.** `test_a_home_that_has_lost_its_counter_still_orders_its_logs`,
+`test_damage_that_an_earlier_release_found_outranks_an_earlier_pass`.
+
+**Cost.** Each entry costs a read of the end of every scheduled log.

@@ -5,10 +5,14 @@ repair then put the earlier version back, and the edit was only in `replaced`.
 
 **Cause.** A repair looked for acceptances only in its own home.
 
-**Fix.** While a repair's scratch folder exists, an acceptance is also counted in the destination, under its lock. The repair
-compares that count before it moves anything.
+**Fix.** Wherever there is a `.lanternfish` folder, an acceptance is also counted there, under the destination's lock. A repair
+that may undo edits makes that folder before its check, and compares the count before it moves anything.
 
-**Test.** `test_a_waiting_repair_does_not_undo_an_edit_that_was_kept_meanwhile`, in the case "accept in another home".
+**Test.** `test_a_waiting_repair_does_not_undo_an_edit_that_was_kept_meanwhile`, in the case "accept in another home", and
+`test_a_repair_notices_an_acceptance_that_comes_just_after_its_check`.
 
-**Cost.** A file of a few bytes in `.lanternfish`. An acceptance goes unnoticed if it comes between the repair's check and the
-making of its scratch folder, or from a user who cannot write to `.lanternfish`. The edit is then kept in `replaced`, as before.
+**Cost.** A file of a few bytes in `.lanternfish`. `verify --repair` makes that folder even if it finds nothing to repair. A
+user who cannot write there accepts only for their own home, and another user's repair then keeps the edit in `replaced`.
+
+**Failed attempts.** At first, acceptances were counted only while a repair's scratch folder existed, which is not until its
+check has ended.

@@ -14,7 +14,7 @@ from lanternfish.daemon.checks import _read_logs
 from lanternfish.library.library import Library
 from lanternfish.library.requests import FixityCheckOptions
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LocalDisk
+from lanternfish.store import LocalDisk, StoreError
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
 from tests.client.test_saved_downloads import checked, folder, get  # noqa: F401
 from tests.daemon.test_player import read
@@ -446,3 +446,70 @@ def test_an_old_home_does_not_revive_a_download_that_a_larger_edition_has_adopte
     reader.do("get", **get | {"link": share(owner, put(Path(voices), {"more": b"more"}))["link"]})
     restore_home(reader, tmp_path / "backup")
     assert not reader.call("list")["transfers"]
+
+
+def restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions):
+    seeders = [SimulatedDaemon(world, tmp_path / name) for name in ("first", "second")]
+    first, second = (
+        seeder.do("share", path=str(put(seeder.folder / "voices", files)), public=True)["link"]
+        for seeder, files in zip(seeders, editions, strict=True)
+    )
+    reader.call("get", link=first, to=str(folder.parent))
+    copy_home(reader, tmp_path / "backup")
+    reader.do("get", link=first, to=str(folder.parent))
+    reader.do("get", link=second, to=str(folder.parent), replace="voices")
+    next(folder.parent.glob(".lanternfish/former-*")).unlink()
+    restore_home(reader, tmp_path / "backup")
+    world.sim.run(60)
+
+
+def test_an_old_home_does_not_bring_back_a_file_that_an_earlier_releases_update_dropped(
+    world, reader, folder, tmp_path
+):
+    editions = {"a": b"a", "withdrawn": b"private"}, {"a": b"a"}
+    restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions)
+    assert (contents(folder), reader.call("list")["transfers"]) == ({"a": b"a"}, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that the edition was ever there")
+def test_an_old_home_does_not_revive_a_download_whose_update_left_no_trace(world, reader, folder, tmp_path):
+    editions = {"a": b"a"}, {"a": b"a", "b": b"b"}
+    restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions)
+    assert not reader.call("list")["transfers"]
+
+
+@pytest.mark.parametrize("was_replaced_by", ["this home", "another home"])
+def test_a_return_to_an_earlier_edition_may_be_repeated_and_paused(
+    world, reader, folder, tmp_path, was_replaced_by
+):
+    links, to = [edition(world, tmp_path, number)[1] for number in (1, 2)], str(folder.parent)
+    other = reader if was_replaced_by == "this home" else SimulatedDaemon(world, tmp_path / "other")
+    reader.do("get", link=links[0], to=to)
+    for _ in range(2):
+        other.do("get", link=links[1], to=to, replace="voices")
+        id = reader.call("get", link=links[0], to=to, replace="voices")["id"]
+        reader.call("pause", id=id)
+        reader.start()
+        world.sim.run(5)
+        reader.call("resume", id=id)
+        world.sim.run_until(lambda id=id: reader.client.transfers[id].is_finished, 120)
+        reader.start()
+        world.sim.run(5)
+        assert contents(folder) == {"edition": b"1"} and reader.call("summary", id=id)["saved"]
+
+
+def test_a_repair_notices_an_acceptance_that_comes_just_after_its_check(owner, voices, tmp_path):
+    intact = shutil.copytree(voices, tmp_path / "intact")
+    owner.call("remove", id=owner.do("share", path=voices)["id"])
+    checked(owner, voices)
+    put(Path(voices), {"tape": b"the corrected transcript"})
+    check = FixityCheck(Library(Home(owner.home)), Path(voices), FixityCheckOptions(insist=True))
+    check.verify_and_log()
+    options = FixityCheckOptions(accept=True, repair=False)
+    FixityCheck(Library(Home(tmp_path / "other home")), Path(voices), options).verify_and_log()
+    source, _ = next(check.repair_attempts())
+    repair = check.prepare_repair(source)
+    shutil.copytree(intact, repair.scratch / "voices", dirs_exist_ok=True)
+    with pytest.raises(StoreError, match="accepted, shared or updated meanwhile"):
+        check.finish_repair(source, repair)
+    assert Path(voices, "tape").read_bytes() == b"the corrected transcript"

@@ -10,7 +10,7 @@ from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.client.tasks import verify
 from lanternfish.daemon.checks import _read_logs
 from lanternfish.library.library import Library
-from lanternfish.library.requests import FixityCheckOptions
+from lanternfish.library.requests import FixityCheckOptions, ScheduleFixityChecks
 from lanternfish.runtime import Home
 from tests.client.test_destinations import copy_home, restore_home, share
 from tests.client.test_reconciling import VOICES, voices  # noqa: F401
@@ -111,6 +111,30 @@ def test_a_repair_of_some_files_leaves_the_others_damaged(tmp_path):
     assert results_in(tmp_path)["/voices"]["state"] == "damaged"
 
 
+@pytest.mark.parametrize("logs", [(None, "other"), ("other", None)])
+def test_a_home_that_has_lost_its_counter_still_orders_its_logs(tmp_path, check_in, logs):
+    path = put(tmp_path / "voices", VOICES)
+    schedule = ScheduleFixityChecks(paths=[str(path)], every=86400, log=str(tmp_path / "other"))
+    Library(Home(tmp_path / "home"), for_daemon=True).schedule_fixity_checks(schedule, [])
+    for _ in range(2):
+        check_in(2021, path, logs[0])
+    (tmp_path / "home" / "fixity.order").unlink()
+    rot(path / "tape")
+    check_in(2020, path, logs[1])
+    assert results_in(tmp_path)[str(path)]["state"] == "damaged"
+
+
+def test_damage_that_an_earlier_release_found_outranks_an_earlier_pass(tmp_path, check_in):
+    path = put(tmp_path / "voices", VOICES)
+    for _ in range(2):
+        check_in(2020, path)
+    entry = {"event": "checked", "path": str(path), "time": "2021-01-01T00:00:00+00:00", "intact": False}
+    FixityLog(tmp_path / "other").append_entry(entry | {"damaged": ["tape"], "missing": []})
+    assert results_in(tmp_path)[str(path)]["state"] == "damaged"
+    check_in(2022, path)
+    assert results_in(tmp_path)[str(path)]["state"] == "intact"
+
+
 def counted(world, daemon, id):
     world.sim.run(20)
     daemon.call("count_seeders")
@@ -137,6 +161,33 @@ def test_a_seeder_that_restarts_does_not_count_itself_twice(world, owner, reader
     reader.kill()
     reader.start()
     assert counted(world, reader, id) == (1, True)
+
+
+def reboot_three_times(world, daemon):
+    """A reboot gives a whole copy new ring slots, and leaves its old descriptors to expire."""
+    for boot in range(3):
+        daemon.machine.name += str(boot)
+        daemon.start()
+        world.sim.run(10)
+
+
+def test_another_homes_restarts_do_not_count_as_more_copies(world, owner, reader, get):
+    put(owner.folder / "holdings" / "voices", {"large": bytes(600_000)})
+    get |= {"link": share(owner, owner.folder / "holdings" / "voices")["link"]}
+    id = reader.do("get", seed=True, only=["tape"], **get)["id"]
+    reboot_three_times(world, owner)
+    assert counted(world, reader, id) == (1, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ring relays count descriptors, not seeders")
+def test_restarts_do_not_raise_the_count_in_a_catalogue(world, owner, voices, reader):
+    catalogue = owner.do("publish", paths=[voices], title="Harbour")["link"]
+    reader.call("subscribe", link=catalogue)
+    world.sim.run_until(lambda: reader.call("search")["collections"], 120)
+    reboot_three_times(world, owner)
+    reader.call("count_seeders", catalogue=catalogue)
+    world.sim.run(60)
+    assert reader.call("search")["collections"][0]["seeders"] == 1
 
 
 @pytest.mark.parametrize("paused", [False, True])

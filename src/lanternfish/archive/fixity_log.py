@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,6 +15,8 @@ from lanternfish.store import LOCAL_DISK, PartialCopySize
 
 # The event that `read_entries` yields in the place of a damaged line.
 UNREADABLE_EVENT = "unreadable"
+_ORDER = re.compile(rb', "order": ([0-9]{1,18})[,}]')
+_FIRST_TAIL_BYTES = 4096
 
 
 class _Entry(msgspec.Struct):
@@ -58,6 +61,16 @@ class FixityLog:
                     yield entry
                 elif with_unreadable and line.strip():
                     yield {"event": UNREADABLE_EVENT}
+
+    def last_order(self) -> int:
+        """Returns the `order` of the last entry that has one, or 0. It reads no more than it must."""
+        with contextlib.suppress(OSError):
+            entry, tail = LOCAL_DISK.stat(path := LOCAL_DISK.resolve(self.path)), 0
+            while entry and tail < entry.size:
+                tail = min(entry.size, max(_FIRST_TAIL_BYTES, 4 * tail))
+                if orders := _ORDER.findall(LOCAL_DISK.read(path, entry.size - tail, tail)):
+                    return int(orders[-1])
+        return 0
 
     def last_check_times(self) -> dict[str, str]:
         """Returns the time of the most recent complete check of each path."""

@@ -48,7 +48,6 @@ from lanternfish.store.source import matches_merkle_root
 
 # The most intact pieces that are held in memory at once while being copied out of damaged files.
 SALVAGE_BATCH_PIECES = 64
-_SCRATCH_PREFIX = "repair-"
 
 
 def files_possibly_edited_by_user(
@@ -233,10 +232,15 @@ def place_of(path: Path) -> Place:
 
 def tell_repairs_of_acceptance(path: Path) -> None:
     """Stops any repair that is waiting, even another home's. It is called within `locked_for_change`."""
-    folder = _working_folder_of(path)
     with contextlib.suppress(OSError):  # An acceptance must work on a disk that cannot be written to.
-        if any(name.startswith(_SCRATCH_PREFIX) for name in LOCAL_DISK.list_folder(folder)):
+        if LOCAL_DISK.stat(_working_folder_of(path)):
             place_of(path).record_acceptance()
+
+
+def listen_for_acceptances(path: Path) -> None:
+    """Makes the working folder, in which `tell_repairs_of_acceptance` leaves its word."""
+    with contextlib.suppress(OSError):
+        LOCAL_DISK.make_folder(_working_folder_of(path))
 
 
 def _replace_file(path: Path, new: Path, aside: Path) -> None:
@@ -274,10 +278,7 @@ def _record_of(collection: LocalCollection) -> Path:
 
 
 def _scratch_of(collection: LocalCollection) -> Path:
-    return (
-        _working_folder_of(collection.path)
-        / f"{_SCRATCH_PREFIX}{staging_folder_name(collection.manifest.uri)}"
-    )
+    return _working_folder_of(collection.path) / f"repair-{staging_folder_name(collection.manifest.uri)}"
 
 
 def _uri_of(collection: LocalCollection | None) -> ShareUri | None:

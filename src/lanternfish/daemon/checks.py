@@ -21,10 +21,10 @@ from lanternfish.client.task import OneShotTask, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.client.tasks.verify import (
     FIXITY_JOB_QUEUE,
-    FIXITY_LOG_NAME,
     FixityLogEntry,
     due_time_after,
     inspect,
+    logs_read_by_daemon,
     next_check_due_time,
 )
 from lanternfish.library.choices import FixityCheckSchedule
@@ -159,8 +159,7 @@ class FixityScheduler:
 
     async def _run(self) -> None:
         client, host = self._client, self._host
-        others = {one.options.log for one in client.choices.schedules.values() if one.options.log}
-        logs = [client.library.home.path / FIXITY_LOG_NAME, *map(Path, sorted(others))]
+        logs = logs_read_by_daemon(client.library.home, client.choices)
         self._results = (
             await host.await_blocking_job(FIXITY_JOB_QUEUE, partial(_read_logs, logs)) | self._results
         )
@@ -216,11 +215,17 @@ class FixityScheduler:
 
 def _read_logs(paths: Sequence[Path]) -> dict[str, dict[str, Any]]:
     results: dict[str, dict[str, Any]] = {}
+    # An earlier release may still be in use. Its entries rank first, but its damage stands by its date.
+    now, damaged_at = datetime.now(UTC).isoformat(), dict[str, str]()
     for _, entry in heapq.merge(*map(_ranked_entries, paths), key=itemgetter(0)):
         with contextlib.suppress(KeyError, TypeError, ValueError, OverflowError):
             if entry["event"] != UNREADABLE_EVENT:
                 datetime.fromisoformat(entry["time"])
-                _apply_log_entry(results, entry)
+                root, is_numbered = entry.get("root") or entry["path"], "order" in entry
+                if not is_numbered:
+                    damaged_at[root] = entry["time"] if _is_bad_news(entry) and entry["time"] <= now else ""
+                if _is_bad_news(entry) or not is_numbered or entry["time"] >= damaged_at.get(root, ""):
+                    _apply_log_entry(results, entry)
                 continue
         # The damaged line may have reported damage to any path, so no earlier pass still stands.
         results = {path: one for path, one in results.items() if one["state"] in ("damaged", "failed")}
@@ -240,8 +245,10 @@ def _ranked_entries(path: Path) -> Iterator[tuple[tuple[float, str], FixityLogEn
                 is_damaged = True
                 continue
             # A future date never favours a pass. Damage keeps its date, since this clock may be behind.
-            is_bad_news = entry["event"] == "failed" or entry.get("intact") is False
-            rank = entry.get("order") or 0, entry["time"] if is_bad_news or entry["time"] <= now else ""
+            rank = (
+                entry.get("order") or 0,
+                entry["time"] if _is_bad_news(entry) or entry["time"] <= now else "",
+            )
             if is_damaged:
                 yield rank, unreadable
             yield rank, entry
@@ -250,6 +257,10 @@ def _ranked_entries(path: Path) -> Iterator[tuple[tuple[float, str], FixityLogEn
         is_damaged = True
     if is_damaged:
         yield (math.inf, ""), unreadable
+
+
+def _is_bad_news(entry: FixityLogEntry) -> bool:
+    return entry["event"] == "failed" or entry.get("intact") is False
 
 
 def _apply_log_entry(results: dict[str, dict[str, Any]], entry: FixityLogEntry) -> None:

@@ -3,7 +3,7 @@
     DIR/.lanternfish/name-HASH.lock      locked while files move into or out of DIR/NAME
     DIR/.lanternfish/name-HASH.journal   a download is about to save these files there
     DIR/.lanternfish/name-HASH.swap      the same journal, renamed once an update is ready to swap folders
-    DIR/.lanternfish/name-HASH.accepted  has a byte for each time that edits were accepted during a repair
+    DIR/.lanternfish/name-HASH.accepted  has a byte for each time that edits were accepted
 
 A journal is synced before the first file moves, and is deleted once the records say what the folder holds.
 Whoever takes the lock first finishes or undoes what a journal describes. So the holder of the lock always
@@ -249,9 +249,9 @@ def settle_places_in(folder: Path, disk: Disk = LOCAL_DISK) -> None:
 
 
 def delete_lock_files_in(folder: Path, disk: Disk) -> None:
-    """Deletes the lock files in a folder that is itself being deleted, and that no command can find."""
+    """Deletes the locks and counts in a folder that is itself being deleted, and that no command can find."""
     for name in disk.list_folder(folder / STAGING_FOLDER):
-        if name.startswith("name-") and name.endswith(".lock"):
+        if name.startswith("name-") and name.endswith((".lock", ".accepted")):
             delete_working_files(disk, folder / STAGING_FOLDER / name)
 
 

@@ -4,7 +4,7 @@ The `verify` command and the daemon's scheduled checks both use this module.
 """
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
@@ -25,6 +25,7 @@ from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.archive.repair import (
     CollectionRepair,
     files_possibly_edited_by_user,
+    listen_for_acceptances,
     locked_for_change,
     place_of,
     tell_repairs_of_acceptance,
@@ -34,6 +35,8 @@ from lanternfish.client.task import OneShotTask, user_message_for_error
 from lanternfish.client.tasks.one_shots import fetch_copies
 from lanternfish.directory import Side
 from lanternfish.host import no_op_callback
+from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.links import earlier_manifests, last_shared_manifest_and_rules
 from lanternfish.library.requests import FixityCheckOptions
@@ -142,12 +145,17 @@ def open_fixity_log(home: Home, options: FixityCheckOptions) -> FixityLog:
     return FixityLog(path)
 
 
-def next_entry_order(home: Home) -> int:
+def logs_read_by_daemon(home: Home, choices: LibrarySnapshot) -> list[Path]:
+    others = {one.options.log for one in choices.schedules.values() if one.options.log}
+    return [home.path / FIXITY_LOG_NAME, *map(Path, sorted(others))]
+
+
+def next_entry_order(home: Home, logs: Iterable[Path]) -> int:
     """Returns a number above that of every entry that this home has written, to whichever log.
 
-    It is never below the time in milliseconds, so that it also rises in a home that was restored or is full.
+    The home's counter may have been restored or left unwritten, so the clock and the `logs` count too.
     """
-    order = int(datetime.now(UTC).timestamp() * 1000)
+    order = max(int(datetime.now(UTC).timestamp() * 1000), *(FixityLog(log).last_order() + 1 for log in logs))
     with contextlib.suppress(OSError, ValueError):
         order = max(order, int((home.path / FIXITY_ORDER_NAME).read_bytes()) + 1)
     with contextlib.suppress(OSError, Refused):
@@ -190,6 +198,7 @@ class FixityCheck:
         self._library = library
         self._path = path
         self._log = open_fixity_log(library.home, options)
+        self._ordered_logs = {self._log.path, *logs_read_by_daemon(library.home, _with_schedules(library))}
         self._cache = library.home.ensure_folder("hashes")
         self._rules: FileSelectionRules | None = None
         self._accepted: list[str] = []
@@ -215,6 +224,8 @@ class FixityCheck:
         for place in as_spelled_on_disk(path), root:
             Place(LOCAL_DISK, place).settle()
             settle_places_in(place.parent)
+        if options.insist:  # Only such a repair undoes edits.
+            listen_for_acceptances(path)
         first = not (options.accept or has_fixity_record(path, baselines))
         shared, rules = last_shared_manifest_and_rules(self._library, as_spelled_on_disk(path))
         self._rules = rules
@@ -438,10 +449,19 @@ class FixityCheck:
             "event": event,
             "time": datetime.now(UTC).isoformat(timespec="seconds"),
             "path": str(self._path),
-            "order": next_entry_order(self._library.home),
+            "order": next_entry_order(self._library.home, self._ordered_logs),
         } | self._subject
         self._log.append_entry(entry | fields)
         return entry | fields
+
+
+def _with_schedules(library: Library) -> LibrarySnapshot:
+    """Returns the user's choices with the schedules, which only a daemon has already loaded."""
+    database = library.database
+    with contextlib.suppress(OSError, Refused):
+        if not database.for_daemon and database.path.exists():
+            return Database(library.home, for_daemon=True).read_snapshot()
+    return database.choices
 
 
 def _link_of(collection: LocalCollection | None) -> str | None:
