@@ -78,8 +78,8 @@ exchange is refused, the swap is undone and repeated without stand-ins.
 **Test.** `test_a_killed_update_leaves_added_files_in_the_folder`, and the tests after it in
 `tests/store/test_interrupted_updates.py`.
 
-**Cost.** One link for each added file, and a few syncs for each added folder. An added file that is deleted during the swap,
-or between a crash and its recovery, may come back or be kept in `replaced`. After a crash, an added folder is a copy with the
+**Cost.** One link for each added file, and a few syncs for each added folder.
+After a crash, an added folder is a copy with the
 same files and permissions, but without its extended attributes. A journal that lists links has one more field, so be7f61bf
 stops with an error in that folder until this release has recovered it.
 
@@ -95,6 +95,21 @@ The update ended with the earlier notes in the folder, and the new ones in `repl
 **Test.** `test_an_added_file_that_is_saved_around_the_exchange_keeps_its_last_version`.
 
 **Cost.** Two more looks at each added file.
+
+## An added file that was deleted during a swap came back
+
+**How it showed.** The reader deleted or renamed a file of their own during the swap, or at any time between a crash and the next
+command. The update put it back under its old name.
+
+**Cause.** The merge took the file's spare link for a file that had yet to be given back.
+
+**Fix.** The spare names are deleted before the merge. A file that has lost one of its two names does not return to the folder.
+
+**Test.** `test_an_added_file_that_is_deleted_after_a_crash_does_not_come_back`,
+`test_an_added_file_that_is_renamed_during_an_update_has_only_its_new_name`.
+
+**Cost.** Such a file is kept in `replaced`, because nothing proves that it has another copy. An added folder that was deleted
+returns empty. A file that is deleted between its linking and the exchange still returns if a crash follows the exchange.
 
 ## Open: disks that cannot exchange two names
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import os
 from random import Random
 
@@ -402,3 +403,28 @@ def test_an_added_file_that_is_saved_around_the_exchange_keeps_its_last_version(
     store.verify_and_move_into_place()
     destination.close()
     assert contents(folder) == TWO.files | ADDED | {name: b"after" if after else b"before"}
+
+
+@pytest.mark.parametrize("name", ["top", "mine/deep/a"])
+def test_an_added_file_that_is_deleted_after_a_crash_does_not_come_back(name):
+    for disk in stopped_at_each_step(whole_edition_with_added_files, update):
+        disk.remove(FINAL / name)
+        update(disk)
+        assert disk.contents(FINAL) == TWO.files | {one: ADDED[one] for one in ADDED if one != name}
+
+
+@pytest.mark.parametrize("name", ["top", "mine/deep/a"])
+def test_an_added_file_that_is_renamed_during_an_update_has_only_its_new_name(name):
+    for step in itertools.count():
+        disk, steps = MemoryDisk(), itertools.count()
+        whole_edition_with_added_files(disk)
+
+        def rename(operation, path, disk=disk, steps=steps, step=step):
+            if next(steps) == step:
+                disk.rename(FINAL / name, FINAL / "renamed")
+
+        disk.before = rename
+        update(disk)
+        if next(steps) <= step:
+            break
+        assert disk.contents(FINAL) == TWO.files | {"renamed" if n == name else n: ADDED[n] for n in ADDED}

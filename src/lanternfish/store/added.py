@@ -3,8 +3,8 @@
 Before the swap, the waiting edition gets a stand-in for each added file and folder, made of hard links. After
 the swap, each original changes places with its stand-in, because it may have changed meanwhile, and because
 only the original folder has its owner, its attributes and the programs that work in it. A file that was
-saved over a link meanwhile is newer still, and stays. The update's merge then deletes the spare links. After
-a crash, the stand-ins simply stay.
+saved over a link meanwhile is newer still, and stays. The spare names are then deleted. After a crash, the
+stand-ins simply stay.
 """
 
 import contextlib
@@ -20,6 +20,7 @@ from lanternfish.store.removal import (
     exchange_with_replaced,
     remove_if_empty,
 )
+from lanternfish.store.source import StoreError
 from lanternfish.store.update import folders_above
 
 Parts = tuple[str, ...]
@@ -113,6 +114,29 @@ class StandIns:
             for folder in filter(disk.stat, [final.joinpath(*parts), earlier.joinpath(*parts)]):
                 disk.sync(folder)
 
+    def delete_spare_names(self, final: Path, earlier: Path, aside: Path) -> None:
+        """Takes the links' other names out of the earlier edition, so that the merge brings none back.
+
+        A file that has lost one of its two names was deleted or moved by the user. It is kept as in `remove`.
+        """
+        disk, kept = self._disk, self._unused_folder(aside) / final.name
+        for present, spare, last in zip(*map(self.paths_under, (final, earlier, kept)), strict=True):
+            with contextlib.suppress(OSError, StoreError):
+                if disk.stat(spare):
+                    is_gone = not disk.stat(present)
+                    proof = SecondNameEvidence(present)
+                    delete_if_copy_exists(disk, spare, proof=proof, aside=last if is_gone else None)
+                elif self._inodes.get(present.relative_to(final).parts) == disk.inode_and_ctime(present)[0]:
+                    delete_if_copy_exists(disk, present, aside=last)
+                if disk.stat(last):
+                    disk.sync(last.parent)
+        for folder in filter(disk.stat, sorted({spare.parent for spare in self.paths_under(earlier)})):
+            disk.sync(folder)
+
+    def _unused_folder(self, aside: Path) -> Path:
+        numbered = (aside.with_name(f"{aside.name}-{number}") for number in itertools.count(1))
+        return next(folder for folder in numbered if not self._disk.stat(folder))
+
     def remove(self, final: Path, incoming: Path, own: Collection[Path], aside: Path) -> None:
         """Takes the stand-ins out of a waiting edition, whose `own` files stay.
 
@@ -120,8 +144,7 @@ class StandIns:
         in a folder whose name is `aside` with a number.
         """
         disk, links = self._disk, files_below(self._disk, incoming).difference(own)
-        unused = (aside.with_name(f"{aside.name}-{number}") for number in itertools.count(1))
-        kept = next(folder for folder in unused if not disk.stat(folder)) / final.name
+        kept = self._unused_folder(aside) / final.name
         for link, original, last in zip(*map(self.paths_under, (incoming, final, kept)), strict=True):
             # A disk that ignores case may take a link that was never made for one of the edition's files.
             if link in links:

@@ -61,6 +61,7 @@ class EditionSwap:
         self._draft = self._staging / "draft"
         self._kept_records = self._aside.parent / STAGING_FOLDER
         self._incoming = self._kept_records / "incoming"
+        self._kept_links = self._aside.parent.with_name(f"{self._staging.name[:8]}-added")
         self._new = LocalCollection(self._incoming, manifest, files)
         self._records = [self._staging.with_name(name) for name in earlier]
 
@@ -159,8 +160,7 @@ class EditionSwap:
         if disk.stat(self._incoming):
             make_folders(disk, self._staging, inside=self._staging.parent)
             own = [*map(self._new.path_of, self._new.files)]
-            aside = self._aside.parent.with_name(f"{self._staging.name[:8]}-added")
-            self._stand_ins.remove(self._final, self._incoming, own, aside)
+            self._stand_ins.remove(self._final, self._incoming, own, self._kept_links)
             self._move_back(self._incoming, self._draft)
         self._sync(self._staging, self._kept_records)
         for folder in self._kept_records, self._aside.parent:
@@ -177,6 +177,7 @@ class EditionSwap:
         self._sync(self._final.parent, self._kept_records)
         if disk.stat(self._incoming):
             self._stand_ins.exchange_with_originals(self._final, self._incoming)
+            self._stand_ins.delete_spare_names(self._final, self._incoming, self._kept_links)
             disk.rename(self._incoming, self._aside)
         disk.sync(self._aside.parent)
         if disk.stat(self._staging):
