@@ -111,6 +111,20 @@ command. The update put it back under its old name.
 **Cost.** Such a file is kept in `replaced`, because nothing proves that it has another copy. An added folder that was deleted
 returns empty. A file that is deleted between its linking and the exchange still returns if a crash follows the exchange.
 
+## On a disk that ignores case, recovery recorded the wrong edition
+
+**How it showed.** A new edition changed only the case of a folder's name, and the reader had added a file to that folder. After a
+kill before the exchange, recovery recorded the earlier edition as the new one, and the update then refused its own files as edited.
+
+**Cause.** The link appeared under another spelling than the journal's. It was noticed only after it had been made, and was not
+removed, so the waiting edition had a file that recovery did not expect.
+
+**Fix.** Before any link is made, each folder that will hold one must be absent from the new edition, or spelled exactly as there.
+
+**Test.** `test_an_added_file_in_a_folder_whose_case_has_changed_does_not_mislead_recovery`.
+
+**Cost.** Such an update does without stand-ins.
+
 ## Open: disks that cannot exchange two names
 
 `test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_exchange` still fails, and no order of steps can
@@ -124,10 +138,18 @@ earlier edition:
 
 A crash can follow any step, so one of these states can be left behind. We choose absence, because nobody can mistake it for
 an edition. Making `DIR/NAME` a symbolic link would avoid the choice, but exFAT has none, Windows reserves them for
-administrators, and a download would no longer be a folder that can be moved or copied. The argument does not cover a
-collection that is a single file, which takes the same two renames although one replacing rename could serve.
+administrators, and a download would no longer be a folder that can be moved or copied.
+
+The argument does not cover a collection that is a single file, which is absent in the same way
+(`test_a_killed_update_never_leaves_a_single_file_absent_on_a_disk_that_cannot_exchange`). We tried linking the earlier file into
+`replaced`, checking that both names still led to it, and renaming the new file over it. The file was then absent after none of
+41 kills, against 3 of 45. But a version that an editor saved just before that rename was destroyed, at 1 of 41 steps, whereas two
+renames never lose one. The attempt was undone. It could have helped only NFS, since exFAT has no links and we make none on Windows.
 
 Where an added file cannot be linked, for example because it belongs to another user, the added files likewise return only
 with the next command
 (`test_a_killed_update_leaves_added_files_in_the_folder_although_they_cannot_be_linked`).
-Copying them would close that gap, at the price of room and time without bound, and was not tried.
+We tried copying them instead. They were then in the folder after all of 101 kills, against 128 of 143. But a copy does not follow
+its original. When the notes were edited just before the exchange, 3 of the kills left the earlier version in the folder, even
+after recovery, and the edit only in `replaced`. A file that is absent until the next command is better than one that is silently
+out of date, so the attempt was undone.

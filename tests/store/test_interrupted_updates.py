@@ -240,6 +240,13 @@ def test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_ex
         assert disk.stat(FINAL)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one replacing rename could destroy an edit")
+def test_a_killed_update_never_leaves_a_single_file_absent_on_a_disk_that_cannot_exchange():
+    first, second = (Edition({"": content}) for content in (b"1", b"2"))
+    for disk in stopped_at_each_step(first.get, lambda disk: second.get(disk, "maps"), can_exchange=False):
+        assert disk.stat(FINAL)
+
+
 def test_a_killed_update_leaves_added_files_in_the_folder():
     for disk in stopped_at_each_step(first_edition_with_notes, update):
         assert NOTES.items() <= disk.contents(FINAL).items()
@@ -428,3 +435,30 @@ def test_an_added_file_that_is_renamed_during_an_update_has_only_its_new_name(na
         if next(steps) <= step:
             break
         assert disk.contents(FINAL) == TWO.files | {"renamed" if n == name else n: ADDED[n] for n in ADDED}
+
+
+class NamesIgnoringCase(dict):
+    """The entries of a folder on a disk such as macOS's, which keeps each name's case but ignores it."""
+
+    def _stored(self, name):
+        return next((one for one in self if one.lower() == name.lower()), name)
+
+    def get(self, name):
+        return super().get(self._stored(name))
+
+
+def test_an_added_file_in_a_folder_whose_case_has_changed_does_not_mislead_recovery(monkeypatch):
+    new, create = Edition({"edition": b"2", "PAGES/a": b"a"}), MemoryDisk._create
+
+    def create_ignoring_case(disk, path, kind):
+        inode = create(disk, path, kind)
+        inode.children = NamesIgnoringCase()
+        return inode
+
+    monkeypatch.setattr(MemoryDisk, "_create", create_ignoring_case)
+    for disk in stopped_at_each_step(first_edition_with_notes, lambda disk: new.get(disk, "maps")):
+        Place(disk, FINAL).settle()
+        is_new = download_saved_at_path(FINAL, disk).manifest.uri == new.manifest.uri
+        assert disk.contents(FINAL)["edition"] == (b"2" if is_new else b"1")
+        new.get(disk, "maps")
+        assert disk.contents(FINAL) == new.files | {"PAGES/my notes": NOTES["pages/my notes"]}

@@ -76,7 +76,11 @@ class StandIns:
         disk = self._disk
         try:
             # A disk that ignores case may take an added name for one of the new edition's.
-            if any(disk.stat(incoming.joinpath(*root)) for root in self._roots):
+            same_folders = {parts for parts, _ in walk_folder_tree(disk, incoming)}.intersection(
+                self._folders
+            )
+            unused = {*self._roots} | {*self._folders} - same_folders
+            if any(disk.stat(incoming.joinpath(*parts)) for parts in sorted(unused)):
                 raise FileExistsError
             expected = files_below(disk, incoming) | {*self.paths_under(incoming)}
             for parts in self._folders:
