@@ -11,6 +11,11 @@ also withdrew nothing if a path on its command line was missing, or if the last 
 request's links keeps it. The review then treats these exclusions as its own request's, so a first exclusion still asks
 nothing.
 
+The review still treats those exclusions as the home's first, which ask nothing. If the request was refused or killed before
+its review, a repeat of it, however much later, at first had the same allowance, and gave out an edited copy of the withdrawn
+file. A request that finds another's unreviewed exclusions now marks the home as having excluded
+(`test_a_first_exclusion_whose_request_never_finished_counts_for_the_next_one`).
+
 **Test.** `test_a_publication_withdraws_a_file_before_it_reads_its_other_collections` and the tests of hung and missing
 paths in `tests/client/test_withdrawing.py`.
 

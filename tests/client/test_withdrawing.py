@@ -10,8 +10,10 @@ import pytest
 from PIL import Image
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish.library.first_withdrawal import withdraw_before_reading
 from lanternfish.library.library import Library
-from lanternfish.runtime import Refused
+from lanternfish.library.requests import ShareRequest
+from lanternfish.runtime import Home, Refused
 from lanternfish.store import LocalDisk
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
 from tests.store.rig import link, put
@@ -230,3 +232,14 @@ def test_a_homes_own_mirror_does_not_serve_an_edition_that_quotes_an_excluded_fi
     owner.call("exclude", path=voices, exclude=["cover.png"])
     owner.sim.run(20)
     assert all(seeding.closed for seeding in owner.client.user_node._seedings.values())
+
+
+@pytest.mark.parametrize("method", ["share", "publish"])
+def test_a_first_exclusion_whose_request_never_finished_counts_for_the_next_one(owner, voices, method):
+    where = {"path": voices} if method == "share" else {"paths": [voices], "title": "Harbour"}
+    owner.do(method, **where)
+    # A command got this far, and was then refused or killed.
+    withdraw_before_reading(Library(Home(owner.home)), [ShareRequest(voices, exclude=("*.csv",))])
+    assert not settle(owner)
+    put(Path(voices), {"names.txt": b"private, and edited"})
+    assert "names.txt" in question(owner, method, exclude=["*.csv"], **where)[0]

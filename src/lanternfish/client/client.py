@@ -184,7 +184,9 @@ class Client:
         """Withdraws what a request with several paths excludes, even while one of their disks hangs."""
         offers = [one for one in wanted if isinstance(one, requests.RequestWithExclusionRules)]
         has_several = len(offers) > 1 or isinstance(wanted[0], requests.PublishCatalogueRequest)
-        if not (has_several and any(map(requests.states_exclusions, offers))):
+        if not any(map(requests.states_exclusions, offers)):
+            return []
+        if not (has_several or any(path.unreviewed for path in self.choices.paths.values())):
             return []
         from lanternfish.library.first_withdrawal import withdraw_before_reading
 

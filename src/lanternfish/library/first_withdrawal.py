@@ -30,6 +30,12 @@ def withdraw_before_reading(
     """
     with errors_as_refusals():
         choices = library.database.read_snapshot()
+        # An earlier request withdrew files and never reached its review, so this is no first exclusion. A
+        # request with resolved patterns has been here already, and finds its own.
+        is_late = not choices.withheld and any(path.unreviewed for path in choices.paths.values())
+        if is_late and not all(request.exclude_as_is for request in requests):
+            with library.database.transaction() as draft:
+                draft.mark_as_having_excluded()
         stated = [entry for request in requests for entry in _stated_patterns(choices, request, cwd)]
         added: dict[str, list[str]] = {}
         hits = set()
