@@ -17,6 +17,10 @@ Open: a command with neither a daemon nor a terminal, or with `--json`, still wa
 (`test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted`). No rule can satisfy both without somebody to ask.
 One case of `test_a_command_without_a_daemon_asks_about_an_overwritten_file` is the expected failure.
 
+Also open: on Windows, Python reports a file's creation time in place of its change time, so no command notices a write in
+place. `test_an_overwritten_file_is_asked_about_on_windows_too` imitates that, and is an expected failure. Reading NTFS's own
+change time has not been tried. It would change what every stored hash and fixity record there is compared with.
+
 **Test.** `test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link` in `tests/library/test_links.py` is
 restored, and `tests/client/test_confirming.py` has the question.
 
@@ -26,3 +30,8 @@ if one has rotted. The daemon serves the old link meanwhile.
 
 **Failed attempts.** The first version also asked about two files that had swapped names, which stopped
 `accept_undoes_edit` in a home with no exclusions.
+
+We also made every command refuse, with or without a terminal. The yardstick's rotting seeder flips bits in place, restores
+the date, and may be killed and started again. Given files treated in that way, `share --json` exited with status 1, which
+the yardstick counts as a violation, and two tests of rot in `tests/library/test_links.py` failed. The change was undone. A
+restarted `share` must keep running and print a link, and the only other link would publish the rot as a new collection.

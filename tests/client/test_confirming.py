@@ -232,3 +232,13 @@ def test_the_waiver_accepts_no_bad_copy_of_a_file_whose_exclusion_is_lifted(owne
     owner.do("share", path=voices, exclude=["*.csv"])
     overwrite_keeping_the_date(Path(voices, "interviews/names.csv"))
     assert "bad copy" in question(owner, "share", path=voices, exclude=[""], all_new_files=True)[0]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Python gives the creation time on Windows, which a write leaves alone."
+)
+def test_an_overwritten_file_is_asked_about_on_windows_too(owner, maps, monkeypatch):
+    monkeypatch.setattr(type(LOCAL_DISK), "inode_and_ctime", lambda _, path: (path.lstat().st_ino, 1))
+    owner.do("share", path=maps)
+    rot(Path(maps, "sheet"))
+    question(owner, "share", path=maps)
