@@ -1,14 +1,22 @@
 """A home that comes back from a backup catches up with later withdrawals, or else holds its links."""
 
+import contextlib
+import errno
 import os
 import shutil
+import subprocess
+import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from lab.rigs.daemon import SimulatedDaemon
+from lanternfish import system
 from lanternfish.library.library import Library
-from lanternfish.runtime import Home
+from lanternfish.library.requests import ExcludeFiles
+from lanternfish.runtime import Home, Refused
+from lanternfish.store import LocalDisk
 from tests.client.test_other_editions import back_up, restore, roll_back
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import offer
@@ -129,3 +137,144 @@ def test_a_home_from_an_earlier_release_is_guarded_once_its_daemon_has_started(t
         path.unlink()
     Library(Home(home), for_daemon=True)
     assert list(tmp_path.glob(".lanternfish-*"))
+
+
+def is_held(home):
+    return any(path.copy_hold for path in Library(Home(home)).database.read_snapshot().paths.values())
+
+
+def copy_anew(folder):
+    """Replaces a folder with a copy of it, as a restore does."""
+    copy = shutil.copytree(folder, folder.with_name("copy"))
+    shutil.rmtree(folder)
+    copy.rename(folder)
+
+
+@pytest.mark.parametrize("command_first", [False, True])
+@pytest.mark.parametrize("holder", ["get", "mirror"])
+def test_a_copy_of_unknown_age_seeds_no_download_or_mirror_until_it_is_resumed(
+    world, owner, voices, holder, command_first
+):
+    owner.do("share", path=voices)
+    partner = SimulatedDaemon(world, owner.folder.parent / "partner")
+    reprints, to = str(put(partner.folder / "reprints", {"list": b"private"})), str(owner.folder / "room")
+    if holder == "get":
+        id = owner.do("get", link=partner.do("share", path=reprints)["link"], to=to, seed=True)["id"]
+    else:
+        id = owner.do("mirror", link=partner.do("publish", paths=[reprints], title="All")["link"], to=to)[
+            "id"
+        ]
+    computer = on_a_new_computer(world, owner, with_record=False)
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.kill()
+    if command_first:
+        Library(Home(computer.home)).exclude_files(ExcludeFiles(voices, ["notes"]))
+    computer.start()
+    assert not settle(computer) and "restored" in computer.client.library.database.warning
+    computer.start()
+    assert not settle(computer)
+    computer.call("resume", id=id)
+    computer.start()
+    assert settle(computer) == {"list"}
+
+
+def test_a_confirmation_in_a_copy_does_not_revive_an_earlier_link_with_other_files(world, owner, voices):
+    owner.do("share", path=str(put(Path(voices), {".informants": b"secret"})), hidden=True)
+    owner.do("share", path=voices, hidden=False)
+    computer = on_a_new_computer(world, owner, with_record=False)
+    owner.do("share", path=voices, exclude=[".*"])
+    owner.kill()
+    computer.start()
+    assert ".informants" not in question(computer, "share", path=voices)[0]
+    confirm(computer, "share", path=voices)
+    assert settle(computer) == {"tape", "notes", "names.csv"}
+
+
+def test_an_exclusion_that_could_not_be_copied_leaves_no_record_to_trust(owner, voices, monkeypatch):
+    def create_only_inside_the_home(path):
+        if path.parent == owner.folder:
+            raise OSError(errno.ENOSPC, "the disk is full")
+        create(path)
+
+    owner.do("share", path=voices)
+    backup, create = back_up(owner), system.create_owner_only_file
+    with monkeypatch.context() as patch:
+        patch.setattr(system, "create_owner_only_file", create_only_inside_the_home)
+        owner.do("share", path=voices, exclude=["*.csv"])
+    restore(owner, backup)
+    assert "names.csv" not in settle(owner)
+
+
+def test_twin_homes_in_one_folder_do_not_hide_each_others_exclusions(tmp_path):
+    folder, home = put(tmp_path / "voices", {"a": b"a", "b": b"b", "c": b"c"}), tmp_path / "home"
+    offer(folder, home)
+    twin, backup = (shutil.copytree(home, tmp_path / name) for name in ("twin", "backup"))
+    running = [Library(Home(one), for_daemon=True) for one in (home, twin)]
+    for library, name in zip(running, "ab", strict=True):
+        library.exclude_files(ExcludeFiles(str(folder), [name]))
+    assert Library(Home(backup)).database.read_snapshot().own_exclusion_patterns(str(folder)) == {"a", "b"}
+
+
+@pytest.mark.skipif(not hasattr(os, "mkfifo"), reason="needs named pipes")
+def test_a_pipe_in_the_records_place_is_not_read(tmp_path):
+    offer(folder := put(tmp_path / "voices", {"a": b"a", "b": b"b"}), home := tmp_path / "home")
+    (record := next(tmp_path.glob(".lanternfish-*"))).unlink()
+    os.mkfifo(record)  # Another account can do this in /tmp, once a cleaner has deleted the file.
+    words = "share", str(tmp_path / "unplugged"), str(folder), "--exclude", "a", "--home", str(home)
+    result = subprocess.run([sys.executable, "-m", "lanternfish", *words], capture_output=True, timeout=60)
+    assert b"no longer served: a" in result.stderr
+
+
+def test_a_home_that_is_a_volume_of_its_own_leaves_nothing_outside_it(tmp_path, monkeypatch):
+    home = tmp_path / "encrypted"
+    monkeypatch.setattr(os.path, "ismount", lambda path: Path(path) == home.resolve())
+    offer(put(tmp_path / "voices", {"tape": b"tape"}), home)
+    assert not list(tmp_path.glob(".lanternfish-*")) and not is_held(home)
+    copy_anew(home)
+    assert is_held(home)
+
+
+def test_a_copy_is_noticed_although_it_gets_the_inode_numbers_of_what_it_replaces(tmp_path, monkeypatch):
+    folder, real = put(tmp_path / "voices", {"tape": b"tape"}), LocalDisk.inode_and_ctime
+    if not system.inode_generation(folder / "tape"):  # This file system has none, so use its inode numbers.
+        monkeypatch.setattr(system, "inode_generation", lambda path: path.stat().st_ino)
+    monkeypatch.setattr(LocalDisk, "inode_and_ctime", lambda *given: (7, real(*given)[1]))  # As ext4 may.
+    offer(folder, home := tmp_path / "account" / "home")
+    copy_anew(home.parent)
+    assert is_held(home)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows the backup's age.")
+@pytest.mark.parametrize("case", ["backup without a key", "no hard links", "used elsewhere", "unattended"])
+def test_no_restored_home_serves_what_it_had_excluded(owner, voices, monkeypatch, case):
+    if case == "no hard links":  # As on exFAT, where the key cannot be made.
+        monkeypatch.setattr(system, "rename_exclusively", Mock(side_effect=PermissionError))
+    owner.do("share", path=voices)
+    owner.kill()
+    backup, home = back_up(owner), owner.home
+    for path in backup.glob("exclusions.*") if case == "backup without a key" else ():
+        path.unlink()  # It was made by an earlier release, or before the first share.
+    if case == "used elsewhere":
+        home = owner.home.rename(put(owner.folder / "laptop", {"other": b""}) / "home")
+        owner.home.mkdir()
+    Library(Home(home)).exclude_files(ExcludeFiles(voices, ["*.csv"]))
+    if case == "unattended":
+        copy = shutil.copytree(backup, owner.folder / "server" / "home")
+        with contextlib.suppress(Refused):
+            assert len(offer(Path(voices), copy).shared_path.manifest.files) == 2
+    else:
+        restore(owner, backup)
+        assert "names.csv" not in settle(owner)
+
+
+def test_a_share_that_was_pending_in_the_backup_and_removed_since_is_not_given_out(owner, voices):
+    owner.machine.job_seconds = 1
+    id = owner.call("share", path=voices)["id"]
+    backup = back_up(owner)
+    owner.machine.job_seconds = 0.001
+    owner.follow(id)
+    owner.call("remove", id=id)
+    restore(owner, backup)
+    assert not settle(owner)
+    confirm(owner, "share", path=voices)
+    assert "tape" in settle(owner)

@@ -27,7 +27,7 @@ from typing import Any, get_args
 import msgspec
 
 from lanternfish import system
-from lanternfish.library.choices import LibrarySnapshot
+from lanternfish.library.choices import COPIED_HOME_REASON, LibrarySnapshot
 from lanternfish.library.rollback import RollbackGuard, hold_published_paths, raise_revisions
 from lanternfish.runtime.damage import DATABASE_ERRORS, is_database_corruption, quarantine_damaged_file
 from lanternfish.runtime.home import HOME_FORMAT_VERSION, Home
@@ -66,9 +66,9 @@ class Database:
         self.choices = (
             LibrarySnapshot()
         )  # The choices as last read or committed. Any thread may read this attribute.
-        self.warning: str | None = None  # A message for the user, if this process found the database damaged.
+        self.warning: str | None = None  # A message for the user, if the database was damaged or copied.
         self._lock = threading.RLock()
-        self._rollback_guard = RollbackGuard(home)
+        self._rollback_guard = RollbackGuard(home, for_daemon=for_daemon)
         # The choices as the file has them. In a restored home, they lack what `choices` has caught up with.
         self._stored = self.choices
         # The checksum of each loaded row, by table and key. None forces a full integrity check at the next
@@ -106,6 +106,7 @@ class Database:
             self._documents = {}
             with self._as_only_writer(), self._begin("IMMEDIATE") as connection:
                 assert self._checksums is not None
+                self._catch_up(self.choices)  # A copy of this home, in the same folder, may be in use too.
                 yield (draft := self.choices.copy())
                 raise_revisions(self._stored, draft)
                 checksums = {table: dict(sums) for table, sums in self._checksums.items()}
@@ -243,10 +244,16 @@ class Database:
             if not intact:
                 raise _Damaged("a record is damaged")
         self._stored, self._checksums = replace(self.choices, **tables), checksums
-        self.choices = self._rollback_guard.caught_up(
-            self._stored, were_exclusions_lost=self.were_exclusions_lost
-        )
+        self._catch_up(self._stored)
         self._was_read = True
+
+    def _catch_up(self, known: LibrarySnapshot) -> None:
+        self.choices = self._rollback_guard.caught_up(known, were_exclusions_lost=self.were_exclusions_lost)
+        if self.choices.transfers != known.transfers:
+            self.warning = (
+                f"Mirrors and seeding downloads have been paused, since {COPIED_HOME_REASON}. Repeat any"
+                " such exclusions, and then resume them."
+            )
 
     @contextlib.contextmanager
     def _connect(self, path: Path) -> Iterator[sqlite3.Connection]:

@@ -127,6 +127,9 @@ def scan_path(library: Library, id: str, transfer: Transfer, path: str) -> Scann
             " again."
         )
     manifest = shared_path.manifest
+    if choices.paths.get(hashed_record_key(root), SharedPathRecord()).copy_hold:
+        # Only the new link's files have been confirmed, and an earlier link may also have hidden ones.
+        excluded |= {link for link, one in earlier.items() if not {*one.manifest.files} <= {*manifest.files}}
     whole = {one.link: False for one in links}
     whole |= {link: link not in excluded and _has_all_files(one, manifest) for link, one in earlier.items()}
     served = [one.link for one in links if whole.get(one.link) and one.public >= public]

@@ -6,10 +6,12 @@ a key from the home, so it tells nothing once the home has been deleted. A path 
 file's takes on the file's restrictions. Nothing is ever lifted that way.
 
 If the home's files are copies, and that file is missing or is a copy too, nothing says how old the home is.
-Its links are then held until their owner shares them again. Every function here blocks.
+Its links are then held until their owner shares them again, and the daemon pauses its mirrors and the
+downloads that seed. Every function here blocks.
 """
 
 import contextlib
+import errno
 import json
 import os
 from pathlib import Path
@@ -30,6 +32,7 @@ from lanternfish.library.choices import (
     hashed_record_key,
 )
 from lanternfish.library.contents import split_ids
+from lanternfish.library.requests import seeder_visibility_of
 from lanternfish.runtime.errors import Refused
 from lanternfish.runtime.home import Home
 from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules
@@ -37,7 +40,10 @@ from lanternfish.store import KEEP_STORED_RULES, LOCAL_DISK, FileSelectionRules
 SECRET_NAME = "exclusions"
 # Has the inode number and change time that the key's file had when this home was last known to be current.
 IDENTITY_FILE = "exclusions.identity"
+# Only the daemon can pause its transfers, so a command that finds the home to be a copy leaves it this file.
+COPY_MARKER_FILE = "copied"
 NONCE_BYTES = 12
+MAX_RECORD_BYTES = 64 << 20  # A longer file, which another account may have planted, counts as missing.
 
 
 class _Restrictions(StoredRecord, frozen=True):
@@ -61,8 +67,10 @@ class _Record(msgspec.Struct, frozen=True):
 class RollbackGuard:
     """Keeps the file beside one home, and compares the home's choices with it."""
 
-    def __init__(self, home: Home) -> None:
+    def __init__(self, home: Home, *, for_daemon: bool) -> None:
         self._home = home
+        self._for_daemon = for_daemon
+        self._is_age_unknown = False  # As `caught_up` last found it.
         self._key_file = home.path / f"{SECRET_NAME}.key"
         self._saved: LibrarySnapshot | None = None  # The choices that were last copied to the file.
 
@@ -75,10 +83,19 @@ class RollbackGuard:
         for key, (revision, later) in record.paths.items():
             path = choices.paths.get(key) or SharedPathRecord(later.root, doubted=were_exclusions_lost)
             if path.revision < revision:
-                choices.paths[key] = replace(_restricted(path, later), revision=revision)
-        if not is_original and self._is_home_a_copy():
-            for key in stored.paths:
-                choices.paths[key] = replace(choices.paths[key], copy_hold="found")
+                new = replace(_restricted(path, later), revision=revision)
+                # A request that is pending here may be the one whose link has since been issued and ended.
+                if key in stored.paths and not new.links and {*later.ended_links} - {*path.past_links}:
+                    new = replace(new, copy_hold="found")
+                choices.paths[key] = new
+        self._is_age_unknown = not is_original and self._is_home_a_copy()
+        for key in stored.paths if self._is_age_unknown else ():
+            choices.paths[key] = replace(choices.paths[key], copy_hold="found", agreed=None)
+        if self._for_daemon and (self._is_age_unknown or (self._home.path / COPY_MARKER_FILE).exists()):
+            self._is_age_unknown = True
+            for id, transfer in stored.transfers.items():
+                if seeder_visibility_of(transfer.request) and not transfer.roots:
+                    choices.transfers[id] = replace(transfer, paused=True)
         return stored if choices == stored else choices
 
     def save(self, choices: LibrarySnapshot) -> None:
@@ -87,13 +104,16 @@ class RollbackGuard:
         A failure is ignored, since nothing may block a withdrawal. The next commit tries again.
         """
         before = self._saved
-        if not choices.paths or (
-            before and (before.paths, before.withheld) == (choices.paths, choices.withheld)
-        ):
+        is_saved = before and (before.paths, before.withheld) == (choices.paths, choices.withheld)
+        if (is_saved or not choices.paths) and not self._is_age_unknown:
             return
         with contextlib.suppress(OSError, Refused):
             secret = self._load_or_replace_secret()
-            if self._recorded_identity() != (identity := LOCAL_DISK.inode_and_ctime(self._key_file)):
+            if self._is_age_unknown and self._for_daemon:
+                self._home.delete_file(COPY_MARKER_FILE)
+            elif self._is_age_unknown:
+                self._home.write_file_atomically(COPY_MARKER_FILE, "")
+            if self._recorded_identity() != (identity := _identity(self._key_file)):
                 self._home.write_file_atomically(IDENTITY_FILE, json.dumps(identity))
             old, is_original = self._load()
             revised = {
@@ -103,7 +123,13 @@ class RollbackGuard:
             }
             new = _Record(old.inode, old.has_excluded or choices.has_excluded, old.paths | revised)
             if new != old or not is_original:
-                self._write(secret, new)
+                try:
+                    self._write(secret, new)
+                except OSError:
+                    # The outdated file must not vouch for a backup. Emptying it needs no room.
+                    if is_original:
+                        system.write_file_at_offset(self._place(secret), 0, b"", 0)
+                    raise
             self._saved = choices
 
     def _load_or_replace_secret(self) -> bytes:
@@ -114,18 +140,21 @@ class RollbackGuard:
             return self._home.load_or_create_secret(SECRET_NAME)
 
     def _place(self, secret: bytes) -> Path:
-        name = derive_key(secret, b"rollback record name", 8).hex()
-        return self._home.path.resolve().parent / f".lanternfish-{name}"
+        if os.path.ismount(home := self._home.path.resolve()):
+            # The volume may be encrypted or removable so that the computer keeps no trace of the home.
+            raise OSError(errno.EXDEV, "nothing is kept outside the home's volume")
+        return home.parent / f".lanternfish-{derive_key(secret, b'rollback record name', 8).hex()}"
 
     def _load(self) -> tuple[_Record, bool]:
         """Returns the file's content, and whether the file is the very one that was written."""
         with contextlib.suppress(OSError, Refused, InvalidTag, ValueError):
             if self._key_file.exists():
                 secret = self._home.load_or_create_secret(SECRET_NAME)
-                sealed = (place := self._place(secret)).read_bytes()
+                size = min((place := self._place(secret)).lstat().st_size, MAX_RECORD_BYTES)
+                sealed = system.read_file_at_offset(place, 0, size)
                 text = _cipher(secret).decrypt(sealed[:NONCE_BYTES], sealed[NONCE_BYTES:], None)
                 record = msgspec.convert(json.loads(text), _Record)
-                return record, record.inode == LOCAL_DISK.inode_and_ctime(place)[0]
+                return record, record.inode == _identity(place)[0]
         return _Record(), False
 
     def _write(self, secret: bytes, record: _Record) -> None:
@@ -133,7 +162,7 @@ class RollbackGuard:
         draft = place.with_name(f"{place.name}-{os.urandom(8).hex()}")
         try:
             system.create_owner_only_file(draft)
-            record = replace(record, inode=LOCAL_DISK.inode_and_ctime(draft)[0])
+            record = replace(record, inode=_identity(draft)[0])
             nonce, text = os.urandom(NONCE_BYTES), json.dumps(msgspec.to_builtins(record)).encode()
             sealed = nonce + _cipher(secret).encrypt(nonce, text, None)
             system.write_file_at_offset(draft, 0, sealed, len(sealed))
@@ -152,7 +181,7 @@ class RollbackGuard:
         """Both numbers must differ, since `chown` alters the change time, and some disks renumber inodes."""
         with contextlib.suppress(OSError):
             if recorded := self._recorded_identity():
-                inode, changed = LOCAL_DISK.inode_and_ctime(self._key_file)
+                inode, changed = _identity(self._key_file)
                 return inode != recorded[0] and changed != recorded[1]
         return False
 
@@ -173,6 +202,12 @@ def hold_published_paths(choices: LibrarySnapshot) -> None:
     for key, path in [*choices.paths.items()]:
         if path.root and not listed.isdisjoint([path.root, *choices.related_paths(path.root)]):
             choices.paths[key] = replace(path, copy_hold="found")
+
+
+def _identity(path: Path) -> tuple[int, int]:
+    """Returns a file's inode number and change time. The generation is mixed in, since ext4 reuses inodes."""
+    inode, changed = LOCAL_DISK.inode_and_ctime(path)
+    return inode ^ system.inode_generation(path) << 32, changed
 
 
 def _restrictions_of(path: SharedPathRecord) -> _Restrictions:

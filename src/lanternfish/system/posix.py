@@ -23,6 +23,7 @@ _RENAME_NOREPLACE = 1  # The flag that stops a rename from overwriting its targe
 _RENAME_EXCL = 4  # The flag that stops a rename from overwriting its target, on macOS.
 _RENAME_EXCHANGE = 2  # The flag that makes a rename exchange two names, on Linux and on macOS.
 _SYNC_FILE_RANGE_WRITE = 2
+_FS_IOC_GETVERSION = 0x80007601 | ctypes.sizeof(ctypes.c_long) << 16
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 
@@ -53,6 +54,14 @@ def to_long_path_form(path: Path) -> Path:
 
 def is_symlink(path: Path, found: os.stat_result) -> bool:
     return stat.S_ISLNK(found.st_mode)
+
+
+def inode_generation(path: Path) -> int:
+    """Returns a number that tells apart the files which have had one inode number in turn, or else 0."""
+    with contextlib.suppress(OSError), _opened(path, os.O_RDONLY) as file:
+        if sys.platform == "linux":
+            return int.from_bytes(fcntl.ioctl(file, _FS_IOC_GETVERSION, bytes(8))[:4], sys.byteorder)
+    return 0
 
 
 def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:

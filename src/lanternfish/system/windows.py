@@ -83,6 +83,10 @@ def is_symlink(path: Path, found: os.stat_result) -> bool:
     )
 
 
+def inode_generation(path: Path) -> int:
+    return 0  # NTFS includes it in the inode number.
+
+
 def read_file_at_offset(path: Path, offset: int, size: int) -> bytes:
     def attempt() -> bytes:
         wanted = max(0, min(size, _plain_size(path) - offset))
