@@ -19,7 +19,8 @@ to five in one step is refused, because two of five may be hostile.
 
 **Open.** When c is replaced by d, a hostile b can let a and c complete the handover, and then fall silent. To d, that looks
 like a handover that a has forged, so d must refuse it. Its operator is told to start d once with the earlier network file,
-after which lists resume.
+after which lists resume. Two hostile authorities of five can do the same. A network file that named the earlier set would
+let d verify the handover. That needs a new format and a new way to make the file, and has not been tried.
 
 **Test.** `test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover`, and the tests after it. Two expected
 failures show the open case.
