@@ -23,7 +23,11 @@ SEEDS, CONTROL_SEEDS = range(101, 105), range(101, 117)
 
 
 @pytest.mark.parametrize(
-    ("seed", "transfers"), [*((seed, 30) for seed in SEEDS), pytest.param(102, 250, marks=pytest.mark.slow)]
+    ("seed", "transfers"),
+    [
+        *(pytest.param(seed, 30, marks=[] if seed in SEEDS else pytest.mark.slow) for seed in CONTROL_SEEDS),
+        pytest.param(102, 250, marks=pytest.mark.slow),
+    ],
 )
 def test_no_relay_is_next_to_both_ends_or_reads_an_address(seed, transfers):
     found = audit(seed, transfers)
@@ -40,6 +44,12 @@ def test_the_promise_holds_among_relays_behind_nat_which_are_only_ever_downloade
     assert found["outbound middles of downloaders"] > 10 and found["outbound relays anywhere else"] == 0
     assert found["next to both ends of anything"] == found["public ends at a guard of the downloader"] == 0
     assert found["short downloader paths"] == found["addresses read"] == 0
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_each_checked_run_fails_without_the_sides_rule(seed):
+    with without_sides():
+        assert audit(seed, 30)["next to both ends of anything"] > 0
 
 
 @pytest.mark.slow
