@@ -15,8 +15,11 @@ signing key, so a mirror still recognises every copy from its own home, and does
 **Test.** `tests/swarm/upload/test_copies.py`, and the test of instance ids in `tests/system/test_files.py`.
 
 **Cost.** The old descriptor stays until it expires, like that of a seeder that has left, when an unfinished download
-restarts, after a reboot, and after every restart on systems other than Linux. That takes 90 s for a few collections,
+restarts, and after a reboot. Systems other than Linux give no boot id, so there the slots depend on the hour in which the
+program started, and two clones that start in the same hour share them. Expiry takes 90 s for a few collections,
 and four hours for a thousand. A snapshot of a running machine's memory still has the original's slots until it reboots.
 
 **Failed attempts.** At first, a whole copy's key depended only on the home's secret and the path. Two cloned machines
-then shared it, and readers reached one of them at a time.
+then shared it, and readers reached one of them at a time. Next, systems other than Linux took new slots at every start. A
+large archive in a crash loop then filled its topics with dead descriptors: a cold download of 1 MB took 5 s without any, 6 s
+with one, 10 s with three and 20 s after 70 restarts. A crash loop now leaves one an hour, and a reboot still leaves one.

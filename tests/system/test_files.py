@@ -6,6 +6,8 @@ import os
 import sys
 import threading
 import time
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
@@ -151,9 +153,18 @@ def test_a_pipe_that_is_somebody_elses_is_told_nothing(tmp_path, monkeypatch):
 def test_a_copy_of_a_folder_and_a_clone_of_the_machine_have_other_instance_ids(tmp_path, monkeypatch):
     home, copy = put(tmp_path / "home", {"a": b"1"}), put(tmp_path / "copy", {"a": b"1"})
     monkeypatch.setattr(system, "BOOT_ID_PATH", boot_id := tmp_path / "boot_id")
-    assert system.folder_instance_id(home) != system.folder_instance_id(home)
     boot_id.write_text("first")
     original = system.folder_instance_id(home)
     assert system.folder_instance_id(home) == original != system.folder_instance_id(copy)
     boot_id.write_text("second")
     assert system.folder_instance_id(home) != original
+
+
+def test_without_a_boot_id_a_crash_loop_gets_one_instance_id_an_hour(tmp_path, monkeypatch):
+    home, copy = put(tmp_path / "home", {"a": b"1"}), put(tmp_path / "copy", {"a": b"1"})
+    monkeypatch.setattr(system, "BOOT_ID_PATH", tmp_path / "absent")
+    ids = set()
+    for second in range(0, 4 * 3600, 60):
+        monkeypatch.setattr(system, "time", SimpleNamespace(time=partial(float, second)))
+        ids.add(system.folder_instance_id(home))
+    assert len(ids) == 4 and system.folder_instance_id(copy) not in ids

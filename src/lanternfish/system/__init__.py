@@ -75,15 +75,20 @@ def ensure_owner_only_file(path: Path) -> None:
 
 
 def folder_instance_id(folder: Path) -> bytes:
-    """Returns bytes that no copy of the folder has, not even on a clone of this machine's disk.
+    """Returns bytes that survive a quick restart, and that no copy of the folder has.
 
-    On Linux they stay the same until the machine reboots. Elsewhere, they are new at each call.
+    On Linux they stay the same until the machine reboots, and so differ on a clone of its disk. Elsewhere
+    they change every hour, so a clone has the same ones only if it asks in the same hour.
     """
     try:
         status = folder.stat()
-        return BOOT_ID_PATH.read_bytes() + f"{status.st_dev} {status.st_ino}\n".encode()
     except OSError:
         return os.urandom(16)
+    try:
+        boot = BOOT_ID_PATH.read_bytes()
+    except OSError:
+        boot = f"{time.time() // 3600}\n".encode()
+    return boot + f"{status.st_dev} {status.st_ino}\n".encode()
 
 
 def open_sqlite_database(path: Path, **options: Any) -> sqlite3.Connection:
