@@ -108,7 +108,6 @@ def test_a_seeder_can_make_a_downloader_handle_only_so_much_news(hostile, monkey
     assert 100 < len(handled) <= HOLDINGS_MESSAGE_BURST + 10 * MAX_HOLDINGS_MESSAGES_PER_S
 
 
-@pytest.mark.xfail(strict=True, reason="any chunk counts as movement")
 def test_a_download_that_verifies_nothing_says_why_although_chunks_trickle_in(hostile):
     world, songs = World(1, Weather(rtt=(0.08, 0.2), loss=0.02)), Original.make("songs", [12_000_000])
     hostile.add(world, songs, Hostile.having(gap_s=1), public=False)

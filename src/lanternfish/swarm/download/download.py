@@ -24,6 +24,8 @@ PROGRESS_CHECK_INTERVAL_S = 1.0
 
 # The user is told why a download is waiting once no data has arrived for this long.
 STALL_REPORT_DELAY_S = 4.0
+# The user is also told once data has been arriving for this long without completing anything.
+TRICKLE_REPORT_DELAY_S = 30.0
 
 SeedingFactory = Callable[[PieceStore, int, float, Callable[[int, float], None]], Seeding]
 
@@ -89,6 +91,7 @@ class Download:
         self._rate = 0.0
         self._chunks_seen = 0
         self._moved_at = now
+        self._trickling_since: float | None = None  # When the first chunk since the last piece arrived.
         self._waiting: WaitReason | None = None
         self._timer = host.timer(self._check_progress, now + PROGRESS_CHECK_INTERVAL_S)
         self._disk_queue.run(destination.stored_manifest, self._on_stored_manifest)
@@ -162,7 +165,7 @@ class Download:
         self._disk_queue.run(parse, self._on_manifest)
 
     def _on_manifest(self, manifest: Manifest, now: float) -> None:
-        self.manifest = manifest
+        self.manifest, self._trickling_since = manifest, None
         self._report(
             "manifest", name=manifest.name, files=len(manifest.files), total_bytes=manifest.total_bytes
         )
@@ -211,6 +214,7 @@ class Download:
 
     def _on_piece(self, piece: int, parcel: bytes, now: float) -> None:
         assert self._piece_writer
+        self._trickling_since = None
         self._piece_writer.queue_verified_piece(piece, parcel, now)
 
     def on_durable(self, pieces: list[int], now: float) -> None:
@@ -223,6 +227,7 @@ class Download:
         assert self.manifest and self._piece_writer
         self.fetch = self.fetch or self._new_fetch(now)
         self._moved_at = self.active_at = now
+        self._trickling_since = None
         self.fetch.disable_endgame()
         self.fetch.want_block_hashes(self.manifest, step.probes, self._piece_writer.on_block_hashes, now)
         self._want(step.absent, now)
@@ -296,6 +301,9 @@ class Download:
         self._rate += ((chunks - self._chunks_seen) * CHUNK_SIZE / PROGRESS_CHECK_INTERVAL_S - self._rate) / 2
         if chunks != self._chunks_seen:
             self._chunks_seen, self._moved_at = chunks, now
+            self._trickling_since = self._trickling_since or now
+        if self.is_throttled(now) or not self.fetch:
+            self._trickling_since = None
         # Any received chunk counts as progress, because on a slow connection a whole manifest or piece can
         # take minutes.
         all_here = self.store is not None and self.verified_bytes == self.total_bytes
@@ -308,6 +316,8 @@ class Download:
             waiting = WaitReason("checking", "making sure that the stored pieces are intact")
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:
             waiting = self.fetch.pool.wait_reason(now)
+        elif self._trickling_since and now > self._trickling_since + TRICKLE_REPORT_DELAY_S:
+            waiting = WaitReason("transfer", "data is arriving, but too slowly to have completed a piece")
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
         self._waiting = waiting
