@@ -11,3 +11,23 @@ to 38 s.
 **Test.** `test_peers_that_have_left_do_not_delay_a_newcomers_turn` in `tests/swarm/download/test_peer_turns.py`.
 
 **Cost.** Up to one more invitation every 8 s.
+
+## Newcomers that still waited
+
+**How it showed.** Three scenes beside slow seeders broke the bound of 120 s. A newcomer whose first invitation was lost
+joined the line of 24 peers that had left, and waited 209 to 238 s. A large archive that had rebooted 20 times waited 166 to
+181 s behind its own old keys. While relays refused half of the circuits, six hostile keys that kept announcing themselves
+held a newcomer up for 59 to 149 s.
+
+**Cause.** Both lines serve the longest wait first, so every dead or hostile key in them costs a newcomer 8 s.
+
+**Fix.** A third line takes the peer that was found last, among those that have never been reached and have failed fewer
+than three times. They keep their places in the other lines too. The scenes then took 22 to 54 s, 11 s, and 7 to 43 s.
+
+**Test.** The last two tests in `tests/swarm/download/test_peer_turns.py`, and the two there about peers that keep
+announcing themselves.
+
+**Cost.** Up to one more invitation every 8 s, and at most three unanswered ones for each peer.
+
+**Failed attempts.** A third line that served the longest wait first filled up with dead keys too. The first scene still
+took 59 to 125 s, and the second was not helped.

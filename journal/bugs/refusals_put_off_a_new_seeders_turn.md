@@ -10,7 +10,10 @@ minutes. A turn whose introduction was refused then cost the peer its place.
 announced peer gets its turn at the usual interval, until it answers or has failed six times. An unanswered turn is
 repeated after 16 s at first. The same 18 runs took 10 to 74 s.
 
-**Test.** `test_a_fast_seeder_is_soon_tried_while_relays_refuse_circuits` and the two tests before it, in
+Turns for new peers at first restarted the three minutes, so one peer that kept announcing itself shut out all the peers
+that had been reached before. Only a turn that is open to every peer now restarts them.
+
+**Test.** `test_a_fast_seeder_is_soon_tried_while_relays_refuse_circuits` and the four tests before it, in
 `tests/swarm/download/test_peer_turns.py`.
 
 **Cost.** On an overloaded network, a download opens one connection to each peer that it learns of, at most one every

@@ -6,11 +6,14 @@ import pytest
 
 from lab import Weather
 from lab.world import Original, User, World
+from lanternfish.node.user import UserNode
 from lanternfish.relay.admission import AdmissionControl, CircuitRefusal
+from lanternfish.rendezvous.service.announcer import Announcer
 from lanternfish.swarm.download import peer_list, peer_turns
 from lanternfish.swarm.download.connection import PeerState
 from lanternfish.swarm.download.peer_list import PeerList
-from lanternfish.swarm.download.peer_turns import PEER_TURN_INTERVAL_S, PeerTurns
+from lanternfish.swarm.download.peer_turns import PEER_TURN_INTERVAL_S, Line, PeerTurns
+from lanternfish.swarm.upload.seeding import Seeding
 from tests.swarm.hostile_seeders import Hostile
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
@@ -116,6 +119,38 @@ def test_refusals_put_off_a_peer_that_has_been_tried_until_it_announces_itself_a
     assert built.called
 
 
+def turns_while_refused(monkeypatch, peers: list[PeerState], seconds: int, line: Line) -> list[PeerState]:
+    """Returns who gets each turn. All the peers but the last keep announcing themselves again."""
+    monkeypatch.setattr(peer_turns, "RendezvousCircuit", built := MagicMock())
+    circuits = Mock(**{"build_delay_s.return_value": 0, "budget.is_backing_off.return_value": True})
+    invited = []
+
+    def invite(rendezvous, peer, now):
+        invited.append(peer)
+        peer.on_invited(now)
+        peer.on_invitation_answered(now)
+
+    turns = PeerTurns(Mock(), circuits, 0, invite=invite, on_unanswered=None, line=line)
+    for second in range(seconds):
+        for peer in peers[:-1]:
+            peer.on_descriptor(Mock())
+        turns.give_turn_if_due(peers, second)
+        if built.called:
+            built.call_args.kwargs["on_ready"](Mock(), second)
+            built.reset_mock()
+    return invited
+
+
+def test_peers_that_keep_announcing_themselves_do_not_precede_a_newcomer_while_relays_refuse(monkeypatch):
+    peers = [PeerState(Mock(), last_rate=0) for _ in range(8)] + [PeerState(Mock(), waiting_since=1)]
+    assert turns_while_refused(monkeypatch, peers, 60, Line.NEWCOMERS) == peers[-1:]
+
+
+def test_peers_that_keep_announcing_themselves_do_not_shut_out_the_others_while_relays_refuse(monkeypatch):
+    peers = [PeerState(Mock()), PeerState(Mock(), invited_at=0, tries_as_new=0)]
+    assert peers[-1] in turns_while_refused(monkeypatch, peers, 200, Line.NOT_FAILING)
+
+
 def held_by_slow_seeders(seed: int, hostile, keys: int) -> tuple[World, Original, User]:
     world, atlas = World(seed, LOSSY), Original.make("atlas", [12_000_000])
     for _ in range(2):
@@ -158,4 +193,37 @@ def test_peers_that_have_left_do_not_delay_a_newcomers_turn(hostile):
     leavers.machine.kill()
     world.sim.run(240)
     honest = world.seeder(atlas)
+    world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
+
+
+@pytest.mark.slow
+def test_a_newcomer_whose_first_invitation_is_lost_does_not_wait_behind_peers_that_left(hostile, monkeypatch):
+    world, atlas, reader = held_by_slow_seeders(0, hostile, keys=1)
+    leavers = hostile.add(world, atlas, Hostile.having(gap_s=15), keys=24)
+    world.sim.run(70)
+    leavers.machine.kill()
+    world.sim.run(240)
+    admit, first_at = Seeding._admit, {}
+
+    def ignore_at_first(seeding, hello, now):
+        return None if now < first_at.setdefault(seeding, now) + 10 else admit(seeding, hello, now)
+
+    monkeypatch.setattr(Seeding, "_admit", ignore_at_first)
+    honest = world.seeder(atlas)
+    world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
+    assert list(first_at) == honest.seedings
+
+
+@pytest.mark.slow
+def test_a_seeder_that_has_rebooted_many_times_does_not_wait_behind_its_old_keys(hostile, monkeypatch):
+    monkeypatch.setattr(Announcer, "reannounce_interval_s", 4800)  # As in a large archive.
+    monkeypatch.setattr(UserNode, "_copy_label", lambda node, *_: node.host.random.randbytes(8))
+    world, atlas, earlier = held_by_slow_seeders(0, hostile, keys=1)
+    earlier.machine.kill()
+    honest = world.seeder(atlas)
+    for _ in range(20):
+        world.sim.run(6)
+        honest.machine.restart()
+    world.sim.run(6)
+    reader = world.downloader(atlas)
     world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)

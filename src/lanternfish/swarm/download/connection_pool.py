@@ -27,7 +27,7 @@ from lanternfish.swarm.download.connection_state import ConnectionSignal, Connec
 from lanternfish.swarm.download.multipath import MultipathController
 from lanternfish.swarm.download.peer_list import PeerList
 from lanternfish.swarm.download.peer_ranking import rank_peers
-from lanternfish.swarm.download.peer_turns import MIN_TURN_FAIR_RATE, PROBATION_S, PeerTurns
+from lanternfish.swarm.download.peer_turns import MIN_TURN_FAIR_RATE, PROBATION_S, Line, PeerTurns
 from lanternfish.swarm.download.stall_recovery import PEER_TRIAL_TIMEOUT_S, StallRecovery
 from lanternfish.swarm.download.trace import DownloadTraceWriter
 from lanternfish.swarm.download.tuning import DEFAULT_MULTIPATH_PARAMETERS, MultipathParameters
@@ -121,12 +121,17 @@ class ConnectionPool:
         self._stall_recovery = StallRecovery(
             host, circuits, now, invite=self._send_invitation, on_unanswered=self._on_unanswered
         )
-        # Peers whose last invitation went unanswered wait in a line of their own. Most of them have left,
-        # and however many those are, they must not delay the others.
-        self._turns, self._retries = (
-            PeerTurns(host, circuits, now, invite=self._invite_for_turn, on_unanswered=self._on_unanswered)
-            for _ in range(2)
-        )
+        self._turns = [
+            PeerTurns(
+                host,
+                circuits,
+                now,
+                invite=self._invite_for_turn,
+                on_unanswered=self._on_unanswered,
+                line=line,
+            )
+            for line in Line
+        ]
         self._finder = SeederLookup(host, circuits, directory_client, uri, now, self._on_descriptor)
         # Only the first introductions reuse the lookup circuits. Later ones use new middle relays, so that
         # colluding seeders cannot recognise the download.
@@ -186,8 +191,9 @@ class ConnectionPool:
         self._invite(now)
         if chunks_left:
             known = self._peer_list.peers.values()
-            self._turns.give_turn_if_due((peer for peer in known if not peer.failures), now)
-            self._retries.give_turn_if_due((peer for peer in known if peer.failures), now)
+            for turns in self._turns:
+                chosen = [each.next_peer for each in self._turns]
+                turns.give_turn_if_due((peer for peer in known if peer not in chosen), now)
 
     def on_verified(self) -> None:
         """Records that the chunks received lately were real progress."""
@@ -222,8 +228,8 @@ class ConnectionPool:
         self._finder.close(now)
         self._circuit_pool.close(now)
         self._stall_recovery.close(now)
-        self._turns.close(now)
-        self._retries.close(now)
+        for turns in self._turns:
+            turns.close(now)
         for rendezvous in self._invited:
             rendezvous.close(now)
         for connection in self.connections:

@@ -6,6 +6,7 @@ or hostile peers cannot keep a download away from a good one.
 """
 
 from collections.abc import Callable, Iterable
+from enum import Enum, auto
 from functools import partial
 
 from lanternfish.host import Host
@@ -31,10 +32,30 @@ TURN_RETRY_S = 1.0
 PROBATION_S = 10.0
 # That connection may start at this rate, in cells per second, however slow the connected peers are.
 MIN_TURN_FAIR_RATE = 64
+# A peer that has never answered stops counting as a newcomer after this many failures.
+MAX_NEWCOMER_FAILURES = 3
+
+
+class Line(Enum):
+    """The lines in which peers wait. Each has its own turns, so that a long one does not delay the others."""
+
+    # A second chance for the peer that was found last. The others may be a restarted seeder's old keys, and a
+    # first invitation may be lost. A peer cannot rejoin this line by announcing itself again.
+    NEWCOMERS = auto()
+    NOT_FAILING = auto()
+    FAILING = auto()  # Most of these peers have left.
+
+    def choose(self, peers: list[PeerState]) -> PeerState | None:
+        """Returns the peer that is next in this line. `peers` are in the order in which they were found."""
+        if self is Line.NEWCOMERS:
+            unreached = (peer for peer in reversed(peers) if peer.last_rate is None)
+            return next((peer for peer in unreached if peer.failures < MAX_NEWCOMER_FAILURES), None)
+        members = (peer for peer in peers if bool(peer.failures) == (self is Line.FAILING))
+        return min(members, key=lambda peer: peer.waiting_since, default=None)
 
 
 class PeerTurns:
-    """Regularly invites the unconnected peer that has waited longest."""
+    """Regularly invites the unconnected peer that is next in one line."""
 
     def __init__(
         self,
@@ -44,7 +65,10 @@ class PeerTurns:
         *,
         invite: Callable[[RendezvousCircuit, PeerState, float], None],
         on_unanswered: Callable[[RendezvousCircuit, float], None],
+        line: Line = Line.NOT_FAILING,
     ) -> None:
+        self.next_peer: PeerState | None = None  # The peer for whose turn a circuit is being built.
+        self._line = line
         self._host = host
         self._circuits = circuits
         self._invite = invite
@@ -52,6 +76,7 @@ class PeerTurns:
         self._building: RendezvousCircuit | None = None
         self._due_at = now + PEER_TURN_INTERVAL_S
         self._calm_at = self._refused_since = now
+        self._overdue_at = self._due_at + MAX_TURN_DELAY_S
 
     def give_turn_if_due(self, peers: Iterable[PeerState], now: float) -> None:
         if self._circuits.budget.is_backing_off(now):
@@ -60,9 +85,16 @@ class PeerTurns:
             self._calm_at = now + CALM_BEFORE_TURN_S
         if now < self._due_at or self._building or self._circuits.build_delay_s(now):
             return
-        waiting = (peer for peer in peers if self._is_waiting(peer, now))
-        if peer := min(waiting, key=lambda peer: peer.waiting_since, default=None):
-            self._due_at = now + PEER_TURN_INTERVAL_S
+        waiting = [peer for peer in peers if _is_waiting(peer, now)]
+        is_for_anybody = now >= min(self._calm_at, self._overdue_at)
+        if not is_for_anybody:
+            if now < self._refused_since + NEW_PEER_DELAY_S:
+                return
+            waiting = [peer for peer in waiting if peer.tries_as_new]
+        if peer := self._line.choose(waiting):
+            self.next_peer, self._due_at = peer, now + PEER_TURN_INTERVAL_S
+            if is_for_anybody:
+                self._overdue_at = self._due_at + MAX_TURN_DELAY_S
             self._building = RendezvousCircuit(
                 self._host,
                 self._circuits,
@@ -77,16 +109,8 @@ class PeerTurns:
             self._building.close(now)
         self._building = None
 
-    def _is_waiting(self, peer: PeerState, now: float) -> bool:
-        rest = min(PEER_REST_S, REST_PER_FAILURE_S * peer.failures or PEER_REST_S)
-        if peer.banned or peer.connections or peer.invitations or now < peer.invited_at + rest:
-            return False
-        if now >= min(self._calm_at, self._due_at + MAX_TURN_DELAY_S):
-            return True
-        return peer.tries_as_new > 0 and now >= self._refused_since + NEW_PEER_DELAY_S
-
     def _ready(self, peer: PeerState, rendezvous: RendezvousCircuit, now: float) -> None:
-        self._building = None
+        self._building = self.next_peer = None
         peer.on_turn(now)
         if rendezvous.is_usable_for(peer.descriptor):
             self._invite(rendezvous, peer, now)
@@ -97,8 +121,13 @@ class PeerTurns:
         if rendezvous is not self._building:
             self._on_unanswered(rendezvous, now)
             return
-        self._building = None
+        self._building = self.next_peer = None
         self._due_at = now + TURN_RETRY_S
         # The peer keeps its place for a while, but a kind of path that cannot be built at all must not block
         # the peers that need another kind.
         peer.on_turn(min(now, peer.waiting_since + PEER_TURN_INTERVAL_S))
+
+
+def _is_waiting(peer: PeerState, now: float) -> bool:
+    rest = min(PEER_REST_S, REST_PER_FAILURE_S * peer.failures or PEER_REST_S)
+    return not (peer.banned or peer.connections or peer.invitations) and now >= peer.invited_at + rest
