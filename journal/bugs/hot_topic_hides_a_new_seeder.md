@@ -16,3 +16,18 @@ relay that withholds a descriptor costs it one visit at a time.
 `tests/rendezvous/test_hostile_relays.py`.
 
 **Cost.** A congested download of a hot topic makes a visit every 30 s, where it was 80 s, and reads up to 16 more cells on each.
+
+## Seeders that had finished downloading
+
+**How it showed.** In a network of 32 relays whose four replicas called the topic hot, a slow download took more than
+120 s to find such a seeder on five seeds of seven, and up to 274 s.
+
+**Cause.** A hidden seeder that did not start with the whole collection announced at only two of the 28 overflow replicas.
+That suits a crowd of seeders, but anybody who has the link can make a topic hot with lookups alone.
+
+**Fix.** Every seeder announces at all the overflow replicas, unless two of the usual replicas say that the topic is full.
+Eight seeds then took at most 37 s.
+
+**Test.** `test_a_topic_made_hot_does_not_hide_a_seeder_that_has_finished_downloading`.
+
+**Cost.** Up to 64 seeders of a hot topic each announce 0.75 times a second, where it was 0.2.

@@ -118,3 +118,23 @@ def test_ring_relays_that_call_a_topic_hot_do_not_stall_a_congested_lookup(
     for _ in range(6):
         offer = Seeder(world).offer()
         world.sim.run_until(lambda key=offer.key: key in reader.peers, limit_s, step=1)
+
+
+def test_a_topic_made_hot_does_not_hide_a_seeder_that_has_finished_downloading(stores, monkeypatch):
+    world = World(1, LOSSY, relays=20)
+    flooded = [stores[relay.host] for relay in ring_of(world)]
+
+    def is_hot(topic, now, arriving=0):
+        return any(topic in store._topics.values() for store in flooded)
+
+    monkeypatch.setattr(_StoredTopic, "is_hot", is_hot)
+    Seeder(world).offer()
+    world.sim.run(10)
+    reader = Downloader(world).search()
+    reader.finder.congested, reader.finder.wants_more_seeders = True, False
+    world.sim.run(40)
+    offers = [Seeder(world).offer(complete=False) for _ in range(3)]
+    world.sim.run(5)
+    for offer in offers:
+        offer.set_complete(True, world.sim.now)
+    world.sim.run_until(lambda: all(offer.key in reader.peers for offer in offers), 100, step=1)
