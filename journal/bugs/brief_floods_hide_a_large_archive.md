@@ -7,16 +7,21 @@ throughout, and found an almost empty topic at its next renewal.
 **Cause.** A seeder learns of competition only when it renews, and only if the topic is full at that moment. An archive of
 900 collections or more renews each every 80 minutes.
 
-**Fix.** Partly open. A ring relay now quotes a price for four hours after a topic has overflowed, so the archive's next
-renewal makes it renew that collection every 15 s. The first flood after four quiet hours still hides the collection until
-that next renewal, for up to 100 minutes.
+**Fix.** A seeder that renews rarely is not evicted from a topic before it has been quoted a price. If the topic has room,
+an announcement with a lifetime of more than three minutes reserves its slot until it is repeated. Reserved slots take no
+place from newcomers, so a stranger cannot shut anybody out with them, and the price of holding a topic is unchanged.
 
-**Test.** `test_brief_floods_between_a_large_archives_renewals_do_not_keep_it_hidden` in
-`tests/rendezvous/service/test_renewal.py`. The test after it shows the open part, as a strict expected failure.
+One way is still open. A stranger who fills a relay's whole store before the archive arrives, and then bids for more slots,
+can evict the archive's slot as the newest. No attempt was built: if reserved slots were exempt there too, the stranger could
+reserve the whole store for four hours, and shut out every seeder.
 
-**Cost.** A relay remembers up to 1,024 such topics. Their original seeders renew often for four hours after a crowd has
-gone. No format changed, and seeders from earlier releases benefit too.
+**Test.** The last two tests in `tests/rendezvous/service/test_renewal.py`, and
+`test_a_seeder_that_renews_rarely_is_not_evicted_until_it_has_been_quoted_a_price`. The open part is
+`test_a_stranger_who_fills_the_whole_store_first_cannot_evict_a_reserved_slot`, a strict expected failure.
 
-**Failed attempts.** None was built for the open part. A relay has no way to reach a seeder between announcements, and a
-slot that could not be evicted would let the stranger take all 64 for good. Renewing 900 collections every 30 s would take
-120 circuits a second.
+**Cost.** A topic can hold about twice as many descriptors. A stranger who comes first can reserve 60 more slots for
+fakes, which lengthens a newcomer's wait in a siege from about 36 s to 48 s (`python -m lab.rigs.floods 2 "siege, reserved
+slots"`). No format changed. Seeders from earlier releases benefit too, but relays from earlier releases reserve nothing.
+
+**Failed attempts.** At first, a relay only went on quoting a price for four hours after a topic had overflowed. The first
+flood still hid the collection for up to 100 minutes, and seeders renewed every 15 s long after a crowd had gone.

@@ -182,6 +182,16 @@ class Attacker:
             self.sim.run(0.005)
         self.every(gap, partial(place, int(cores * TRIES_PER_SECOND * gap)))
 
+    def reserve(self, fakes: Iterator[SeederDescriptor]) -> None:
+        """Fills an empty topic with fakes that are never renewed, so that their slots stay reserved."""
+        proof = proof_of_work.ProofOfWork(proof_of_work.NO_POW_SALT, fake_proof_nonce(16, self.random))
+        for relay in self.replicas * descriptor_store.MAX_DESCRIPTORS_PER_TOPIC:
+            sealed = self.topic.encrypt_descriptor(next(fakes).encode(), self.random)
+            announcement = Announcement(self.topic.position, self.random.randbytes(16), 3600, proof, sealed)
+            self.ask(relay, ServiceRequest.ANNOUNCE, announcement.encode())
+            self.sim.run(0.005)
+        self.sim.run(5)
+
     def churn(self, fakes: Iterator[SeederDescriptor], per_second: float) -> None:
         """Imitates an honest crowd, by announcing a stream of new fakes with only token proof of work."""
 
@@ -280,7 +290,7 @@ def late_announcements(world: World) -> None:
 
 
 def early_announcements(
-    world: World, kind: str = "silent_seeders", liar: bool = False, hot: bool = False
+    world: World, kind: str = "silent_seeders", liar: bool = False, hot: bool = False, reserves: bool = False
 ) -> None:
     """The attacker fills the slots before the real seeder starts.
 
@@ -290,6 +300,8 @@ def early_announcements(
     fakes = getattr(attacker, kind)()
     if liar:
         attacker.lie(fakes)
+    if reserves:
+        attacker.reserve(fakes)
     attacker.announce(fakes, attacker.replicas[liar:])
     world.sim.run(70)
     if hot:
@@ -346,6 +358,7 @@ ATTACKS: dict[str, Callable[[World], None]] = {
     "siege, fakes that answer": partial(siege, kind="idle_seeders"),
     "siege, lying replica": partial(siege, liar=True),
     "siege, lookups": partial(siege, hot=True),
+    "siege, reserved slots": partial(siege, reserves=True),
     "false crowd": false_crowd,
     "introductions, high bids": partial(introductions, per_second=FULL_INTRO_CIRCUIT),
     "introductions, many": partial(introductions, per_second=120),

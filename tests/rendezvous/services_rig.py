@@ -64,7 +64,7 @@ class ServicesRig:
         score=16,
         salt=proof_of_work.NO_POW_SALT,
         position=HERE,
-        lifetime=900,
+        lifetime=180,
         text=None,
         public=False,
     ):

@@ -67,6 +67,18 @@ def test_a_full_topic_keeps_its_oldest_slots_and_bidders_and_rotates_the_rest(re
     assert relay.read_all() == [*range(seniors), 20, *range(1100 - limit + seniors + 1, 1100)]
 
 
+def test_a_seeder_that_renews_rarely_is_not_evicted_until_it_has_been_quoted_a_price(relay):
+    limit, seniors = descriptor_store.MAX_DESCRIPTORS_PER_TOPIC, descriptor_store.PROTECTED_OLDEST_SLOTS
+    receipts = [relay.announce(n, lifetime=3600) for n in range(limit)]
+    assert not any(receipt.price.score for receipt in receipts)
+    salt = receipts[0].price.salt
+    flood = [relay.announce(n, n, salt, lifetime=3600) for n in range(1000, 1200)]
+    assert all(receipt.stored and receipt.price.score for receipt in flood)
+    assert relay.read_all() == [*range(limit), *range(1200 - limit + seniors, 1200)]
+    assert relay.announce(20, lifetime=3600).price.score
+    assert relay.announce(2000).stored and 20 not in relay.read_all()
+
+
 def test_bids_expire_when_their_salt_expires(relay):
     salt = relay.announce(0).price.salt
     for n in range(descriptor_store.MAX_DESCRIPTORS_PER_TOPIC):
@@ -107,6 +119,19 @@ def test_a_flood_of_bids_in_a_full_store_displaces_itself_and_not_the_older_slot
     assert all(relay.read_all(n.to_bytes(32)) == [n] for n in range(100))
     relay.wait(2 * proof_of_work.POW_SALT_PERIOD_S)
     assert relay.announce(1, salt=relay.announce(1, position=THERE).price.salt, position=THERE).stored
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full store evicts its newest slots")
+def test_a_stranger_who_fills_the_whole_store_first_cannot_evict_a_reserved_slot(relay, monkeypatch):
+    monkeypatch.setattr(descriptor_store, "MAX_STORED_DESCRIPTORS", 100)
+    for n in range(1000, 1099):
+        relay.announce(n, position=n.to_bytes(32), lifetime=3600)
+    relay.wait(1)
+    salt = relay.announce(1, lifetime=3600).price.salt
+    relay.wait(1)
+    for n in range(2000, 3000):
+        relay.announce(n, n, salt, position=n.to_bytes(32))
+    assert relay.read_all() == [1]
 
 
 def test_readers_share_a_bounded_stream_of_pages_evenly(relay):

@@ -1,7 +1,5 @@
 """A collection stays findable for as long as its seeder says so."""
 
-import pytest
-
 from lab.rigs.rendezvous import URI, Downloader, Seeder, ring_of, topic_of, uri_for
 from lab.world import Original, World
 from lanternfish.rendezvous.messages import Announcement
@@ -97,6 +95,5 @@ def test_brief_floods_between_a_large_archives_renewals_do_not_keep_it_hidden(st
     assert all(is_found_after_a_burst(world, stores) for _ in range(4))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a seeder learns of an eviction when it renews")
 def test_the_first_brief_flood_does_not_hide_a_large_archive(stores, monkeypatch):
     assert is_found_after_a_burst(large_archive_behind_the_oldest_slots(stores, monkeypatch), stores)

@@ -11,7 +11,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from statistics import median_low
 
-from lanternfish.host import Host, budget, evict_oldest_entries
+from lanternfish.host import Host, budget
 from lanternfish.onion import CircuitEnd
 from lanternfish.rendezvous import proof_of_work
 from lanternfish.rendezvous.messages import (
@@ -44,10 +44,10 @@ MAX_STORED_DESCRIPTORS = budget.ANNOUNCEMENTS.max_entries
 EVICTION_SAMPLE_SLOTS = 8
 # This many of a topic's oldest descriptors cannot be evicted by newer announcements for the same topic.
 PROTECTED_OLDEST_SLOTS = 4
-# A topic that has overflowed keeps a price for `MAX_SLOT_LIFETIME_S`, even once it is empty. A seeder that
-# renews rarely then still learns that its slot is in danger, and renews often. This many such topics are
-# remembered, and the oldest are forgotten first.
-MAX_OVERFLOWED_TOPICS = 1024
+# A seeder that asks for a longer lifetime than this renews too rarely to notice an eviction. If it was told
+# that the topic had room, its slot is reserved until it next announces. Reserved slots take no place from
+# other announcements, so a topic can hold up to twice `MAX_DESCRIPTORS_PER_TOPIC`.
+MAX_UNRESERVED_LIFETIME_S = 180
 # Public seeders use the least relay capacity, so this many of their descriptors are evicted last among equal
 # bids, and the first page of every lookup includes one. Anybody can claim to be public, but gains nothing
 # beyond those two advantages.
@@ -91,6 +91,7 @@ class _Slot:
     bid: int = 0
     bid_expires_at: float = 0.0
     public: bool = False
+    is_reserved: bool = False
 
     def current_bid(self, now: float) -> int:
         return self.bid if now < self.bid_expires_at else 0
@@ -125,19 +126,20 @@ class _StoredTopic:
         crowded = len(self.readers) + arriving > HOT_TOPIC_READERS
         return crowded or self._lookups_per_second(now) > HOT_TOPIC_LOOKUPS_PER_S
 
+    def evictable_slots(self) -> list[_Slot]:
+        return [slot for slot in list(self.slots.values())[PROTECTED_OLDEST_SLOTS:] if not slot.is_reserved]
+
     def median_evictable_bid(self, now: float) -> int:
         """Returns the median bid among the slots that can be evicted.
 
         The protected oldest slots are left out. Their low bids would lower the median, and an attacker could
         then hold all the other slots with bids that the quoted price does not beat.
         """
-        slots = list(self.slots.values())[PROTECTED_OLDEST_SLOTS:]
-        return max(1, median_low(slot.current_bid(now) for slot in slots))
+        return max(1, median_low(slot.current_bid(now) for slot in self.evictable_slots()))
 
     def cheapest_slot(self, now: float) -> _Slot:
         spared = self.public_slots()
-        slots = list(self.slots.values())[PROTECTED_OLDEST_SLOTS:]
-        return min(slots, key=lambda slot: (slot.current_bid(now), slot in spared))
+        return min(self.evictable_slots(), key=lambda slot: (slot.current_bid(now), slot in spared))
 
     def public_slots(self) -> list[_Slot]:
         """Returns the newest public seeders' slots, so that earlier claimants cannot exclude a new mirror."""
@@ -164,7 +166,6 @@ class DescriptorStore:
         self._topics: dict[bytes, _StoredTopic] = {}
         self._scheduler = _PageScheduler(host)
         self._slots: list[_Slot] = []
-        self._overflowed_at: dict[bytes, float] = {}
         # The ring positions that the current expiry sweep has not yet checked.
         self._unswept: list[bytes] = []
         self._sweeper = host.timer(self._sweep)
@@ -189,17 +190,15 @@ class DescriptorStore:
         bid = score if lapses_at > now else 0
 
         topic = self._topic(position, now)
-        if len(topic.slots) >= MAX_DESCRIPTORS_PER_TOPIC and claim not in topic.slots:
-            self._overflowed_at.pop(position, None)
-            self._overflowed_at[position] = now
-            evict_oldest_entries(self._overflowed_at, MAX_OVERFLOWED_TOPICS)
+        has_room = len(topic.slots) < MAX_DESCRIPTORS_PER_TOPIC
         stored, price = self._make_room(topic, claim, bid, now)
-        if now < self._overflowed_at.get(position, -math.inf) + MAX_SLOT_LIFETIME_S:
+        if not has_room:
             price = max(1, price)
         if stored:
             slot = self._write(topic, announcement, now)
             slot.expires_at = now + min(announcement.lifetime, MAX_SLOT_LIFETIME_S)
             slot.bid, slot.bid_expires_at, slot.public = bid, lapses_at, announcement.public
+            slot.is_reserved = has_room and announcement.lifetime > MAX_UNRESERVED_LIFETIME_S
             self._sweeper.set_no_later_than(now + EXPIRY_SWEEP_INTERVAL_S)
         else:
             self._host.drops["announcement outbid"] += 1
@@ -272,7 +271,7 @@ class DescriptorStore:
 
     def _make_room(self, topic: _StoredTopic, claim: bytes, bid: int, now: float) -> tuple[bool, int]:
         """Evicts a slot if the claim needs one and may have it. Returns whether it fits, and the price."""
-        if len(topic.slots) >= MAX_DESCRIPTORS_PER_TOPIC:
+        if len(topic.evictable_slots()) >= MAX_DESCRIPTORS_PER_TOPIC - PROTECTED_OLDEST_SLOTS:
             rival, price = topic.cheapest_slot(now), topic.median_evictable_bid(now)
             wins = bid > rival.current_bid(now) or not rival.current_bid(now)
         elif claim not in topic.slots and self.slot_count >= max(1, MAX_STORED_DESCRIPTORS * self._host.room):
