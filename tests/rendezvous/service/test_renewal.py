@@ -1,5 +1,7 @@
 """A collection stays findable for as long as its seeder says so."""
 
+from unittest.mock import Mock
+
 from lab.rigs.rendezvous import URI, Downloader, Seeder, ring_of, topic_of, uri_for
 from lab.world import Original, World
 from lanternfish.rendezvous.messages import Announcement
@@ -31,6 +33,13 @@ def test_a_seeder_of_very_many_collections_renews_each_before_the_ring_drops_it(
 
 def test_the_longest_interval_is_well_within_what_the_ring_grants():
     assert 2 * announcer.MAX_REANNOUNCE_INTERVAL_S < descriptor_store.MAX_SLOT_LIFETIME_S
+
+
+def test_the_interval_does_not_tell_ring_relays_how_many_collections_a_seeder_has():
+    queue, intervals = announcer.Announcer(Mock(), Mock(), Mock(), public=False), set()
+    for queue.placement_count in range(20_000):
+        intervals.add(queue.reannounce_interval_s)
+    assert len(intervals) < 10
 
 
 def test_a_seeder_that_cannot_renew_says_so_until_it_can(monkeypatch):

@@ -44,7 +44,7 @@ from lanternfish.rendezvous.topic import (
 from lanternfish.wire import Malformed, Reader
 
 # Re-announcing restores a descriptor to a ring relay that has restarted. A seeder with many collections
-# lengthens the interval, so that its total rate of announcements stays within `REANNOUNCEMENTS_PER_S`. That
+# lengthens the interval, so that its total rate of announcements stays near `REANNOUNCEMENTS_PER_S`. That
 # rate is exceeded if slots would otherwise expire.
 MIN_REANNOUNCE_INTERVAL_S = 30.0
 REANNOUNCEMENTS_PER_S = 0.75
@@ -96,9 +96,12 @@ class Announcer:
 
     @property
     def reannounce_interval_s(self) -> float:
-        """The time between re-announcements of one descriptor to one relay, in seconds."""
-        interval = max(MIN_REANNOUNCE_INTERVAL_S, self.placement_count / REANNOUNCEMENTS_PER_S)
-        return min(interval, MAX_REANNOUNCE_INTERVAL_S)
+        """The time between re-announcements of one descriptor to one relay, in seconds.
+
+        Ring relays see it, so it takes only a few values. An exact one would mark all of a seeder's topics.
+        """
+        multiple = max(1, self.placement_count / REANNOUNCEMENTS_PER_S / MIN_REANNOUNCE_INTERVAL_S)
+        return min(MIN_REANNOUNCE_INTERVAL_S * (1 << round(math.log2(multiple))), MAX_REANNOUNCE_INTERVAL_S)
 
     def path_to(self, relay: Relay, now: float) -> tuple[Relay, ...] | None:
         if self.public and relay.side is Side.SEED:
