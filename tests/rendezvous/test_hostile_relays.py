@@ -98,6 +98,20 @@ def test_dishonest_rendezvous_points_cost_time_but_get_no_seeder_banned(mischief
     assert next(cells) and not reader.machine.host.drops["lying seeder"]
 
 
+def congested_reader(world: World, hot_stores: list[DescriptorStore], monkeypatch) -> Downloader:
+    """Returns a slow download's lookup of a topic that has one seeder, and that these stores call hot."""
+
+    def is_hot(topic, now, arriving=0):
+        return any(topic in store._topics.values() for store in hot_stores)
+
+    monkeypatch.setattr(_StoredTopic, "is_hot", is_hot)
+    Seeder(world).offer()
+    world.sim.run(10)
+    reader = Downloader(world).search()
+    reader.finder.congested, reader.finder.wants_more_seeders = True, False
+    return reader
+
+
 @pytest.mark.parametrize(("liars", "limit_s"), [(1, 55), (4, 100)])
 @pytest.mark.parametrize("seed", [1, 2])
 def test_ring_relays_that_call_a_topic_hot_do_not_stall_a_congested_lookup(
@@ -105,16 +119,7 @@ def test_ring_relays_that_call_a_topic_hot_do_not_stall_a_congested_lookup(
 ):
     world = World(seed, LOSSY)
     world.settle()
-    lying = [stores[relay.host] for relay in ring_of(world, liars)]
-
-    def is_hot(topic, now, arriving=0):
-        return any(topic in store._topics.values() for store in lying)
-
-    monkeypatch.setattr(_StoredTopic, "is_hot", is_hot)
-    Seeder(world).offer()
-    world.sim.run(10)
-    reader = Downloader(world).search()
-    reader.finder.congested, reader.finder.wants_more_seeders = True, False
+    reader = congested_reader(world, [stores[relay.host] for relay in ring_of(world, liars)], monkeypatch)
     for _ in range(6):
         offer = Seeder(world).offer()
         world.sim.run_until(lambda key=offer.key: key in reader.peers, limit_s, step=1)
@@ -122,16 +127,7 @@ def test_ring_relays_that_call_a_topic_hot_do_not_stall_a_congested_lookup(
 
 def test_a_topic_made_hot_does_not_hide_a_seeder_that_has_finished_downloading(stores, monkeypatch):
     world = World(1, LOSSY, relays=20)
-    flooded = [stores[relay.host] for relay in ring_of(world)]
-
-    def is_hot(topic, now, arriving=0):
-        return any(topic in store._topics.values() for store in flooded)
-
-    monkeypatch.setattr(_StoredTopic, "is_hot", is_hot)
-    Seeder(world).offer()
-    world.sim.run(10)
-    reader = Downloader(world).search()
-    reader.finder.congested, reader.finder.wants_more_seeders = True, False
+    reader = congested_reader(world, [stores[relay.host] for relay in ring_of(world)], monkeypatch)
     world.sim.run(40)
     offers = [Seeder(world).offer(complete=False) for _ in range(3)]
     world.sim.run(5)
