@@ -131,6 +131,8 @@ class Mirroring(Scene):
 
     def _publish(self, publisher: str) -> None:
         daemon, folder = self.neighbour(publisher), self.root / publisher / NAME
+        # The model's rot is a write, which a daemon would ask about. Real rot is published unnoticed.
+        daemon.client.library.can_ask = False
         self.catalogues.setdefault(publisher, "")
         self._note_what_others_have()
         events = daemon.follow(

@@ -81,3 +81,12 @@ def test_consent_to_one_repair_does_not_cover_edits_made_while_the_daemon_was_do
         run.after_every_step()
     finally:
         run.teardown()
+
+
+def test_a_publisher_with_a_rotted_file_signs_another_edition():
+    play(
+        "mirroring",
+        call.mirror("harbour", disk=None, fault=None),
+        call.a_publisher_loses_a_file(which=0, rot=True),
+        call.a_publisher_revises(which=0, how="add"),
+    )
