@@ -12,8 +12,7 @@ an announcement with a lifetime of more than three minutes reserves its slot unt
 place from newcomers, so a stranger cannot shut anybody out with them, and the price of holding a topic is unchanged.
 
 One way is still open. A stranger who fills a relay's whole store before the archive arrives, and then bids for more slots,
-can evict the archive's slot as the newest. No attempt was built: if reserved slots were exempt there too, the stranger could
-reserve the whole store for four hours, and shut out every seeder.
+can evict the archive's slot as the newest.
 
 **Test.** The last two tests in `tests/rendezvous/service/test_renewal.py`, and
 `test_a_seeder_that_renews_rarely_is_not_evicted_until_it_has_been_quoted_a_price`. The open part is
@@ -25,3 +24,8 @@ slots"`). No format changed. Seeders from earlier releases benefit too, but rela
 
 **Failed attempts.** At first, a relay only went on quoting a price for four hours after a topic had overflowed. The first
 flood still hid the collection for up to 100 minutes, and seeders renewed every 15 s long after a crowd had gone.
+
+Against the open part, reserved slots were exempted from eviction from a full store. So that a stranger could not reserve
+all of it, only half could be reserved, and later seeders were quoted a price. A stranger without any link could then make
+every archive on the relay renew every 15 s, by reserving that half once in four hours. Ten collections that renew every
+80 minutes made 1,200 announcements in five minutes instead of 48, so the change was not kept.
