@@ -4,11 +4,17 @@
 and its disk filled a second after its start. It exited with "Cannot use the home folder", and did so again at each restart
 while the disk was full. The message advises another home, which would not have the key.
 
-**Cause.** `Home.ensure_folder` refuses the home for any error, even one that can pass. A home that has been used before
-already has its folders, so it is not affected.
+**Cause.** Any error during a command's start ended it, even one that can pass. On a really full disk, `relay`, `daemon`
+and `share` failed to write their key or database, and without a free inode all five long-running commands failed to
+make the folder `run`.
 
-**Fix.** Open. A long-running command should wait there, and report `waiting` at the stage `disk`.
+**Fix.** If a full disk keeps `relay`, `directory run`, `daemon` or a transfer from starting its node, the command reports
+`waiting` at the stage `disk`, and begins again every five seconds (`cli/full_disk.py`). Once the node has run, it is
+never started again. All five were also tried on a tmpfs without free blocks, and on one without free inodes.
 
-**Test.** `test_a_relay_whose_disk_is_full_at_its_first_start_waits_for_room`, an expected failure.
+**Test.** `test_a_relay_whose_disk_is_full_at_its_first_start_waits_for_room`, and `tests/cli/test_full_disk.py`.
 
-**Failed attempts.** None yet.
+**Cost.** A script that relied on the refusal now waits. A command does not answer `status` while it waits to start.
+
+**Failed attempts.** At first a `share --exclude` waited too, which exclusion_forgotten_silently noticed. An owner who
+stopped it could have believed the exclusion recorded. Such a command is still refused.

@@ -104,7 +104,6 @@ cli.main()
 """
 
 
-@pytest.mark.xfail(strict=True, reason="it refuses the home, and exits")
 def test_a_relay_whose_disk_is_full_at_its_first_start_waits_for_room(reader):
     reader.command = [sys.executable, "-c", ON_A_FULL_DISK]
     start_relay(reader).wait_for("ready")

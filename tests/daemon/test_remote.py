@@ -50,7 +50,7 @@ def test_a_download_waits_for_room_on_the_homes_disk(daemon_that, monkeypatch):
         return {"id": "a"}
 
     shown = []
-    monkeypatch.setattr(work, "FULL_HOME_RETRY_S", 0)
+    monkeypatch.setattr(work.full_disk, "RETRY_S", 0)
     added = work._send(
         daemon_that(answer), DownloadRequest("link", "/to"), lambda event, _: shown.append(event)
     )

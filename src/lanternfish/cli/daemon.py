@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from lanternfish import system
+from lanternfish.cli.full_disk import waits_for_room
 from lanternfish.cli.options import CommonOptions, common, configurable_option, limits
 from lanternfish.cli.output import (
     describe_partial_copy,
@@ -44,6 +45,7 @@ KEEP_CIRCUITS_READY_S = 60
 )
 @common
 @limits
+@waits_for_room
 def daemon(
     common: CommonOptions, page: bool, page_port: int, downloads: Path | None, limits: "Limits"
 ) -> None:

@@ -7,6 +7,7 @@ import click
 
 from lanternfish import __version__
 from lanternfish.cli.catalogue import CATALOGUE_LINK_PARAM_TYPE
+from lanternfish.cli.full_disk import waits_for_room
 from lanternfish.cli.options import (
     ADDRESS_PARAM_TYPE,
     RATE_PARAM_TYPE,
@@ -71,6 +72,7 @@ def keygen(common: CommonOptions) -> None:
     help="Vote that older releases stop using the network.",
 )
 @common
+@waits_for_room
 def run(
     common: CommonOptions,
     listen: Address,

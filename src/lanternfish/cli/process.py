@@ -9,6 +9,7 @@ from typing import Any
 
 from lanternfish import system
 from lanternfish.cli.background_log import logging_in_background
+from lanternfish.cli.full_disk import note_that_node_has_started
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import EventPrinter, print_event_json
 from lanternfish.directory import Network
@@ -51,6 +52,7 @@ class NodeProcess(contextlib.ExitStack):
                 undo.enter_context(logging_in_background())
             udp = UdpSockets(listen, listen6)
             undo.callback(udp.close)
+            common.home.ensure_folder("run")
             if role != "user":
                 undo.enter_context(common.home.lock_role(role))
             self.driver = EventLoopDriver(udp, common.home.open_saved_state(role))
@@ -112,6 +114,7 @@ class NodeProcess(contextlib.ExitStack):
             no_op_callback,
             lambda error, _: log.warning("Cannot remember the network file: %s", error),
         )
+        note_that_node_has_started()
         self.driver.run(node)
 
     def _remember_network(self) -> None:

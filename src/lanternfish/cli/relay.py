@@ -4,6 +4,7 @@ import ipaddress
 
 import click
 
+from lanternfish.cli.full_disk import waits_for_room
 from lanternfish.cli.options import (
     ADDRESS_PARAM_TYPE,
     RATE_PARAM_TYPE,
@@ -66,6 +67,7 @@ def _parse_family_phrase(text: str) -> str:
     "--metrics-port", type=click.IntRange(1, 65535), help="Serve Prometheus metrics on 127.0.0.1."
 )
 @common
+@waits_for_room
 def relay(
     common: CommonOptions,
     listen: Address,

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 import click
 from click.core import ParameterSource
 
+from lanternfish.cli import full_disk
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import print_notice
 from lanternfish.cli.process import NodeProcess
@@ -39,7 +40,6 @@ EventHandler = Callable[[Report, float], object]
 # These commands count their traffic only if there is a monthly limit, because counting costs a disk write at
 # start-up.
 COMMANDS_WITHOUT_TRAFFIC_METER = ("get", "share", "files", "ping")
-FULL_HOME_RETRY_S = 5
 
 
 def connect_to_running_daemon(common: CommonOptions, *, needs_network: bool = True) -> DaemonClient | None:
@@ -103,12 +103,15 @@ def perform_transfers(
 
     If there is no daemon to continue seeding, this process seeds until it is stopped.
     """
-    if (daemon := connect_to_running_daemon(common)) is None:
-        if not run_on_in_process_node(common, command, limits, show, requests=requests):
-            raise Refused("Stopped before the end. Run the same command again to resume.")
-        return
     from lanternfish.library.requests import SharePathsRequest, ShareRequest
 
+    if (daemon := connect_to_running_daemon(common)) is None:
+        # An exclusion that cannot be recorded is refused. Its owner might take a wait for acceptance.
+        excludes = any(map(_keeps_something_back, requests))
+        run = run_on_in_process_node if excludes else full_disk.waits_for_room(run_on_in_process_node)
+        if not run(common, command, limits, show, requests=requests):
+            raise Refused("Stopped before the end. Run the same command again to resume.")
+        return
     shares = [request for request in requests if isinstance(request, ShareRequest)]
     added = (
         daemon.send_request(SharePathsRequest(shares))
@@ -122,9 +125,16 @@ def perform_transfers(
         raise Refused("Stopped waiting, while the daemon carries on. Run the same command again to resume.")
 
 
+def _keeps_something_back(request: "TransferRequest") -> bool:
+    from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, states_exclusions
+
+    if isinstance(request, PublishCatalogueRequest) and request.without:
+        return True
+    return isinstance(request, ShareRequest | PublishCatalogueRequest) and states_exclusions(request)
+
+
 def _send(daemon: DaemonClient, request: "TransferRequest", show: EventHandler) -> Any:
     """Sends a request. A download waits for room on the home's disk, as it would once it had begun."""
-    from lanternfish.client.events import WaitingEvent, event_to_json
     from lanternfish.library.database import DISK_FULL_MESSAGE
     from lanternfish.library.requests import DownloadRequest
 
@@ -134,9 +144,8 @@ def _send(daemon: DaemonClient, request: "TransferRequest", show: EventHandler) 
         except Refused as refusal:
             if not (isinstance(request, DownloadRequest) and DISK_FULL_MESSAGE in str(refusal)):
                 raise
-            wait = WaitingEvent("disk", "the disk that holds the home is full", FULL_HOME_RETRY_S)
-            show(event_to_json(wait), monotonic())
-            time.sleep(FULL_HOME_RETRY_S)
+            show(full_disk.WAITING, monotonic())
+            time.sleep(full_disk.RETRY_S)
 
 
 def run_one_shot_request(
