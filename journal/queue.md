@@ -63,7 +63,7 @@ Every flow queue now starts with 8 cells of credit, and `link/quiet.py` puts qui
   is busy for ten seconds, or for as long as it keeps exceeding two cells a second. Both directions count, because the
   acknowledgements of 2,000 downloads are each quieter than a ping a second.
 - **The order** is first in, first out up to about one cell a second. Circuits in their first five seconds come next,
-  and then the rest by their rate, with [those that were once busy](bugs/slowed_downloads_pass_for_quiet_circuits.md)
+  and then the rest by their rate, with [those that once sent more](bugs/slowed_downloads_pass_for_quiet_circuits.md)
   counted as sending a cell and a half a second at least. Cells that carry no data have only their credit.
 - **A quiet cell also waits in the fair queue,** and leaves by whichever turn comes first, so none starves.
 - **The bounds.** After a lead of 128 cells, quiet cells alternate with the others. At its guard, a user has at most

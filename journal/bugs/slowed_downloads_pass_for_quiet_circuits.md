@@ -9,16 +9,21 @@ no queue stood in any modem.
 they exceeded the half of the uplink that quiet cells may take. A keepalive moves a quiet circuit just behind the first
 rank, where its cell starved. Each later cell's turn then sent only the cell before it, so the circuit stayed a second late.
 
-**Fix.** A circuit that has ever been busy, other than while it opened, ranks behind one that has
-not. The two scenes that had shown such delays no longer do, and with the relay at
-5 Mbit/s, the 99th percentile fell from 90 ms to 16. At 5.5 Mbit/s, none of 1,588 echoes in 200 s was late.
+**Fix.** A circuit that has ever sent twelve cells more than 1.2 a second allows, other than while it opened, ranks behind
+one that has not. With the relay at 6 or 5.5 Mbit/s, none of 1,400 echoes in three minutes was late. At 5 Mbit/s, the 99th
+percentile fell from 90 ms to 28, and is 44 ms if the relay is that slow before the crowd starts.
 
-**Test.** `test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit` in `tests/link/test_quiet.py`.
+**Test.** `test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit` and the three tests after it, in
+`tests/link/test_quiet.py`.
 
-**Cost.** A circuit that falls quiet after a download or a burst still goes ahead of the busy ones, but from then on it
-waits with the slowed downloads. Circuits that are kept quiet on purpose are not affected, so [an attacker with enough of
+**Cost.** A circuit that falls quiet after a download, a long burst or a stall of over ten seconds still goes ahead of the busy ones, but from then on it
+waits with the slowed downloads. Whoever has a seeder's link can do that to its introduction circuits. Circuits that are kept quiet on purpose are not affected, so [an attacker with enough of
 them](../../docs/threat-model.md) still delays the others. Neither formats nor the protocol changed.
 
 **Failed attempts.** Letting quiet cells within their fair share take eight ninths of the uplink left the same delays,
 because the slowed downloads were at their fair share or above it. Remembering a busy spell for only two minutes
-put the delays off for that long, because such slow downloads seldom probe enough to become busy again.
+put the delays off for that long, because such slow downloads seldom probe enough to become busy again. Forgetting
+after a minute without a probe did the same: 147 of 1,373 echoes were late at 5.5 Mbit/s.
+
+Demoting every circuit that had ever been busy left only 15 ms at 5 Mbit/s. But four cells that a stall had bunched then
+demoted a quiet circuit for life. After one burst, such circuits gained 650 ms (p99) at 6 Mbit/s, and 7 s at 5.

@@ -128,7 +128,7 @@ def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit():
     rig, relay, other = crowded_relay(bulk_flows=300)
     quiet, downloads = rig.steady(relay, other, 1), [rig.steady(relay, other, 1) for _ in range(300)]
     rig.run(8)
-    burst(rig, downloads, 4)
+    burst(rig, downloads, 14)
     rig.run(20)
     since = rig.now
     for _ in range(3):
@@ -137,12 +137,28 @@ def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit():
     assert max(delays(quiet, other, since)) < BOUND_S
 
 
+@pytest.mark.parametrize("stall_s", [4, 10])
+def test_a_quiet_circuit_whose_cells_were_once_held_up_is_still_quiet(stall_s):
+    activity = Activity()
+    for second in range(60):
+        activity.count_cell(20 + stall_s if 20 <= second < 20 + stall_s else second)
+    assert activity.rank(activity, 59) == LEAST_RANKED_ACTIVITY
+
+
+def test_a_download_that_was_never_fast_enough_to_be_busy_ranks_lower_too():
+    activity = Activity()
+    for now in *(cell / 1.5 for cell in range(90)), 80:
+        activity.count_cell(now)
+        assert activity.rank(activity, now) is not None
+    assert activity.rank(activity, now) > LEAST_RANKED_ACTIVITY
+
+
 @pytest.mark.parametrize(
     ("burst_at", "asked_at", "is_first"), [(1, 30, True), (9, 30, False), (9, 900, False)]
 )
 def test_a_circuit_ranks_lower_if_it_was_busy_after_its_opening(burst_at, asked_at, is_first):
     one, other = Activity(), Activity()
-    for now in 0, *[burst_at] * 4, asked_at:
+    for now in 0, *[burst_at] * 14, asked_at:
         one.count_cell(now)
     other.count_cell(0)
     other.count_cell(asked_at)

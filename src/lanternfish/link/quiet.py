@@ -36,8 +36,9 @@ LEAST_RANKED_ACTIVITY = 5.0
 PROBATION_S = 5.0
 LEAST_RANKED_ACTIVITY_ON_PROBATION = 5.5
 # In a large crowd, a download may get only about a cell a second for as long as it lasts. A circuit that has
-# ever been busy therefore ranks behind a quiet one that has just sent a keepalive. A burst in its first
-# OPENING_S does not count, since every circuit opens with one.
+# ever sent MAX_SURPLUS_CELLS more than QUIET_CELLS_PER_S allows therefore ranks behind a quiet one that has
+# just sent a keepalive. Cells that a stall has bunched stay below that. Its first OPENING_S do not count.
+QUIET_CELLS_PER_S, MAX_SURPLUS_CELLS = 1.2, 12
 OPENING_S = 5.0
 LEAST_RANKED_ACTIVITY_IF_FORMERLY_BUSY = 7.0
 
@@ -55,17 +56,19 @@ FlowT = TypeVar("FlowT")
 class Activity:
     """Measures how much one direction of a circuit has sent lately."""
 
-    __slots__ = ("_busy_until", "_first_at", "_is_close", "_last_at", "_level")
+    __slots__ = ("_busy_until", "_first_at", "_is_close", "_last_at", "_level", "_surplus")
 
     def __init__(self) -> None:
         self._busy_until = self._first_at = self._last_at = -math.inf
-        self._level = 0.0
+        self._level = self._surplus = 0.0
         self._is_close = False  # Whether the latest cell closely followed the one before.
 
     def count_cell(self, now: float) -> None:
         gap, self._last_at = now - self._last_at, now
         if gap == math.inf:
             self._first_at = now
+        if now > self._first_at + OPENING_S and not self._was_busy():
+            self._surplus = max(0.0, self._surplus - QUIET_CELLS_PER_S * gap) + 1
         was_close, self._is_close = self._is_close, gap < BURST_GAP_S
         weight = BURST_CELL_ACTIVITY if was_close and self._is_close else 1
         self._level = self._level * math.exp(-gap / ACTIVITY_DECAY_S) + weight
@@ -90,7 +93,7 @@ class Activity:
         )
 
     def _was_busy(self) -> bool:
-        return self._busy_until > self._first_at + OPENING_S + MAX_BUSY_S
+        return self._surplus > MAX_SURPLUS_CELLS
 
 
 class QuietQueue(Generic[FlowT]):
