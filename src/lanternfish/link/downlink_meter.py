@@ -6,14 +6,12 @@ downlink is hardly faster than its uplink therefore sends less, which leaves the
 
 A queue in the downlink delays the cells of every neighbour, and while that queue stands, datagrams arrive at
 exactly the downlink's capacity. Anybody can cause such a queue, so the relay holds traffic back only for as
-long as bursts keep arriving that would fill the downlink at its full rate. On a symmetric line all traffic
-looks like that, so `link/carried_rate.py` also keeps the limit above the rate that had caused no queue.
+long as bursts keep arriving that would fill the downlink at its full rate.
 """
 
 import math
 from statistics import median_high
 
-from lanternfish.link.carried_rate import CarriedRate
 from lanternfish.link.cell import CELL_WIRE_BYTES
 from lanternfish.link.uplink import Uplink
 from lanternfish.link.uplink_estimator import (
@@ -57,7 +55,6 @@ class DownlinkMeter:
         self._relays: set[str] = set()  # Those of the neighbours that are listed relays.
         self._averted_s = 0.0  # The queue that the downlink would now have if the uplink were not limited.
         self._needless_s = 0.0
-        self._carried = CarriedRate(uplink)
 
     def on_delay(self, neighbour: str, is_relay: bool, queued_s: float, now: float) -> None:
         """Records how long a cell was queued on its way from a neighbour."""
@@ -71,7 +68,7 @@ class DownlinkMeter:
                 self._relays.add(neighbour)
         if now >= self._began_at + DOWNLINK_WINDOW_S:
             self._conclude(now - self._began_at, now)
-            self._uplink.estimator.set_downlink_capacity(self._capacity, self._carried.rate)
+            self._uplink.estimator.set_downlink_capacity(self._capacity)
             self.arrived_bytes, self._sent_before = 0, self._uplink.sent_bytes
             self._began_at, self._began_late, self._delays, self._relays = now, False, {}, set()
 
@@ -93,10 +90,6 @@ class DownlinkMeter:
                 self._averted_s = self._needless_s = 0.0
         elif not self._began_late and median_high(greatest for _, greatest in delays) <= MIN_QUEUE_DELAY_S:
             self._capacity = max(self._capacity, rate)
-        if self._measured_at == now:
-            self._carried.on_full_downlink(now)
-        else:
-            self._carried.on_room(rate < SAFE_DOWNLINK_FRACTION * self._capacity, now)
 
     def _review_limit(self, rate: float, is_busy: bool, seconds: float, now: float) -> None:
         """Forgets the measurement unless the arriving traffic, scaled to the full rate, would still queue."""

@@ -176,9 +176,7 @@ class UplinkEstimator:
         self._best = ceiling or self._best
         self._set(self.rate)
 
-    def set_downlink_capacity(self, capacity: float, carried_rate: float) -> None:
-        """Limits the rate to a fraction of the downlink's capacity, but not to less than `carried_rate`."""
-        capacity = max(capacity, carried_rate / USABLE_FRACTION_OF_DOWNLINK)
+    def set_downlink_capacity(self, capacity: float) -> None:
         if capacity != self._downlink:
             self._downlink = capacity
             self._set(self.rate)
