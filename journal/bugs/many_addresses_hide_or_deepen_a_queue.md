@@ -18,8 +18,15 @@ addresses still counted as parties: in denying a queue, in the depth of a cut, a
 directions. Five can outvote one that lies. A queue that fewer than five report is put to three other neighbours first.
 Cutting a relay that has three honest neighbours now takes ten listed relays, however many other addresses help.
 
-Two cases are open. While fewer than five relays report, the other neighbours still count, so a few addresses can hide or
-deepen a real queue. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
+The five must all have reported within 0.4 s. When any report within two seconds counted, five honest relays that seldom
+reported silenced twelve busy users. The modem's queue then exceeded 50 ms for 4 to 12 s after the line had slowed, and
+returned at later probes. It now does so once, for 1 to 4 s. When users still counted as much as relays, it took 1 s.
+
+With fewer relays, other neighbours cannot deny a queue that three relays report and none denies, and those three decide
+when a probe turns back. If only one or two report it, more are asked.
+
+Two cases are open. While fewer than three relays report often, a few addresses can hide a real queue for seconds at a
+time, or for good if there are only two. While fewer than five do, they can deepen a cut or hide a full downlink. And a party that runs over three quarters of the reporting relays can invent a queue, while one that
 runs a quarter can hide one. Ten such relays cut a relay with three honest neighbours to 3% of its rate.
 
 No vote can remove the second case. A relay that hears ten neighbours report a queue and three deny it hears the same
@@ -28,12 +35,14 @@ A rule can only choose which lie is the dearer. Weighing the votes by the relays
 
 **Test.** In `tests/link/test_false_reports.py`: `test_a_liar_with_many_addresses_cannot_hide_a_queue` and
 `test_a_liar_that_runs_listed_relays_cannot_outvote_three_honest_ones`, each with one expected failure,
+`test_five_relays_that_seldom_report_do_not_silence_the_users`,
 `test_a_liar_with_many_addresses_cannot_deepen_a_real_cut` and
 `test_a_liar_with_many_addresses_cannot_keep_a_relay_from_regaining_its_line`. In `tests/link/test_relay_lines.py`:
 `test_a_liar_with_many_addresses_cannot_hide_a_full_downlink`.
 
 **Cost.** Honest users no longer help to outvote lying relays. A relay whose queue only two to four relays report may
-wait a second longer before it cuts. Neither formats nor the protocol changed.
+wait a second longer before it cuts. Three lying relays can cut a relay that hears from no honest one, whatever its users
+say. Neither formats nor the protocol changed.
 
 **Failed attempts.** Letting any two relays veto a cut stopped the ten liars. But two liars among twelve then kept a
 relay's modem full after its line had slowed, which is a far cheaper attack.

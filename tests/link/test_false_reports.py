@@ -143,18 +143,28 @@ def make_report(link, queue_s):
     [
         (3, 6),
         (40, 6),
-        pytest.param(3, 3, marks=pytest.mark.xfail(strict=True, reason="too few relays to decide")),
+        (3, 3),
+        (40, 3),
+        (3, 4),
+        pytest.param(3, 2, marks=pytest.mark.xfail(strict=True, reason="too few relays to decide")),
     ],
 )
 def test_a_liar_with_many_addresses_cannot_hide_a_queue(addresses, relays):
-    rig, relay, links = busy_relay_with_strangers(addresses, relays)
-    for link in links:
-        make_report(link, lambda _: 0.0)
-    relay.up.rate = 12 * MBIT
-    rig.run(10)
-    for _ in range(100):
-        rig.run(0.1)
-        assert relay.up.delay(rig.now) < 0.05
+    def deepest_queue_s(lying):
+        rig, relay, links = busy_relay_with_strangers(addresses, relays)
+        for link in links if lying else ():
+            make_report(link, lambda _: 0.0)
+        relay.up.rate = 12 * MBIT
+        rig.run(10)
+        deepest_s = 0
+        for _ in range(100):
+            rig.run(0.1)
+            deepest_s = max(deepest_s, relay.up.delay(rig.now))
+        return deepest_s
+
+    # An echo waits in the modem twice. A deeper queue must be the relay's own probe, and no work of the liar.
+    queue_s = deepest_queue_s(lying=True)
+    assert queue_s < 0.025 or queue_s <= deepest_queue_s(lying=False) < 0.03
 
 
 def test_a_liar_with_many_addresses_cannot_deepen_a_real_cut():
@@ -215,3 +225,23 @@ def test_two_listed_relays_among_twelve_cannot_hide_a_queue():
     relay.up.rate = 6 * MBIT
     rig.run(10)
     assert relay.up.delay(rig.now) < 0.05
+
+
+@pytest.mark.parametrize("reports_per_s", [0.6, 2])
+def test_five_relays_that_seldom_report_do_not_silence_the_users(reports_per_s):
+    rig = LinkTestbed(**LOSSY)
+    relay = rig.relay(5, up=5 * MBIT)
+    for other in neighbours(rig, relay, 5):
+        end = rig.steady(relay, other, reports_per_s)
+        rig.run(8)
+        rig.feed(other, other.node.sinks[end.id], reports_per_s)
+    ends = [rig.steady(rig.user(), relay, 9) for _ in range(12)]
+    rig.run(3)
+    for end in ends:
+        rig.feed(relay, relay.node.sinks[end.id], 50)
+    rig.run(5)
+    relay.up.rate = 3 * MBIT
+    rig.run(5)
+    for _ in range(250):
+        rig.run(0.1)
+        assert relay.up.delay(rig.now) < 0.05

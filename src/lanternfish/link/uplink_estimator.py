@@ -16,6 +16,7 @@ Rates are in bytes per second, and durations in seconds. journal/uplink-estimato
 behind the constants.
 """
 
+import itertools
 import math
 from collections import deque
 from collections.abc import Callable, Container
@@ -67,6 +68,11 @@ MAX_NEIGHBOURS_FOR_WEAK_EVIDENCE_AT_RELAY = REPORTS_OUTVOTED_BY_A_DENIAL * NEIGH
 # It is also weak, however many neighbours give it, unless this many of them are listed relays. So many relays
 # can outvote one that lies, so they decide alone.
 MIN_RELAYS_FOR_STRONG_EVIDENCE = REPORTS_OUTVOTED_BY_A_DENIAL + 2
+# They do so only if they have all reported within this many seconds. Rarer reports show a queue too late.
+FREQUENT_REPORTS_S = 0.4
+# If this many listed relays report a queue and none denies it, other neighbours cannot deny it either.
+# So many also decide alone when a probe turns back.
+MIN_RELAYS_TO_OVERRULE_DENIALS = 3
 # A neighbour is expected to report again if it has reported within this many seconds.
 REPORTER_LIFETIME_S = 2.0
 MAX_REPORTERS = 512  # Beyond this many, the neighbour that has been silent for longest is forgotten.
@@ -236,7 +242,7 @@ class UplinkEstimator:
             while reporters and reporters[oldest := next(iter(reporters))] < now - REPORTER_LIFETIME_S:
                 del reporters[oldest]
         is_listed = is_relay and self._at_relay
-        if not is_listed and len(self._reporters[True]) >= MIN_RELAYS_FOR_STRONG_EVIDENCE:
+        if not is_listed and self._relays_report(MIN_RELAYS_FOR_STRONG_EVIDENCE, now):
             return False
         reporters, per_second = self._reporters[is_listed], 2 * DELAY_SAMPLES_PER_S
         too_soon = now - reporters.get(neighbour, -math.inf) < (len(reporters) + 1) / per_second
@@ -246,6 +252,11 @@ class UplinkEstimator:
         reporters[neighbour] = now
         evict_oldest_entries(reporters, MAX_REPORTERS)
         return True
+
+    def _relays_report(self, count: int, now: float) -> bool:
+        """Whether at least `count` listed relays have reported just now."""
+        latest = itertools.islice(reversed(self._reporters[True].values()), count)
+        return sum(at > now - FREQUENT_REPORTS_S for at in latest) == count
 
     def _set(self, rate: float) -> None:
         self.rate = min(
@@ -287,7 +298,9 @@ class UplinkEstimator:
             return
         if self._at_relay:
             self._growth_s += seconds
-            delays = ((sample.sent_at, sample.neighbour, sample.queued_s) for sample in self._samples)
+            relays_only = self._relays_report(MIN_RELAYS_TO_OVERRULE_DENIALS, now)
+            samples = (sample for sample in self._samples if sample.is_relay or not relays_only)
+            delays = ((sample.sent_at, sample.neighbour, sample.queued_s) for sample in samples)
             if self._pressure >= 0.5 and self._creep.turns_back(delays, self._growth_s):
                 self._capacity = self._creep.capacity_at_turn(self._capacity, self._growth_s)
                 self._growth_s = 0.0
@@ -347,9 +360,14 @@ class UplinkEstimator:
         # a queue that is too new for anybody else to have seen.
         doubted_at, first_onset = doubt
         deniers = {neighbour for neighbour, at in calm.items() if at >= min(onset, first_onset)}
-        if len(onsets) <= REPORTS_OUTVOTED_BY_A_DENIAL * len(deniers):
-            return False
         accusing_relays = len(relays & onsets.keys())
+        if len(onsets) <= REPORTS_OUTVOTED_BY_A_DENIAL * len(deniers):
+            if not self._at_relay or not accusing_relays or relays & deniers:
+                return False
+            # The denials may all be one party's, so more relays are asked.
+            if accusing_relays < MIN_RELAYS_TO_OVERRULE_DENIALS:
+                self._ask_others(onsets, now)
+                return False
         if self._at_relay and accusing_relays < len(relays & deniers):
             return False
         few = (
