@@ -6,7 +6,7 @@ in its first 20 s at 50 Mbit/s, and 1.1 s at 10 Mbit/s.
 
 On real processes, at ed1ce007 and caa98c39, 2,000 circuits added 270 and 313 ms while they started, and at most 36 ms
 afterwards. Busy circuits' gaps reached 3.2 and 2.8 s (p99), so the first run also missed their bound of 3 s, in the
-minute after the start. No test shows that miss yet.
+minute after the start. That is [a bug of its own](long_gaps_on_symmetric_lines.md).
 
 **Cause.** A relay [learns its downlink's capacity](sim_one_download_fills_a_symmetric_line.md) only by seeing it full,
 and a sender hears of a queue only a round trip later. By reasoning, the same happens when a measurement expires, when

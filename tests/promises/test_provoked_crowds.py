@@ -4,24 +4,29 @@ There are three relays, so every circuit crosses all of them. A full crowd has 4
 Mbit/s of a relay's uplink, as in the promise.
 """
 
+from itertools import pairwise
+
 import pytest
 
 from lab import MBIT, Weather
 from lab.world import Original, World
+from lanternfish.transport import Receiver
+from tests.promises.bugs import around
 from tests.promises.record import percentile
 
 pytestmark = pytest.mark.slow
 
 BOUND_MS = 50
+GAP_BOUND_S = 3
 AMPLE = {"up": 200 * MBIT, "down": 200 * MBIT}
 
 
 class Scene:
     """Three relays, their seeders, and users who each send pings through one quiet circuit."""
 
-    def __init__(self, mbit, down_mbit, pingers=10, ping_every_s=1.0):
+    def __init__(self, mbit, down_mbit, pingers=10, ping_every_s=1.0, loss=0.03):
         self.mbit = mbit
-        self.world = world = World(1, Weather(rtt=0.19, loss=0.03, jitter=0.005), relays=0)
+        self.world = world = World(1, Weather(rtt=0.19, loss=loss, jitter=0.005), relays=0)
         self.sim = sim = world.sim
         self.bulk, self.note = Original.make("bulk", [mbit * 700_000]), Original.make("note", [1000])
         self.relays = [world.relay(up=mbit * MBIT, down=down_mbit * MBIT) for _ in range(3)]
@@ -116,3 +121,24 @@ def test_the_start_of_a_download_on_symmetric_lines():
     scene = Scene(50, 50)
     scene.add_fast_download()
     assert scene.added_ms(10) <= BOUND_MS
+
+
+@pytest.mark.parametrize(
+    "down_mbit",
+    [20, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="the relays send at only 60%"))],
+)
+def test_the_gaps_of_a_full_crowds_busy_circuits(down_mbit):
+    scene, arrivals = Scene(5, down_mbit, loss=0.05), {}
+
+    def note_arrival(real, receiver, number, now):
+        arrivals.setdefault(receiver, []).append(now)
+        real(receiver, number, now)
+
+    scene.add_crowd(over_s=30)
+    with around(Receiver, "_record", note_arrival):
+        scene.sim.run(40)
+        for _ in range(8):
+            began = scene.sim.now
+            scene.sim.run(10)
+            gaps = [b - a for times in arrivals.values() for a, b in pairwise(times) if b > began]
+            assert percentile(gaps, 99) <= GAP_BOUND_S
