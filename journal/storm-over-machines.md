@@ -53,6 +53,9 @@ other work, so no time here is a measurement.
 | 10e3a503 | 39005 | harsher | 5 | 51 | 285 | 151 | `bad_seeders_stop_nobody` held. It broke `strangers_delay_nobody`, by adding 52 ms |
 | 10e3a503 | 39004 | harsher | 5 | 50 | 213 | 105 | `old_home_catches_up` held. It broke `waits_are_explained` as 40006 did, and `strangers_delay_nobody` by adding 91 ms |
 | 88b53023 | 38016 | first | 5 | 68 | 169 | 73 | held |
+| 88b53023 | 40008 | harsher | 5 | 63 | 288 | 129 | broke `strangers_delay_nobody`, by adding 68 ms |
+| ac50a8be | 40009 | harsher | 5 | 60 | 245 | 118 | broke `strangers_delay_nobody`, by adding 57 ms |
+| ae27e634 | 40010 | harsher | 5 | 64 | 269 | 121 | broke `strangers_delay_nobody`, by adding 81 ms |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -72,7 +75,30 @@ left as it was, and the daemon was fixed.
 ## The delay in the siege
 
 The runs at be7f61bf shared eight cores, two at a time. In both that broke `strangers_delay_nobody`, the other storm had
-taken those cores to over 90%. In 40007 the added delay was 25 ms until that moment. Later runs had four cores each.
+taken those cores to over 90%. In 40007 the added delay was 25 ms until that moment. The five other runs there added 35
+to 44 ms.
+
+Later runs had four cores each, and flood the quiet circuit's own guard, which the earlier ones often missed. All of those
+in the table broke the bound of 50 ms. **Why is undecided, and the check has not been loosened.** These runs of `--only besiege`
+tried to tell. The storm sends ten echoes a second, which a relay ranks as busy, so some were changed to send one. "Wait" is
+how long a relay waited for a processor at each turn.
+
+| commit | seed | echoes a second | load | wait, ms | added to the median, ms |
+|---|---|---|---|---|---|
+| 88b53023 | 39004 | 1 | 70 | 1.4 | 462 |
+| 88b53023 | 39004 | 10 | 72 | 1.3 | 869 |
+| 88b53023 | 39005 | 1 | 69 | 0.8 | 141 |
+| 88b53023 | 39005 | 10 | 62 | 0.35 | 64 |
+| 22423b40 | 39004 | 1 | 58 | 0.26 | 34 |
+| 22423b40 | 39004 | 10 | 60 | 0.36 | 65 |
+| 22423b40 | 39005 | 1 | 54 | 0.28 | 55 |
+| be7f61bf | 39004 | 10 | 46 | 0.27 | 40 |
+
+The first three shared their cores with the storm of seed 38016, by mistake. The delay rises with the wait. In the simulator,
+where processor time is free, a like scene without the empty datagrams added 3 to 5 ms at one echo a second, and 3 to 17 ms at
+ten, on three seeds. That points to processor time and not to the relays' queues. It does not show whether the time went to
+other work on the machine or to the flood itself, or rule out a change since be7f61bf. That takes the same scene on an idle
+machine.
 
 ## Can the checks fail?
 
