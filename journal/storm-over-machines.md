@@ -56,6 +56,7 @@ other work, so no time here is a measurement.
 | 88b53023 | 40008 | harsher | 5 | 63 | 288 | 129 | broke `strangers_delay_nobody`, by adding 68 ms |
 | ac50a8be | 40009 | harsher | 5 | 60 | 245 | 118 | broke `strangers_delay_nobody`, by adding 57 ms |
 | ae27e634 | 40010 | harsher | 5 | 64 | 269 | 121 | broke `strangers_delay_nobody`, by adding 81 ms |
+| 22423b40 | 40011 | harsher | 5 | 45 | 239 | 105 | broke `strangers_delay_nobody`, by adding 80 ms |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
