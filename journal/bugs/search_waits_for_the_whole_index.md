@@ -15,7 +15,9 @@ catalogues indexed again. Replacing one catalogue's rows has not been attempted:
 cannot delete them.
 
 **Test.** In `tests/daemon/test_indexing.py`, `test_the_catalogues_are_listed_while_a_slow_index_is_built`.
-`test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again` is an expected failure.
+`test_a_search_does_not_wait_for_unchanged_catalogues_to_be_indexed_again` is an expected failure. So is
+`test_a_search_gets_some_answer_before_its_caller_takes_the_daemon_for_dead`, which keeps the limit of 30 s that the test of six
+catalogues used to put on a search during indexing.
 
 **Cost.** The API has one more field.
 

@@ -19,6 +19,11 @@ Three cases are open: one link from each of 4,704 subnets, a user who holds all 
 have, and a flood from several /56s of one /48. The relay then sees exactly what it would see if these were honest
 users. Any rule that lets the newcomer in therefore also lets a stranger displace honest users by arriving.
 
+A fourth is open, and no fix has been attempted. The heaviest /56 is found by its recent handshakes, not by the circuits that
+it holds. One that takes its /48's last circuit just after a neighbour has opened and closed some leaves that neighbour as the
+heaviest, and shut out. `test_a_household_that_takes_its_sources_last_circuit_leaves_room_for_a_busy_neighbour` is a strict
+expected failure.
+
 **Test.** `test_in_a_full_link_table_the_largest_holder_gives_way_and_cannot_grow_back`,
 `test_a_newcomer_gets_a_link_although_each_is_held_by_another_source`,
 `test_a_user_gets_a_link_although_a_neighbour_in_the_same_source_holds_them_all`,

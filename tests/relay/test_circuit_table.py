@@ -481,3 +481,19 @@ def test_a_household_that_holds_all_its_sources_circuits_leaves_room_for_a_neigh
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a source has only two sets of limits")
 def test_a_user_gets_its_circuits_although_several_households_in_the_same_source_flood():
     assert flood_from_a_shared_source(255)["neighbour"] == 140
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="handshakes, not circuits, decide who is heaviest"
+)
+def test_a_household_that_takes_its_sources_last_circuit_leaves_room_for_a_busy_neighbour():
+    table, _ = neighbours(0)
+    table._links.is_relay = lambda address: False
+    hoarder, user = (
+        SimpleNamespace(address=(f"2600:1:2:{number}00::1", 7000), neighbour_key=b"") for number in (1, 2)
+    )
+    table.admit_or_refuse(hoarder, 0).hops = dict.fromkeys(range(admission.PER_USER_CIRCUIT_LIMITS.hops - 1))
+    for _ in range(2 * admission.MAX_HOUSEHOLD_LEAD):  # The user opens and closes these circuits.
+        table.admit_or_refuse(user, 0)
+    table.admit_or_refuse(hoarder, 60).hops["last"] = None
+    assert isinstance(table.admit_or_refuse(user, 120), admission.CircuitSource)

@@ -10,7 +10,7 @@ singled out for this only if it holds a large fraction of the table. Otherwise a
 replace only an idle circuit.
 
 Several households may share an IPv6 /48. While it is at its limits, all but its heaviest household use a
-second set of limits. One household therefore cannot shut out the rest, and a whole /48 counts at most twice.
+second set of limits. One household's flood therefore spares the rest, and a whole /48 counts at most twice.
 """
 
 import math
