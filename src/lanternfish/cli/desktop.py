@@ -10,6 +10,7 @@ from functools import partial
 import click
 
 from lanternfish import system
+from lanternfish.cli.full_disk import NO_WAITING
 from lanternfish.cli.options import (
     SHARE_LINK_PARAM_TYPE,
     CommonOptions,
@@ -106,6 +107,7 @@ def _start_daemon(common: CommonOptions, remote: DaemonClient, command: list[str
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=errors,
+            env=os.environ | {NO_WAITING: "1"},
             # Otherwise the daemon's working directory could prevent a removable disk from being ejected.
             cwd=os.path.expanduser("~"),
             **system.DETACHED_PROCESS_OPTIONS,

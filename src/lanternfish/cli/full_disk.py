@@ -3,6 +3,7 @@
 import errno
 import functools
 import gc
+import os
 import time
 from collections.abc import Callable
 from typing import Concatenate, ParamSpec, TypeVar
@@ -20,6 +21,8 @@ WAITING = {
     "cause": "the disk that holds the home is full",
     "retry_s": RETRY_S,
 }
+# An environment variable for a command in the background, whose wait nobody could see or stop.
+NO_WAITING = "_LANTERNFISH_NO_WAITING_FOR_ROOM"
 _HAS_STARTED = "lanternfish.has_started"
 
 Arguments = ParamSpec("Arguments")
@@ -37,7 +40,8 @@ def waits_for_room(command: Command[Arguments, ResultT]) -> Command[Arguments, R
             try:
                 return command(common, *args, **options)
             except (Refused, OSError) as error:
-                if _HAS_STARTED in click.get_current_context().meta or not _is_due_to_full_disk(error):
+                has_started = _HAS_STARTED in click.get_current_context().meta
+                if has_started or NO_WAITING in os.environ or not _is_due_to_full_disk(error):
                     raise
             gc.collect()  # The collector is off until a node runs, and attempts may go on for days.
             show(WAITING, time.monotonic())

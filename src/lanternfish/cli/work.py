@@ -126,11 +126,14 @@ def perform_transfers(
 
 
 def _keeps_something_back(request: "TransferRequest") -> bool:
-    from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, states_exclusions
+    from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest, exclusion_rules_by_path
 
     if isinstance(request, PublishCatalogueRequest) and request.without:
         return True
-    return isinstance(request, ShareRequest | PublishCatalogueRequest) and states_exclusions(request)
+    return isinstance(request, ShareRequest | PublishCatalogueRequest) and any(
+        rules.hidden is False or any(rules.exclude or ())
+        for rules in exclusion_rules_by_path(request).values()
+    )
 
 
 def _send(daemon: DaemonClient, request: "TransferRequest", show: EventHandler) -> Any:
