@@ -25,9 +25,21 @@ relay that withholds a descriptor costs it one visit at a time.
 **Cause.** A hidden seeder that did not start with the whole collection announced at only two of the 28 overflow replicas.
 That suits a crowd of seeders, but anybody who has the link can make a topic hot with lookups alone.
 
-**Fix.** Every seeder announces at all the overflow replicas, unless two of the usual replicas say that the topic is full.
+**Fix.** Every seeder announces at all the overflow replicas, once two of the usual replicas say that the topic has room.
 Eight seeds then took at most 37 s.
 
 **Test.** `test_a_topic_made_hot_does_not_hide_a_seeder_that_has_finished_downloading`.
 
 **Cost.** Up to 64 seeders of a hot topic each announce 0.75 times a second, where it was 0.2.
+
+**Failed attempts.** At first, a seeder did so until two replicas had said that the topic was full. The first receipt always
+comes alone, so eight of ten seeders that joined a crowd opened 32 circuits instead of six. The test is
+`test_a_seeder_that_joins_a_crowd_never_announces_at_every_overflow_replica`.
+
+## Still open: a topic that is both full and hot
+
+A stranger can also fill the topic, with 64 announcements at each replica every four hours. Such seeders are then listed at
+two overflow replicas again. In a network of 32 relays, a slow download took about 270 s to find four of nine of them.
+Origins and public seeders are not affected. No fix was built: a seeder cannot tell this from a real crowd, in which
+announcing everywhere would multiply the load on the overflow replicas by 14. The strict expected failure is
+`test_a_topic_made_full_and_hot_does_not_hide_a_seeder_that_has_finished_downloading`.

@@ -12,7 +12,14 @@ from lanternfish.relay.last_hop import LastHop
 from lanternfish.rendezvous.client.lookup import _RingReader
 from lanternfish.rendezvous.messages import AnnouncementReceipt
 from lanternfish.rendezvous.proof_of_work import NO_POW_SALT, ProofOfWorkQuote
-from lanternfish.rendezvous.relay.descriptor_store import DescriptorStore, _StoredTopic
+from lanternfish.rendezvous.relay.descriptor_store import (
+    MAX_DESCRIPTORS_PER_TOPIC,
+    DescriptorStore,
+    _StoredTopic,
+)
+from lanternfish.rendezvous.service.announcer import HOT_TOPIC_EXTRA_REPLICAS, _Placement
+from lanternfish.rendezvous.topic import DESCRIPTOR_REPLICAS
+from tests.rendezvous.fakes import announce_fakes
 
 LOSSY = Weather(rtt=(0.08, 0.2), loss=0.02)
 
@@ -125,12 +132,46 @@ def test_ring_relays_that_call_a_topic_hot_do_not_stall_a_congested_lookup(
         world.sim.run_until(lambda key=offer.key: key in reader.peers, limit_s, step=1)
 
 
+def finish_downloading(world: World, seeders: int) -> set[bytes]:
+    """Adds hidden seeders that did not start with the whole collection, and returns their keys."""
+    offers = [Seeder(world).offer(complete=False) for _ in range(seeders)]
+    world.sim.run(5)
+    for offer in offers:
+        offer.set_complete(True, world.sim.now)
+    return {offer.key for offer in offers}
+
+
 def test_a_topic_made_hot_does_not_hide_a_seeder_that_has_finished_downloading(stores, monkeypatch):
     world = World(1, LOSSY, relays=20)
     reader = congested_reader(world, [stores[relay.host] for relay in ring_of(world)], monkeypatch)
     world.sim.run(40)
-    offers = [Seeder(world).offer(complete=False) for _ in range(3)]
-    world.sim.run(5)
-    for offer in offers:
-        offer.set_complete(True, world.sim.now)
-    world.sim.run_until(lambda: all(offer.key in reader.peers for offer in offers), 100, step=1)
+    keys = finish_downloading(world, 3)
+    world.sim.run_until(lambda: keys <= reader.peers.keys(), 100, step=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it announces at two overflow replicas")
+def test_a_topic_made_full_and_hot_does_not_hide_a_seeder_that_has_finished_downloading(stores, monkeypatch):
+    world = World(1, LOSSY, relays=32)
+    announce_fakes(world, stores, MAX_DESCRIPTORS_PER_TOPIC, 3600)
+    reader = congested_reader(world, [stores[relay.host] for relay in ring_of(world)], monkeypatch)
+    world.sim.run(40)
+    keys = finish_downloading(world, 8)
+    world.sim.run(120)
+    assert keys <= reader.peers.keys()
+
+
+def test_a_seeder_that_joins_a_crowd_never_announces_at_every_overflow_replica(stores, monkeypatch):
+    world = World(1, LOSSY, relays=20)
+    world.settle()
+    announce_fakes(world, stores, MAX_DESCRIPTORS_PER_TOPIC, 3600)
+    monkeypatch.setattr(_StoredTopic, "is_hot", lambda *_, **__: True)
+    start, asked = _Placement.start, set()
+
+    def record(placement, now):
+        asked.add(placement.relay.id)
+        return start(placement, now)
+
+    monkeypatch.setattr(_Placement, "start", record)
+    Seeder(world).offer(complete=False)
+    world.sim.run(10)
+    assert DESCRIPTOR_REPLICAS < len(asked) <= DESCRIPTOR_REPLICAS + HOT_TOPIC_EXTRA_REPLICAS

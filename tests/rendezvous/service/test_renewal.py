@@ -2,13 +2,11 @@
 
 from unittest.mock import Mock
 
-from lab.rigs.rendezvous import URI, Downloader, Seeder, ring_of, topic_of, uri_for
+from lab.rigs.rendezvous import URI, Downloader, Seeder, ring_of, uri_for
 from lab.world import Original, World
-from lanternfish.rendezvous.messages import Announcement
-from lanternfish.rendezvous.proof_of_work import ProofOfWork
 from lanternfish.rendezvous.relay import descriptor_store
 from lanternfish.rendezvous.service import announcer
-from lanternfish.rendezvous.topic import ENCRYPTED_DESCRIPTOR_SIZE
+from tests.rendezvous.fakes import announce_fakes
 
 
 def is_found(world: World, uri) -> bool:
@@ -68,15 +66,6 @@ def test_an_ordinary_seeder_bids_for_a_place_in_full_stores(monkeypatch):
     seeder = Seeder(world, public=True)
     seeder.offer(complete=False)
     world.sim.run_until(lambda: seeder.findable, 20)
-
-
-def announce_fakes(world: World, stores: dict, count: int, lifetime_s: int) -> None:
-    """Stores fakes without bids at every replica, as if a stranger with the link had announced them."""
-    for relay in ring_of(world):
-        for _ in range(count):
-            claim, sealed = world.sim.random.randbytes(16), bytes(ENCRYPTED_DESCRIPTOR_SIZE)
-            fake = Announcement(topic_of(world).position, claim, lifetime_s, ProofOfWork(), sealed, False)
-            stores[relay.host]._store(fake, 0, world.sim.now)
 
 
 def large_archive_behind_the_oldest_slots(stores, monkeypatch) -> World:

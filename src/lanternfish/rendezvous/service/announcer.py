@@ -58,7 +58,8 @@ DAY_ROLLOVER_CHECK_INTERVAL_S = 300.0
 CLOCK_CHECK_INTERVAL_S = 5.0
 
 # A seeder announces a hot (very popular) topic to all the overflow replicas, because anybody can make a topic
-# hot. Only if the topic is also full does a seeder that is neither original nor public announce to this many.
+# hot. One that is neither original nor public announces to only this many, unless two replicas have said that
+# the topic has room.
 HOT_TOPIC_EXTRA_REPLICAS = 2
 FULL_TOPIC_REANNOUNCE_S = 15.0
 REANNOUNCE_INTERVAL_WHILE_BIDDING_S = FULL_TOPIC_REANNOUNCE_S / 3
@@ -265,7 +266,7 @@ class PublishedDescriptor:
         if relays is None:
             return []
         chosen: list[Relay] = []
-        working, full, hot = 0, 0, False
+        working, with_room, hot = 0, 0, False
         for relay in relays.ring_successors(
             topic.day, topic.position, DESCRIPTOR_REPLICAS + RESERVE_DESCRIPTOR_REPLICAS
         ):
@@ -274,13 +275,13 @@ class PublishedDescriptor:
                 chosen.append(relay)
                 working += placement is None or not placement.failing
                 hot |= placement is not None and placement.hot
-                full += placement is not None and placement.contested
+                with_room += placement is not None and placement.stored and not placement.contested
         if hot:
             overflow = relays.ring_successors(topic.day, topic.position, HOT_TOPIC_REPLICAS)[
                 DESCRIPTOR_REPLICAS:
             ]
             overflow.sort(key=lambda relay: derive_key(self.secret, b"extra" + relay.id))
-            is_one_of_many = full >= 2 and not (self.origin or self.announcer.public)
+            is_one_of_many = with_room < 2 and not (self.origin or self.announcer.public)
             chosen += overflow[:HOT_TOPIC_EXTRA_REPLICAS] if is_one_of_many else overflow
         return chosen
 
