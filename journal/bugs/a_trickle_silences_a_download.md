@@ -12,3 +12,7 @@ piece, unless the user's own limit holds it back.
 **Test.** `test_a_download_that_verifies_nothing_says_why_although_chunks_trickle_in`.
 
 **Cost.** A script may see `waiting` from a download that is very slow but sound.
+
+**Failed attempts.** At first, the queue of downloads took this `waiting` for a stall. Of 32 sound downloads on a 1 Mbit/s
+line, 23 then counted as stalled for over a minute. With more downloads queued, that would have stopped them and discarded their
+unfinished pieces. The test is `test_a_download_that_trickles_keeps_its_place_in_the_queue_until_nothing_arrives`.

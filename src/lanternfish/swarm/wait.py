@@ -14,3 +14,7 @@ class WaitReason:
     cause: str
     # The approximate number of seconds until the next attempt.
     retry_s: float | None = field(default=None, compare=False)
+
+
+# A download that reports this is slow, but not stalled.
+TRICKLING = WaitReason("transfer", "data is arriving, but too slowly to have completed a piece")

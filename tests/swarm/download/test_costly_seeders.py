@@ -2,11 +2,13 @@
 
 import gc
 import weakref
+from unittest.mock import Mock
 
 import pytest
 
 from lab import MBIT, Weather
 from lab.world import OUT, Original, World
+from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.store import DownloadDestination
 from lanternfish.swarm import messages
 from lanternfish.swarm.download import connection as download_connection
@@ -118,3 +120,16 @@ def test_a_download_that_verifies_nothing_says_why_although_chunks_trickle_in(ho
     said = len(reader.machine.reported("waiting"))
     world.sim.run(45)
     assert reader.verified or reader.machine.reported("waiting")[said:]
+
+
+def test_a_download_that_trickles_keeps_its_place_in_the_queue_until_nothing_arrives(hostile):
+    world, songs = World(1, Weather(rtt=(0.08, 0.2), loss=0.02)), Original.make("songs", [12_000_000])
+    seeder = hostile.add(world, songs, Hostile.having(gap_s=1), public=False)
+    world.settle()
+    reader = world.downloader(songs)
+    task = Mock(activity_status=reader.download.status)
+    world.sim.run_until(lambda: any("slowly" in e["cause"] for e in reader.machine.reported("waiting")), 90)
+    assert not DownloadTask.is_stalled(task, world.sim.now)
+    seeder.machine.kill()
+    world.sim.run(10)
+    assert DownloadTask.is_stalled(task, world.sim.now)

@@ -47,6 +47,7 @@ from lanternfish.store.place import settle_places_in
 from lanternfish.store.saved import DownloadRecord
 from lanternfish.store.source import FULL_DISK_ERRORS
 from lanternfish.swarm.download import Download, disk_job_queue_name
+from lanternfish.swarm.wait import TRICKLING
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
@@ -464,7 +465,7 @@ class DownloadTask(TransferTask):
     def is_stalled(self, now: float) -> bool:
         """Returns whether the download is stalled, waiting for a seeder or for its disk."""
         waiting = self.activity_status(now).get("waiting")
-        return waiting is not None and waiting["stage"] != "checking"
+        return waiting is not None and waiting["stage"] != "checking" and waiting["cause"] != TRICKLING.cause
 
     def is_update_of(self, other: "DownloadTask") -> bool:
         """Returns whether this download is an unfinished update of the folder in which `other` is saved."""

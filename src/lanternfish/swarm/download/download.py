@@ -17,7 +17,7 @@ from lanternfish.swarm.download.fetch import PieceFetcher
 from lanternfish.swarm.download.piece_writer import PieceWriter
 from lanternfish.swarm.download.throttle import DownloadRateLimiter
 from lanternfish.swarm.upload.seeding import Seeding
-from lanternfish.swarm.wait import WaitReason
+from lanternfish.swarm.wait import TRICKLING, WaitReason
 from lanternfish.wire.sizes import CHUNK_SIZE
 
 PROGRESS_CHECK_INTERVAL_S = 1.0
@@ -317,7 +317,7 @@ class Download:
         elif self.fetch and now > self._moved_at + STALL_REPORT_DELAY_S:
             waiting = self.fetch.pool.wait_reason(now)
         elif self._trickling_since and now > self._trickling_since + TRICKLE_REPORT_DELAY_S:
-            waiting = WaitReason("transfer", "data is arriving, but too slowly to have completed a piece")
+            waiting = TRICKLING
         if waiting and waiting != self._waiting:
             self._report("waiting", **asdict(waiting))
         self._waiting = waiting
