@@ -31,3 +31,6 @@ announcing themselves.
 
 **Failed attempts.** A third line that served the longest wait first filled up with dead keys too. The first scene still
 took 59 to 125 s, and the second was not helped.
+
+**Limit.** Keys that are found after the newcomer precede it in the third line. With five such dead keys added to the first
+scene, which makes 30 useless keys in all, two seeds took 38 s and 136 s.
