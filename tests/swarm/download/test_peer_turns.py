@@ -197,8 +197,17 @@ def test_peers_that_have_left_do_not_delay_a_newcomers_turn(hostile):
 
 
 @pytest.mark.slow
-def test_a_newcomer_whose_first_invitation_is_lost_does_not_wait_behind_peers_that_left(hostile, monkeypatch):
-    world, atlas, reader = held_by_slow_seeders(0, hostile, keys=1)
+@pytest.mark.parametrize(
+    ("seed", "later_keys"),
+    [
+        (0, 0),
+        pytest.param(1, 7, marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="they go first")),
+    ],
+)
+def test_a_newcomer_whose_first_invitation_is_lost_does_not_wait_behind_peers_that_left(
+    seed, later_keys, hostile, monkeypatch
+):
+    world, atlas, reader = held_by_slow_seeders(seed, hostile, keys=1)
     leavers = hostile.add(world, atlas, Hostile.having(gap_s=15), keys=24)
     world.sim.run(70)
     leavers.machine.kill()
@@ -209,8 +218,13 @@ def test_a_newcomer_whose_first_invitation_is_lost_does_not_wait_behind_peers_th
         return None if now < first_at.setdefault(seeding, now) + 10 else admit(seeding, hello, now)
 
     monkeypatch.setattr(Seeding, "_admit", ignore_at_first)
-    honest = world.seeder(atlas)
-    world.sim.run_until(lambda: is_receiving(reader, honest), 120, step=1)
+    honest, deadline = world.seeder(atlas), world.sim.now + 120
+    if later_keys:
+        world.sim.run(3)
+        later = hostile.add(world, atlas, Hostile.having(gap_s=15), keys=later_keys)
+        world.sim.run(4)
+        later.machine.kill()
+    world.sim.run_until(lambda: is_receiving(reader, honest), deadline - world.sim.now, step=1)
     assert list(first_at) == honest.seedings
 
 
