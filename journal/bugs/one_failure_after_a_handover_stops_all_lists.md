@@ -12,22 +12,18 @@ authority waits half a voting step for such signatures.
 Lists also stopped if c was merely down while d was being added to the three. An authority therefore signs a handover only
 if a majority of the new set have voted. After an attempt, the next list is an ordinary one.
 
-A hostile c could still vote for adding d and then fall silent, because two signatures bind the set of three but are no
-majority of the four. They are, however, more than a hostile minority can supply. An authority without a list therefore
-accepts a handover that half of its set has signed, if that is at least two. Users still need a majority. Going from three
-to five in one step is refused, because two of five may be hostile.
-
 **Open.** When c is replaced by d, a hostile b can let a and c complete the handover, and then fall silent. To d, that looks
 like a handover that a has forged, so d must refuse it. Its operator is told to start d once with the earlier network file,
-after which lists resume. Two hostile authorities of five can do the same. A network file that named the earlier set would
+after which lists resume. Two hostile authorities of five can do the same. So can one of three while a fourth is added, because
+two signatures bind the three but are no majority of the four.
+A network file that named the earlier set would
 let d verify the handover. That needs a new format and a new way to make the file, and has not been tried.
 
-**Test.** `test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover`, and the tests after it. Two expected
-failures show the open case.
+**Test.** `test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover`, and the tests after it. Three expected
+failures show the open cases.
 
 **Cost.** No format changes. A handover can be 15 s later, or two periods later if a signature is lost. The retiring
-authority can no longer stand in for a remaining one that is down. In a set of four, two hostile authorities can give a
-forged list to a third whose disk is empty, which used to take three. Three authorities become five in two steps.
+authority can no longer stand in for a remaining one that is down.
 
 **Failed attempts.** Waiting for the new set's signatures without a limit, and without ordinary lists in between, let a
 hostile b stop every list, by voting for the handover and never signing it. One idea was rejected without being built: d
@@ -36,3 +32,8 @@ d with the retired key.
 
 For a while, only the authorities that stay on signed a handover. That closed the open case, but let b
 [roll back and fork the network](withheld_handover_rolls_the_list_back.md), which is worse, so it was undone.
+
+An authority without a list was made to accept a handover that only half of its set had signed. Lists then went on while three
+became four. But at any later time, two hostile authorities of the four could forge such a handover for a third whose disk was empty.
+It still used the forged list 20 minutes after the honest fourth had returned. A wrong list is worse than a late one, so that was
+undone (`test_two_hostile_authorities_of_four_cannot_give_a_forged_list_to_one_that_lost_its_disk`).

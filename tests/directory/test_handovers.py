@@ -186,6 +186,7 @@ def test_an_authority_that_is_down_while_a_fourth_is_added_does_not_stop_lists()
     assert directory_client(federation.a).network == enlarged and is_fresh(federation, federation.d)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two signatures of three bind the old set")
 def test_an_authority_that_withholds_its_signature_while_a_fourth_is_added_cannot_stop_lists():
     federation = production_federation(relays=4)
     add_d(federation)
@@ -193,34 +194,23 @@ def test_an_authority_that_withholds_its_signature_while_a_fourth_is_added_canno
     assert longest_wait_for_a_list(federation, 2 * HOUR) < 32 * MINUTE
 
 
-def test_half_of_a_set_introduces_it_to_a_member_but_not_to_a_user():
-    def is_accepted(by, names, is_member):
-        document = consensus_of(RELAYS, by=by, successor=network_of(names)).encode_document()
-        with suppress(Malformed):
-            return bool(Consensus.empty(network_of(names)).parse_and_verify_next(document, is_member))
-        return False
-
-    assert is_accepted("ab", "abcd", is_member=True) and not is_accepted("ab", "abcd", is_member=False)
-    assert not any(is_accepted("ab", names, is_member=True) for names in ["ad", "acd", "acde", "abcde"])
-
-
-def test_a_new_member_that_restarts_keeps_the_handover_that_half_of_its_set_signed():
+def test_two_hostile_authorities_of_four_cannot_give_a_forged_list_to_one_that_lost_its_disk():
     federation = production_federation(relays=4)
-    add_d(federation)
-    publish_without_own_signature(federation.c)
-    federation.sim.run_until(lambda: directory_client(federation.d).current, 30 * MINUTE, 1)
-    federation.d.restart()
-    assert len(directory_client(federation.d).consensus.signed.signatures) == 2
-
-
-def test_adding_two_authorities_at_once_is_refused():
-    federation = production_federation(relays=4)
-    federation.machines["e"] = federation.sim.machine("e")
-    for name in "abcde":
-        federation.start(name, federation.network_of("abcde", testing=False))
-    federation.sim.run(30 * MINUTE)
-    assert "too many directories at once" in federation.a.reported("warning")[0]["message"]
-    assert directory_client(federation.a).network == federation.network and is_fresh(federation, federation.a)
+    sim, d, enlarged = federation.sim, federation.d, add_d(federation)
+    sim.run(30 * MINUTE)
+    serial = directory_client(d).consensus.serial + 600
+    forged = consensus_of(RELAYS, serial, by="ab", network=federation.network, successor=enlarged)
+    document = forged.encode_document()
+    for hostile in federation.a, federation.b:
+        serve(hostile, lambda ask: [ConsensusPart(b"", serial, document_id(document), 1, 0, document)])
+    federation.c.cut()
+    d.wipe()
+    d.restart()
+    sim.run(2 * MINUTE)
+    assert directory_client(d).consensus.header != forged.header
+    federation.c.heal()
+    sim.run(20 * MINUTE)
+    assert len(directory_client(d).current.relays) == 4
 
 
 def test_a_handover_introduces_a_set_only_if_a_majority_of_that_set_signed_it():

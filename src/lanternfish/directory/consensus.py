@@ -158,24 +158,11 @@ class SignedHeader:
     @property
     def is_signed_by_successor(self) -> bool:
         """Whether this is a handover whose signers include a majority of the set that takes over."""
-        successor = self.header.successor
-        return successor is not None and self._count_signers_in(successor) >= successor.majority_size
-
-    def introduces(self, network: Network, to_member: bool) -> bool:
-        """Whether this is a handover to `network`, on which a node that knows no earlier set can rely.
-
-        Half of that set are more than a hostile minority, which is enough for one of its own authorities. No
-        more than that need sign when three become four, and the set cannot go on without the fourth.
-        """
-        if self.header.successor != network:
-            return False
-        is_half = 2 * self._count_signers_in(network) == len(network.authorities) > 2
-        return self.is_signed_by_successor or (to_member and is_half)
-
-    def _count_signers_in(self, network: Network) -> int:
-        members = self.header.network.authorities
+        successor, members = self.header.successor, self.header.network.authorities
         signers = [member.key for seat, member in enumerate(members) if seat in self.signatures]
-        return sum(member.key in signers for member in network.authorities)
+        return successor is not None and (
+            sum(member.key in signers for member in successor.authorities) >= successor.majority_size
+        )
 
     def verify_signatures(self, trusted: Network) -> None:
         members, signed = trusted.authorities, self.header.bytes_to_sign
@@ -279,10 +266,10 @@ class Consensus:
         headers = bytes([len(handovers)]) + b"".join(signed.encode() for signed in [*handovers, self.signed])
         return headers + bytes([base is not None]) + encode_records_diff(base or (), self.records)
 
-    def parse_and_verify_next(self, document: bytes, is_member: bool = False) -> "Consensus":
+    def parse_and_verify_next(self, document: bytes) -> "Consensus":
         """Parses and verifies a consensus from an untrusted source.
 
-        The result may be older than this consensus. `is_member` says that this node is an authority.
+        The result may be older than this consensus.
         """
         reader = Reader(document)
         *offered, signed = read_signed_headers(reader)
@@ -296,7 +283,9 @@ class Consensus:
                 followed.add(header.digest)
                 handovers.append(handover)
         # A node that joins with the new network file cannot check the old set, and takes the new set's word.
-        is_introduction = not self.serial and signed.introduces(trusted, is_member)
+        is_introduction = (
+            not self.serial and signed.header.successor == trusted and signed.is_signed_by_successor
+        )
         signed.verify_signatures(signed.header.network if is_introduction else trusted)
         if handovers and signed.header.recency_key[:2] <= handovers[-1].header.recency_key[:2]:
             raise Malformed("consensus is older than the handover to the authorities that signed it")

@@ -134,10 +134,7 @@ class Authority:
 def _can_succeed(new: Network, old: Network) -> bool:
     """Whether enough authorities remain to be a majority of both the old and the new network.
 
-    That is required because new authorities do not have the old consensuses. For the same reason, any
-    majority of the old set must be at least half of the new one (`SignedHeader.introduces`).
+    That is required because new authorities do not have the old consensuses.
     """
     staying = sum(old.authority_index(member.key) is not None for member in new.authorities)
-    if 2 * old.majority_size < len(new.authorities):
-        return False
     return new.testing == old.testing and staying >= max(new.majority_size, old.majority_size)

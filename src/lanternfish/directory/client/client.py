@@ -267,8 +267,7 @@ class DirectoryClient:
         for key in SAVED_CONSENSUS_KEY, RESERVE_CONSENSUS_KEY:
             # Nothing usable is saved at a first start, or if the saved consensus belongs to another network.
             with suppress(Malformed):
-                document = self._host.load_saved_value(key) or b""
-                consensus = self.consensus.parse_and_verify_next(document, self._is_authority)
+                consensus = self.consensus.parse_and_verify_next(self._host.load_saved_value(key) or b"")
                 if self._is_newer(consensus, now):
                     self._relays = decode_relay_records(consensus.records, {})
                     self.consensus = consensus
@@ -495,7 +494,7 @@ class DirectoryClient:
     def _on_document(self, request: DirectoryRequest, document: bytes, now: float) -> None:
         self._finish(request, answered=False)
         try:
-            consensus = self.consensus.parse_and_verify_next(document, self._is_authority)
+            consensus = self.consensus.parse_and_verify_next(document)
         except Malformed:
             for listener in self.on_unusable_document:
                 listener(document)
