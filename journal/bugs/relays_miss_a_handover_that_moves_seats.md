@@ -7,10 +7,11 @@ authorities 45 minutes after it had been signed, and so still trusted the retire
 handover can move every remaining authority to another seat. The relay then checked each probe against the wrong key, ignored
 what it announced, and waited for its routine poll.
 
-**Fix.** A relay recognises a credential that it has verified before, whichever seat the probe names.
+**Fix.** A relay recognises any of its authorities' credentials, whichever seat the probe names. It tries the nearest seats first.
 
 **Test.** `test_relays_hear_of_a_handover_at_once_although_it_changes_every_seat`.
 
-**Cost.** None. Relays of earlier releases still wait for their poll.
+**Cost.** A forged probe costs one verification for each authority, within the same limit for each address. Relays of earlier releases still wait for their poll.
 
-**Failed attempts.** None.
+**Failed attempts.** Recognising only the credentials that the relay had verified before left one that restarted seconds before
+the handover on the earlier set for 48 minutes.

@@ -15,6 +15,7 @@ from lab.rigs.directory import (
     fake_relay,
     network_of,
     production_federation,
+    run_to_second,
 )
 from lanternfish.directory.consensus import Consensus, SignatureSubject, SignedHeader
 from lanternfish.directory.messages import ConsensusPart, document_id
@@ -79,7 +80,8 @@ def test_an_authority_that_withholds_its_signature_cannot_hold_up_a_handover_tha
     federation.sim.run_until(lambda: directory_client(federation.a).network == successors, 30 * MINUTE, 1)
 
 
-def test_relays_hear_of_a_handover_at_once_although_it_changes_every_seat():
+@pytest.mark.parametrize("relays_restart", [False, True])
+def test_relays_hear_of_a_handover_at_once_although_it_changes_every_seat(relays_restart):
     federation = production_federation(relays=4)
     sim, first = federation.sim, federation.network
     federation.machines |= dict.fromkeys(ascii_lowercase[4:], federation.d)
@@ -88,8 +90,13 @@ def test_relays_hear_of_a_handover_at_once_although_it_changes_every_seat():
         for names in map("".join, product(["ab", "ac", "bc"], ascii_lowercase[3:]))
         if all(map(ne, first.authorities, (successors := federation.network_of(names, False)).authorities))
     )
+    run_to_second(sim, 200)
     for name in names:
         federation.start(name, successors)
+    if relays_restart:
+        run_to_second(sim, 55)  # Seconds before the handover, so they have verified no credential yet.
+        for relay in federation.relays:
+            relay.restart()
     sim.run_until(lambda: directory_client(federation.machines[names[0]]).network == successors, HOUR, 1)
     sim.run(2 * MINUTE)
     assert all(directory_client(relay).network == successors for relay in federation.relays)

@@ -509,16 +509,14 @@ class RelayPublisher:
         not know yet.
         """
         seat, signature, members = reader.uint(1), reader.take(SIGNATURE_SIZE), self._authorities()
-        # A known credential counts under any seat, because a handover that we have not fetched moves seats.
+        # A credential counts under any seat, because a handover that we have not fetched moves seats.
         for member in members:
             if signature == self._contact(member).credential:
                 return member, self._contact(member)
-        if seat >= len(members):
-            return None, None
-        member, contact = members[seat], self._contact(members[seat])
-        if not self._verifier.is_genuine(
-            member.key, authority_credential_to_sign(self._relay.key), signature, link.address, now
-        ):
-            return None, None
-        contact.credential = signature
-        return member, contact
+        statement = authority_credential_to_sign(self._relay.key)
+        for _, member in sorted(enumerate(members), key=lambda entry: abs(entry[0] - seat)):
+            contact = self._contact(member)
+            if self._verifier.is_genuine(member.key, statement, signature, link.address, now):
+                contact.credential = signature
+                return member, contact
+        return None, None
