@@ -35,6 +35,8 @@ the commands share one sample, as real ones do; by mistake, each used to draw it
 such a home seeds through no newly drawn guard, and that one with no saved sample waits to seed and says why. A command on
 IPv6 has a sample of its own, and at first divided the relays by that one, so it disagreed with a command on IPv4. All now go by
 the IPv4 sample (`tests/runtime/test_other_commands.py`), and a share on IPv6 usually waits until files can be created.
+The sample is read from the disk for each claim that cannot be shown, because a command that went by its own copy missed the
+guards that another had saved since it started.
 
 **Open.** An unshown claim is tried again every two seconds. For that long after the disk recovers, another command can miss it, which
 is likely only in a network with at most six `seed` relays. That is an expected failure in the same file.

@@ -105,6 +105,21 @@ def test_commands_on_different_ip_versions_divide_the_relays_alike_without_claim
     assert not any(may_meet_at(get, guard) for guard in share.paths.refresh_guards(0))
 
 
+def test_a_command_on_ipv6_avoids_the_guards_that_another_saved_after_it_started(tmp_path):
+    relays = [replace(relay, address6=(f"2600:{n}::1", 7)) for n, relay in enumerate(RELAYS)]
+    (tmp_path / "run").touch()
+    commands = []
+    for seed, has_ipv4 in enumerate([False, True]):
+        node, _ = command(tmp_path, Side.SEED, seed)
+        node.publish(relays)
+        node.host.has_ipv4 = has_ipv4
+        commands.append(seed_guards_of(node))
+        commands[-1].paths.sampled_guards(0)
+    get, share = commands
+    guards = share.paths.refresh_guards(0)
+    assert guards and not any(may_meet_at(get, guard) for guard in guards)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unshown claim is retried every two seconds")
 def test_a_claim_that_could_not_be_shown_holds_from_the_moment_that_the_disk_recovers(tmp_path):
     (tmp_path / "run").touch()

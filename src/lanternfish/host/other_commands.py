@@ -17,6 +17,10 @@ class OtherCommands:
         """
         return None
 
+    def read_saved_value(self, key: str) -> bytes | None:
+        """Returns a value as it is on the disk now, or None if there is none or it cannot be read."""
+        return None
+
     def hold(self, names: Collection[str]) -> bool:
         """Shows the other commands that this one holds these names, until it releases them or ends.
 

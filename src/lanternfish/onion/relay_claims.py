@@ -1,6 +1,7 @@
 """One command's claims on the relays that it uses in one way, which its home must not use in the other."""
 
 from collections import Counter
+from collections.abc import Callable
 from enum import Enum
 
 from lanternfish.directory import Relay
@@ -24,7 +25,9 @@ class RelayClaims:
         self._testing = testing
         self._held: Counter[str] = Counter()
 
-    def claim(self, relay: Relay, use: RelayUse, may_stay_unshown: bool = False) -> bool:
+    def claim(
+        self, relay: Relay, use: RelayUse, may_stay_unshown: Callable[[], bool] = lambda: False
+    ) -> bool:
         """Claims a relay unless it is taken for the other use. Each success needs one `release`.
 
         The claim is shown before the rivals are looked for, so two commands cannot miss each other.
@@ -33,7 +36,7 @@ class RelayClaims:
         self.is_unshown = not self._host.other_commands.hold([n for n in names if n not in self._held])
         self._held.update(names)
         rival_use = next(other for other in RelayUse if other is not use)
-        if (self.is_unshown and not may_stay_unshown) or self.is_claimed(relay, rival_use):
+        if (self.is_unshown and not may_stay_unshown()) or self.is_claimed(relay, rival_use):
             self.release(relay, use)
             return False
         return True

@@ -129,8 +129,11 @@ class SeedGuards:
         point, transfer = circuit.path[-1], self._transfers.setdefault(collection, _Transfer())
         self._timer.set_no_later_than(now + CLAIM_REVIEW_INTERVAL_S)
         if all(_place(point) != _place(other) for other in transfer.points):
-            is_free = not self.paths.is_related(point, self._kept_for_seeding())
-            if not self._claims.claim(point, RelayUse.RENDEZVOUS_POINT, may_stay_unshown=is_free):
+            if not self._claims.claim(
+                point,
+                RelayUse.RENDEZVOUS_POINT,
+                may_stay_unshown=lambda: not self.paths.is_related(point, self._kept_for_seeding()),
+            ):
                 return False
             transfer.points.append(point)
         transfer.circuits.append(circuit)
@@ -138,7 +141,10 @@ class SeedGuards:
 
     def _kept_for_seeding(self) -> list[Relay]:
         """Returns the guards through which the home may be seeding although no claim shows it."""
-        return list(filter(None, map(self.paths.reachable_relay_by_id, self.paths.saved_guard_ids[:-1])))
+        return list(filter(None, map(self.paths.reachable_relay_by_id, self._ids_kept_for_seeding())))
+
+    def _ids_kept_for_seeding(self) -> list[bytes]:
+        return self.paths.read_saved_guard_ids()[:-1]
 
     def _draw_unclaimed(self, downloading: PathSelector, avoid: list[Relay], now: float) -> Relay | None:
         while point := downloading.pick_relay(now, side=Side.SEED, avoid=avoid):
@@ -155,7 +161,9 @@ class SeedGuards:
             if guard in self._refused:
                 return False
             if self._is_kept_free(guard, now) or not self._claims.claim(
-                guard, RelayUse.SEEDING_GUARD, may_stay_unshown=guard.id in self.paths.saved_guard_ids[:-1]
+                guard,
+                RelayUse.SEEDING_GUARD,
+                may_stay_unshown=lambda: guard.id in self._ids_kept_for_seeding(),
             ):
                 self._refused.append(guard)
                 return False

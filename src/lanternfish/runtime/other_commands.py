@@ -32,6 +32,9 @@ class OtherCommandsInHome(OtherCommands):
     def compare_and_save(self, key: str, value: bytes) -> bytes | None:
         return self._saved_state.compare_and_save(key, value)
 
+    def read_saved_value(self, key: str) -> bytes | None:
+        return self._saved_state.read_value(key)
+
     def hold(self, names: Collection[str]) -> bool:
         self._unshown.update(names)
         for _ in range(MAX_LOCK_ATTEMPTS if self._unshown else 0):

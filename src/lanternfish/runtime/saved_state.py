@@ -95,6 +95,13 @@ class SavedState:
                     intact = False
             return intact and database.execute("PRAGMA integrity_check").fetchall() == [(b"ok",)]
 
+    def read_value(self, key: str) -> bytes | None:
+        """Returns one value as it is on the disk now, if it is there and intact. This call blocks."""
+        values: dict[str, bytes] = {}
+        with contextlib.suppress(*DATABASE_ERRORS, OSError):
+            self._read(values)
+        return values.get(key)
+
     def queue_for_saving(self, values: dict[str, bytes]) -> None:
         """Queues values for the next `save`, without blocking.
 

@@ -49,7 +49,7 @@ class GuardSample:
     def __init__(self, host: Host, name: str, periods: DirectoryTimings) -> None:
         # The sampled guards that are in the current consensus, in order of preference.
         self.members: list[Relay] = []
-        self.saved_ids: list[bytes] = []  # The sample as it was last read from the disk or written there.
+        self._saved_ids: list[bytes] = []  # The sample as it was last read from the disk or written there.
         self._host = host
         self._name = name
         self._absence = periods.absence
@@ -62,6 +62,12 @@ class GuardSample:
     def __contains__(self, relay_id: object) -> bool:
         """Whether the relay is in the guard sample, even if it is currently missing from the consensus."""
         return relay_id in self._expiry_times
+
+    def read_saved_ids(self) -> list[bytes]:
+        """Returns the sample that is on the disk now, which another command may have changed."""
+        if (saved := self._host.other_commands.read_saved_value(self._name)) is None:
+            return self._saved_ids
+        return [saved[start : start + RELAY_ID_SIZE] for start in range(8, len(saved), RELAY_ID_SIZE + 8)]
 
     def update_from_consensus(
         self, listed: Callable[[bytes], Relay | None], draw: DrawRelay, pool: int, time: ListTime, now: float
@@ -143,7 +149,7 @@ class GuardSample:
 
     def _note_if_saved(self) -> None:
         if self._name not in self._host.unsaved:
-            self.saved_ids = list(self._expiry_times)
+            self._saved_ids = list(self._expiry_times)
 
     def _save(self) -> bool:
         """Saves any change. Returns False if another command has saved a different sample meanwhile."""

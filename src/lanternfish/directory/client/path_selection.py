@@ -96,10 +96,9 @@ class PathSelector:
         members = self._guard_sample.members
         return [_by_ipv6(relay) for relay in members] if self._ipv6_only else members
 
-    @property
-    def saved_guard_ids(self) -> list[bytes]:
+    def read_saved_guard_ids(self) -> list[bytes]:
         """The IPv4 guards, listed or not, which all commands of the home find on the disk, even on IPv6."""
-        return self._ipv4_sample.saved_ids
+        return self._ipv4_sample.read_saved_ids()
 
     def choose_path(
         self,
