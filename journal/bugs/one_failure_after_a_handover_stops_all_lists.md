@@ -16,8 +16,6 @@ if a majority of the new set have voted. After an attempt, the next list is an o
 like a handover that a has forged, so d must refuse it. Its operator is told to start d once with the earlier network file,
 after which lists resume. Two hostile authorities of five can do the same. So can one of three while a fourth is added, because
 two signatures bind the three but are no majority of the four.
-A network file that named the earlier set would
-let d verify the handover. That needs a new format and a new way to make the file, and has not been tried.
 
 **Test.** `test_lists_go_on_if_a_remaining_authority_fails_just_after_the_handover`, and the tests after it. Three expected
 failures show the open cases.
@@ -37,3 +35,9 @@ An authority without a list was made to accept a handover that only half of its 
 became four. But at any later time, two hostile authorities of the four could forge such a handover for a third whose disk was empty.
 It still used the forged list 20 minutes after the honest fourth had returned. A wrong list is worse than a late one, so that was
 undone (`test_two_hostile_authorities_of_four_cannot_give_a_forged_list_to_one_that_lost_its_disk`).
+
+The network file was given an optional list of the earlier set, which an authority without a list trusted first. All three expected
+failures then passed. But the file outlives the replacement, so the retired key counted again whenever d lost its disk. An hour after
+the handover, a hostile a and c's key gave a wiped d a forged handover to a set of their own, and d still followed that set an hour
+after b had returned. Without the list, d refused it. The test of two hostile authorities of four failed too. A key is often retired
+because it was stolen, so this was not kept. Starting d once with the earlier file gives the same trust, but only for that start.
