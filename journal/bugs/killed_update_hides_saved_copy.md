@@ -153,3 +153,24 @@ We tried copying them instead. They were then in the folder after all of 101 kil
 its original. When the notes were edited just before the exchange, 3 of the kills left the earlier version in the folder, even
 after recovery, and the edit only in `replaced`. A file that is absent until the next command is better than one that is silently
 out of date, so the attempt was undone.
+
+## Writing to a name that had been given up overwrote a renamed file
+
+**How it showed.** The reader renamed their `notes` to `notes.1` while a swap was being prepared, and wrote new `notes` just after
+the exchange. The earlier notes were lost. Notes that were deleted then, and written again, went to `replaced` without a word.
+
+**Cause.** The link brought the old name back, so writing to it changed the renamed file. And whatever had only one of the two
+names was taken for the deleted file.
+
+**Fix.** Just before the exchange, every link must still be the file at its original's name, or the update does without
+stand-ins. Only a file with the inode, size and date that it was linked with is set aside as deleted.
+
+**Test.** `test_a_new_file_does_not_overwrite_the_added_file_that_had_its_name`,
+`test_an_added_file_that_is_deleted_and_written_again_stays_in_the_folder`.
+
+**Cost.** A few more looks at each added file. A file that is both edited and deleted during the swap may come back.
+
+**Open.** The check only narrows the gap, and the first test's second case still fails. A rename between that check and the
+exchange, or inside an added folder's stand-in before it changes places with the original, still brings the old name back until
+the spare names are deleted. Writing to that name in place meanwhile overwrites the renamed file. Nothing can keep other programs
+out of the folder. Copies in the place of links failed as described above, and with neither, a crash hides every added file.

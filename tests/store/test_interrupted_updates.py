@@ -24,6 +24,7 @@ from lanternfish.store import (
 )
 from lanternfish.store.place import Place, edition_saved_as, settle_places_in
 from lanternfish.store.saved import STAGING_FORMAT_VERSION, record_saved_files
+from lanternfish.store.swap import EditionSwap
 from lanternfish.wire.stamps import parse_format_stamp
 from tests.store.rig import contents, linux_only, put
 from tests.store.test_editions import FINAL, KEPT, OUT, Edition
@@ -462,3 +463,63 @@ def test_an_added_file_in_a_folder_whose_case_has_changed_does_not_mislead_recov
         assert disk.contents(FINAL)["edition"] == (b"2" if is_new else b"1")
         new.get(disk, "maps")
         assert disk.contents(FINAL) == new.files | {"PAGES/my notes": NOTES["pages/my notes"]}
+
+
+def update_while(out, monkeypatch, actions):
+    """Updates a folder on the real disk, and runs each action as soon as its step of the swap has ended."""
+    destination, store = filled(ONE, LOCAL_DISK, out=out)
+    folder = put(store.verify_and_move_into_place(), ADDED)
+    destination.close()
+
+    def followed_by_action(step):
+        def run(*arguments):
+            result = step(*arguments)
+            actions.pop(step.__name__, lambda folder: None)(folder)
+            return result
+
+        return run
+
+    for step in "prepare", "exchange_folders":
+        monkeypatch.setattr(EditionSwap, step, followed_by_action(getattr(EditionSwap, step)))
+    exchange = LocalDisk.exchange
+
+    def act_and_exchange(*arguments):
+        actions.pop("last look", lambda folder: None)(folder)
+        return exchange(*arguments)
+
+    monkeypatch.setattr(LocalDisk, "exchange", act_and_exchange)
+    destination, store = filled(TWO, LOCAL_DISK, out=out, replace="maps")
+    store.verify_and_move_into_place()
+    destination.close()
+    assert not actions
+    return contents(folder)
+
+
+NO_LOCK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing keeps other programs out")
+
+
+@linux_only
+@pytest.mark.parametrize("renamed_after", ["prepare", pytest.param("last look", marks=NO_LOCK)])
+def test_a_new_file_does_not_overwrite_the_added_file_that_had_its_name(tmp_path, monkeypatch, renamed_after):
+    actions = {
+        renamed_after: lambda folder: (folder / "top").rename(folder / "top.1"),
+        "exchange_folders": lambda folder: put(folder, {"top": b"new"}),
+    }
+    found = update_while(tmp_path, monkeypatch, actions)
+    assert found == TWO.files | ADDED | {"top.1": ADDED["top"], "top": b"new"}
+
+
+@linux_only
+@pytest.mark.parametrize("name", ["top", "mine/deep/a"])
+@pytest.mark.parametrize("in_place", [False, True])
+def test_an_added_file_that_is_deleted_and_written_again_stays_in_the_folder(
+    tmp_path, monkeypatch, name, in_place
+):
+    def write(folder):
+        put(folder, {name: b"written again"}) if in_place else save_in_an_editor(
+            folder / name, b"saved", 2001
+        )
+
+    actions = {"last look": lambda folder: (folder / name).unlink(), "exchange_folders": write}
+    found = update_while(tmp_path, monkeypatch, actions)
+    assert found == TWO.files | ADDED | {name: b"written again" if in_place else b"saved"}

@@ -13,7 +13,7 @@ import os
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
-from lanternfish.store.disk import Disk, EntryKind, walk_folder_tree
+from lanternfish.store.disk import Disk, EntryKind, FileStat, walk_folder_tree
 from lanternfish.store.removal import (
     SecondNameEvidence,
     delete_if_copy_exists,
@@ -39,6 +39,7 @@ class StandIns:
         self._roots: list[Parts] = []  # The added files and folders that are not inside an added folder.
         self._folders: list[Parts] = []  # The added folders and those above the roots, outermost first.
         self._inodes: dict[Parts, int] = {}  # Those of the links, by path.
+        self._stats: dict[Parts, FileStat | None] = {}  # Their sizes and dates, when they were made.
 
     @classmethod
     def plan(cls, disk: Disk, final: Path, old: Collection[Path], new: Collection[Path]) -> "StandIns":
@@ -89,12 +90,21 @@ class StandIns:
             for original, link in zip(self.paths_under(final), self.paths_under(incoming), strict=True):
                 disk.hard_link(original, link)
                 self._inodes[link.relative_to(incoming).parts] = disk.inode_and_ctime(link)[0]
+                self._stats[link.relative_to(incoming).parts] = disk.stat(link)
             for parts in self._folders:
                 disk.sync(incoming.joinpath(*parts))
             if files_below(disk, incoming) != expected:
                 raise FileExistsError
         except OSError as error:
             raise CannotLinkError from error
+
+    def require_current(self, final: Path, incoming: Path) -> None:
+        """Raises CannotLinkError if a linked name has since been given up, or given to another file.
+
+        The link would bring that name back, and writing to it would overwrite the file that was renamed.
+        """
+        if not all(map(self._disk.is_same_file, self.paths_under(final), self.paths_under(incoming))):
+            raise CannotLinkError
 
     def exchange_with_originals(self, final: Path, earlier: Path) -> None:
         """Runs just after the swap, which must be synced. Where this fails, the stand-in stays."""
@@ -122,20 +132,27 @@ class StandIns:
         """Takes the links' other names out of the earlier edition, so that the merge brings none back.
 
         A file that has lost one of its two names was deleted or moved by the user. It is kept as in `remove`.
+        Whatever the user has written under that name since is another file, which belongs in the folder.
         """
         disk, kept = self._disk, self._unused_folder(aside) / final.name
         for present, spare, last in zip(*map(self.paths_under, (final, earlier, kept)), strict=True):
+            parts = present.relative_to(final).parts
             with contextlib.suppress(OSError, StoreError):
                 if disk.stat(spare):
-                    is_gone = not disk.stat(present)
+                    is_recovery = parts not in self._inodes
+                    is_gone = not disk.stat(present) and (is_recovery or self._is_as_linked(parts, spare))
                     proof = SecondNameEvidence(present)
                     delete_if_copy_exists(disk, spare, proof=proof, aside=last if is_gone else None)
-                elif self._inodes.get(present.relative_to(final).parts) == disk.inode_and_ctime(present)[0]:
+                elif self._is_as_linked(parts, present):
                     delete_if_copy_exists(disk, present, aside=last)
                 if disk.stat(last):
                     disk.sync(last.parent)
         for folder in filter(disk.stat, sorted({spare.parent for spare in self.paths_under(earlier)})):
             disk.sync(folder)
+
+    def _is_as_linked(self, parts: Parts, path: Path) -> bool:
+        now = self._disk.inode_and_ctime(path)[0], self._disk.stat(path)
+        return now == (self._inodes.get(parts), self._stats.get(parts))
 
     def _unused_folder(self, aside: Path) -> Path:
         numbered = (aside.with_name(f"{aside.name}-{number}") for number in itertools.count(1))

@@ -105,6 +105,7 @@ class EditionSwap:
 
     def exchange_folders(self) -> None:
         disk = self._disk
+        self._stand_ins.require_current(self._final, self._incoming)
         if not exchange_with_replaced(disk, self._final, self._incoming):
             if self._stand_ins.were_planned:  # The originals could not change places with them either.
                 raise CannotLinkError
