@@ -40,9 +40,16 @@ be7f61bf. A seeder that has stopped also counts until then.
 **Failed attempts.** None. Probing each seeder was rejected unbuilt. A connection would have both its ends on the seeding side,
 and an introduction point vouches for a crashed seeder until its circuit times out.
 
+**A gap in that fix.** A home's second copy of a collection, such as a mirror's beside a partial download, had a tag of its own.
+When a reboot made it the first copy, it counted under both tags. All of a home's copies now have one tag
+(`test_a_copy_that_changes_its_key_slot_counts_once`). Others therefore count two whole copies in one home as one, and can tell
+that they have the same seeder.
+
 ## Open: a catalogue's counts
 
 The count beside each collection of a catalogue still comes from the ring relays alone, which cannot read tags, so it includes
 the descriptors that restarts have left (`test_restarts_do_not_raise_the_count_in_a_catalogue`). It does not decide "at risk", or
-whether a mirror may delete a copy. Reading the descriptors would take a lookup for each of up to 10,000 collections. Keeping a
+whether a mirror may delete a copy. We tried reading the descriptors of each collection with a count above one. In the
+simulator, 20 collections then showed 1 seeder each instead of 4, but the count took 24 s instead of 3 s. At that rate, 10,000
+collections would cost each subscriber nearly three hours of lookups for a count that lasts one hour, so it was undone. Keeping a
 seeder's ring slots across reboots was the first design, and let [clones hide each other](twin_home_hides_the_seeder.md).

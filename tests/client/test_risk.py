@@ -6,6 +6,7 @@ from datetime import datetime
 
 import pytest
 
+from lab.rigs.daemon import SimulatedDaemon
 from lanternfish.archive.fixity_log import FixityLog
 from lanternfish.client.tasks import verify
 from lanternfish.daemon.checks import _read_logs
@@ -177,6 +178,20 @@ def test_another_homes_restarts_do_not_count_as_more_copies(world, owner, reader
     id = reader.do("get", seed=True, only=["tape"], **get)["id"]
     reboot_three_times(world, owner)
     assert counted(world, reader, id) == (1, True)
+
+
+def test_a_copy_that_changes_its_key_slot_counts_once(world, owner, reader, get, tmp_path):
+    path = put(owner.folder / "holdings" / "voices", {"large": bytes(600_000)})
+    get |= {"link": share(owner, path)["link"]}
+    catalogue = owner.do("publish", paths=[str(path)], title="Harbour")["link"]
+    other = SimulatedDaemon(world, tmp_path / "other")
+    part = other.do("get", link=get["link"], seed=True, only=["tape"], to=str(tmp_path / "part"))["id"]
+    other.call("mirror", link=catalogue, to=str(tmp_path / "mirror"))
+    world.sim.run(60)
+    id = reader.do("get", seed=True, only=["tape"], **get)["id"]
+    other.call("remove", id=part)
+    reboot_three_times(world, other)
+    assert counted(world, reader, id) == (2, False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="ring relays count descriptors, not seeders")

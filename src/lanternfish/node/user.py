@@ -306,7 +306,7 @@ class UserNode:
             secret = self._seeder_secret(slot)
             circuits = self.circuit_manager(Side.SEED)
             self._listeners[public, slot] = SeederListener(
-                self.host, circuits, self.directory_client, secret, public
+                self.host, circuits, self.directory_client, secret, public, self._seeder_secret(0)
             )
         copy = self._copy_label(source, pieces)
         seeding = Seeding(self._seeder, self._listeners[public, slot], source, pieces, now, on_damage, copy)

@@ -142,13 +142,14 @@ class SeederKeys:
     `secret` can link the keys to the same seeder's keys for other collections.
     """
 
-    def __init__(self, secret: bytes, uri: ShareUri, nonce: bytes = b"") -> None:
+    def __init__(self, secret: bytes, uri: ShareUri, nonce: bytes = b"", owner_secret: bytes = b"") -> None:
         self.secret = derive_key(secret, b"lanternfish persona" + uri.info_hash + nonce)
         self._signer = SigningKey(derive_key(self.secret, b"signing"))
         self.key = self._signer.public
         self.connection_key = _connection_key(secret, self.key)
         # The tag begins the lasting key that earlier releases use, so it also matches their descriptors.
-        self._owner_tag = (SeederKeys(secret, uri) if nonce else self).key[:DESCRIPTOR_RESERVED_BYTES]
+        lasting = SeederKeys(owner_secret or secret, uri) if nonce else self
+        self._owner_tag = lasting.key[:DESCRIPTOR_RESERVED_BYTES]
         # Versions count from a secret number, so that equal counts do not link one seeder's collections.
         self._version = int.from_bytes(derive_key(self.secret, b"version", DESCRIPTOR_VERSION_SIZE - 1))
 

@@ -69,11 +69,14 @@ class SeederListener:
         directory_client: DirectoryClient,
         secret: bytes,
         public: bool,
+        owner_secret: bytes = b"",
     ) -> None:
+        """Listeners with the same `owner_secret`, which is by default `secret`, count as one seeder."""
         self._host = host
         self._circuits = circuits
         self._directory_client = directory_client
         self._secret = _secret_for(secret, public)
+        self._owner_secret = _secret_for(owner_secret or secret, public)
         self._public = public
         self._announcer = Announcer(host, circuits, directory_client, public)
         self._lane_tester = LaneTester(host, circuits)
@@ -230,7 +233,8 @@ class OfferedCollection:
         on_open: Callable[[Connection, float], object],
         on_findable: Callable[[float], object],
     ) -> None:
-        self._seeder_keys = SeederKeys(listener._secret, uri, listener._host.random.randbytes(KEY_SIZE))
+        nonce = listener._host.random.randbytes(KEY_SIZE)
+        self._seeder_keys = SeederKeys(listener._secret, uri, nonce, listener._owner_secret)
         self.key = self._seeder_keys.key
         # This seeder's current descriptor, or None until an introduction point has been chosen.
         self.descriptor: SeederDescriptor | None = None
