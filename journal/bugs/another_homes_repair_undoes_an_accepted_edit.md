@@ -16,3 +16,8 @@ user who cannot write there accepts only for their own home, and another user's 
 
 **Failed attempts.** At first, acceptances were counted only while a repair's scratch folder existed, which is not until its
 check has ended.
+
+**A gap in that fix.** Any error in writing `name-HASH.accepted` was ignored. After a passing I/O error or a full disk, the
+acceptance succeeded, and the waiting repair undid it. Such an error now fails the acceptance, unless the folder is read-only or
+not the user's to write to (`test_an_acceptance_that_a_repair_could_miss_is_refused`). So `--accept` may need a free block on the
+collection's disk. A user who may not write to the working folder still cannot stop another user's repair.

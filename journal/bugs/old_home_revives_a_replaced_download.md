@@ -29,12 +29,20 @@ be on another disk at the same mount point, and an early backup does not know th
 that the update had dropped.
 
 **Fix.** An update that changes or drops a file keeps the earlier edition's records in `replaced`, and has done so in every
-release. They now serve as `former-ID` does.
+release. They now serve as `former-ID` does. So does the `lineage` that be7f61bf wrote, if it is the hash of this edition's name.
 
-**Test.** `test_an_old_home_does_not_bring_back_a_file_that_an_earlier_releases_update_dropped`.
+**Test.** `test_an_old_home_does_not_bring_back_a_file_that_an_earlier_releases_update_dropped`,
+`test_an_old_home_does_not_revive_a_download_that_a_lineage_names`.
 
-**Cost.** Starting a download that is not saved lists the `replaced` folder.
+**Cost.** Starting a download that is not saved lists the `replaced` folder, and reads each saved download's `lineage`.
 
-**Open.** If such an update only added files, or `replaced` has been emptied, the download is still revived
+**Open.** e2e0ed49 wrote no `lineage`, and one can be matched only between a folder's first and second editions. In the other
+cases, if the update only added files, or `replaced` has been emptied, the download is still revived
 (`test_an_old_home_does_not_revive_a_download_whose_update_left_no_trace`). No fix can tell that destination from one to which
 only the later edition was ever downloaded, such as another disk at the same mount point, where the request must be kept.
+
+## A wanted download was dropped
+
+The reader deleted an updated folder, asked for the earlier edition again, and made an empty folder of that name. The next start
+removed the download, because the later edition's record had outlived its files. An empty folder now counts as no edition
+(`test_an_empty_folder_is_not_taken_for_the_edition_that_once_replaced_a_download`). This costs one listing of the folder.

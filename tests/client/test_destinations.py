@@ -448,7 +448,7 @@ def test_an_old_home_does_not_revive_a_download_that_a_larger_edition_has_adopte
     assert not reader.call("list")["transfers"]
 
 
-def restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions):
+def restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions, erased=()):
     seeders = [SimulatedDaemon(world, tmp_path / name) for name in ("first", "second")]
     first, second = (
         seeder.do("share", path=str(put(seeder.folder / "voices", files)), public=True)["link"]
@@ -459,6 +459,8 @@ def restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, ed
     reader.do("get", link=first, to=str(folder.parent))
     reader.do("get", link=second, to=str(folder.parent), replace="voices")
     next(folder.parent.glob(".lanternfish/former-*")).unlink()
+    for name in erased:
+        next(folder.parent.glob(f".lanternfish/*/{name}")).unlink()
     restore_home(reader, tmp_path / "backup")
     world.sim.run(60)
 
@@ -471,10 +473,16 @@ def test_an_old_home_does_not_bring_back_a_file_that_an_earlier_releases_update_
     assert (contents(folder), reader.call("list")["transfers"]) == ({"a": b"a"}, [])
 
 
+def test_an_old_home_does_not_revive_a_download_that_a_lineage_names(world, reader, folder, tmp_path):
+    editions = {"a": b"a"}, {"a": b"a", "b": b"b"}
+    restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions)
+    assert not reader.call("list")["transfers"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that the edition was ever there")
 def test_an_old_home_does_not_revive_a_download_whose_update_left_no_trace(world, reader, folder, tmp_path):
     editions = {"a": b"a"}, {"a": b"a", "b": b"b"}
-    restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions)
+    restore_after_an_earlier_releases_update(world, reader, folder, tmp_path, editions, ["lineage"])
     assert not reader.call("list")["transfers"]
 
 
@@ -513,3 +521,39 @@ def test_a_repair_notices_an_acceptance_that_comes_just_after_its_check(owner, v
     with pytest.raises(StoreError, match="accepted, shared or updated meanwhile"):
         check.finish_repair(source, repair)
     assert Path(voices, "tape").read_bytes() == b"the corrected transcript"
+
+
+@pytest.mark.parametrize("code", [errno.EIO, errno.ENOSPC, errno.EROFS])
+def test_an_acceptance_that_a_repair_could_miss_is_refused(voices, tmp_path, monkeypatch, code):
+    def is_intact(**options):
+        options = FixityCheckOptions(**{"repair": False} | options)
+        return FixityCheck(Library(Home(tmp_path / "home")), Path(voices), options).verify_and_log()["intact"]
+
+    def fail(place):
+        raise OSError(code, os.strerror(code))
+
+    is_intact(insist=True)
+    put(Path(voices), {"tape": b"the corrected transcript"})
+    monkeypatch.setattr("lanternfish.store.place.Place.record_acceptance", fail)
+    if code == errno.EROFS:  # No repair can change such a disk either.
+        assert is_intact(accept=True)
+    else:
+        with pytest.raises(OSError, match=os.strerror(code)):
+            is_intact(accept=True)
+        assert not is_intact()
+
+
+def test_an_empty_folder_is_not_taken_for_the_edition_that_once_replaced_a_download(
+    world, reader, folder, tmp_path
+):
+    (seeder, first), (_, second) = (edition(world, tmp_path, number) for number in (1, 2))
+    reader.do("get", link=first, to=str(folder.parent))
+    reader.do("get", link=second, to=str(folder.parent), replace="voices")
+    shutil.rmtree(folder)
+    seeder.kill()
+    reader.call("get", link=first, to=str(folder.parent))
+    folder.mkdir()
+    reader.start()
+    seeder.start()
+    world.sim.run(200)
+    assert contents(folder) == {"edition": b"1"}

@@ -232,9 +232,13 @@ def place_of(path: Path) -> Place:
 
 def tell_repairs_of_acceptance(path: Path) -> None:
     """Stops any repair that is waiting, even another home's. It is called within `locked_for_change`."""
-    with contextlib.suppress(OSError):  # An acceptance must work on a disk that cannot be written to.
+    try:
         if LOCAL_DISK.stat(_working_folder_of(path)):
             place_of(path).record_acceptance()
+    except OSError as error:
+        # An acceptance must work on a disk that cannot be written to.
+        if error.errno not in (errno.EROFS, errno.EACCES):
+            raise
 
 
 def listen_for_acceptances(path: Path) -> None:

@@ -269,7 +269,11 @@ def successor_of(uri: ShareUri, folder: Path, disk: Disk = LOCAL_DISK) -> str | 
     if disk.stat(staging / "saved") or not (name := name_of_former_edition(disk, staging)):
         return None
     saved = edition_saved_as(folder, name, disk)
-    return saved if saved and not saved.startswith(staging.name) else None
+    if not saved or saved.startswith(staging.name):
+        return None
+    # The successor's record outlives its folder, so an empty folder of that name proves nothing.
+    entry = disk.stat(path := join_manifest_path(staging.parent.parent, name))
+    return None if entry and entry.kind is EntryKind.FOLDER and not disk.list_folder(path) else saved
 
 
 def sole_collection_saved_in(folder: Path, disk: Disk) -> str | None:

@@ -90,6 +90,11 @@ def edition_identity(disk: Disk, staging: Path) -> str:
     return staging.name + read_or_empty_if_damaged(disk, staging / LINEAGE_FILE, 0, LINEAGE_BYTES).hex()
 
 
+def lineage_after(identity: bytes) -> bytes:
+    """Returns the lineage of an edition that replaces the one with this `edition_identity`."""
+    return hashlib.sha256(identity).digest()[:LINEAGE_BYTES]
+
+
 def record_former_edition(disk: Disk, staging: Path, name: str) -> None:
     """Records that an edition was saved as `name`, before another takes its place and its records go."""
     path, encoded = _former_edition_file(staging), name.encode()
@@ -109,6 +114,13 @@ def name_of_former_edition(disk: Disk, staging: Path) -> str | None:
         for update in disk.list_folder(replaced):
             kept = replaced / update / STAGING_FOLDER / staging.name
             if disk.stat(kept) and (manifest := DownloadRecord(disk, kept, None).manifest()):
+                return manifest.name
+    # Some also left a lineage, which can be matched if this was the first edition to be saved there.
+    lineage = lineage_after(staging.name.encode())
+    with contextlib.suppress(OSError):
+        for record in download_records_in_folder(staging.parent.parent, disk):
+            is_next = record.saved and edition_identity(disk, record.path) == record.path.name + lineage.hex()
+            if is_next and (manifest := record.manifest()):
                 return manifest.name
     return None
 

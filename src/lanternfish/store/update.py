@@ -10,7 +10,6 @@ copy, and those files that users added moved back which `added` could not keep i
 until the user has been told what was kept.
 """
 
-import hashlib
 import itertools
 import re
 from collections.abc import Collection
@@ -27,12 +26,12 @@ from lanternfish.store.removal import (
     remove_if_empty,
 )
 from lanternfish.store.saved import (
-    LINEAGE_BYTES,
     LINEAGE_FILE,
     LocalCollection,
     download_records_in_folder,
     download_saved_at_path,
     edition_identity,
+    lineage_after,
     staging_folder_name,
 )
 from lanternfish.store.source import (
@@ -118,7 +117,7 @@ class EditionUpdate:
 
     def record_lineage(self) -> None:
         """Records what this edition replaces, for `edition_identity`. The caller must sync the folder."""
-        lineage = hashlib.sha256(_read_marker(self._disk, self._marker)).digest()[:LINEAGE_BYTES]
+        lineage = lineage_after(_read_marker(self._disk, self._marker))
         self._disk.write(self.staging / LINEAGE_FILE, 0, lineage, len(lineage))
         self._disk.sync(self.staging / LINEAGE_FILE)
 
