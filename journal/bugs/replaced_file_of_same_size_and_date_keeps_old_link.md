@@ -17,16 +17,19 @@ Open: a command with neither a daemon nor a terminal, or with `--json`, still wa
 (`test_rot_does_not_pass_for_an_edit_when_the_cache_has_been_deleted`). No rule can satisfy both without somebody to ask.
 One case of `test_a_command_without_a_daemon_asks_about_an_overwritten_file` is the expected failure.
 
-Also open: on Windows, Python reports a file's creation time in place of its change time, so no command notices a write in
-place. `test_an_overwritten_file_is_asked_about_on_windows_too` imitates that, and is an expected failure. Reading NTFS's own
-change time has not been tried. It would change what every stored hash and fixity record there is compared with.
+On Windows, Python reports a file's creation time in place of its change time, so at first no command noticed a write in
+place. `system.change_stamp` now adds the change time that Windows itself reports. `tests/system/test_changed_files.py`
+fails under Wine without that, and passes with it. It has not been run on real NTFS. FAT and exFAT keep no change time, so
+there such a write leaves exactly what rot does, and no fix is possible.
+`test_an_overwritten_file_is_asked_about_on_a_disk_without_change_times` imitates that, and is an expected failure.
 
 **Test.** `test_a_file_replaced_by_one_of_its_size_and_date_makes_a_new_link` in `tests/library/test_links.py` is
 restored, and `tests/client/test_confirming.py` has the question.
 
 **Cost.** After a bad copy to another disk, `share` stops with the question, where it used to warn and serve the old
 link. After a change of owner or permissions, the next request reads the affected files twice, and stops with the question
-if one has rotted. The daemon serves the old link meanwhile.
+if one has rotted. The daemon serves the old link meanwhile. On Windows, the first request after an upgrade reads every file
+twice likewise, and each later one opens every file to ask for its change time.
 
 **Failed attempts.** The first version also asked about two files that had swapped names, which stopped
 `accept_undoes_edit` in a home with no exclusions.

@@ -150,7 +150,7 @@ class LocalDisk:
     def inode_and_ctime(self, path: Path) -> tuple[int, int]:
         found = os.lstat(system.to_long_path_form(path))
         # Inode numbers on Windows ReFS can exceed the 64 bits that the hash cache stores.
-        return found.st_ino % (1 << 64), found.st_ctime_ns
+        return found.st_ino % (1 << 64), system.change_stamp(path, found)
 
     def list_folder(self, folder: Path) -> list[str]:
         return sorted(os.listdir(system.to_long_path_form(folder)))

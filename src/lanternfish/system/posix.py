@@ -56,6 +56,11 @@ def is_symlink(path: Path, found: os.stat_result) -> bool:
     return stat.S_ISLNK(found.st_mode)
 
 
+def change_stamp(path: Path, found: os.stat_result) -> int:
+    """Returns a number that every write to a file alters, even if the file's date is then put back."""
+    return found.st_ctime_ns
+
+
 def inode_generation(path: Path) -> int:
     """Returns a number that tells apart the files which have had one inode number in turn, or else 0."""
     with contextlib.suppress(OSError), _opened(path, os.O_RDONLY) as file:

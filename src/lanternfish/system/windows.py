@@ -36,6 +36,8 @@ _READ, _WRITE, _APPEND = 0x80000000, 0x40000000, 4
 _SHARE_ALL = 7
 _CREATE_NEW, _OPEN_EXISTING, _OPEN_ALWAYS = 1, 3, 4
 _MAY_BE_A_FOLDER = 0x02000000  # FILE_FLAG_BACKUP_SEMANTICS, which Windows requires for opening a folder.
+_NO_FOLLOW = 0x00200000  # FILE_FLAG_OPEN_REPARSE_POINT.
+_READ_ATTRIBUTES, _FILE_BASIC_INFO = 0x80, 0
 _REPLACE_EXISTING, _WRITE_THROUGH = 1, 8
 _SET_SPARSE = 0x900C4
 
@@ -81,6 +83,20 @@ def is_symlink(path: Path, found: os.stat_result) -> bool:
     return stat.S_ISLNK(found.st_mode) or (
         is_junction and "\\Volume{" not in os.readlink(to_long_path_form(path))
     )
+
+
+def change_stamp(path: Path, found: os.stat_result) -> int:
+    """Adds NTFS's change time to Python's `st_ctime`, which here is the creation time.
+
+    The creation time still counts, since FAT has no change time, and a copy may inherit its original's.
+    """
+    times = (ctypes.c_int64 * 5)()  # FILE_BASIC_INFO, whose fourth field is the change time.
+    with (
+        contextlib.suppress(OSError),
+        win32.closing_handle(_open(path, _READ_ATTRIBUTES, flags=_MAY_BE_A_FOLDER | _NO_FOLLOW)) as file,
+    ):
+        win32.GetFileInformationByHandleEx(file, _FILE_BASIC_INFO, times, ctypes.sizeof(times))
+    return found.st_ctime_ns + int(times[3])
 
 
 def inode_generation(path: Path) -> int:
