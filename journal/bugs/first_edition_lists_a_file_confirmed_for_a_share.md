@@ -9,9 +9,13 @@
 waiver. Such files were shared before or with the home's first exclusion, when publishing them would have asked nothing
 either. `exclusion_undone_by_restart` depends on that case. Withdrawn content is asked about regardless.
 
-**Test.** `test_consent_to_share_a_file_is_no_consent_to_list_it_in_a_first_edition` in `tests/client/test_confirming.py`.
+The first version took a record from an earlier release, which does not say whether consent was needed, to mean that none
+was. Such a share now stands in only if the home had excluded nothing before the request.
 
-**Cost.** One more question at a first edition. A path's record has one more optional field, which earlier builds did not
-set, so their confirmed shares still stand in.
+**Test.** `test_consent_to_share_a_file_is_no_consent_to_list_it_in_a_first_edition` and
+`test_a_share_that_an_earlier_release_confirmed_does_not_stand_in_for_a_first_edition` in `tests/client/test_confirming.py`.
+
+**Cost.** One more question at a first edition. A path's record has one more optional field. An upgraded home that has
+exclusions confirms every file of its first edition.
 
 **Failed attempts.** None.

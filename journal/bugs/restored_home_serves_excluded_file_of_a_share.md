@@ -32,6 +32,10 @@ The first version had these gaps, each of which now has a test:
 - A named pipe in the file's place, which another account can plant in a folder like `/tmp`, made every command hang, and so
   blocked withdrawals. The file is now read without blocking or following links, and up to a limit.
 - A home that was an encrypted volume of its own left the file on the disk outside. It now keeps none, and relies on rule 2.
+- A daemon that may write only to its home, as under systemd's `ProtectSystem=strict`, could not even empty a file that a
+  command had left there, which then vouched for a backup. A file that the process cannot write now counts as a copy.
+- Once its home had been deleted or moved, `--hidden` gave the file out with the folder around it. Anybody with a backup of
+  the home could have read it. Such a request is now refused until the file is excluded or deleted.
 
 These cases remain open:
 
@@ -42,7 +46,8 @@ These cases remain open:
   home on a disk without hard links, such as exFAT under Linux, where the key cannot be made.
   A backup without a key could be held if the file also said, without the key, which folder it belongs to. That is
   untried, since a new home in a deleted one's place must not be held.
-- A home that has been used on two computers, or in two folders, knows in each only what was excluded there.
+- A home that has been used on two computers, or in two folders, knows in each only what was excluded there. Likewise, a
+  command outside a daemon's sandbox trusts the file that the daemon could not write, if it opens the restored home first.
 - Under rule 2, a command with neither a daemon nor a terminal asks only if the home
   knows that it has excluded something, because it may be a service that is starting again. An empty home would give out
   the same files.
@@ -54,7 +59,9 @@ These cases remain open:
 
 **Cost.** A home that has shared leaves one file in the folder above it, and each change of exclusions syncs that file
 too. A home that is moved to another disk serves none of its own links until they are confirmed, and asks about new files
-from then on. Its mirrors and seeding downloads must be resumed. Every commit reads the file. An exclusion that was lifted after the backup returns with it. The home has two more small files, and a
+from then on. Its mirrors and seeding downloads must be resumed. A home also passes for a copy if, between two runs, its files
+change owner and its disk renumbers them, or it is first seen through overlayfs. Every commit reads the file.
+An exclusion that was lifted after the backup returns with it. The home has two more small files, and a
 path's record two more optional fields. Earlier releases ignore them, and so serve what they always did.
 
 **Failed attempts.** None.

@@ -7,7 +7,9 @@ import sqlite3
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from lanternfish.library.choices import SharedPathRecord
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ShareRequest
 from lanternfish.runtime import Home, Refused
@@ -227,6 +229,17 @@ def test_consent_to_share_a_file_is_no_consent_to_list_it_in_a_first_edition(own
     assert "voices/for a friend" in asked_about(owner, "publish", paths=[voices], title="Harbour")
 
 
+def test_a_share_that_an_earlier_release_confirmed_does_not_stand_in_for_a_first_edition(owner, voices):
+    owner.do("share", path=voices, exclude=["*.csv"])
+    confirm(owner, "share", path=str(put(Path(voices), {"for a friend": b"not for everybody"})))
+    with owner.client.library.database.transaction() as draft:
+        for key, path in draft.paths.items():
+            draft.paths[key] = replace(path, needed_consent=SharedPathRecord().needed_consent)  # Not stored.
+    owner.start()
+    owner.do("share", path=voices)
+    assert "voices/for a friend" in asked_about(owner, "publish", paths=[voices], title="Harbour")
+
+
 def test_the_waiver_accepts_no_bad_copy_of_a_file_whose_exclusion_is_lifted(owner, voices):
     owner.do("share", path=voices)
     owner.do("share", path=voices, exclude=["*.csv"])
@@ -234,10 +247,8 @@ def test_the_waiver_accepts_no_bad_copy_of_a_file_whose_exclusion_is_lifted(owne
     assert "bad copy" in question(owner, "share", path=voices, exclude=[""], all_new_files=True)[0]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Python gives the creation time on Windows, which a write leaves alone."
-)
-def test_an_overwritten_file_is_asked_about_on_windows_too(owner, maps, monkeypatch):
+@pytest.mark.xfail(strict=True, reason="FAT and exFAT keep no change time, so the write looks like rot.")
+def test_an_overwritten_file_is_asked_about_on_a_disk_without_change_times(owner, maps, monkeypatch):
     monkeypatch.setattr(type(LOCAL_DISK), "inode_and_ctime", lambda _, path: (path.lstat().st_ino, 1))
     owner.do("share", path=maps)
     rot(Path(maps, "sheet"))

@@ -16,7 +16,7 @@ from lanternfish import system
 from lanternfish.library.library import Library
 from lanternfish.library.requests import ExcludeFiles
 from lanternfish.runtime import Home, Refused
-from lanternfish.store import LocalDisk
+from lanternfish.store import FileSelectionRules, LocalDisk
 from tests.client.test_other_editions import back_up, restore, roll_back
 from tests.client.test_reconciling import confirm, question, served, settle, voices  # noqa: F401
 from tests.library.rig import offer
@@ -278,3 +278,38 @@ def test_a_share_that_was_pending_in_the_backup_and_removed_since_is_not_given_o
     assert not settle(owner)
     confirm(owner, "share", path=voices)
     assert "tape" in settle(owner)
+
+
+def test_a_record_that_the_daemon_cannot_even_empty_vouches_for_no_backup(owner, voices, monkeypatch):
+    def only_inside_the_home(write):
+        def attempt(path, *rest):
+            if path.parent == owner.folder:
+                raise OSError(errno.EROFS, "read-only file system")
+            write(path, *rest)
+
+        return attempt
+
+    owner.do("share", path=voices)
+    backup, access = back_up(owner), os.access
+    # From here on, the daemon is a service that may write only to its home, as with `ProtectSystem=strict`.
+    for name in "create_owner_only_file", "write_file_at_offset":
+        monkeypatch.setattr(system, name, only_inside_the_home(getattr(system, name)))
+    monkeypatch.setattr(
+        os, "access", lambda path, mode: Path(path).parent != owner.folder and access(path, mode)
+    )
+    owner.do("share", path=voices, exclude=["*.csv"])
+    owner.start()
+    assert settle(owner) == {"tape", "notes"}
+    restore(owner, backup)
+    assert "names.csv" not in settle(owner)
+
+
+def test_the_record_that_a_deleted_home_left_is_not_shared_with_hidden_files(tmp_path):
+    folder = put(tmp_path / "stick", {"voices/tape": b"tape", ".lanternfish-notes": b"notes"})
+    offer(folder / "voices", folder / "home")
+    shutil.rmtree(folder / "home")
+    with pytest.raises(Refused, match="exclusions of a Lanternfish home"):
+        offer(folder, tmp_path / "home", rules=FileSelectionRules(hidden=True))
+    assert len(offer(folder, tmp_path / "home").shared_path.manifest.files) == 1
+    rules = FileSelectionRules(hidden=True, exclude=(".lanternfish-" + "?" * 16,))
+    assert len(offer(folder, tmp_path / "home", rules=rules).shared_path.manifest.files) == 2

@@ -243,3 +243,27 @@ def test_a_first_exclusion_whose_request_never_finished_counts_for_the_next_one(
     assert not settle(owner)
     put(Path(voices), {"names.txt": b"private, and edited"})
     assert "names.txt" in question(owner, method, exclude=["*.csv"], **where)[0]
+
+
+@pytest.mark.parametrize(
+    "first",
+    [
+        "program",
+        pytest.param(
+            "command", marks=pytest.mark.xfail(strict=True, reason="It passes for that command's request.")
+        ),
+    ],
+)
+def test_an_unfinished_first_exclusion_also_counts_for_a_request_with_patterns_as_is(owner, voices, first):
+    owner.do("share", path=voices)
+    request = ShareRequest(voices, exclude=("*.csv",), exclude_as_is=first == "program")
+    withdraw_before_reading(Library(Home(owner.home)), [request])
+    assert not settle(owner)
+    put(Path(voices), {"names.txt": b"private, and edited"})
+    assert "names.txt" in question(owner, "share", path=voices, exclude=["*.csv"], exclude_as_is=True)[0]
+
+
+def test_a_first_exclusion_with_patterns_as_is_asks_nothing(owner, voices):
+    owner.do("share", path=voices)
+    put(Path(voices), {"more": b"more"})
+    owner.do("publish", paths=[voices], title="Harbour", exclude=["*.csv"], exclude_as_is=True)

@@ -119,8 +119,7 @@ class PendingExclusionRules(StoredRecord, frozen=True):
 class SharedPathRecord(StoredRecord, frozen=True):
     """The record of a file or folder that has been shared. Its exclusions persist after sharing ends."""
 
-    # The real path. It is None in records from earlier releases, which stored only its hash.
-    root: str | None = None
+    root: str | None = None  # The real path. None in records of earlier releases, which stored only its hash.
     # The path's exclusion rules, or None if they were lost when the database was damaged.
     rules: FileSelectionRules | None = KEEP_STORED_RULES
     waived: tuple[ExclusionOverride, ...] = ()
@@ -147,8 +146,9 @@ class SharedPathRecord(StoredRecord, frozen=True):
     typed: CollectionDescription | None = None
     # The exclusions that were committed ahead of their request's review. See `first_withdrawal.py`.
     unreviewed: tuple[str, ...] = ()
-    # Whether a link of this path has files that went out only on a confirmation, or with the waiver.
-    needed_consent: bool = False
+    unreviewed_as_is: bool = False  # Whether they came from a request whose patterns were already resolved.
+    # Whether any file went out only on a confirmation or the waiver. None if an earlier release did not say.
+    needed_consent: bool | None = None
     revision: int = 0  # Counts the changes to what this path keeps private. See `rollback.py`.
     # Set if the home was found to be a copy that may lack this path's later exclusions. Its links are not
     # served until a request that was accepted after that has issued one.

@@ -31,9 +31,10 @@ def withdraw_before_reading(
     with errors_as_refusals():
         choices = library.database.read_snapshot()
         # An earlier request withdrew files and never reached its review, so this is no first exclusion. A
-        # request with resolved patterns has been here already, and finds its own.
-        is_late = not choices.withheld and any(path.unreviewed for path in choices.paths.values())
-        if is_late and not all(request.exclude_as_is for request in requests):
+        # command comes here twice, and finds its own once it has resolved its patterns.
+        as_is = all(request.exclude_as_is for request in requests)
+        earlier = [path for path in choices.paths.values() if path.unreviewed]
+        if not choices.withheld and any(path.unreviewed_as_is or not as_is for path in earlier):
             with library.database.transaction() as draft:
                 draft.mark_as_having_excluded()
         stated = [entry for request in requests for entry in _stated_patterns(choices, request, cwd)]
@@ -55,7 +56,8 @@ def withdraw_before_reading(
             )
             for root, new in added.items():
                 path = draft.paths[key := hashed_record_key(root)]
-                draft.paths[key] = replace(path, unreviewed=tuple(dict.fromkeys((*path.unreviewed, *new))))
+                unreviewed = tuple(dict.fromkeys((*path.unreviewed, *new)))
+                draft.paths[key] = replace(path, unreviewed=unreviewed, unreviewed_as_is=as_is)
             staying = {content for root, _ in stated for content in _contents_staying(library, draft, root)}
             for hit in hits:
                 if size_of(hit.content) and hit.content not in staying:

@@ -18,6 +18,7 @@ from lanternfish.library.choices import SINGLE_ROW_KEY, PublishedEdition
 from lanternfish.library.database import Database
 from lanternfish.library.library import Library
 from lanternfish.library.requests import BackUpCatalogueKey
+from lanternfish.library.rollback import RECORD_NAME
 from lanternfish.library.subscriptions import SubscriptionTable
 from lanternfish.library.validation import absolute_path, errors_as_refusals
 from lanternfish.manifest import shown
@@ -80,6 +81,11 @@ def refuse_to_share_secrets(home: Home, root: Path, selection: FileSelection) ->
             raise Refused(
                 f"{shown(join_manifest_path(root, *parts[:-1]))} is a Lanternfish home, which holds secrets."
                 " Move it, or leave it out."
+            )
+        if parts and RECORD_NAME.fullmatch(parts[-1]):
+            raise Refused(
+                f"{shown(join_manifest_path(root, *parts))} holds the exclusions of a Lanternfish home. Leave"
+                " it out, or delete it if that home and its backups have gone."
             )
     likely = [
         join_manifest_path(root, *parts)

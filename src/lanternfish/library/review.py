@@ -117,7 +117,7 @@ class SharingReview(NamedTuple):
         withdrawals.record_withdrawals(library, draft, self.withdrawn)
         for root in self.selections:
             if (path := draft.paths.get(key := hashed_record_key(root))) and (path.agreed or path.unreviewed):
-                draft.paths[key] = replace(path, agreed=None, unreviewed=())
+                draft.paths[key] = replace(path, agreed=None, unreviewed=(), unreviewed_as_is=False)
 
     def record_approval(self, library: Library, draft: LibrarySnapshot, ids: Sequence[str]) -> None:
         """Stores the approved files with the transfers. Call this in the transaction that adds them."""
@@ -143,6 +143,8 @@ class SharingReview(NamedTuple):
                     draft.paths[key] = replace(path, copy_hold="accepted")
                 if self.is_strict and one.new_files:
                     draft.paths[key] = replace(draft.paths[key], needed_consent=True)
+                elif not self.is_strict and path.needed_consent is None:
+                    draft.paths[key] = replace(draft.paths[key], needed_consent=False)
             for root, one in found.items() if self.has_excluded and not request.all_new_files else ():
                 key = hashed_record_key(root)
                 draft.paths[key] = replace(draft.paths[key], agreed=one.digest)
@@ -194,9 +196,8 @@ def review_files_to_share(
         # Before the first edition, no link was last listed. A share stands in for it only if its files needed
         # no consent, and so could have been published unasked, since consent to share is none to publish.
         record = before.paths.get(hashed_record_key(root), SharedPathRecord())
-        if isinstance(request, ShareRequest) or not (
-            before.published_edition or newer or record.needed_consent
-        ):
+        needed_consent = is_strict if record.needed_consent is None else record.needed_consent
+        if isinstance(request, ShareRequest) or not (before.published_edition or newer or needed_consent):
             document = next((one.document for one in before.issued_links_of_path(root)), None)
         else:
             document = before.document_of_listing(listings[root]) if root in listings and not newer else None

@@ -14,6 +14,7 @@ import contextlib
 import errno
 import json
 import os
+import re
 from pathlib import Path
 
 import msgspec
@@ -42,6 +43,7 @@ SECRET_NAME = "exclusions"
 IDENTITY_FILE = "exclusions.identity"
 # Only the daemon can pause its transfers, so a command that finds the home to be a copy leaves it this file.
 COPY_MARKER_FILE = "copied"
+RECORD_NAME = re.compile(r"\.lanternfish(-[0-9a-f]{16}){1,2}")  # Also matches a draft that a crash has left.
 NONCE_BYTES = 12
 MAX_RECORD_BYTES = 64 << 20  # A longer file, which another account may have planted, counts as missing.
 
@@ -146,7 +148,10 @@ class RollbackGuard:
         return home.parent / f".lanternfish-{derive_key(secret, b'rollback record name', 8).hex()}"
 
     def _load(self) -> tuple[_Record, bool]:
-        """Returns the file's content, and whether the file is the very one that was written."""
+        """Returns the file's content, and whether the file is the very one that was written.
+
+        A file that this process could not even empty may be outdated, so it counts as a copy.
+        """
         with contextlib.suppress(OSError, Refused, InvalidTag, ValueError):
             if self._key_file.exists():
                 secret = self._home.load_or_create_secret(SECRET_NAME)
@@ -154,7 +159,7 @@ class RollbackGuard:
                 sealed = system.read_file_at_offset(place, 0, size)
                 text = _cipher(secret).decrypt(sealed[:NONCE_BYTES], sealed[NONCE_BYTES:], None)
                 record = msgspec.convert(json.loads(text), _Record)
-                return record, record.inode == _identity(place)[0]
+                return record, record.inode == _identity(place)[0] and os.access(place, os.W_OK)
         return _Record(), False
 
     def _write(self, secret: bytes, record: _Record) -> None:
