@@ -187,13 +187,6 @@ class MemoryDisk:
                 folder.children[path.name], self._moved[inode] = inode, None
         return self.can_exchange
 
-    def hard_link(self, original: Path, link: Path) -> None:
-        self._change("hard_link", link, needs_room=True)
-        if self._find(link):
-            raise _error(errno.EEXIST, link)
-        first, second = self._get(original), self._create(link, EntryKind.FILE)
-        second.content, second.modified, second.database = first.content, first.modified, first.database
-
     def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         self._change("replace_with_hard_link", copy)
         self._get(copy).content = self._get(original).content

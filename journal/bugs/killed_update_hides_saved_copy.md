@@ -64,67 +64,6 @@ were read in one call.
 
 **Cost.** None.
 
-## Added files left the folder for a moment
-
-**How it showed.** After a kill just after the exchange, the reader's own files were only in `replaced` until the next command.
-
-**Cause.** They moved into the new edition after the exchange.
-
-**Fix.** Before the exchange, `store/added.py` gives the waiting edition a stand-in for each added file and folder, made of
-hard links. The journal lists the links, so that recovery can still tell the two editions apart. Just after the exchange, each
-original changes places with its stand-in. A link is deleted only while its file has the other name. If a link or the
-exchange is refused, the swap is undone and repeated without stand-ins.
-
-**Test.** `test_a_killed_update_leaves_added_files_in_the_folder`, and the tests after it in
-`tests/store/test_interrupted_updates.py`.
-
-**Cost.** One link for each added file, and a few syncs for each added folder.
-After a crash, an added folder is a copy with the
-same files and permissions, but without its extended attributes. A journal that lists links has one more field, so be7f61bf
-stops with an error in that folder until this release has recovered it.
-
-## An added file that was saved just after the exchange was put back as it had been
-
-**How it showed.** An editor saved the reader's notes, by renaming a new file over them, just after the editions were exchanged.
-The update ended with the earlier notes in the folder, and the new ones in `replaced`.
-
-**Cause.** Whenever a stand-in and its original differed, the original was taken to be the later one.
-
-**Fix.** A stand-in that is no longer the link that was made has been saved since the exchange, and it stays in the folder.
-
-**Test.** `test_an_added_file_that_is_saved_around_the_exchange_keeps_its_last_version`.
-
-**Cost.** Two more looks at each added file.
-
-## An added file that was deleted during a swap came back
-
-**How it showed.** The reader deleted or renamed a file of their own during the swap, or at any time between a crash and the next
-command. The update put it back under its old name.
-
-**Cause.** The merge took the file's spare link for a file that had yet to be given back.
-
-**Fix.** The spare names are deleted before the merge. A file that has lost one of its two names does not return to the folder.
-
-**Test.** `test_an_added_file_that_is_deleted_after_a_crash_does_not_come_back`,
-`test_an_added_file_that_is_renamed_during_an_update_has_only_its_new_name`.
-
-**Cost.** Such a file is kept in `replaced`, because nothing proves that it has another copy. An added folder that was deleted
-returns empty. A file that is deleted between its linking and the exchange still returns if a crash follows the exchange.
-
-## On a disk that ignores case, recovery recorded the wrong edition
-
-**How it showed.** A new edition changed only the case of a folder's name, and the reader had added a file to that folder. After a
-kill before the exchange, recovery recorded the earlier edition as the new one, and the update then refused its own files as edited.
-
-**Cause.** The link appeared under another spelling than the journal's. It was noticed only after it had been made, and was not
-removed, so the waiting edition had a file that recovery did not expect.
-
-**Fix.** Before any link is made, each folder that will hold one must be absent from the new edition, or spelled exactly as there.
-
-**Test.** `test_an_added_file_in_a_folder_whose_case_has_changed_does_not_mislead_recovery`.
-
-**Cost.** Such an update does without stand-ins.
-
 ## Open: disks that cannot exchange two names
 
 `test_a_killed_update_never_leaves_the_folder_absent_on_a_disk_that_cannot_exchange` still fails, and no order of steps can
@@ -144,33 +83,27 @@ The argument does not cover a collection that is a single file, which is absent 
 (`test_a_killed_update_never_leaves_a_single_file_absent_on_a_disk_that_cannot_exchange`). We tried linking the earlier file into
 `replaced`, checking that both names still led to it, and renaming the new file over it. The file was then absent after none of
 41 kills, against 3 of 45. But a version that an editor saved just before that rename was destroyed, at 1 of 41 steps, whereas two
-renames never lose one. The attempt was undone. It could have helped only NFS, since exFAT has no links and we make none on Windows.
+renames never lose one. The attempt was undone. It could not have helped exFAT, which has no links.
 
-Where an added file cannot be linked, for example because it belongs to another user, the added files likewise return only
-with the next command
-(`test_a_killed_update_leaves_added_files_in_the_folder_although_they_cannot_be_linked`).
-We tried copying them instead. They were then in the folder after all of 101 kills, against 128 of 143. But a copy does not follow
-its original. When the notes were edited just before the exchange, 3 of the kills left the earlier version in the folder, even
-after recovery, and the edit only in `replaced`. A file that is absent until the next command is better than one that is silently
-out of date, so the attempt was undone.
+## Open: added files leave the folder for a moment
 
-## Writing to a name that had been given up overwrote a renamed file
+**How it showed.** After a kill just after the exchange, the reader's own files are only in `replaced` until the next command.
 
-**How it showed.** The reader renamed their `notes` to `notes.1` while a swap was being prepared, and wrote new `notes` just after
-the exchange. The earlier notes were lost. Notes that were deleted then, and written again, went to `replaced` without a word.
+**Cause.** They move into the new edition after the exchange.
 
-**Cause.** The link brought the old name back, so writing to it changed the renamed file. And whatever had only one of the two
-names was taken for the deleted file.
+**Fix.** Open. Nothing is lost.
 
-**Fix.** Just before the exchange, every link must still be the file at its original's name, or the update does without
-stand-ins. Only a file with the inode, size and date that it was linked with is set aside as deleted.
+**Test.** `test_a_killed_update_leaves_added_files_in_the_folder`, an expected failure.
 
-**Test.** `test_a_new_file_does_not_overwrite_the_added_file_that_had_its_name`,
-`test_an_added_file_that_is_deleted_and_written_again_stays_in_the_folder`.
+**Failed attempts.** Both put a stand-in for each added file into the waiting edition, before the exchange.
 
-**Cost.** A few more looks at each added file. A file that is both edited and deleted during the swap may come back.
-
-**Open.** The check only narrows the gap, and the first test's second case still fails. A rename between that check and the
-exchange, or inside an added folder's stand-in before it changes places with the original, still brings the old name back until
-the spare names are deleted. Writing to that name in place meanwhile overwrites the renamed file. Nothing can keep other programs
-out of the folder. Copies in the place of links failed as described above, and with neither, a crash hides every added file.
+- **Hard links** (89117b40 to ab0d9488) passed that test, but a file with two names goes wrong when its owner works on it
+  during the swap. Attacks found a save that was reverted, a deleted file that came back, and a recovery that was misled on a
+  disk that ignores case. Those were mended. The last could not be: if the reader renames `notes` just before the exchange,
+  the link brings that name back, and writing new notes there overwrites the renamed file. That destroyed a file in 3 of
+  about 2,400 random runs on a real disk, even with a check just before the exchange. Nothing can keep other programs out of
+  the folder, and lost data is worse than a file that returns late, so the links were removed.
+  `test_a_new_file_does_not_overwrite_the_added_file_that_had_its_name` fails with them, and passes now.
+- **Copies** were in the folder after all of 101 kills. But a copy does not follow its original. When the notes were edited
+  just before the exchange, 3 of the kills left the earlier version in the folder, even after recovery, and the edit only in
+  `replaced`.

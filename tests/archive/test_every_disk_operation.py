@@ -46,7 +46,6 @@ OPERATIONS = [
     "make_folder",
     "rename",
     "exchange",
-    "hard_link",
     "remove",
     "lock",
     "open_database",

@@ -21,7 +21,6 @@ from lanternfish.library.library import Library
 from lanternfish.library.requests import PublishCatalogueRequest, ShareRequest
 from lanternfish.node.user import UserNode
 from lanternfish.store import DownloadDestination, LocalDisk, PieceStore, pieces
-from lanternfish.store.added import StandIns
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.place import Place
 from lanternfish.store.update import EditionUpdate
@@ -373,7 +372,6 @@ def killed_update_strands_added_files():
     return [
         around(Place, "_recover", lambda _, place: place._delete(place._swap_journal)),
         patch("lanternfish.store.place.unjournaled_updates", lambda *_: ()),
-        patch("lanternfish.store.place.StandIns.plan", lambda disk, *_: StandIns(disk)),
     ]
 
 

@@ -74,9 +74,6 @@ class Disk(Protocol):
     def exchange(self, one: Path, other: Path) -> bool:
         """Exchanges two names atomically. Returns False, and changes nothing, if the disk cannot."""
 
-    def hard_link(self, original: Path, link: Path) -> None:
-        """Gives a file a second name, which must be unused. Raises OSError if the disk cannot."""
-
     def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         """Atomically replaces `copy` with a hard link to `original`, and makes the file read-only."""
 
@@ -166,8 +163,8 @@ class LocalDisk:
 
     def copy_permissions(self, original: Path, copy: Path) -> None:
         original, copy = system.to_long_path_form(original), system.to_long_path_form(copy)
-        if (mode := os.lstat(original).st_mode & 0o777 | stat.S_IWUSR) != os.lstat(copy).st_mode & 0o777:
-            os.chmod(copy, mode)
+        if (mode := os.lstat(original).st_mode | stat.S_IWUSR) != os.lstat(copy).st_mode:
+            os.chmod(copy, mode & 0o777)
 
     def make_folder(self, path: Path) -> None:
         system.to_long_path_form(path).mkdir(exist_ok=True)
@@ -177,9 +174,6 @@ class LocalDisk:
 
     def exchange(self, one: Path, other: Path) -> bool:
         return system.exchange_paths(one, other)
-
-    def hard_link(self, original: Path, link: Path) -> None:
-        system.hard_link(original, link)
 
     def replace_with_hard_link(self, original: Path, copy: Path, scratch: Path) -> None:
         if self.stat(scratch):

@@ -22,7 +22,6 @@ import msgspec
 
 from lanternfish.manifest import HASH_SIZE, Manifest, ShareUri, shown
 from lanternfish.manifest.names import file_name_collision_key
-from lanternfish.store.added import CannotLinkError, StandIns
 from lanternfish.store.disk import LOCAL_DISK, Disk, EntryKind, join_manifest_path
 from lanternfish.store.locations import FileLocations
 from lanternfish.store.removal import delete_working_files
@@ -52,7 +51,6 @@ class _Journal(NamedTuple):
     files: list[int]
     update: int = 0  # The number of the update, or 0 if no earlier edition is replaced.
     earlier: tuple[str, ...] = ()  # The names of the staging folders of the editions that are replaced.
-    linked: Sequence[bytes] = ()  # The user's added files to which the waiting edition has hard links.
 
 
 class Place:
@@ -124,32 +122,12 @@ class Place:
         self, replaced: LocalCollection, manifest: Manifest, update: EditionUpdate, files: Sequence[int]
     ) -> None:
         """Puts verified files in the place of the earlier edition. The lock must be held."""
-        new = LocalCollection(self.path, manifest, ())
-        old_paths, new_paths = (
-            {*map(one.path_of, range(len(one.manifest.files)))} for one in (replaced, new)
-        )
-        try:
-            self._swap(
-                replaced, manifest, update, files, StandIns.plan(self._disk, self.path, old_paths, new_paths)
-            )
-        except CannotLinkError:
-            self._recover()
-            self._swap(replaced, manifest, update, files, StandIns(self._disk))
-
-    def _swap(
-        self,
-        replaced: LocalCollection,
-        manifest: Manifest,
-        update: EditionUpdate,
-        files: Sequence[int],
-        stand_ins: StandIns,
-    ) -> None:
         saved = {record.path.name for record in records_saved_under_name(self.path, self._disk)}
         earlier = tuple(sorted({*saved, staging_folder_name(replaced.manifest.uri)} - {update.staging.name}))
-        swap = EditionSwap(self._disk, manifest, update, files, earlier, stand_ins)
+        swap = EditionSwap(self._disk, manifest, update, files, earlier)
         try:
             with swap.earlier_editions_locked():
-                self._write(_Journal(manifest.encoded, list(files), update.number, earlier, stand_ins.linked))
+                self._write(_Journal(manifest.encoded, list(files), update.number, earlier))
                 swap.prepare()
                 self._rename(self._journal, self._swap_journal)
                 swap.exchange_folders()
@@ -178,8 +156,7 @@ class Place:
                     self._record_arrivals(manifest, staging, journal.files)
                 else:
                     update = EditionUpdate(disk, manifest, staging, journal.update)
-                    stand_ins = StandIns(disk, journal.linked)
-                    swap = EditionSwap(disk, manifest, update, journal.files, journal.earlier, stand_ins)
+                    swap = EditionSwap(disk, manifest, update, journal.files, journal.earlier)
                     if path == self._journal:
                         disk.sync(self._folder)  # The rename below may not have been synced.
                         swap.undo()
@@ -211,8 +188,7 @@ class Place:
             unmark_other_saved_editions(disk, staging, manifest.name)
 
     def _write(self, journal: _Journal) -> None:
-        # A release that knows nothing of links would misjudge the swap, and cannot decode the longer form.
-        body = msgspec.msgpack.encode(journal if journal.linked else journal[:-1])
+        body = msgspec.msgpack.encode(journal)
         # Weeks may pass before anybody recovers, so there are two copies, of which one may rot.
         stored = 2 * (hashlib.sha256(body).digest() + body)
         self._disk.write(self._journal, 0, stored, len(stored))

@@ -39,21 +39,11 @@ class OtherSeederEvidence:
     root: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class SecondNameEvidence:
-    """Evidence for deleting a name: `path` is another hard link to the same file."""
-
-    path: Path
-
-
-Evidence = DuplicateFileEvidence | OtherSeederEvidence | SecondNameEvidence
-
-
 def delete_if_copy_exists(
     disk: Disk,
     path: Path,
     *,
-    proof: Evidence | None = None,
+    proof: DuplicateFileEvidence | OtherSeederEvidence | None = None,
     aside: Path | None = None,
     link_via: Path | None = None,
 ) -> None:
@@ -97,9 +87,7 @@ def _replaced_folder_above(path: Path) -> Path:
     raise ValueError(f"a user's file may be moved only to a `replaced` folder, and {path.name} is in none")
 
 
-def _proof_is_valid(disk: Disk, path: Path, proof: Evidence) -> bool:
-    if isinstance(proof, SecondNameEvidence):
-        return disk.is_same_file(path, proof.path) and disk.has_other_hard_links(path)
+def _proof_is_valid(disk: Disk, path: Path, proof: DuplicateFileEvidence | OtherSeederEvidence) -> bool:
     # On a case-insensitive file system, or through a symbolic link, the supposed duplicate may be the file
     # itself.
     if isinstance(proof, DuplicateFileEvidence) and (

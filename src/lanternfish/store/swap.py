@@ -16,7 +16,6 @@ from dataclasses import replace
 from pathlib import Path
 
 from lanternfish.manifest import Manifest, shown
-from lanternfish.store.added import CannotLinkError, StandIns
 from lanternfish.store.dates import ModificationTimes
 from lanternfish.store.disk import Disk, EntryKind, walk_folder_tree
 from lanternfish.store.locations import FileLocations
@@ -51,17 +50,14 @@ class EditionSwap:
         update: EditionUpdate,
         files: Sequence[int],
         earlier: Sequence[str],
-        stand_ins: StandIns,
     ) -> None:
         """`earlier` has the names of the staging folders of the editions that are replaced."""
         self._disk = disk
         self._update = update
-        self._stand_ins = stand_ins
         self._staging, self._final, self._aside = update.staging, update.final, update.aside
         self._draft = self._staging / "draft"
         self._kept_records = self._aside.parent / STAGING_FOLDER
         self._incoming = self._kept_records / "incoming"
-        self._kept_links = self._aside.parent.with_name(f"{self._staging.name[:8]}-added")
         self._new = LocalCollection(self._incoming, manifest, files)
         self._records = [self._staging.with_name(name) for name in earlier]
 
@@ -96,7 +92,6 @@ class EditionSwap:
         else:  # The draft also has parts of the files that share a piece with the selected ones.
             FileLocations(disk, new.manifest, self._draft, self._incoming).move_to_final_paths(new.files)
         disk.sync(self._kept_records)
-        self._stand_ins.create(self._final, self._incoming)
         # A reader that takes no lock must never check the new files against the earlier manifest.
         for record in self._records:
             delete_working_files(disk, record / _SUSPENDED)
@@ -105,10 +100,7 @@ class EditionSwap:
 
     def exchange_folders(self) -> None:
         disk = self._disk
-        self._stand_ins.require_current(self._final, self._incoming)
         if not exchange_with_replaced(disk, self._final, self._incoming):
-            if self._stand_ins.were_planned:  # The originals could not change places with them either.
-                raise CannotLinkError
             delete_if_copy_exists(disk, self._final, aside=self._aside)
             self._sync(self._aside.parent, self._final.parent)
             disk.rename(self._incoming, self._final)
@@ -132,7 +124,7 @@ class EditionSwap:
             for parts, entry in walk_folder_tree(disk, self._incoming)
             if entry.kind is not EntryKind.FOLDER
         }
-        if found.keys() - self._stand_ins.paths_under(self._incoming) != {*map(new.path_of, new.files)}:
+        if found.keys() != {*map(new.path_of, new.files)}:
             return True
         if self._is_intact(new):
             return False
@@ -160,8 +152,6 @@ class EditionSwap:
             self._restore_record(record)
         if disk.stat(self._incoming):
             make_folders(disk, self._staging, inside=self._staging.parent)
-            own = [*map(self._new.path_of, self._new.files)]
-            self._stand_ins.remove(self._final, self._incoming, own, self._kept_links)
             self._move_back(self._incoming, self._draft)
         self._sync(self._staging, self._kept_records)
         for folder in self._kept_records, self._aside.parent:
@@ -177,8 +167,6 @@ class EditionSwap:
             make_folders(disk, self._kept_records, inside=self._staging.parent)
         self._sync(self._final.parent, self._kept_records)
         if disk.stat(self._incoming):
-            self._stand_ins.exchange_with_originals(self._final, self._incoming)
-            self._stand_ins.delete_spare_names(self._final, self._incoming, self._kept_links)
             disk.rename(self._incoming, self._aside)
         disk.sync(self._aside.parent)
         if disk.stat(self._staging):

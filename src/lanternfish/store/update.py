@@ -5,9 +5,9 @@
     DIR/.lanternfish/replaced/ID-earlier-N/     the earlier edition and its record, after being moved aside
 
 The earlier edition is not touched until the new one is complete in the staging folder. Then `swap` puts the
-new edition in its place. Only after that are the earlier files deleted of which the new edition has an exact
-copy, and those files that users added moved back which `added` could not keep in the folder. The marker stays
-until the user has been told what was kept.
+new edition in its place. Only after that are the files that users added moved back, and the earlier files
+deleted of which the new edition has an exact copy. The marker stays until the user has been told what was
+kept.
 """
 
 import itertools
@@ -20,7 +20,6 @@ from lanternfish.store.disk import Disk, EntryKind, join_manifest_path, walk_fol
 from lanternfish.store.mounts import contains_mount_point
 from lanternfish.store.removal import (
     DuplicateFileEvidence,
-    SecondNameEvidence,
     delete_if_copy_exists,
     delete_working_files,
     remove_if_empty,
@@ -173,7 +172,7 @@ class EditionUpdate:
         new = LocalCollection(self.final, self._manifest, range(len(self._manifest.files)))
         files = {new.path_of(file) for file in new.files}
         duplicates = {self._manifest.files[file][1:]: new.path_of(file) for file in saved_files}
-        folders, earlier_folders = folders_above(files), folders_above(listed)
+        folders, earlier_folders = _folders_above(files), _folders_above(listed)
         # An added folder moves in one step. It may be empty, or hold another download and its records.
         for parts, entry in list(walk_folder_tree(disk, self.aside)):
             path, new_path = self.aside.joinpath(*parts), self.final.joinpath(*parts)
@@ -208,10 +207,7 @@ class EditionUpdate:
                         disk, path, proof=DuplicateFileEvidence(file.size, file.root, duplicate)
                     )
             elif new_path not in folders and files.isdisjoint([new_path, *new_path.parents]):
-                if counterpart:
-                    delete_if_copy_exists(disk, path, proof=SecondNameEvidence(new_path))
-                else:
-                    self._move_added_file_back(path, parts)
+                self._move_added_file_back(path, parts)
 
     def _move_added_file_back(self, path: Path, parts: tuple[str, ...]) -> None:
         disk, new_path = self._disk, self.final.joinpath(*parts)
@@ -260,5 +256,5 @@ def _read_marker(disk: Disk, marker: Path) -> bytes:
     return read_or_empty_if_damaged(disk, marker, 0, _MAX_MARKER_BYTES)
 
 
-def folders_above(files: Collection[Path]) -> set[Path]:
+def _folders_above(files: Collection[Path]) -> set[Path]:
     return {folder for parent in {path.parent for path in files} for folder in (parent, *parent.parents)}

@@ -32,7 +32,6 @@ write_file_at_offset = _this.write_file_at_offset
 fsync_path = _this.fsync_path
 rename_without_replacing = _this.rename_without_replacing
 exchange_paths = _this.exchange_paths
-hard_link = _this.hard_link
 rename_replacing = _this.rename_replacing
 rename_exclusively = _this.rename_exclusively
 remove_file_or_empty_folder = _this.remove_file_or_empty_folder

@@ -135,11 +135,6 @@ def exchange_paths(one: Path, other: Path) -> bool:
     return not failed
 
 
-def hard_link(original: Path, link: Path) -> None:
-    """Gives a file or a symbolic link a second name. Deleting either name leaves the other as it is."""
-    os.link(original, link, follow_symlinks=False)
-
-
 def rename_replacing(old: Path, new: Path) -> None:
     """Renames atomically, replacing any file of that name."""
     os.replace(old, new)

@@ -168,11 +168,6 @@ def exchange_paths(one: Path, other: Path) -> bool:
     return False
 
 
-def hard_link(original: Path, link: Path) -> None:
-    # A name cannot be deleted while the file is open under the other, nor without making both writable.
-    raise OSError(errno.ENOTSUP, os.strerror(errno.ENOTSUP), str(link))
-
-
 def rename_replacing(old: Path, new: Path) -> None:
     _move(old, new, _WRITE_THROUGH | _REPLACE_EXISTING)
 
