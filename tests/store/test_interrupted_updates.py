@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import os
 from random import Random
 
@@ -273,6 +274,7 @@ def test_recovery_from_a_power_cut_in_an_update_gives_added_files_back(new):
     disks = stopped_at_each_step(whole_edition_with_added_files, lambda disk: new.get(disk, "maps"))
     for step, disk in enumerate(disks):
         disk.cut_power(Random(step))
+        assert ADDED | disk.contents(FINAL) in (WHOLE.files | ADDED, new.files | ADDED)
         Place(disk, FINAL).settle()
         assert disk.contents(FINAL) == recorded_files(disk) | ADDED
         new.get(disk, "maps")
@@ -390,6 +392,24 @@ def test_an_added_file_that_is_deleted_after_a_crash_does_not_come_back(name):
             disk.remove(FINAL / name)
             update(disk)
             assert disk.contents(FINAL) == TWO.files | {one: ADDED[one] for one in ADDED if one != name}
+
+
+@pytest.mark.parametrize("name", ["top", "mine/deep/a"])
+def test_an_added_file_that_is_renamed_during_an_update_has_only_its_new_name(name):
+    for step in itertools.count():
+        disk, steps, expected = MemoryDisk(), itertools.count(), dict(ADDED)
+        whole_edition_with_added_files(disk)
+
+        def rename(operation, path, disk=disk, steps=steps, step=step, expected=expected):
+            if next(steps) == step and disk.stat(FINAL / name):  # It is absent just after the exchange.
+                disk.rename(FINAL / name, FINAL / "renamed")
+                expected["renamed"] = expected.pop(name)
+
+        disk.before = rename
+        update(disk)
+        if next(steps) <= step:
+            break
+        assert disk.contents(FINAL) == TWO.files | expected
 
 
 class NamesIgnoringCase(dict):
