@@ -20,6 +20,9 @@ percentile fell from 90 ms to 28, and is 44 ms if the relay is that slow before 
 waits with the slowed downloads. Whoever has a seeder's link can do that to its introduction circuits. Circuits that are kept quiet on purpose are not affected, so [an attacker with enough of
 them](../../docs/threat-model.md) still delays the others. Neither formats nor the protocol changed.
 
+**Open.** Circuits that have never sent that much still rank first. If the crowd in that test has sent bursts of only four
+cells, the quiet circuit waits up to 9 s. That case is an expected failure. The last attempt below made it pass.
+
 **Failed attempts.** Letting quiet cells within their fair share take eight ninths of the uplink left the same delays,
 because the slowed downloads were at their fair share or above it. Remembering a busy spell for only two minutes
 put the delays off for that long, because such slow downloads seldom probe enough to become busy again. Forgetting

@@ -124,11 +124,15 @@ def test_circuits_that_look_quiet_cannot_take_more_than_half_of_the_uplink():
     assert sum(len(arrivals(end, other, since=20)) for end in bulk) / 10 > 0.45 * cells_per_second(5)
 
 
-def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit():
+@pytest.mark.parametrize(
+    "cells",
+    [14, pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="they look like stalled pings"))],
+)
+def test_downloads_that_a_crowd_has_slowed_do_not_go_ahead_of_a_quiet_circuit(cells):
     rig, relay, other = crowded_relay(bulk_flows=300)
     quiet, downloads = rig.steady(relay, other, 1), [rig.steady(relay, other, 1) for _ in range(300)]
     rig.run(8)
-    burst(rig, downloads, 14)
+    burst(rig, downloads, cells)
     rig.run(20)
     since = rig.now
     for _ in range(3):
