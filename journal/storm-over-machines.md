@@ -127,9 +127,11 @@ promises named were caught. The one for P34 was not caught by that promise's tes
   ends are up, and most of that user's packets go the same way. The rule for everybody else is unchanged.
   That was not enough: in 40003 and 40004, stalled downloads that had served nothing sent a guard 280 requests a second. A
   flow is now also discounted if the user's statuses name that relay only in the other role. `no_machine_has_both_roles`
-  judges those names at any rate of traffic. Both records pass the corrected check.
-- **`requests_survive` confused two downloads at one path.** After an old home, it now ignores a download of a link that none
-  of the requests in question named.
+  judges those names at any rate of traffic. Both records pass the corrected check. It is weaker in one respect: it misses
+  such a user's traffic in the wrong role if the statuses leave that out.
+- **`requests_survive` seemed to confuse two downloads at one path,** one of which an old home had revived. For a while it
+  ignored such a download. The revival was a bug and is fixed, so the check is as strict as before again, and the nine records
+  from 10e3a503 to e99c03ef pass it.
 - **A line that is cut carries nothing,** although the relay counts what it sends. Floods on such a line are not weighed.
 - **A list's date may go back** after most directories' clocks were ahead and are corrected, now that a counter orders the
   lists. `lists_never_go_back` allows that only if the counter rose and two directories have had a wrong clock at once.

@@ -220,26 +220,15 @@ def requests_survive(r):
             changes[e["node"]][e["subject"]].append(
                 e | {"value": meaning.get(e["method"]) or e["params"][e["subject"]]}
             )
-    reported, links = set(), {}
+    reported = set()
     for seen, transfers in r.listings():
-        links |= {(one["path"], one["id"]): one["link"] for one in transfers}
         for subject, requests in changes[seen["node"]].items():
             confirmed = [e for e in requests if e["reply"] and e["t"] < seen["began"]]
             if not confirmed or r.forgot(seen["node"], confirmed[-1]["began"], confirmed[-1]["t"], seen["t"]):
                 continue
             latest = confirmed[-1]
-            in_force = [e for e in requests if e["t"] >= latest["began"] and e["began"] < seen["t"]]
-            allowed = {e["value"] for e in in_force}
-            there = [one for one in transfers if one["path"] == subject]
-            if r.forgot(seen["node"], 0, math.inf, seen["t"]):
-                # An old home may bring back another edition's download, which these requests do not concern.
-                meant = {
-                    e["params"].get("link") or links.get((subject, e["params"].get("id"))) for e in in_force
-                }
-                there = [
-                    one for one in there if one["kind"] != "get" or one["link"] in meant or None in meant
-                ]
-            states = {one["state"] for one in there}
+            allowed = {e["value"] for e in requests if e["t"] >= latest["began"] and e["began"] < seen["t"]}
+            states = {one["state"] for one in transfers if one["path"] == subject}
             if "saved" in states and "paused" in allowed:
                 continue  # The download finished as it was being paused.
             found = "paused" if "paused" in states else "there" if states else "gone"
