@@ -118,6 +118,7 @@ If you read only a few entries, read these five:
 | [The baseline](baseline.md) | How did the first working version perform? |
 | [Performance history](performance-history.md) | How did each later commit perform, and how did Tor, I2P and Tribler? |
 | [The cost of the fixes](cost-of-the-fixes.md) | Did fixing the recorded bugs make downloads slower? |
+| [Provoked crowds on real processes](provoked-crowds.md) | Does the bound on delay hold while a crowd starts, vanishes or lies? |
 | [Checking the promises](checking-promises.md) | Do the promises hold while everything fails, and would the checks notice if they did not? |
 | [The storm over whole machines](storm-over-machines.md) | What breaks when every node has its own line, disk and clock, and some nodes are hostile? |
 | [The model-based test](model-based-test.md) | How do we search for a sequence of requests and faults that loses or leaks a file? |

@@ -57,6 +57,9 @@ other work, so no time here is a measurement.
 | ac50a8be | 40009 | harsher | 5 | 60 | 245 | 118 | broke `strangers_delay_nobody`, by adding 57 ms |
 | ae27e634 | 40010 | harsher | 5 | 64 | 269 | 121 | broke `strangers_delay_nobody`, by adding 81 ms |
 | 22423b40 | 40011 | harsher | 5 | 45 | 239 | 105 | broke `strangers_delay_nobody`, by adding 80 ms |
+| e99c03ef | 40006 | harsher | 5 | 33 | 252 | 124 | broke `strangers_delay_nobody`, by adding 79 ms |
+| e99c03ef | 40007 | harsher | 5 | 33 | 264 | 123 | broke `strangers_delay_nobody`, by adding 75 ms |
+| 93a26caf | 40012 | harsher, on twelve cores | 5 | 10 | 305 | 168 | held, adding 35 ms |
 
 At e2e0ed49 the first form showed three known bugs: `killed_update_hides_saved_copy`, `full_disk_makes_progress_fall`
 and `relay_changes_side_during_download`. It also showed a new one, in which `get` beside a daemon exited when the
@@ -80,7 +83,7 @@ taken those cores to over 90%. In 40007 the added delay was 25 ms until that mom
 to 44 ms.
 
 Later runs had four cores each, and flood the quiet circuit's own guard, which the earlier ones often missed. All of those
-in the table broke the bound of 50 ms. **Why is undecided, and the check has not been loosened.** These runs of `--only besiege`
+in the table broke the bound of 50 ms. **The check has not been loosened.** These runs of `--only besiege`
 tried to tell. The storm sends ten echoes a second, which a relay ranks as busy, so some were changed to send one. "Wait" is
 how long a relay waited for a processor at each turn.
 
@@ -97,9 +100,26 @@ how long a relay waited for a processor at each turn.
 
 The first three shared their cores with the storm of seed 38016, by mistake. The delay rises with the wait. In the simulator,
 where processor time is free, a like scene without the empty datagrams added 3 to 5 ms at one echo a second, and 3 to 17 ms at
-ten, on three seeds. That points to processor time and not to the relays' queues. It does not show whether the time went to
-other work on the machine or to the flood itself, or rule out a change since be7f61bf. That takes the same scene on an idle
-machine.
+ten, on three seeds. That points to processor time and not to the relays' queues.
+
+The same scene then ran with little else on the machine, on seed 39004, four runs at once:
+
+| commit | cores | wait, ms | added to the median, ms |
+|---|---|---|---|
+| be7f61bf | 4 | 0.26 | 44 |
+| 93a26caf | 4 | 0.22 | 35 |
+| be7f61bf | 10 | 0.02 | 17 |
+| 93a26caf | 10 | 0.02 | 24 |
+
+A whole storm on twelve cores added 35 ms. The misses therefore very probably came from too few cores for all the nodes, on a
+busy machine, and these runs show no clear change since be7f61bf. That rests on one run of each kind. Give a storm ten cores
+or more if this check is to mean anything.
+
+## Long runs in the simulator
+
+At 10e3a503, all 1,000 seeds of `tests/swarm/test_late_honest_seeder.py` passed, and 199 of 200 of
+`tests/directory/test_days_of_faults.py`. Seed 97 showed a bug, which 913f0938 and b5566c6d fixed. Turns and handovers have
+both changed since, so those runs need repeating.
 
 ## Can the checks fail?
 
