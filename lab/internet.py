@@ -95,6 +95,9 @@ class Weather:
     burst: float = 1.0
     garble: float = 0.0  # The fraction of datagrams that arrive with one bit flipped.
     duplicate: float = 0.0  # The fraction of datagrams that arrive a second time, up to half a second later.
+    # `reorder` tests links that reorder datagrams, and has exposed two bugs (journal/mutations.md). It is off
+    # so that it draws no random numbers, and existing seeds keep their runs. Turn it on to test a control
+    # loop.
     reorder: float = 0.0  # The fraction of datagrams that are delayed, so that later datagrams overtake them.
     max_hold: float = 0.02  # The longest extra delay of a reordered datagram, in seconds.
 

@@ -68,10 +68,16 @@ def catalogue() -> None:
 @click.option(
     "--subfolders", metavar="FOLDER", multiple=True, help="List each subfolder of FOLDER. Repeatable."
 )
+# `--keep` saves naming every earlier collection again. That is a convenience, and was not measured. It is off
+# so that an edition lists only what the command names. Turn it on to add collections to an existing edition
+# (journal/bugs/keep_drops_every_collection.md).
 @click.option("--keep", is_flag=True, help="Also list every collection of the last edition.")
 @click.option("--without", metavar="PATH", multiple=True, help="Do not list this collection. Repeatable.")
 @click.option("--title", help="The catalogue's title. Needed the first time only.")
 @click.option("--publisher", help="The publisher's name to show to readers. Remembered.")
+# `--public` shortens the path: relays send 3.7 bytes for each byte served, instead of 6.3
+# (journal/cheaper-bytes.md). It is off because it gives up the publisher's anonymity. Turn it on for an
+# archive whose address need not be secret.
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @click.option(
     "--describe",
@@ -91,6 +97,8 @@ def catalogue() -> None:
 @click.option(
     "--csv", type=click.File("rb"), help="Descriptions, with a row for each collection. Remembered."
 )
+# `--preview` shows a mistake before it goes out. How many it catches was not measured. It is off because
+# nothing is published with it. Turn it on to check an edition first (journal/asking-first.md).
 @click.option("--preview", is_flag=True, help="Only show how this edition would differ from the last.")
 @rules
 @common
@@ -285,6 +293,8 @@ def list_(common: CommonOptions) -> None:
 
 @catalogue.command()
 @click.argument("which", required=False)
+# `--news` shortens the listing to what has changed. That is a convenience, and was not measured. It is off
+# because it hides the other collections. Turn it on after a new edition (journal/first-start.md).
 @click.option(
     "--news", is_flag=True, help="Only what is new or changed since the edition that you had before."
 )
@@ -354,6 +364,9 @@ def unsubscribe(common: CommonOptions, which: str) -> None:
     type=SIZE_PARAM_TYPE,
     help="The most space to use, such as 500GB. Scarce and popular collections come first.",
 )
+# `--public` lets a mirror take load off the relays. In a model, public mirrors of the most wanted collections
+# gave the network 1.2 to 1.3 times its capacity (journal/cheaper-bytes.md). It is off because it gives up the
+# mirror's anonymity. Turn it on for a mirror whose address need not be secret.
 @click.option("--public", is_flag=True, help="Faster, but does not hide this machine's address.")
 @common
 @limits

@@ -36,6 +36,9 @@ KEEP_CIRCUITS_READY_S = 60
 
 
 @click.command()
+# `--page` prints the page's address at the start. That is a convenience, and was not measured. It is off
+# because it opens a local port that other accounts can reach, and `lanternfish open` starts the page when it
+# is wanted. Turn it on if a script needs the address (journal/web-page.md).
 @configurable_option("--page/--no-page", help="Serve the web page from the start, and print its address.")
 @configurable_option(
     "--page-port", type=click.IntRange(0, 65535), default=0, help="By default, any free port."
@@ -111,6 +114,9 @@ def page(common: CommonOptions) -> None:
 
 
 @click.command("list")
+# `--links` shows links for copying. That is a convenience, and was not measured. It is off because links are
+# long, and whoever sees one can read the collection. Turn it on to pass a link on. The journal has no entry
+# on this flag; journal/daemon.md describes the daemon.
 @click.option("--links", is_flag=True, help="Show each collection's link too.")
 @common
 def list_(common: CommonOptions, links: bool) -> None:
@@ -197,6 +203,9 @@ def resume(common: CommonOptions, which: str) -> None:
 
 @click.command()
 @which
+# `--discard` frees the space that an unfinished download takes, which is not a measured gain. It is off
+# because the verified pieces are then lost. Turn it on if the download will not be resumed
+# (journal/deleting.md).
 @click.option("--discard", is_flag=True, help="Also delete the data of a download that is not finished.")
 @common
 def remove(common: CommonOptions, which: str, discard: bool) -> None:

@@ -111,6 +111,9 @@ def network() -> None:
     required=True,
     help="Once for each. A second, IPv6 address may follow a comma.",
 )
+# `--testing` lets a whole network run on one machine, and react in seconds: a dead relay left the list in
+# 10.6 to 15.3 s (journal/relay-list.md). It is off because it allows private addresses, and ignores the
+# subnets that keep one operator's relays apart. Turn it on only for rehearsals and tests.
 @click.option("--testing", is_flag=True, help="Allow private addresses, and shorten waits to seconds.")
 @common
 def create(common: CommonOptions, members: tuple[str, ...], testing: bool) -> None:

@@ -144,6 +144,9 @@ def common(function: CommandFunction) -> CommandFunction:
     @configurable_option(
         "--network", type=click.Path(path_type=Path), help="The network file. A home remembers its first."
     )
+    # `--json` gives output whose format is promised, which is not a measured gain. It is off because people
+    # read the default output. Turn it on in scripts. The journal has no entry on this flag; journal/daemon.md
+    # says how its events are made.
     @click.option("--json", is_flag=True, help="Print one JSON object a line, for scripts.")
     @functools.wraps(function)
     def command(home: Home, network: Path | None, json: bool, **rest: Any) -> Any:
@@ -188,6 +191,9 @@ def limits(function: CommandFunction) -> CommandFunction:
 def rules(function: CommandFunction) -> CommandFunction:
     """Adds the options that choose a collection's files, as `rules`, `confirm` and `all_new_files`."""
 
+    # `--hidden` gives out a folder's hidden and system files too, which is not a measured gain. It is off
+    # because files such as `.env` and `.git/config` reveal their owner (journal/library.md). Turn it on if
+    # they belong to the collection, as in some bags.
     @click.option("--hidden/--no-hidden", default=None, help="Include hidden and system files. Remembered.")
     @click.option(
         "--exclude",
@@ -198,6 +204,10 @@ def rules(function: CommandFunction) -> CommandFunction:
             " and added to earlier patterns; '' clears those."
         ),
     )
+    # `--skip-bad-names` shares the rest of a folder that has symbolic links or unsafe names, which is not a
+    # measured gain. It is off so that an archive never lacks a file without its owner knowing. Turn it on
+    # after reading the refused names. The journal has no entry on this flag; journal/library.md covers what
+    # else is left out.
     @click.option(
         "--skip-bad-names/--no-skip-bad-names",
         default=None,
@@ -206,6 +216,10 @@ def rules(function: CommandFunction) -> CommandFunction:
     @click.option(
         "--confirm", metavar="CODE", help="Give out the files that a refusal has listed with this code."
     )
+    # `--all-new-files` saves the one confirmation that new files need in a home with exclusions. The time
+    # saved was not measured. It is off because a private file that was renamed would go out unasked
+    # (journal/bugs/confirming_one_list_releases_another_file.md). Turn it on only for unattended scripts, on
+    # folders that hold nothing private.
     @click.option("--all-new-files", is_flag=True, help="Give out new files without asking, this time only.")
     @functools.wraps(function)
     def command(

@@ -38,6 +38,9 @@ MAX_SLEEP_S = 60
 
 @click.command()
 @click.argument("paths", metavar="PATH...", nargs=-1, required=True, type=click.Path(path_type=Path))
+# An explicit `--repair` also restores edited and removed files, which is not a measured gain. Despite
+# `default`, that is off unless the flag is given, because such a change may be deliberate
+# (journal/deleting.md). Turn it on for a copy that nobody should change.
 @click.option(
     "--repair/--no-repair",
     default=True,
@@ -46,6 +49,8 @@ MAX_SLEEP_S = 60
 @click.option(
     "--every", type=DURATION_PARAM_TYPE, help="Check each path this often, such as 30d, until stopped."
 )
+# `--unschedule` spares the disk the scheduled checks, by an amount that was not measured. It is off because
+# rot then goes unnoticed (journal/archives.md). Turn it on for a path that is no longer kept.
 @click.option("--unschedule", is_flag=True, help="Have the daemon stop checking these paths.")
 @click.option(
     "--patience",
@@ -53,6 +58,8 @@ MAX_SLEEP_S = 60
     default="10m",
     help="Give up a repair that is stuck for this long.",
 )
+# `--accept` ends the reports of a deliberate edit, which is not a measured gain. It is off because it would
+# also accept an unwanted change (journal/deleting.md). Turn it on after checking the reported edits.
 @click.option("--accept", is_flag=True, help="Record your own edits as correct. Repairs nothing.")
 @click.option(
     "--log", type=click.Path(dir_okay=False, path_type=Path), help="Instead of the home's fixity.log."

@@ -59,6 +59,10 @@ def _parse_family_phrase(text: str) -> str:
     type=ADDRESS_PARAM_TYPE,
     help="The public address, if a router forwards another port to --listen.",
 )
+# `--upnp` opens the port without configuring the router by hand, so the relay is not limited to outbound
+# links (journal/home-lines.md). The gain was not measured, and only a fake router has been tried. It is off
+# because it changes the router's settings and needs an extra package. Turn it on behind a home router that
+# supports UPnP (journal/bugs/relay_starts_before_its_router.md).
 @configurable_option("--upnp/--no-upnp", default=False, help="Ask the router to forward the port.")
 @configurable_option(
     "--monthly-quota", type=SIZE_PARAM_TYPE, help="The most to send and receive in a month, such as 500GB."

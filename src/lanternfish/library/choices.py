@@ -234,7 +234,14 @@ class Settings(StoredRecord, frozen=True):
     download_limit: float | None = None
     upload_limit: float | None = None
     monthly_limit: int | None = None
+    # `seed` adds this machine's uplink to the swarm. The gain was not measured by itself. It is off because
+    # seeding exposes a user more than reading does
+    # (journal/bugs/people_who_seed_and_download_share_relays.md). Turn it on to keep collections available,
+    # if docs/threat-model.md says that you can afford to seed.
     seed: bool = False  # Whether downloads started from the web page are seeded.
+    # `at_login` resumes downloads and shares after a restart. The gain was not measured. It is off because
+    # the machine then contacts the network at every login, without being asked. Turn it on for a machine that
+    # should keep seeding (journal/bugs/second_home_cancels_start_at_login.md).
     at_login: bool = False
     # The digest of the joined network, and the federation's name from the first invitation to it.
     invited_by: tuple[bytes, str] | None = None

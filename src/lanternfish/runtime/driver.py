@@ -77,6 +77,9 @@ class EventLoopDriver:
         self._stop_timer = self.host.timer(self._halt)
         self._gc_timer = self.host.timer(self._collect_garbage)
         self._halted = False
+        # LANTERNFISH_TRACE records the decisions of the controller that journal/multipath.md describes. It
+        # gains no speed, and its cost was not measured. It is off because the file grows without limit. Turn
+        # it on to find out why a download is slow.
         if trace_path := os.environ.get("LANTERNFISH_TRACE"):
             self.host.trace = partial(self._trace, trace_path)
 
