@@ -6,6 +6,7 @@ with `sim_` is a scene in the simulator.
 
 Each file has a title that says what went wrong, and then these paragraphs:
 
+- **Found by.** Who found it, by their role.
 - **How it showed.** What a person or a test saw.
 - **Cause.** The mistake in the code or in the design.
 - **Fix.** The rule that now holds, or "Open" if the bug is still there.

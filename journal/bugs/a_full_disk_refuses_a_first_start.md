@@ -1,5 +1,7 @@
 # A command that first starts on a full disk exits instead of waiting
 
+**Found by.** The independent check of the promises.
+
 **How it showed.** In the storm over whole machines (seed 40007 at be7f61bf), a directory had been set up again from its key,
 and its disk filled a second after its start. It exited with "Cannot use the home folder", and did so again at each restart
 while the disk was full. The message advises another home, which would not have the key.

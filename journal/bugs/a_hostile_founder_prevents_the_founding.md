@@ -1,5 +1,7 @@
 # One hostile authority can prevent a network's founding
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** One of three new authorities served a list that it had signed as a member of an invented set. The other
 two took that for the sign of an existing network, and never signed a first list.
 

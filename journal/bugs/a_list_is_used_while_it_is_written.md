@@ -1,5 +1,7 @@
 # A crash while a list was being written left the previous one
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** It was found by reading the code, after [the longer gaps](restarted_nodes_held_an_older_list.md) were closed.
 
 **Cause.** A node used a new list at once, and a worker thread saved it. Protocol code was not told when the write ended.

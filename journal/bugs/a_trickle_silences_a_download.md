@@ -1,5 +1,7 @@
 # A download that receives only a trickle says nothing
 
+**Found by.** The independent check of the promises.
+
 **How it showed.** In the storm over whole machines (seed 40006 at be7f61bf), `get` printed nothing for 104 s while it had
 only slow seeders and had verified no byte. Seed 39004 at 10e3a503 showed the same for 45 s.
 

@@ -1,5 +1,7 @@
 # A download was refused as "other data" beside an added file
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `added_file_stops_rot_repair_for_good`, a repaired file was never put back beside a `.DS_Store`.
 In `moved_and_restored_download_is_disowned`, an intact download was refused after it had been renamed for a moment.
 

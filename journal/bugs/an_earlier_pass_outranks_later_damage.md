@@ -1,5 +1,7 @@
 # After a restart, `list` showed an earlier pass in the place of later damage
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A daemon that had restarted called a rotten folder intact, or repaired, in each of these cases:
 
 - The pass was in one log and the damage in another (`--log`), and the clock had gone back or not moved between them.

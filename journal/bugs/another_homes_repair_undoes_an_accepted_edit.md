@@ -1,5 +1,7 @@
 # A repair undid an edit that another home had accepted meanwhile
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** One home waited for a seeder, to undo an edit with `verify --repair`. Another home accepted that edit. The
 repair then put the earlier version back, and the edit was only in `replaced`.
 

@@ -1,5 +1,7 @@
 # A log that nobody read stopped the relay
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A relay whose output went to a full pipe stood still at its next line, and answered nobody.
 
 **Cause.** The event loop wrote the log itself. [The fix for a full disk](full_disk_stops_relay.md) covered writes that

@@ -1,5 +1,7 @@
 # After a crash the bookmark led to a neighbour, and live tokens stayed in files
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** After the daemon was killed, another account listened at its address. `bookmark.html` then took
 Chromium to that account's page, which could ask for links. While the daemon ran, the bookmark held an unspent token. So
 did `run/open.html` if no browser read it, and the browser's profile held a token that admitted any tab. If two links were

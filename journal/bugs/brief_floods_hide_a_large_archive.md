@@ -1,5 +1,7 @@
 # Brief floods between a large archive's renewals hid its collections
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A stranger with the link took a topic's four protected slots before the archive arrived. After each of
 the archive's renewals, the stranger announced 64 fakes that expired at once. The archive lost its slots, said `sharing`
 throughout, and found an almost empty topic at its next renewal.

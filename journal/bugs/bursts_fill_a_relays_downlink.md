@@ -1,5 +1,7 @@
 # The first seconds of fast downloads can fill a relay's downlink
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** On relays with 50 Mbit/s in each direction, a fast download kept up to 250 ms of queue in the relays'
 downlinks for its first two or three seconds. A whole crowd that started at once on symmetric lines added 320 ms (p99)
 in its first 20 s at 50 Mbit/s, and 1.1 s at 10 Mbit/s.

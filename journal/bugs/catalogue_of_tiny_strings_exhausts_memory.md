@@ -1,5 +1,7 @@
 # A followed catalogue took 1 GiB, or froze the page
 
+**Found by.** The independent review of e2e0ed49.
+
 The scenes are `catalogue_of_tiny_strings_exhausts_memory` and `catalogue_freezes_the_page`.
 
 **How it showed.** A catalogue with three million subjects took the daemon to 1 GiB, also after a restart. One with a

@@ -1,5 +1,7 @@
 # The subject or creator that a reader chose stayed in the browser
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A reader filtered the library by a subject. Chromium wrote the subject to its profile. After the daemon
 had stopped, it also filled the subject into a copy of the form, which another account served at the page's address.
 

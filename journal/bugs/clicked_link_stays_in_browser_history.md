@@ -1,5 +1,7 @@
 # The browser's history kept a clicked link and the live token
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** After `lanternfish open LINK`, Chromium's history held the link and the token. So did `run/open.html`
 in the home.
 

@@ -1,5 +1,7 @@
 # A clock that was briefly ahead ended scheduled checks
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `clock_slip_stops_scheduled_checks`, a daemon never checked again after its clock had been a year
 ahead, and `list` called a rotten file intact.
 

@@ -1,5 +1,7 @@
 # An excluded file went out under another name, and nobody was asked
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `confirming_one_list_releases_another_file`, confirming an unrelated list ended the watch on a
 renamed file. In `copy_of_newly_matched_file_goes_out`, a file that a wildcard had only just begun to match was copied
 into another collection. In `excluded_symbolic_link_is_published`, the target of an excluded link was published. In

@@ -1,5 +1,7 @@
 # With one `seed` relay, a daemon's download and its seeding waited for each other
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 These bugs came with [the claims on relays](own_guard_meets_public_seeder.md).
 
 **How it showed.** In a network of three relays, one of them on the `seed` side, `get --seed` in a daemon never received

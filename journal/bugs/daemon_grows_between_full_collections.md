@@ -1,5 +1,7 @@
 # A busy daemon grew by 3 MiB a minute
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In a storm, one daemon grew from 79 to 147 MiB, and another reached 212. With the known leaks fixed,
 a daemon that finished 19 downloads a minute, while relays and seeders were killed and paused, still grew from 61 to
 118 MiB in 15 minutes.

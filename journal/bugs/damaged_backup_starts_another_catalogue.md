@@ -1,5 +1,7 @@
 # A damaged backup of the key began another catalogue
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `damaged_backup_starts_another_catalogue`, `rekey` accepted a key with one wrong digit, and then
 refused the sound copy.
 

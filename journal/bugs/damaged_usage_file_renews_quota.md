@@ -1,5 +1,7 @@
 # A damaged usage file renewed the quota, or spent it
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** After its usage file was emptied or overwritten, a restarted relay took the month for unused. One
 flipped bit in the total silently lowered it, or could put the relay to rest for the month.
 

@@ -1,5 +1,7 @@
 # A file that had been deleted, or whose second copy had been redacted, could not be withdrawn
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** An owner deleted a private file that had gone out, and then excluded it. The exclusion was refused,
 and the home's other collections went on serving the same bytes. In a second scene, the folder had two copies, of which
 one was excluded and one was overwritten with as many bytes. The exclusion was accepted, but withdrew nothing.

@@ -1,5 +1,7 @@
 # The page could not show a deleted file, and ticked files that were not there
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `deleted_file_never_plays_again`, the page could show neither a deleted file nor the small files
 beside it. It ticked that file, and also files that had been received but were not yet in their folder.
 

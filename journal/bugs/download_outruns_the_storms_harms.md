@@ -1,5 +1,7 @@
 # A download could finish before a storm's harms had landed
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** By reading. `tests/promises/test_processes.py` requires that every kind of harm strikes. On a busy
 machine, a download could be saved before the storm had read its progress, and the test then failed by chance.
 

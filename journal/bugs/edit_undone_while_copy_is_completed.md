@@ -1,5 +1,7 @@
 # A download undid an edit of a file that was there before it
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `edit_undone_while_copy_is_completed`, a reader corrected a file while `get` completed the folder
 around it, and the correction was undone.
 

@@ -1,5 +1,7 @@
 # A catalogue's edition could be a folder of empty files
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A publisher signed a folder of empty files as an edition. Its readers made every file and folder, of
 which a manifest can list 150,000, before they refused it. A mirror kept them.
 

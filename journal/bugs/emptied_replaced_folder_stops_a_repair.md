@@ -1,5 +1,7 @@
 # Emptying `replaced` during a repair made a download disown its folder
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A download's only saved file rotted, and was taken out of the folder to be fetched again. The reader
 emptied `.lanternfish/replaced` meanwhile. The download then refused its own folder, because the reader's notes there were
 "other data". Conversely, the copy that an old repair had left in `replaced` let a download that was fetched again save itself

@@ -1,5 +1,7 @@
 # Empty datagrams used up a relay's monthly quota
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A stranger sent 22 MB of empty datagrams, headers included. The relay counted 576 MB, and rested for
 26 days.
 

@@ -1,5 +1,7 @@
 # A first share that failed still made the home public or hidden
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A public request was accepted, and failed before it issued a link. A hidden share from that home was then
 refused, although nothing had ever been served.
 

@@ -1,5 +1,7 @@
 # `share` reported a failure, and the daemon gave the folder out two minutes later
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A folder's disk was unplugged after its first request had been accepted. The command said that the folder
 did not exist. When the disk came back, the daemon issued the link and served it.
 

@@ -1,5 +1,7 @@
 # `relay --family` showed a traceback for text that is not UTF-8
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A phrase typed in a Latin-1 terminal ended the command with a `UnicodeEncodeError`.
 
 **Cause.** The phrase was encoded only when the relay described itself.

@@ -1,5 +1,7 @@
 # Fast new keys made a slow honest peer start its copy of the manifest over and over
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** After a wrong manifest, a liar connected under a new key every 20 s, and sent nearly a whole copy each
 time. With the room for copies scaled down, a slow honest seeder had not finished a manifest of 1.2 MB after 320 s. At full
 scale, the attack takes about nine connected keys and a manifest near the largest size.

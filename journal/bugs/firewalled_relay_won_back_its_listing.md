@@ -1,5 +1,7 @@
 # A relay that had lost its open port stayed listed by knocking
 
+**Found by.** The project's own tests and measurements.
+
 **How it showed.** `test_with_real_periods_a_relay_that_loses_its_open_port_soon_says_so_and_serves_again` failed on about
 one seed in nine. The authorities dropped and readmitted the relay in turn for a quarter of an hour.
 

@@ -1,5 +1,7 @@
 # A first edition listed, unasked, a file that had been confirmed only for a share
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** In a home with exclusions, a file was confirmed for a share whose link went to one friend. The first
 `catalogue publish` of that folder listed it for everybody, without a question. A second edition would have asked.
 

@@ -1,5 +1,7 @@
 # One bit in the library's header refused every change for good
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `flipped_header_bit_refuses_every_change`, no file could be excluded and no share removed, and the
 error blamed a full disk.
 

@@ -1,5 +1,7 @@
 # One bad bit in the log of checks crashed commands
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `flipped_log_bit_breaks_list`, `list` ended in a traceback. In
 `flipped_log_bit_stops_periodic_verify`, so did `verify --every`, at every start.
 

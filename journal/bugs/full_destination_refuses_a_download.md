@@ -1,5 +1,7 @@
 # A download was refused because its disk was full for a moment
 
+**Found by.** The independent check of the promises.
+
 **How it showed.** In the storm with seed 38017, `get` beside a daemon exited with 1 and said to choose another folder.
 
 **Cause.** The daemon's advance check of a destination, and the download's own claim of it, took every error as final. A

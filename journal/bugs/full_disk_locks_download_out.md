@@ -1,5 +1,7 @@
 # A full disk locked a download out of its ledger
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `full_disk_locks_download_out`, a download said "database is locked" after room had been made.
 Reading the code also suggested that a seeder could not read its proofs if a full disk had stopped the last checkpoint,
 and a test confirmed it.

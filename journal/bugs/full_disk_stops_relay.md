@@ -1,5 +1,7 @@
 # A full log ended the relay
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A relay's log was on a disk that filled up. The next event that it printed ended the process.
 
 **Cause.** An error in writing an event propagated out of the event loop.

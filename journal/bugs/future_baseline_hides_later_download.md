@@ -1,5 +1,7 @@
 # A baseline dated in the future hid later downloads from `verify`
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** It was found by reading the code. After `verify --accept` under a clock that was ahead, files that
 were downloaded later were never checked, and their rot was called intact.
 

@@ -1,5 +1,7 @@
 # A hidden link was later served publicly
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `hidden_link_is_later_served_publicly`, a stopped daemon had an unfinished public request for a
 folder. The folder was shared as hidden, and the daemon's next start served the same link publicly.
 

@@ -1,5 +1,7 @@
 # A topic that was called hot hid a new seeder from a slow download
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A download that is held by slow seeders keeps only one lookup circuit. In the simulator, a ring relay
 that falsely called the topic hot kept such a lookup from finding a new seeder within 55 s, on three seeds of three. When
 all four replicas called it hot, and three seeders had come earlier, the new one took five minutes or more.

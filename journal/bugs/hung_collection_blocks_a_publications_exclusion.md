@@ -1,5 +1,7 @@
 # A hung disk under one collection blocked a publication's exclusion from another
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A request to publish with a new exclusion listed the folders of all its collections before it recorded
 the exclusion. If one of their disks hung, the file stayed served. `share` with several paths did the same. Either command
 also withdrew nothing if a path on its command line was missing, or if the last edition was still being read.

@@ -1,5 +1,7 @@
 # A hung disk blocked every exclusion in the home
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `hung_disk_blocks_every_exclusion`, `share --exclude` never returned, and the private file stayed
 available.
 

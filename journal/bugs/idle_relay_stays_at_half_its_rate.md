@@ -1,5 +1,7 @@
 # A relay that fell idle after a cut stayed at half its rate
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In 2 of 132 random runs with hostile neighbours, an idle relay ended at half its rate.
 
 **Cause.** A cut halves the rate until the modem's queue has drained. Only a later delay report ended that drain, and a

@@ -1,5 +1,7 @@
 # A `rekey` that failed could not be repeated
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `interrupted_rekey_cannot_be_repeated`, a full disk left an empty key file, which was then
 refused. Separately, a looping symbolic link as the file gave a traceback.
 

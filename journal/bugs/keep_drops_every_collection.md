@@ -1,5 +1,7 @@
 # On a new computer, `--keep` dropped every collection
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `keep_drops_every_collection`, the edition listed only the added folder, and nothing was said.
 
 **Cause.** `--keep` took the lack of an edition in the home for an empty one.

@@ -1,5 +1,7 @@
 # A killed update hid the saved copy, dropped its files, or stranded the reader's own
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `killed_update_hides_saved_copy`, `DIR/NAME` was absent after a kill. In
 `killed_update_drops_saved_files`, `get --update --only` then said `saved` with none of the earlier files in place. In
 `killed_update_strands_added_files`, the reader's notes stayed in `replaced`, and the next update did not say so.

@@ -1,5 +1,7 @@
 # A hidden seeder exceeded its upload limit in single seconds
 
+**Found by.** The project's own tests and measurements.
+
 **How it showed.** `tests/swarm/test_limits.py` failed now and then, with 252,000 bytes in a second under a limit of
 250,000. With the most unequal lanes, a second held 260,820 bytes.
 

@@ -1,5 +1,7 @@
 # With a large catalogue, every commit froze the daemon
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `large_catalogue_freezes_daemon`, one change of a setting silenced a daemon with 8,000 collections
 for 20 to 60 s.
 

@@ -1,5 +1,7 @@
 # An invitation from after a directory's replacement was "another network"
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** `join` and the page refused such an invitation, and so its catalogues, and suggested leaving the
 network. `--network` accepted the same file.
 

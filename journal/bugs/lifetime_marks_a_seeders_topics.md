@@ -1,5 +1,7 @@
 # The lifetime of its announcements marked all of a seeder's topics
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** It was found by reading. A seeder of 6 to 900 collections asked every ring relay for the same lifetime,
 which was one of about 3,600 values. A ring relay could group the topics of one seeder by it, without having any link.
 

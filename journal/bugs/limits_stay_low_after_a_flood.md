@@ -1,5 +1,7 @@
 # A relay that had shed load kept its low limits until it restarted
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** Found by reading. Above 208 MiB a relay lowers its limits, and they depended only on the size of the
 process.
 

@@ -1,5 +1,7 @@
 # The queue for relay lists showed a stranger when somebody else polled
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** Found in [the fix that paces lists](sim_list_requests_take_the_uplink.md). A stranger who kept the
 queue busy lost exactly one turn for each part that went to anybody else. A peer can bring a quiet seeder's poll forward
 by making it choose a path, so that could help to find its guard. With hundreds of sources, the stranger also held up

@@ -1,5 +1,7 @@
 # A datagram that is longer than a cell counts as one cell
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A datagram of 9,000 bytes adds 1,281 to the month's traffic. Only a stranger sends such datagrams.
 
 **Cause.** The sockets read one byte more than a cell, and the rest is discarded unseen.

@@ -1,5 +1,7 @@
 # A full crowd on symmetric lines has gaps of over three seconds
 
+**Found by.** The project's own tests and measurements.
+
 **How it showed.** On real processes, with 2,000 circuits and relays of 50 Mbit/s each way, the gaps between a busy
 circuit's cells reached 3.2 s (p99) in one of two runs. In the simulator, at the same share for each circuit, they are 2.5
 to 2.8 s at 3% loss. At 5% loss, the worst ten seconds had 3.2 to 7.1 s in each of five seeds, where ample downlinks gave 2.3 s.

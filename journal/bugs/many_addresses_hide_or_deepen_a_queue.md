@@ -1,5 +1,7 @@
 # Strangers could hide a relay's queue, deepen its cut, or keep it slow
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** In the simulator, a relay of 20 Mbit/s sent to six other relays, and its line then slowed.
 
 | who lied | the lie | the result |

@@ -1,5 +1,7 @@
 # One address with many links could hide a relay's real queue
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** It was suspected from the code, and a test confirmed it. Beside 2,000 reports a second from one
 address, five honest neighbours' reports of a real queue were never heard.
 

@@ -1,5 +1,7 @@
 # A mirror did not count some copies, and misreported a deletion
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `mirror_does_not_count_hidden_collections`, a publisher kept files in subfolders named
 `.lanternfish`, and a mirror used three times its `--disk`. Reading the code showed two more faults. A copy with a
 manifest and no piece was neither counted nor deleted. After an error halfway through a deletion, the mirror said that

@@ -1,5 +1,7 @@
 # A mirror said `mirrored`, and offered no edition or an old one
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `mirror_drops_catalogue_after_missed_edition`, a restarted mirror knew of an edition that it could
 not fetch, and served none. In `restored_mirror_offers_old_edition`, a mirror with an old home offered edition 1,
 although edition 2 was in its folder.

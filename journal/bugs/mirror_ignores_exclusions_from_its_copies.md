@@ -1,5 +1,7 @@
 # A mirror ignored exclusions from its own copies
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A mirror's owner excluded a file from one of its copies, or from a folder above them. The request
 succeeded, and the mirror went on serving the file. Separately, a home that mirrored its own catalogue went on serving an
 edition whose cover came from a picture that had been excluded.

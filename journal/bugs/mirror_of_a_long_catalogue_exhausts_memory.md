@@ -1,5 +1,7 @@
 # Mirroring a long catalogue took 758 MiB, and stopped the daemon for eleven seconds
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A stranger's catalogue listed 110,000 collections, which is within its limits. A daemon that mirrored
 it took 758 MiB, and on a busy machine did not answer `list` for 11 s.
 

@@ -1,5 +1,7 @@
 # A mirror's progress fell to nothing at each restart
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** It was found by reading the code. A restarted mirror listed no verified bytes until it had read its
 copies again.
 

@@ -1,5 +1,7 @@
 # A supply of new keys kept a slow honest seeder from finishing a parcel or a manifest
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** After a parcel had failed verification, a hostile seeder connected under a new key every few seconds. An
 honest peer that needed more than 5 s for the parcel never finished it. After a wrong manifest, fast peers could send most
 of their copies and leave, and a slow honest peer then lost its own copy at the end of every turn.

@@ -1,5 +1,7 @@
 # Progress fell after a restart with a home that was behind
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `old_home_reports_stale_progress` and `full_disk_makes_progress_fall`, a restarted daemon listed
 fewer verified bytes than it had before, although none was lost.
 

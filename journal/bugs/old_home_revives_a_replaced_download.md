@@ -1,5 +1,7 @@
 # An old home lists a download again that an update has replaced
 
+**Found by.** The independent check of the promises.
+
 **How it showed.** In two storms over whole machines (seed 39004 at f5c72a4e, and 38016 at 1d790938), a restored daemon listed
 an earlier edition's download as `looking`, with fewer verified bytes than it had reported.
 

@@ -1,5 +1,7 @@
 # A restored home showed a mirror's old progress
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** Just after a home was restored, `list` showed a mirror with fewer verified bytes than it had reported. A
 paused mirror kept that figure.
 

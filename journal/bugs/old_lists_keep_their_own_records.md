@@ -1,5 +1,7 @@
 # Old relay lists that arrived in full each kept their own records
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** When the siege was given 48 old lists, they made the relay 16 MiB heavier than they needed to.
 
 **Cause.** The budget assumes that lists share their unchanged records, which was true only of lists that arrived as

@@ -1,5 +1,7 @@
 # Losses from before a drain made the next cut far too deep
 
+**Found by.** The project's own tests and measurements.
+
 **How it showed.** `test_a_seeder_that_remembers_a_far_faster_line_does_not_keep_its_modem_full` failed after an
 unrelated change. At e2e0ed49 the same scene fails with one seed of ten. The seeder fell to an eighth of its line for
 ten seconds, and then overshot and filled its modem.

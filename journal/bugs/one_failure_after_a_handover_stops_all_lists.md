@@ -1,5 +1,7 @@
 # One failure just after a handover stopped all lists
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** In the simulator, authority c was replaced by d, and b failed before the next list. No list was signed
 in the following three hours, although a and d, a majority of the new set, were running.
 

@@ -1,5 +1,7 @@
 # One brief flood slowed a relay for five minutes
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A flood of one second filled the downlink of a busy relay with 5 Mbit/s up and 6.5 down. The relay
 then sent at 60% of its downlink for five minutes, although its own traffic had never needed the room. On symmetric lines
 the sudden limit also upset a crowd's senders, and quiet circuits were delayed for 15 s after the flood had ended.

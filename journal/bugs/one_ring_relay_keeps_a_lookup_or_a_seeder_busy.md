@@ -1,5 +1,7 @@
 # One dishonest ring relay could hide new seeders, or keep a seeder announcing
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** In the simulator, a download that was slow enough to count as congested never found a new seeder while
 its ring relay listed nobody. A ring relay that refused announcements, and quoted a new salt each time, received 51
 announcements with fresh proofs of work in two minutes, where four are usual.

@@ -1,5 +1,7 @@
 # One source used up a relay's answers to everybody else
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** While one address flooded a relay, its neighbours got no RESET after a restart, its users got no BUSY
 when it refused them, and nobody's retransmitted CREATE was answered. Each of them waited for a timeout instead.
 

@@ -1,5 +1,7 @@
 # A relay dated and erased its onion keys one list late
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** Found by reading. On a real disk, a key's term and its predecessor's day of grace began with the
 second list that named the key. If the directories stopped after the first, they never began. The simulator hid this,
 because its saves take no time.

@@ -1,5 +1,7 @@
 # An open tab told its link to whoever took the port
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** After `stop`, a tab that showed a collection went on posting the link to the page's port, where
 another account was listening.
 

@@ -1,5 +1,7 @@
 # Another account on the machine could take over the page
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** While the daemon was stopped, another account served the page's port, and one reload of an old tab
 installed its service worker. When a later daemon got the same port, the worker took the new token and shared a private
 folder.

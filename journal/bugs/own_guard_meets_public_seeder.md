@@ -1,5 +1,7 @@
 # A download met a public seeder at the home's own seeding guards
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `own_guard_meets_public_seeder`, one home ran `share` and `get` as two processes, and a public
 seeder sent the download straight to the guards of the share. In `sim_rendezvous_point_becomes_own_guard`, a share began
 during a download, and took one of its rendezvous points as a guard. In `get_seed_meets_public_seeder_at_own_guard`, the

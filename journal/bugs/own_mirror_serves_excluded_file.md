@@ -1,5 +1,7 @@
 # A home's own mirror went on serving a file that the home had excluded
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `own_mirror_serves_excluded_file`, the share was removed before the exclusion, and the mirror of a
 partner's catalogue kept serving the same link.
 

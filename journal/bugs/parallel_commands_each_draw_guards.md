@@ -1,5 +1,7 @@
 # Commands that started together each drew their own guards
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** Six first `get` commands in one home showed its address to twelve relays. A home should know at most
 six on a side.
 

@@ -1,5 +1,7 @@
 # A seeder of one file cleared "at risk"
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `partial_seeder_counts_as_a_copy`, the owner of the only whole copy was told that the collection
 was not at risk.
 

@@ -1,5 +1,7 @@
 # Peers that had left delayed a new seeder's turn
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** In the simulator, a new seeder waited 80 to 111 s for its turn in a download that knew of seven to ten
 seeders that had left. A download remembers up to 256 peers.
 

@@ -1,5 +1,7 @@
 # One relay can know the addresses of two people who both seed
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** The fifth promise was first worded as "no single relay sees both the downloader's address and the
 seeder's". Among 3,000 relays, some relay knows both addresses for 1.9% of pairs in which the seeder is hidden and the
 downloader also seeds, for 3.6% if both do both, and for 4.1% if the seeder is public (`python -m

@@ -1,5 +1,7 @@
 # A browser's proxy could answer for the page
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** The page's address is new at each start, so a proxy exemption for 127.0.0.1 does not name it. With that
 exemption alone, Chromium sent nothing to the proxy, because it exempts all of loopback by itself. When it was also told to
 proxy loopback (`<-loopback>;127.0.0.1`), the bookmark and `lanternfish open` loaded the proxy's page, with an unspent token

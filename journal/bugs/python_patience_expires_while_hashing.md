@@ -1,5 +1,7 @@
 # Python's `patience` ran out while files were being hashed
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** `Lanternfish.share` of a 20 GB file raised "nothing has arrived" at every run.
 
 **Cause.** Only a download's `progress` events counted as progress.

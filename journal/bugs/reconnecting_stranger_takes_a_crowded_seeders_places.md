@@ -1,5 +1,7 @@
 # A stranger that keeps reconnecting takes a crowded seeder's free places
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A seeder whose uplink is crowded replaces one connection every 2 s. In the simulator, a stranger with
 one link sent ten invitations a second to such a seeder. No reader of any of its collections was admitted within 130 s, in
 six runs. A seeder that had merely reached its limit on connections served them within 5 s.

@@ -1,5 +1,7 @@
 # A download was saved into somebody else's folder
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A saved download was deleted and fetched again. Meanwhile another folder was given its name. The
 download put its files among that folder's, and said `saved`. e2e0ed49 refused.
 

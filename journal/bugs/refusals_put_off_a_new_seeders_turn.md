@@ -1,5 +1,7 @@
 # While relays refused circuits, a download took minutes to try a new seeder
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** In the simulator, slow seeders held a download whose guards refused 50% or 70% of its circuits. A fast
 seeder then arrived. In 12 runs of 18 it delivered nothing within 120 s, and in five nothing within 400 s.
 

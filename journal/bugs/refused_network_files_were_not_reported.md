@@ -1,5 +1,7 @@
 # A network file that could not be followed founded a network, or was ignored
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A reading of the code found that an authority whose new file changed two of three authorities
 silently left its network and founded another. One that was given an earlier file silently ignored it.
 

@@ -1,5 +1,7 @@
 # Recovery from a stolen key signed the thief's text
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `rekey_signs_the_thiefs_text`, the new edition had the thief's title and publisher. Covers and
 descriptions came from the same place.
 

@@ -1,5 +1,7 @@
 # A relay came back on the other side, and was next to both ends of one download
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `relay_changes_side_during_download` and `sim_relay_changes_sides_during_a_transfer`, a guard of
 one end returned at its address with the other `--side`. It had a new key, or its old key after the directories had
 restarted. The directories listed it, and the other end of the same download then used it.

@@ -1,5 +1,7 @@
 # A relay that was refused its port deleted the owner's mapping
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** Found in [the fix that lets a relay start without its mapping](relay_starts_before_its_router.md). If
 the router had given the port to another machine, the relay ran anyway, and asked the router to delete that mapping when
 it stopped.

@@ -1,5 +1,7 @@
 # `--network` moved a home's hidden shares to another network
 
+**Found by.** The independent review of e2e0ed49.
+
 The scenes are `relay_moves_hidden_shares_to_another_network` and `doctor_moves_hidden_shares_to_another_network`.
 
 **How it showed.** An archivist ran `relay`, `doctor` or `ping` with somebody else's network file. At its next start the

@@ -1,5 +1,7 @@
 # A relay with `--upnp` did not outlast its router's restart
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A relay that came up before its router, as after a power cut, refused to start. If a running relay's
 router came back with another control address, every renewal failed, and the port stayed closed.
 

@@ -1,5 +1,7 @@
 # Relays heard of a replacement up to 45 minutes late
 
+**Found by.** The project's own tests and measurements.
+
 **How it showed.** On seed 97 of the simulated days of faults, five relays of eight still held a list of the earlier set of
 authorities 45 minutes after it had been signed, and so still trusted the retired key.
 

@@ -1,5 +1,7 @@
 # A repair asked only for a link that nobody served
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `repair_asks_for_dead_link`, rot could not be repaired after a second edition, although a mirror
 of that edition had the file.
 

@@ -1,5 +1,7 @@
 # After a redaction that kept the size and date, `share` announced the old link
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `replaced_file_of_same_size_and_date_keeps_old_link`, readers got the unredacted file from a
 mirror.
 

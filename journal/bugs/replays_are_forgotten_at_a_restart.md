@@ -1,5 +1,7 @@
 # A relay forgot at each restart which CREATE cells it had seen
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** Found by reading. After a restart, the previous hop could replay any CREATE of the last week once
 more, and make the relay repeat its extension or request.
 

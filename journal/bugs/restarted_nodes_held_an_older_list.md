@@ -1,5 +1,7 @@
 # A node held an older list after a power cut or a full disk
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In a storm of faults among real processes, four restarted nodes held a list that was 87 to 363 s older
 than the one that they had before.
 

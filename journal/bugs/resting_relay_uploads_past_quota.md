@@ -1,5 +1,7 @@
 # A resting relay went on serving the relay list
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** After a relay had said that it rested, a stranger asked it for the list, and drew several times its
 monthly quota.
 

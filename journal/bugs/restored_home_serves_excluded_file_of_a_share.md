@@ -1,5 +1,7 @@
 # A restored home served a file that was excluded from a share after the backup
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A folder was shared, the home was backed up, and a file was excluded. Once the backup had been
 restored, the daemon served the first link again, with that file. A share that had been removed came back likewise.
 

@@ -1,5 +1,7 @@
 # A restored home signed over a newer edition, and published a file that had been excluded since
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `restored_home_signs_over_newer_edition`, the folder had changed since the backup, so the new
 edition was the newest and nothing stopped it. A restored daemon also went on serving its old links after it had noticed
 a newer edition.

@@ -1,5 +1,7 @@
 # One bad bit in the ledger took an intact file out of its folder
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `rotten_proof_removes_intact_file`, `get --seed` moved the last copy of an intact recording aside,
 and could not bring it back.
 

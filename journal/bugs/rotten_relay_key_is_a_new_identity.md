@@ -1,5 +1,7 @@
 # One flipped bit made a relay somebody else
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** After a bit flipped in `relay.key`, the relay started without a word under a new identity, and lost
 its rating and its users.
 

@@ -1,5 +1,7 @@
 # Routine updates for many sources took a relay's uplink
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** Found in [the fix that lets updates skip the queue](list_queue_shows_other_users_polls.md). A
 stranger with an IPv6 /32 asked for a long difference from a hundred new /48s a second, and the answers came to more
 than a 10 Mbit/s relay's whole uplink.

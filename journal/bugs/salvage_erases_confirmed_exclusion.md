@@ -1,5 +1,7 @@
 # Rebuilding a damaged library lost an exclusion that had just been confirmed
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `salvage_erases_confirmed_exclusion`, the daemon committed while another command was rebuilding
 the file, and the rebuilt file replaced those commits.
 

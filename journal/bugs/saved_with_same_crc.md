@@ -1,5 +1,7 @@
 # Altered bytes with the same CRC-32 were saved
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `saved_with_same_crc`, five bytes of a draft changed in a way that kept their CRC-32, and `get`
 exited with 0.
 

@@ -1,5 +1,7 @@
 # While the index was rebuilt, the daemon seemed not to answer
 
+**Found by.** The project's own tests and measurements.
+
 **How it showed.** On a busy machine, two of the tests in `tests/cli/test_many_catalogues.py` failed with "The daemon does
 not answer". The page's library stays blank until the same call returns.
 

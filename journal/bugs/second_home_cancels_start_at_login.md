@@ -1,5 +1,7 @@
 # Two homes said that they start at login, and one did
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** Turning the setting on in a second home silently turned it off for the first.
 
 **Cause.** All homes wrote the same entry, and each reported its own stored setting.

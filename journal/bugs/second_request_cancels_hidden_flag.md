@@ -1,5 +1,7 @@
 # A request that another had overtaken reported success
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `second_request_cancels_hidden_flag`, `share --hidden` exited with 0, and its link lacked the
 hidden files. A command that waited for a share could also be given the link of a different, later request for the same
 path.

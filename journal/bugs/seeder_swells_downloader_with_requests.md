@@ -1,5 +1,7 @@
 # A seeder could cost a downloader unbounded memory and processor time
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `seeder_swells_downloader_with_requests`, a download grew by 1 MB a second. In
 `sim_closed_connections_stay_in_memory`, it kept every closed connection. In `sim_seeder_names_piece_four_million`, one
 seeder cost it more than a core.

@@ -1,5 +1,7 @@
 # A seeder whose clock was once ahead is found late after a restart
 
+**Found by.** The independent check of the promises.
+
 **How it showed.** In the storm over whole machines (seed 39005, at 1d790938), a download stayed with slow seeders for over
 320 s after the honest one had restarted and said `sharing`. That seeder had earlier started with its clock a year ahead. In
 the simulator, that history took two seeds of thirteen past the bound of 120 s. Without it, the worst of 105 took 52 s.

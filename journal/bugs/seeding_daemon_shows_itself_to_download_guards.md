@@ -1,5 +1,7 @@
 # A user who only seeded contacted relays on the download side
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `seeding_daemon_shows_itself_to_download_guards`, an archivist started the daemon and then shared
 a folder. One relay saw her address, and that of a reader who never seeded. Reading the code showed that `doctor` did
 the same.

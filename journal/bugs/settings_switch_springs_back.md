@@ -1,5 +1,7 @@
 # A switch in the settings sprang back for a moment
 
+**Found by.** The project's own tests and measurements.
+
 **How it showed.** `test_settings_are_saved_as_they_are_changed` failed once on an overloaded machine.
 
 **Cause.** A switch returned to the daemon's value as soon as its change was saved, but that value was still the old one

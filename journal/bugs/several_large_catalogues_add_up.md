@@ -1,5 +1,7 @@
 # Several large catalogues together took a daemon past 512 MiB
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** A daemon that followed six catalogues, each with 25,000 collections and 800,000 one-character
 strings, took 699 MiB. One invitation can name sixteen catalogues. A daemon that mirrored one catalogue of 110,000
 collections took 338 MiB, then 631 at its second edition and 814 at its third.

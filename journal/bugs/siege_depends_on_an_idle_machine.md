@@ -1,5 +1,7 @@
 # The siege failed its own condition on a busy machine
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** On a relay that was short of processor time, the siege ended with too few circuits to prove anything.
 It also left out introductions and old relay lists, and ran only by hand.
 

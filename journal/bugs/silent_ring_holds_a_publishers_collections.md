@@ -1,5 +1,7 @@
 # A publisher whose ring relays never answered served nothing after a start
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** With the lookup of its own catalogue unanswered, a restarted daemon served none of its collections,
 although readers look for those at other ring relays.
 

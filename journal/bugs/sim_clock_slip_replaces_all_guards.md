@@ -1,5 +1,7 @@
 # A slip of the user's clock replaced all its guards
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A seeder's clock was a year ahead for one minute, three times, and eleven relays saw its address.
 
 **Cause.** Guards' terms, relays' absences and the allowance of new draws were all measured by the wall clock.

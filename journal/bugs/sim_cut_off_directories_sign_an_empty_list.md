@@ -1,5 +1,7 @@
 # Two authorities that had been offline signed an empty list
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** With the production periods, two authorities lost their connection for five minutes, and on their
 return signed a list without any relay.
 

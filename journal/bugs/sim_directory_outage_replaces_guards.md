@@ -1,5 +1,7 @@
 # Trouble at two directories made seeders replace their guards
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `sim_directory_outage_replaces_guards`, two directories were offline for twelve hours. In
 `sim_wiped_directories_cut_every_rating`, two lost their disks. Each time the listed capacity collapsed and recovered,
 and users draw new guards when it doubles.

@@ -1,5 +1,7 @@
 # Filling the ring's stores hid collections
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `sim_full_ring_stores_hide_an_archive` and `sim_full_ring_stores_hide_a_seeder`, a stranger
 without any link filled every store, outbid the honest slots for a few seconds, and left.
 

@@ -1,5 +1,7 @@
 # Idle connections shut readers out of a seeder
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A stranger held 512 connections with empty requests, and the seeder refused readers of all its
 collections. A flood of introductions over open connections, which need no proof of work, delayed readers by 10 to 18 s.
 

@@ -1,5 +1,7 @@
 # One IPv6 subscriber locked a relay's users out, for minutes after it stopped
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A stranger asked for one circuit from each of 8,000 /64s of its /48. A reader who came meanwhile was
 refused for five minutes after the flood.
 

@@ -1,5 +1,7 @@
 # A large archive became unfindable after four hours
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** Readers found almost none of a seeder's 3,500 collections four hours after it started, and the
 seeder reported no trouble.
 

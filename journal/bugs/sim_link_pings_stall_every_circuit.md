@@ -1,5 +1,7 @@
 # One address's link pings went ahead of every circuit
 
+**Found by.** The independent review of e2e0ed49.
+
 This covers `sim_link_pings_stall_every_circuit` and `sim_link_pings_outrank_every_circuit`.
 
 **How it showed.** Bursts of link pings on 128 links, each with one idle circuit, added 234 to 682 ms to quiet circuits.

@@ -1,5 +1,7 @@
 # Requests for the relay list took a relay's uplink
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** One address asked on 128 links. With 0.4 Mbit/s it took 96% of a download's rate.
 
 **Cause.** One request draws 32 cells, and each link's answers had a circuit's share of the uplink.

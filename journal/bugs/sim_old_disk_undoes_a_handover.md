@@ -1,5 +1,7 @@
 # A change of authorities could be undone or forgotten
 
+**Found by.** The independent review of e2e0ed49.
+
 Scenes: `sim_old_disk_undoes_a_handover`, `sim_wiped_directories_forget_the_handover`.
 
 **How it showed.** An authority with an old disk and the one that had been replaced signed lists together, and never

@@ -1,5 +1,7 @@
 # Requests that named old lists used up a cache's processor
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `sim_old_list_requests_eat_processor`, `sim_one_address_fills_a_directorys_processor` and
 `sim_stranger_makes_relay_rebuild_the_list`, 3 to 8 Mbit/s of requests filled a core.
 

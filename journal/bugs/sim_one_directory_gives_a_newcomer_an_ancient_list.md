@@ -1,5 +1,7 @@
 # One authority could give a newcomer a list that was a month old
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** While the two honest authorities were busy, a newcomer drew its guards from a hostile authority's old
 list, and went on using it for an hour.
 

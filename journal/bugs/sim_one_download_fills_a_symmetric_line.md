@@ -1,5 +1,7 @@
 # One download queued in the downlink of a relay on a symmetric line
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** On relays with 50 Mbit/s in each direction, one ordinary download added 401 ms to quiet circuits.
 
 **Cause.** Senders probe for more bandwidth in bursts, and keep 0.2 s of cells at the bottleneck. With a downlink only

@@ -1,5 +1,7 @@
 # One hostile authority could stop every new list
 
+**Found by.** The independent review of e2e0ed49.
+
 Scenes: `sim_one_hostile_directory_stops_all_lists`, `sim_early_vote_stops_all_lists`.
 
 **How it showed.** One authority of three gave its vote to only one of the others. The two honest ones then signed

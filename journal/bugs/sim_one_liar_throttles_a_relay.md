@@ -1,5 +1,7 @@
 # A few false delay reports throttled a relay
 
+**Found by.** The independent review of e2e0ed49.
+
 This covers `sim_one_liar_throttles_a_relay`, `sim_three_liars_throttle_a_relay` and
 `sim_one_stranger_throttles_uplink`.
 

@@ -1,5 +1,7 @@
 # One relay or one IPv6 subscriber filled a relay's link table
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `sim_one_relay_fills_link_table` and `sim_one_ipv6_home_fills_link_table`, 3 Mbit/s held every
 link with an idle circuit. No newcomer could connect, and the victim was delisted.
 

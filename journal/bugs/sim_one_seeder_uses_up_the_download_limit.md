@@ -1,5 +1,7 @@
 # One seeder used up a reader's download limit
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A seeder kept offering a piece and taking it back, and the reader's other downloads got nothing.
 
 **Cause.** The limit was charged for requests, including those that were cancelled.

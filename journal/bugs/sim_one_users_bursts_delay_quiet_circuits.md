@@ -1,5 +1,7 @@
 # A quiet circuit's priority was credit that others could outbid or spend
 
+**Found by.** The independent review of e2e0ed49.
+
 This covers `sim_one_users_bursts_delay_quiet_circuits`, `sim_lost_lines_delay_quiet_circuits`,
 `sim_short_pause_delays_later_cells`, `sim_credit_ration_stalls_new_circuits`,
 `sim_quiet_circuit_delayed_by_a_crowd_arriving_at_30_a_second` and `sim_quiet_circuit_stalls_while_downloads_arrive`.

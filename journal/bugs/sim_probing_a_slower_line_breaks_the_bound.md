@@ -1,5 +1,7 @@
 # A relay on a slower line filled its modem with every probe
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** When a relay's line carried a tenth less than its `--upload`, quiet circuits gained 90 ms for good.
 
 **Cause.** Every five seconds the uplink estimator raised its rate until the modem had over 35 ms of queue, and an echo

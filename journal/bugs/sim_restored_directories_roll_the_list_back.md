@@ -1,5 +1,7 @@
 # Authorities voted before they had caught up
 
+**Found by.** The independent review of e2e0ed49.
+
 Scenes: `sim_restored_directories_roll_the_list_back`, `sim_replacing_a_directory_forks_the_network`.
 
 **How it showed.** Two authorities that came back with old disks listed dead relays and dropped live ones, although

@@ -1,5 +1,7 @@
 # A router without a public address crashed the relay
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** The router answered a UPnP renewal with an empty address while the line was down, and the relay died
 with a traceback.
 

@@ -1,5 +1,7 @@
 # A short loss of IPv4 left a user on IPv6 for good
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** The authorities had IPv6 addresses and the relays had none. A reader lost IPv4 for two minutes, and
 its download had not finished three hours later.
 

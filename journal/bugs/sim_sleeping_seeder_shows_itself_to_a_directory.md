@@ -1,5 +1,7 @@
 # A seeder that had slept contacted a directory, although its guards answered
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** Hidden seeders slept for two days, and then showed their addresses to the directories. So did 13 of 40
 users whose own lines had been down for between ten seconds and 35 minutes, and a user whose first three guards were
 dead while its reserves were not.

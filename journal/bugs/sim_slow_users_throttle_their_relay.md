@@ -1,5 +1,7 @@
 # Honest users on slow lines made their relay cut its rate
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A quarter of a relay's users were given lossy lines with two seconds of queue each way. The relay cut
 its uplink to an eighth, and quiet circuits gained 6.9 s.
 

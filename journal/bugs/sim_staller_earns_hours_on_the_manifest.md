@@ -1,5 +1,7 @@
 # A staller earned hours on the manifest, and honest seeders started it over and over
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** Two keys that hung up for a minute then kept the manifest from a connected honest seeder. Without
 any attacker, under a limit of 0.25 Mbit/s, two seeders restarted a long manifest for over 1,200 s.
 

@@ -1,5 +1,7 @@
 # A starting crowd filled the relays' downlinks
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** When 2,000 circuits started at once on relays with 50 Mbit/s up and 100 down, quiet circuits gained
 277 ms.
 

@@ -1,5 +1,7 @@
 # Slow or lying seeders kept a download from an honest one
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `sim_two_slow_seeders_keep_a_download` and `sim_two_liars_keep_a_download_for_ever`, a fast and
 honest seeder came online and was never tried. A returning seeder had been left unused for 104 to 517 s, and several
 withholding seeders had delayed 15 kB by 278 s.

@@ -1,5 +1,7 @@
 # On Windows, a quoted wildcard excluded only its first match
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `sim_windows_wildcard_publishes_excluded_file`, the other matches became paths to share. `get
 --only` was expanded against the working folder in the same way.
 

@@ -1,5 +1,7 @@
 # A clock in the wrong time zone hid collections
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A seeder whose clock was eight hours out reported `sharing`, and readers were told that nobody was
 seeding. A seeder whose clock was corrected by a day was unfindable for up to six minutes.
 

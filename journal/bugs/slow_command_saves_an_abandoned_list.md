@@ -1,5 +1,7 @@
 # A slow command replaced the saved list with an abandoned one
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** It was found by reading, and then shown by a test. After a whole network was restored from backups, one
 command of a home had followed [the new sequence of lists](users_stay_on_an_abandoned_list.md). A slower one then saved the
 abandoned list over it, and the next command started from that.

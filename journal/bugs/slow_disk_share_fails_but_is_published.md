@@ -1,5 +1,7 @@
 # `share` reported a timeout, and the daemon then published the folder
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `slow_disk_share_fails_but_is_published`, listing the folder took over 30 s. `catalogue publish`
 had the same limit, and said only "Interrupted" after Ctrl-C. Separately, `get` beside a daemon exited if the home's
 disk was full when it began.

@@ -1,5 +1,7 @@
 # A download was sometimes slow to recover when its guards died or were choked
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** `tests/swarm/download/test_trouble.py` missed its limit for a guard's death on 4 or 5 seeds of 120,
 where it allows 4. With two choked guards, seed 14 missed, and the test's earlier form required all of the first twenty.
 

@@ -1,5 +1,7 @@
 # Downloads that a crowd had slowed took the quiet circuits' priority
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** In the simulator, 400 circuits crossed a relay that had [limited
 itself](sim_one_download_fills_a_symmetric_line.md) to 6 Mbit/s. That is the share that 2,000 circuits get at a 50 Mbit/s
 relay on a symmetric line. Half a minute later, quiet circuits gained up to 1.6 s, for several seconds at a time, although

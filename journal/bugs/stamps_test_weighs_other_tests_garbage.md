@@ -1,5 +1,7 @@
 # A test of memory weighed other tests' garbage
 
+**Found by.** The project's own tests and measurements.
+
 **How it showed.** `test_stamps_that_are_never_echoed_weigh_little` failed once in a parallel run, and passed alone.
 
 **Cause.** It counted everything that the process allocated meanwhile, except in pytest's own transport, and it ran a

@@ -1,5 +1,7 @@
 # The terminal guide's daemon stopped at logout
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** Found by reading. A user's systemd services stop when the user logs out, and do not start at boot.
 
 **Cause.** The guide did not mention `loginctl enable-linger`.

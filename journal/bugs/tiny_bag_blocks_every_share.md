@@ -1,5 +1,7 @@
 # A bag of 3 kB stopped all sharing
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A stranger's bag declared `bz2` as its text encoding. `bag` never ended, and a daemon that was asked to
 share the download shared nothing else, even after a restart.
 

@@ -1,5 +1,7 @@
 # A state file that was cut to 0 or 1 bytes lost its guards without a warning
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** After such damage to `user.db`, the next command drew new guards, and said nothing.
 
 **Cause.** SQLite takes such a file for a new database. So did we, because we created the file before its table.

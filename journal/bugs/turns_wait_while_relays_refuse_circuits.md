@@ -1,5 +1,7 @@
 # Peers' turns are three minutes apart while relays refuse circuits
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** The bound of 120 s for reaching an honest seeder does not hold while a user is backing off.
 
 **Cause.** Turns are put off then (`swarm/download/peer_turns.py`).

@@ -1,5 +1,7 @@
 # A second copy seeded from the same home hid the first
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** With `share` and `get --seed` in one home, or in copies of one home, readers saw only the partial
 copy, and that copy could not finish.
 

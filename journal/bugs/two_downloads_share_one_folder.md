@@ -1,5 +1,7 @@
 # Two collections of one name were mixed in one folder
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `two_downloads_share_one_folder`, two downloads of different collections named `photos` finished
 together. Both exited with 0, and the folder held files of both.
 

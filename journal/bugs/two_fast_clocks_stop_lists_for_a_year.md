@@ -1,5 +1,7 @@
 # A list with a wrong date stopped all later lists
 
+**Found by.** The independent review of e2e0ed49.
+
 Scenes: `two_fast_clocks_stop_lists_for_a_year`, `sim_hostile_directory_joins_a_clock_slip`.
 
 **How it showed.** Two authorities' clocks were a year ahead for seconds, or one was and a hostile authority signed

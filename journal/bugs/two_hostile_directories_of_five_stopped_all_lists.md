@@ -1,5 +1,7 @@
 # Two hostile authorities of five could stop every new list
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** One hostile authority gave its vote only to another, which passed it to one honest authority at the
 last moment of the second step. That authority counted the vote and the other two did not, so no list had three
 signatures, in any period.

@@ -1,5 +1,7 @@
 # Fakes that had sent nothing replaced the only seeder that was sending
 
+**Found by.** The project's own tests and measurements.
+
 **How it showed.** In `tests/attackers/test_rendezvous_floods.py`, a newcomer under a siege by fakes that answer needed
 60.1 s on seed 7, where the limit is 60.
 

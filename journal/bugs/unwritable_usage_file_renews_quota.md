@@ -1,5 +1,7 @@
 # A usage file that could not be written renewed the quota
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** A resting relay restarted on a read-only usage file, took the month for unused, and served again.
 
 **Cause.** The total was read only as the result of adding to it, so a failed write read as zero.

@@ -1,5 +1,7 @@
 # An update took the reader's own folders apart
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** An empty folder that the reader had added was gone after an update. A download that had been saved
 inside the collection was left in two places by a kill. A disk that was mounted inside went to `replaced` with the earlier
 edition, from where its files could not be renamed back.

@@ -1,5 +1,7 @@
 # Upgrading a share gave out files that had been added since
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** After an upgrade from c5145e2, a share had a new link, with files that nobody had asked to share.
 
 **Cause.** If an old link could not be served as it was, its folder was read again, and an earlier release's request has

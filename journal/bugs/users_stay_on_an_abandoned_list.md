@@ -1,5 +1,7 @@
 # Users stayed on an old list after the whole network was restored
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** In the simulator, every authority and relay came back with a disk that was six hours old, or with only
 its key, as when one machine hosts a small network. The network signed new lists, but its users refused them until the
 counter had passed its earlier value. That takes as long as the backup is old.

@@ -1,5 +1,7 @@
 # `verify` called rot intact in files that it never read
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `verify_skips_files_after_rename`, new files were never checked once one name had changed its
 case. In `verify_skips_file_published_again`, neither was a file that had been withdrawn and published again.
 

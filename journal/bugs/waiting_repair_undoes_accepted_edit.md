@@ -1,5 +1,7 @@
 # A waiting repair undid an edit that had been accepted
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `waiting_repair_undoes_accepted_edit`, the owner accepted and shared an edit while `verify
 --repair` waited for a seeder. The repair then put the old file back, and exited with 0.
 

@@ -1,5 +1,7 @@
 # A waiting update put an older edition over a newer one
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `waiting_update_undoes_later_edition`, an update to edition 2 waited for its seeder while edition
 3 was saved, and then replaced it. In `old_home_undoes_later_update`, a daemon whose home was restored from a backup did
 the same.

@@ -1,5 +1,7 @@
 # Permanent disk errors were waited out for ever
 
+**Found by.** The independent review of e2e0ed49.
+
 **How it showed.** In `exfat_name_waits_for_ever`, `get` said to make room for a name that exFAT cannot store. In
 `whole_disk_is_never_repaired`, a collection at the top of its disk could be neither repaired nor downloaded. If
 `DIR/NAME` was a symbolic link, `verify` called every file missing, and an update left added files behind.

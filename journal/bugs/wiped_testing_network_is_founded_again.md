@@ -1,5 +1,7 @@
 # A testing network whose authorities all lose their disks is briefly founded again
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** All three authorities of a `--testing` network were wiped and restarted together. For a few seconds they
 signed empty lists, which a newcomer would have used, until a relay gave them the real list.
 

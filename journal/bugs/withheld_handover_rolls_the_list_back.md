@@ -1,5 +1,7 @@
 # A handover that was published hours late took everybody back to its list
 
+**Found by.** A developer or a reviewer of the other fixes. Which of them was not recorded.
+
 **How it showed.** In the simulator, c was being replaced by d. A hostile b collected a's signature of the handover, withheld
 its own, and helped to sign ordinary lists. Three hours later it completed the handover, and the network went back to a list
 that was 170 minutes old. If the operators had meanwhile given up and replaced b instead, a newcomer to whom b gave the first
