@@ -19,10 +19,10 @@ file. A request that finds another's unreviewed exclusions now marks the home as
 (`test_a_first_exclusion_whose_request_never_finished_counts_for_the_next_one`).
 
 A program that passed `exclude_as_is` still had the allowance twice, because that is how a command's own request reaches the
-daemon. The record now says which kind of request made the exclusions. One case is open: a command is refused or killed
-before its review, and a program then repeats its pattern with `exclude_as_is`. Telling that from the command's own request
-needs a new field in the request, which earlier daemons would refuse, and has not been tried.
-`test_an_unfinished_first_exclusion_also_counts_for_a_request_with_patterns_as_is` has both cases.
+daemon. A command now stores a random code with its exclusions, and sends it as its request's `confirm`. Only that request
+has the allowance. A new field would have done the same, but earlier daemons would refuse it.
+`test_an_unfinished_first_exclusion_also_counts_for_a_request_with_patterns_as_is` and
+`test_a_refused_commands_first_exclusion_counts_for_a_program` fail without this.
 
 **Test.** `test_a_publication_withdraws_a_file_before_it_reads_its_other_collections` and the tests of hung and missing
 paths in `tests/client/test_withdrawing.py`.
@@ -30,6 +30,6 @@ paths in `tests/client/test_withdrawing.py`.
 **Cost.** A command with one good and one mistyped pattern now applies the good one, and says so.
 While the disk hangs, no new link is issued, and a file is not yet withdrawn if it
 was renamed since it was given out, or is named through a symbolic link that the home has not seen. A path's record has
-two more optional fields.
+two more optional fields. A first exclusion that is given to a daemon together with a `--confirm` may ask about new files.
 
 **Failed attempts.** None.

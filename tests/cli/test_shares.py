@@ -96,3 +96,12 @@ def test_a_wildcard_after_without_publishes_nothing(archivist):
 def test_an_empty_variable_does_not_publish_the_working_folder(archivist):
     done = archivist.run("catalogue", "publish", "--subfolders", "", "--title", "Harbour", "--preview")
     assert done.returncode and "does not exist" in done.stderr
+
+
+@pytest.mark.parametrize("command", [["share"], ["catalogue", "publish", "--title", "Letters"]])
+def test_a_commands_first_exclusion_asks_nothing_of_a_daemon(archivist, command):
+    folder = put(archivist.folder / "letters", FILES | {"names": command[0].encode()})
+    archivist.daemon()
+    archivist.ask(*command, folder)
+    archivist.ask(*command, put(folder, {"new": b"new"}), "--exclude", "names")
+    assert "may be private" in archivist.refusal(*command, put(folder, {"newer": b"newer"}))

@@ -245,15 +245,7 @@ def test_a_first_exclusion_whose_request_never_finished_counts_for_the_next_one(
     assert "names.txt" in question(owner, method, exclude=["*.csv"], **where)[0]
 
 
-@pytest.mark.parametrize(
-    "first",
-    [
-        "program",
-        pytest.param(
-            "command", marks=pytest.mark.xfail(strict=True, reason="It passes for that command's request.")
-        ),
-    ],
-)
+@pytest.mark.parametrize("first", ["program", "command"])
 def test_an_unfinished_first_exclusion_also_counts_for_a_request_with_patterns_as_is(owner, voices, first):
     owner.do("share", path=voices)
     request = ShareRequest(voices, exclude=("*.csv",), exclude_as_is=first == "program")
@@ -261,6 +253,16 @@ def test_an_unfinished_first_exclusion_also_counts_for_a_request_with_patterns_a
     assert not settle(owner)
     put(Path(voices), {"names.txt": b"private, and edited"})
     assert "names.txt" in question(owner, "share", path=voices, exclude=["*.csv"], exclude_as_is=True)[0]
+
+
+def test_a_refused_commands_first_exclusion_counts_for_a_program(owner, voices):
+    owner.do("share", path=voices)
+    words = "share", str(owner.folder / "unplugged"), voices, "--exclude", "*.csv", "--home", str(owner.home)
+    assert subprocess.run([sys.executable, "-m", "lanternfish", *words], capture_output=True).returncode
+    assert not settle(owner)
+    put(Path(voices), {"names.txt": b"private, and edited"})
+    with pytest.raises(Refused, match=r"may be private.*names\.txt"):
+        owner.call("share", path=voices, exclude=["*.csv"], exclude_as_is=True, confirm="abcdef")
 
 
 def test_a_first_exclusion_with_patterns_as_is_asks_nothing(owner, voices):

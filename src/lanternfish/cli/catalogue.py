@@ -166,12 +166,12 @@ def publish(
         csv=csv.read().decode(errors="replace") if csv else None,
     )
     excluding = [] if preview else [replace(typed, exclude=rules.exclude)]
-    with withdrawing_first(library, excluding, (*paths, *subfolders)), errors_as_refusals():
+    with withdrawing_first(library, excluding, (*paths, *subfolders)) as code, errors_as_refusals():
         wanted = expand_publish_request(typed, library.snapshot_with_daemon_transfers())
         refuse_expanded_wildcards(paths, wanted.paths)
         each = library.resolve_exclusion_patterns(wanted.paths, rules, Path.cwd())
     choices = {path: RequestWithExclusionRules(**asdict(its_rules)) for path, its_rules in each.items()}
-    wanted = replace(wanted, choices=choices, exclude_as_is=True)
+    wanted = replace(wanted, choices=choices, exclude_as_is=True, confirm=confirm or code)
     if preview:
         from lanternfish.daemon.edition_preview import preview_edition
 

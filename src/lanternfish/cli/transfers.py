@@ -132,7 +132,7 @@ def share(
 
     library, places = Library(common.home), [*map(os.path.abspath, paths)]
     typed = [ShareRequest(place, exclude=rules.exclude) for place in places]
-    with withdrawing_first(library, typed, paths):
+    with withdrawing_first(library, typed, paths) as code:
         refuse_expanded_wildcards(paths)
         each = library.resolve_exclusion_patterns(places, rules, Path.cwd())
     wanted = [
@@ -140,7 +140,7 @@ def share(
             path,
             public,
             exclude_as_is=True,
-            confirm=confirm,
+            confirm=confirm or code,
             all_new_files=all_new_files,
             **asdict(its_rules),
         )

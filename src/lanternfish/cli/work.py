@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import signal
 import sys
 import time
@@ -71,21 +72,23 @@ def ensure_daemon_uses_same_network(common: CommonOptions, daemon: DaemonClient,
 @contextlib.contextmanager
 def withdrawing_first(
     library: "Library", requests: "Sequence[ShareRequest | PublishCatalogueRequest]", paths: Sequence[str]
-) -> Iterator[None]:
+) -> Iterator[str | None]:
     """Withdraws what the requests exclude, and only then checks that the typed paths exist.
 
-    A refusal, here or inside the block, says which files were withdrawn.
+    A refusal, here or inside the block, says which files were withdrawn. If any were, this yields the code
+    for the request's `confirm`, without which the daemon would take it for a second exclusion.
     """
     from lanternfish.library.first_withdrawal import withdraw_before_reading
     from lanternfish.library.requests import states_exclusions
     from lanternfish.library.validation import refusal_after_withdrawal
 
     is_excluding = all(paths) and any(map(states_exclusions, requests))
-    withdrawn = withdraw_before_reading(library, requests, Path.cwd()) if is_excluding else []
+    code = os.urandom(8).hex()
+    withdrawn = withdraw_before_reading(library, requests, Path.cwd(), code) if is_excluding else []
     try:
         for path in paths:
             click.Path(exists=True).convert(path, None, click.get_current_context())
-        yield
+        yield code if withdrawn else None
     except (Refused, click.BadParameter) as refusal:
         if not withdrawn:
             raise

@@ -146,7 +146,7 @@ class SharedPathRecord(StoredRecord, frozen=True):
     typed: CollectionDescription | None = None
     # The exclusions that were committed ahead of their request's review. See `first_withdrawal.py`.
     unreviewed: tuple[str, ...] = ()
-    unreviewed_as_is: bool = False  # Whether they came from a request whose patterns were already resolved.
+    unreviewed_code: str | None = None  # The `confirm` that their request will carry, if a command made them.
     # Whether any file went out only on a confirmation or the waiver. None if an earlier release did not say.
     needed_consent: bool | None = None
     revision: int = 0  # Counts the changes to what this path keeps private. See `rollback.py`.

@@ -22,19 +22,24 @@ from lanternfish.store.exclusions import interpret_without_reading
 
 
 def withdraw_before_reading(
-    library: Library, requests: Sequence[ShareRequest | PublishCatalogueRequest], cwd: Path | None = None
+    library: Library,
+    requests: Sequence[ShareRequest | PublishCatalogueRequest],
+    cwd: Path | None = None,
+    code: str | None = None,
 ) -> list[str]:
     """Commits each new exclusion that matches a file which was given out, and returns those files' names.
+
+    A command comes here before it sends its request, and the daemon comes here again. The command gives a
+    random `code`, and repeats it as its request's `confirm`, which tells that request from any later one.
 
     This blocks, but only on the home's disk.
     """
     with errors_as_refusals():
         choices = library.database.read_snapshot()
-        # An earlier request withdrew files and never reached its review, so this is no first exclusion. A
-        # command comes here twice, and finds its own once it has resolved its patterns.
-        as_is = all(request.exclude_as_is for request in requests)
-        earlier = [path for path in choices.paths.values() if path.unreviewed]
-        if not choices.withheld and any(path.unreviewed_as_is or not as_is for path in earlier):
+        # An earlier request withdrew files and never reached its review, so this is no first exclusion.
+        own = {request.confirm for request in requests if request.confirm}
+        earlier = (path.unreviewed and path.unreviewed_code not in own for path in choices.paths.values())
+        if not choices.withheld and any(earlier):
             with library.database.transaction() as draft:
                 draft.mark_as_having_excluded()
         stated = [entry for request in requests for entry in _stated_patterns(choices, request, cwd)]
@@ -57,7 +62,7 @@ def withdraw_before_reading(
             for root, new in added.items():
                 path = draft.paths[key := hashed_record_key(root)]
                 unreviewed = tuple(dict.fromkeys((*path.unreviewed, *new)))
-                draft.paths[key] = replace(path, unreviewed=unreviewed, unreviewed_as_is=as_is)
+                draft.paths[key] = replace(path, unreviewed=unreviewed, unreviewed_code=code)
             staying = {content for root, _ in stated for content in _contents_staying(library, draft, root)}
             for hit in hits:
                 if size_of(hit.content) and hit.content not in staying:

@@ -117,7 +117,7 @@ class SharingReview(NamedTuple):
         withdrawals.record_withdrawals(library, draft, self.withdrawn)
         for root in self.selections:
             if (path := draft.paths.get(key := hashed_record_key(root))) and (path.agreed or path.unreviewed):
-                draft.paths[key] = replace(path, agreed=None, unreviewed=(), unreviewed_as_is=False)
+                draft.paths[key] = replace(path, agreed=None, unreviewed=(), unreviewed_code=None)
 
     def record_approval(self, library: Library, draft: LibrarySnapshot, ids: Sequence[str]) -> None:
         """Stores the approved files with the transfers. Call this in the transaction that adds them."""
