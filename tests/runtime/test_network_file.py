@@ -36,6 +36,13 @@ def test_a_file_with_one_directory_replaced_names_the_same_network_and_replaces_
     assert network_for_user(home, network([1, 2, 4])) == network([1, 2, 3])
 
 
+def test_a_file_in_which_the_directories_have_added_addresses_names_the_same_network(home):
+    members = network([1, 2, 3]).authorities
+    later = Network.create([f"{member},[2001:db8::{n}]:7400" for n, member in enumerate(members)], True)
+    assert network_for_user(home, later) == network([1, 2, 3])
+    assert join_by_invitation(Library(home), Invitation.create("Driftwood", later, {})) == network([1, 2, 3])
+
+
 @pytest.mark.parametrize("other", [network([1, 4, 5]), network([1, 2, 4, 5, 6]), network([1, 2, 3], False)])
 def test_a_file_without_a_common_majority_names_another_network(home, other):
     with pytest.raises(Refused, match="another network"):

@@ -27,8 +27,11 @@ def require_network(network: Network | None) -> Network:
 
 
 def is_same_network(one: Network, other: Network) -> bool:
-    """Whether two files name one network, as they do before and after the replacement of a directory."""
-    shared = len({*one.authorities} & {*other.authorities})
+    """Whether two files name one network, as they do before and after the replacement of a directory.
+
+    A directory is known by its keys, because it may move, or add an IPv6 address.
+    """
+    shared = sum(other.authority_index(member.key) is not None for member in one.authorities)
     return one.testing == other.testing and shared >= max(one.majority_size, other.majority_size)
 
 
