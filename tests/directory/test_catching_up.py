@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from lab.internet import Weather
 from lab.rigs.directory import (
     Federation,
     advance_wall_clocks,
@@ -179,3 +180,17 @@ def test_a_later_date_does_not_outrank_the_counter_unless_the_users_clock_agrees
     )
     client.adopt_consensus(replace(held, signed=replace(held.signed, header=header)), federation.sim.now)
     assert client.consensus == held
+
+
+@pytest.mark.parametrize("second", [0, 0.5, 1, 1.5, 2, 2.5])
+def test_authorities_that_restart_while_a_colleague_is_down_soon_serve_their_lists(second):
+    federation = Federation(weather=Weather(rtt=0.002)).settled()
+    federation.c.kill()
+    federation.sim.run(10 + second)
+    federation.a.restart()
+    federation.b.restart()
+    federation.sim.run(20)
+    assert directory_client(federation.a).caught_up and directory_client(federation.b).caught_up
+    newest = directory_client(federation.a).consensus.serial
+    federation.sim.run(5)
+    assert all(directory_client(relay).consensus.serial >= newest for relay in federation.relays)

@@ -44,9 +44,11 @@ class DirectoryRequest:
         self.key = key
         self._low_retry = low_retry
         self.link: Link | None = None
+        self._silent_asks = 0
         self.restart(held)
 
     def restart(self, held: Consensus) -> None:
+        """Asks for something newer than `held`. The source's earlier silence still counts against it."""
         self._held = held
         self._name = NO_DOCUMENT_ID
         self._count = INITIAL_REQUEST_PARTS
@@ -55,7 +57,8 @@ class DirectoryRequest:
         self._in_flight: list[int] = []
         self._window = MIN_WINDOW_PARTS
         self._lost_at = 0.0  # If nothing arrives before this time, every outstanding part counts as lost.
-        self._silent_asks = 0
+        # The latest request has not had its full time, so a new list cannot make a source seem silent.
+        self._silent_asks = max(0, self._silent_asks - 1)
         # The serial of the consensus that the cache claims to be sending. It is not yet verified.
         self.serial = 0
         self.due = 0.0  # The time at which the next request should be sent.
