@@ -14,15 +14,22 @@ make the folder `run`.
 `waiting` at the stage `disk`, and begins again every five seconds (`cli/full_disk.py`). Once the node has run, it is
 never started again. All five were also tried on a tmpfs without free blocks, and on one without free inodes.
 
-**Still open.** With a few free inodes, but too few, `daemon`, `share` and `catalogue publish` exit with an error. Either
-SQLite cannot create its journal, and does not say why, or a seeding lock cannot be created once the node runs.
-`catalogue publish` also exits if its node starts but the edition cannot be stored. `stop` says that a daemon which waits
-to start "was not running", and that daemon starts once there is room. No fix for these has been attempted. The first and
-the last have expected failures in `tests/cli/test_full_disk.py`.
+That left four faults, which are also fixed:
 
-**Test.** `test_a_relay_whose_disk_is_full_at_its_first_start_waits_for_room`, and `tests/cli/test_full_disk.py`.
+- With a few free inodes, SQLite could not create its journal, and did not say why. The library now tries to create a few
+  files itself after such an error, and reports a full disk only if that fails too.
+- Once its node ran, a share, a publication, a mirror or a seeding download failed if a lock, the folder of hashes, the key or
+  the new link could not be stored. Each of those steps is now repeated every 30 s (`Client.wait_out_full_disk`). Exclusions
+  have been recorded by then, so a request with exclusions waits too.
+- `stop` said that a daemon which waited to start "was not running", and that daemon started once there was room. Such a
+  daemon may have no room for a socket, or even for its home, so it takes a name that needs none
+  (`system.name_this_process`), by which `stop` and `status` find it.
+- A second attempt printed a `RuntimeWarning` for each coroutine of the first. The driver now closes those that never ran.
 
-**Cost.** A script that relied on the refusal now waits. A command does not answer `status` while it waits to start.
+**Test.** `test_a_relay_whose_disk_is_full_at_its_first_start_waits_for_room`, `tests/cli/test_full_disk.py`,
+`tests/client/test_full_home.py` and `tests/system/test_named_processes.py`. The names have not been tried on macOS.
+
+**Cost.** A script that relied on the refusal now waits. Of the commands that wait to start, `status` shows only a daemon.
 
 **Failed attempts.** At first a `share --exclude` waited too, which exclusion_forgotten_silently noticed. An owner who
 stopped it could have believed the exclusion recorded. Such a command is still refused. `--no-hidden` was overlooked: after it had waited

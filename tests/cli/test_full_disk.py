@@ -1,26 +1,63 @@
 """Long-running commands whose home's disk is full when they start."""
 
 import errno
+import subprocess
 import sys
 
 import click
 import pytest
 
+from lanternfish import system
 from lanternfish.cli import desktop, full_disk
 from lanternfish.cli.options import CommonOptions
 from lanternfish.daemon.remote import DaemonClient
+from lanternfish.library.database import Database
 from lanternfish.runtime import Refused
+from lanternfish.runtime.errors import is_due_to_full_disk
 from lanternfish.runtime.home import Home
+from tests.cli.conftest import TIMEOUT
 from tests.cli.test_volunteer import ON_A_FULL_DISK
 from tests.store.rig import put
 
 FILES = {"song": b"la" * 1000}
 
-# The command, with the error that SQLite gives on a real disk when the database took the last inode.
-WITHOUT_ROOM_FOR_A_JOURNAL = """
-from lanternfish import cli, system
-open_database = system.open_sqlite_database
-system.open_sqlite_database = lambda path, **options: open_database(path / "journal", **options)
+# The command, with its first attempt failing only after the node's coroutines have been created.
+WITHOUT_ROOM_FOR_A_SOCKET = """
+import errno
+from lanternfish import cli
+from lanternfish.cli import full_disk, process
+
+def fail_once(*arguments, server=process.ControlServer):
+    process.ControlServer = server
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+process.ControlServer, full_disk.RETRY_S = fail_once, 0
+cli.main()
+"""
+
+# The command, on a real disk that gets one more inode each time that the command says that it waits.
+WITH_ONE_INODE_AT_A_TIME = """
+import itertools, os, subprocess
+from lanternfish import cli
+from lanternfish.cli import daemon, full_disk, output, transfers
+from lanternfish.client import task
+
+disk, inodes = os.path.dirname(os.environ["LANTERNFISH_HOME"]), itertools.count(1)
+
+def mount(*options):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", ",".join(options), "none", disk], check=True)
+
+def show(event, now):
+    output.print_event_json(event, now)
+    if event.get("stage") == "disk":
+        mount("remount", f"nr_inodes={next(inodes)}")
+    elif event.get("stage") == "announcing":  # The link is stored, and this wait is reported only once.
+        mount("remount", "nr_inodes=1000")
+
+mount(f"nr_inodes={next(inodes)}")
+full_disk.RETRY_S = task.DISK_RETRY_S = 0.05
+for module in cli.catalogue, daemon, full_disk, transfers:
+    module.print_event_json = show
 cli.main()
 """
 
@@ -89,15 +126,53 @@ def test_open_leaves_no_daemon_waiting_unseen(reader):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no control socket yet")
-def test_stop_ends_a_daemon_that_waits_for_room(reader):
+def test_stop_ends_a_daemon_that_waits_for_room(reader, newcomer):
     reader.command = [sys.executable, "-c", ON_A_FULL_DISK.replace("+ 3", "+ 3600")]
-    reader.start("daemon").wait_for("waiting")
+    daemons = [reader.start("daemon") for _ in range(2)]
+    for daemon in daemons:
+        daemon.wait_for("waiting")
+    assert not newcomer.ask("stop")["stopped"]
+    assert reader.ask("status")["waiting_for"] == "disk"
     assert reader.ask("stop")["stopped"]
+    assert [daemon.process.wait(TIMEOUT) for daemon in daemons] == [0, 0]
+    assert not reader.ask("stop")["stopped"]
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite does not say why it cannot open a file")
-def test_a_daemon_waits_if_there_is_an_inode_for_its_database_but_none_for_the_journal(reader):
-    reader.command = [sys.executable, "-c", WITHOUT_ROOM_FOR_A_JOURNAL]
-    reader.start("daemon").wait_for("waiting", lambda wait: wait["stage"] == "disk")
+def test_a_daemon_that_has_found_room_no_longer_counts_as_waiting(reader):
+    reader.command = [sys.executable, "-c", WITHOUT_ROOM_FOR_A_SOCKET]
+    assert waited_for_room(reader.daemon())
+    assert [one.get("waiting_for") for one in reader.ask("status")["running"]] == [None]
+
+
+@pytest.mark.slow
+def test_a_download_that_had_to_start_again_prints_no_warning(archivist, reader):
+    reader.command = [sys.executable, "-c", WITHOUT_ROOM_FOR_A_SOCKET]
+    done = reader.run("get", archivist.offer("songs", FILES), "--to", "out", "--json")
+    assert done.returncode == 0 and '"disk"' in done.stdout and "RuntimeWarning" not in done.stderr
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(sys.platform != "linux", reason="needs a mount namespace")
+@pytest.mark.parametrize("goal", ["ready", "sharing", "published"])
+def test_a_command_waits_however_many_inodes_it_lacks(archivist, goal):
+    (disk := archivist.folder / "disk").mkdir()
+    if subprocess.run(["sh", "-c", f'unshare -rm mount -t tmpfs x "{disk}"'], capture_output=True).returncode:
+        pytest.skip("mount namespaces are not allowed here")
+    archivist.environment["LANTERNFISH_HOME"] = str(disk / "home")
+    archivist.command = ["unshare", "-rm", sys.executable, "-c", WITH_ONE_INODE_AT_A_TIME]
+    songs = put(archivist.folder / "songs", FILES)
+    commands = {
+        "ready": ["daemon"],
+        "sharing": ["share", songs],
+        "published": ["catalogue", "publish", songs, "--title", "Songs"],
+    }
+    archivist.start(*commands[goal]).wait_for(goal)
+
+
+def test_a_database_that_cannot_be_opened_for_another_reason_is_not_waited_for(tmp_path, monkeypatch):
+    open_database = system.open_sqlite_database
+    monkeypatch.setattr(system, "open_sqlite_database", lambda path, **_: open_database(path / "absent"))
+    with pytest.raises(OSError, match="unable to open") as raised:
+        Database(Home(tmp_path), for_daemon=True).read_snapshot()
+    assert not is_due_to_full_disk(raised.value)

@@ -2,15 +2,17 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from functools import partial
 
 import click
 
 from lanternfish import system
-from lanternfish.cli.full_disk import NO_WAITING
+from lanternfish.cli.full_disk import NO_WAITING, find_waiting_daemon
 from lanternfish.cli.options import (
     SHARE_LINK_PARAM_TYPE,
     CommonOptions,
@@ -136,7 +138,17 @@ def _start_daemon(common: CommonOptions, remote: DaemonClient, command: list[str
         time.sleep(POLL_INTERVAL_S)
 
 
+def _wait_while(is_running: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + DAEMON_TIMEOUT_S
+    while is_running():
+        if time.monotonic() > deadline:
+            raise Refused("The daemon has not stopped yet. It may be waiting for a disk. Try again later.")
+        time.sleep(POLL_INTERVAL_S)
+
+
 def _daemon_holds_lock(home: Home) -> bool:
+    if not (home.path / "run" / "daemon.lock").exists():  # There may be no room to create it.
+        return False
     with contextlib.suppress(Refused), home.lock_role("daemon"):
         return False
     return True
@@ -146,17 +158,18 @@ def _daemon_holds_lock(home: Home) -> bool:
 @common
 def stop(common: CommonOptions) -> None:
     """Stop the daemon. Its transfers resume when it is next started."""
-    running = DaemonClient(common.home).get_network_file_text() is not None
-    if running:
+    home, running = common.home, False
+    while pid := find_waiting_daemon(home):
+        running = True
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM)
+        _wait_while(lambda: find_waiting_daemon(home) == pid)
+    if DaemonClient(home).get_network_file_text() is not None:
+        running = True
         with contextlib.suppress(*NO_DAEMON_ERRORS):  # The daemon may exit before its reply arrives.
-            call_api_method(daemon_socket_path(common.home), "stop")
-        deadline = time.monotonic() + DAEMON_TIMEOUT_S
-        while _daemon_holds_lock(common.home):
-            if time.monotonic() > deadline:
-                raise Refused(
-                    "The daemon has not stopped yet. It may be waiting for a disk. Try again later."
-                )
-            time.sleep(POLL_INTERVAL_S)
+            call_api_method(daemon_socket_path(home), "stop")
+    if running:
+        _wait_while(lambda: _daemon_holds_lock(home))
     print_json({"stopped": running}) if common.json else print_result(
         "Stopped." if running else "It was not running."
     )

@@ -1,29 +1,35 @@
 """Lets a long-running command wait out a disk that is too full for it to start."""
 
-import errno
+import contextlib
 import functools
 import gc
 import os
+import signal
+import sys
 import time
 from collections.abc import Callable
 from typing import Concatenate, ParamSpec, TypeVar
 
 import click
 
+from lanternfish import system
 from lanternfish.cli.options import CommonOptions
 from lanternfish.cli.output import EventPrinter, print_event_json
-from lanternfish.runtime import Refused
+from lanternfish.host import no_op_callback
+from lanternfish.runtime import Home, Refused
+from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, is_due_to_full_disk
 
 RETRY_S = 5
 WAITING = {
     "event": "waiting",
     "stage": "disk",
-    "cause": "the disk that holds the home is full",
+    "cause": HOME_DISK_FULL_CAUSE,
     "retry_s": RETRY_S,
 }
 # An environment variable for a command in the background, whose wait nobody could see or stop.
 NO_WAITING = "_LANTERNFISH_NO_WAITING_FOR_ROOM"
 _HAS_STARTED = "lanternfish.has_started"
+_END_WAIT = "lanternfish.end_wait"
 
 Arguments = ParamSpec("Arguments")
 ResultT = TypeVar("ResultT")
@@ -36,13 +42,19 @@ def waits_for_room(command: Command[Arguments, ResultT]) -> Command[Arguments, R
     @functools.wraps(command)
     def repeat(common: CommonOptions, /, *args: Arguments.args, **options: Arguments.kwargs) -> ResultT:
         show = print_event_json if common.json else EventPrinter()
+        context = click.get_current_context()
         while True:
             try:
                 return command(common, *args, **options)
             except (Refused, OSError) as error:
-                has_started = _HAS_STARTED in click.get_current_context().meta
-                if has_started or NO_WAITING in os.environ or not _is_due_to_full_disk(error):
+                if _HAS_STARTED in context.meta or NO_WAITING in os.environ or not is_due_to_full_disk(error):
                     raise
+            if context.command.name == "daemon":
+                # There may be no room for a control socket, so `stop` finds the process and signals it.
+                signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+                context.meta.pop(_END_WAIT, no_op_callback)()  # The last attempt may have dropped the name.
+                with contextlib.suppress(OSError):
+                    context.meta[_END_WAIT] = system.name_this_process(_name_while_waiting(common.home))
             gc.collect()  # The collector is off until a node runs, and attempts may go on for days.
             show(WAITING, time.monotonic())
             time.sleep(RETRY_S)
@@ -54,11 +66,16 @@ def note_that_node_has_started() -> None:
     """From now on an error ends the command, which its user may already have told to stop."""
     if context := click.get_current_context(silent=True):
         context.meta[_HAS_STARTED] = True
+        context.meta.pop(_END_WAIT, no_op_callback)()
 
 
-def _is_due_to_full_disk(error: BaseException | None) -> bool:
-    return error is not None and (
-        getattr(error, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
-        or getattr(error, "sqlite_errorname", None) == "SQLITE_FULL"
-        or _is_due_to_full_disk(error.__context__)
-    )
+def find_waiting_daemon(home: Home) -> int | None:
+    """Returns the process id of a daemon that is waiting for room to start in this home.
+
+    Ask this before asking the control socket, or a daemon that starts in between would be missed.
+    """
+    return system.find_named_process(_name_while_waiting(home))
+
+
+def _name_while_waiting(home: Home) -> bytes:
+    return b"waiting daemon " + os.fsencode(os.path.normcase(os.path.realpath(home.path)))

@@ -5,6 +5,7 @@ from typing import Any
 
 import click
 
+from lanternfish.cli.full_disk import find_waiting_daemon
 from lanternfish.cli.options import CommonOptions, common
 from lanternfish.cli.output import print_json, print_result
 from lanternfish.runtime import running_command_statuses
@@ -18,8 +19,10 @@ STATUS_QUERY_ORDER = ("relay", "directory", "daemon")
 @common
 def status(common: CommonOptions) -> None:
     """Describe what is running in this home."""
+    pid = find_waiting_daemon(common.home)
+    waiting = [{"command": "daemon", "pid": pid, "answering": False, "waiting_for": "disk"}] if pid else []
     running = sorted(
-        running_command_statuses(common.home),
+        running_command_statuses(common.home) + waiting,
         key=lambda one: (*STATUS_QUERY_ORDER, one["command"]).index(one["command"]),
     )
     if common.json:

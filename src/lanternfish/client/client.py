@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 from lanternfish.client.download_queue import MAX_ACTIVE_DOWNLOADS, MAX_CONCURRENT_RECHECKS, DownloadQueue
 from lanternfish.client.events import Event, TaskFailed, WaitingEvent, event_from_json
 from lanternfish.client.seeds import SeedManager
-from lanternfish.client.task import OneShotTask, Task, TransferTask
+from lanternfish.client.task import DISK_RETRY_S, OneShotTask, Task, TransferTask
 from lanternfish.client.tasks.download import DownloadTask
 from lanternfish.directory import Network, Side
 from lanternfish.host import ConditionVariable, Host, Semaphore, no_op_callback
@@ -30,7 +30,7 @@ from lanternfish.library.roles import SeedingRole
 from lanternfish.library.validation import normalise_share_link, refusal_after_withdrawal
 from lanternfish.manifest import ShareUri, shown
 from lanternfish.node.user import UserNode
-from lanternfish.runtime.errors import Refused
+from lanternfish.runtime.errors import HOME_DISK_FULL_CAUSE, Refused, is_due_to_full_disk
 from lanternfish.swarm.download import disk_job_queue_name
 from lanternfish.wire import Address
 
@@ -111,6 +111,7 @@ class Client:
         self._closed = False
         self._reason_to_suspend: WaitingEvent | None = None
         self._suspended_at = now
+        self._full_disk_reported_at = -math.inf
         # The tasks that are not allowed to run, each with the `stage` of its `WaitingEvent` event.
         self._wait_stages: dict[Task, str] = {}
         self._queue = DownloadQueue(DownloadTask.is_stalled)
@@ -275,8 +276,25 @@ class Client:
             with contextlib.suppress(OSError, Refused):
                 await self.host.await_blocking_job("library", self.library.save_resume_data)
 
+    async def wait_out_full_disk(self, step: Callable[[], Awaitable[ResultT]], task: Task | None) -> ResultT:
+        """Repeats a step that writes to the home, for as long as the home's disk is too full for it."""
+        while True:
+            try:
+                return await step()
+            except (OSError, Refused) as error:
+                if not is_due_to_full_disk(error):
+                    raise
+            wait = WaitingEvent("disk", HOME_DISK_FULL_CAUSE, DISK_RETRY_S, task.link if task else None)
+            if task:
+                await task.wait_for_room(wait)
+                continue
+            if self.host.now >= self._full_disk_reported_at + DISK_RETRY_S:  # Thousands of seeds may wait.
+                self._full_disk_reported_at = self.host.now
+                self.dispatch_event(wait, [])
+            await self.host.sleep(DISK_RETRY_S)
+
     async def lock_seeding_roles(
-        self, *roles: SeedingRole, tentatively: bool = False
+        self, *roles: SeedingRole, tentatively: bool = False, task: Task | None = None
     ) -> contextlib.ExitStack:
         """Locks roles, such as hidden seeding, in the home folder until the returned context exits.
 
@@ -284,10 +302,9 @@ class Client:
         """
         stack = contextlib.ExitStack()
         if roles:
-            release = await self.host.await_blocking_job(
-                "roles",
-                partial(self.library.roles.acquire, *roles, tentatively=tentatively),
-                lambda undo: undo(),
+            acquire = partial(self.library.roles.acquire, *roles, tentatively=tentatively)
+            release = await self.wait_out_full_disk(
+                lambda: self.host.await_blocking_job("roles", acquire, lambda undo: undo()), task
             )
             stack.callback(self.host.run, "roles", release, no_op_callback, no_op_callback)
         return stack

@@ -18,6 +18,7 @@ from lanternfish.store import StoreError
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
 
+DISK_RETRY_S = 30
 
 ClosableT = TypeVar("ClosableT", bound=host.Closable)
 
@@ -52,6 +53,7 @@ class Task(ABC):
         self.news = host.ConditionVariable(client.host)
         self.failure: str | None = None
         self.failed_at = 0.0
+        self.full_disk_wait: WaitingEvent | None = None  # Set while the task waits for room in the home.
         self._coroutine: host.Task | None = None
         self._latest: dict[type, Event] = {}
 
@@ -121,6 +123,14 @@ class Task(ABC):
         """Raises `Refused` inside the task's coroutine, at the point where the coroutine is waiting."""
         if self._coroutine:
             self._coroutine.interrupt(Refused(message))
+
+    async def wait_for_room(self, wait: WaitingEvent) -> None:
+        self.full_disk_wait = wait
+        try:
+            self.emit_event(wait)
+            await self.host.sleep(DISK_RETRY_S)
+        finally:
+            self.full_disk_wait = None
 
     def fail(self, message: str) -> None:
         self.failure = message

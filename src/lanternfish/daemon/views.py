@@ -216,7 +216,8 @@ class TransferStatusViews:
         if isinstance(transfer, DownloadTask) and (absence := transfer.missing_files_event):
             return {"state": "waiting", "waiting": absence.summary_fields()}
         if transfer.is_running:
-            return transfer.activity_status(now)
+            room = transfer.full_disk_wait
+            return transfer.activity_status(now) | ({"waiting": room.summary_fields()} if room else {})
         if transfer.is_finished:
             return {"state": "saved"}
         if transfer.transfer.paused:

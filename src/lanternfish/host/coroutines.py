@@ -51,6 +51,7 @@ class Task:
         self._on_end = on_end
         self._interruption: Exception | None = None
         self._timer = host.timer(self._step, 0)
+        host.unstarted_tasks[self] = None
 
     def __del__(self) -> None:
         # A node may be killed before the task starts. Closing the coroutine avoids Python's warning that it
@@ -70,6 +71,7 @@ class Task:
         """Ends the task immediately. A task that cancels itself ends the next time it is suspended."""
         self.ended = True
         self._timer.close()
+        self._host.unstarted_tasks.pop(self, None)
         if self._host.task is not self:
             self._host.now = now
             self._coroutine.close()
@@ -81,6 +83,7 @@ class Task:
             return
         host.now = now
         host.task = self
+        host.unstarted_tasks.pop(self, None)
         error, self._interruption = self._interruption, None
         try:
             deadline = self._coroutine.throw(error) if error else self._coroutine.send(None)

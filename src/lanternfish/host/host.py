@@ -92,6 +92,7 @@ class Host:
         self.has_ipv4 = True
         self.now = 0.0  # The current time, for coroutines only. Callbacks receive the time as an argument.
         self.task: Task | None = None  # The task whose coroutine is currently running.
+        self.unstarted_tasks: dict[Task, None] = {}  # The tasks whose coroutines have yet to take a step.
         self.is_reachable = False  # Whether this node is known to accept inbound links from any address.
         # Survives a restart of the node, but differs in a copied home or a cloned machine. The driver sets
         # this value. It is never sent.

@@ -41,6 +41,8 @@ SQLITE_SYNC_MODE = "EXTRA"
 # daemon's reply.
 BUSY_TIMEOUT_S = 20
 DISK_FULL_MESSAGE = "database or disk is full"  # How SQLite, and so a refusal, describes a full disk.
+# SQLite gives these without a cause, for example if there is no inode for its journal, or a quota is used up.
+_UNEXPLAINED_ERROR_CODES = sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_IOERR
 
 TABLES: dict[str, type] = {table.name: get_args(table.type)[1] for table in fields(LibrarySnapshot)}
 # Only the daemon stores these tables. Other commands keep their own versions in memory.
@@ -275,12 +277,14 @@ class Database:
         return is_database_corruption(error) or (read_only and os.access(self.path, os.W_OK))
 
     def _as_os_error(self, error: Exception) -> OSError:
-        busy = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
-        return self._failure(str(error), is_busy=busy)
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        if code == sqlite3.SQLITE_FULL or (code in _UNEXPLAINED_ERROR_CODES and self.home.is_disk_full()):
+            return self._failure(DISK_FULL_MESSAGE, is_busy=False, number=errno.ENOSPC)
+        return self._failure(str(error), is_busy=code == sqlite3.SQLITE_BUSY)
 
-    def _failure(self, cause: str, *, is_busy: bool) -> OSError:
+    def _failure(self, cause: str, *, is_busy: bool, number: int = errno.EIO) -> OSError:
         advice = "Try again when the other command has finished" if is_busy else "See that its disk has room"
-        return OSError(errno.EIO, f"{cause}, so nothing was changed. {advice}", str(self.path))
+        return OSError(number, f"{cause}, so nothing was changed. {advice}", str(self.path))
 
     @contextlib.contextmanager
     def _new_file(self, choices: LibrarySnapshot, documents: dict[str, bytes]) -> Iterator[Path]:

@@ -135,6 +135,9 @@ class EventLoopDriver:
             self._saved_state.save()
 
     def close(self) -> None:
+        # The garbage collector would warn of each coroutine that was never run, as after a failed start.
+        for task in [*self.host.unstarted_tasks]:
+            task.cancel(self.host.now)
         self.udp.close()
         self._other_commands.close()
         self._wakeup_reader.close()

@@ -1,5 +1,9 @@
 """Errors whose messages are shown to users."""
 
+import errno
+
+HOME_DISK_FULL_CAUSE = "the disk that holds the home is full"
+
 
 class Refused(Exception):
     """A request was refused, and nothing was changed.
@@ -17,3 +21,12 @@ def describe_os_error(error: OSError) -> str:
     """Returns the operating system's error message and the file name, without Python's errno prefix."""
     reason = error.strerror or str(error) or type(error).__name__
     return f"{error.filename}: {reason}" if error.filename else reason
+
+
+def is_due_to_full_disk(error: BaseException | None) -> bool:
+    """Whether an error, or one that led to it, says that a disk has no free blocks or inodes."""
+    return error is not None and (
+        getattr(error, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
+        or getattr(error, "sqlite_errorname", None) == "SQLITE_FULL"
+        or is_due_to_full_disk(error.__context__)
+    )

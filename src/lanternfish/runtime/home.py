@@ -32,7 +32,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from lanternfish import system
-from lanternfish.runtime.errors import Refused, describe_os_error
+from lanternfish.runtime.errors import Refused, describe_os_error, is_due_to_full_disk
 from lanternfish.runtime.saved_state import SavedState
 from lanternfish.wire.stamps import (
     FORMAT_VERSION_FILE_NAME,
@@ -45,6 +45,8 @@ from lanternfish.wire.stamps import (
 HOME_FORMAT_VERSION = 2  # The format version of a home folder that contains library.db.
 FORMAT_WITHOUT_LIBRARY = 1
 SECRET_BYTES = 32
+# One file would not do, since another thread's temporary file may have taken the last inode for a moment.
+FILES_TRIED_FOR_ROOM = 8
 
 
 class Home:
@@ -145,6 +147,16 @@ class Home:
         """Replaces a file in the home folder atomically, and syncs it to disk."""
         with self._draft(text) as draft:
             system.rename_replacing(draft, self.path / name)
+
+    def is_disk_full(self) -> bool:
+        """Finds out, by trying, whether the home's disk lacks the room for a few more small files."""
+        try:
+            with contextlib.ExitStack() as drafts:
+                for _ in range(FILES_TRIED_FOR_ROOM):
+                    drafts.enter_context(self._draft("\n"))
+        except (OSError, Refused) as error:
+            return is_due_to_full_disk(error)
+        return False
 
     def delete_file(self, name: str) -> None:
         """Deletes a file that `write_file_atomically` created in the home folder."""

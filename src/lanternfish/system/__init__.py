@@ -36,6 +36,8 @@ rename_replacing = _this.rename_replacing
 rename_exclusively = _this.rename_exclusively
 remove_file_or_empty_folder = _this.remove_file_or_empty_folder
 lock_file = _this.lock_file
+name_this_process = _this.name_this_process
+find_named_process = _this.find_named_process
 list_drive_roots = _this.list_drive_roots
 sqlite_uri = _this.sqlite_uri
 

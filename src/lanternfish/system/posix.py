@@ -4,10 +4,12 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import hashlib
 import os
 import resource
 import signal
 import stat
+import struct
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -26,6 +28,12 @@ _SYNC_FILE_RANGE_WRITE = 2
 _FS_IOC_GETVERSION = 0x80007601 | ctypes.sizeof(ctypes.c_long) << 16
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+# The format and the fields of `struct flock`.
+_FLOCK_LAYOUT = (
+    ("hhqqi0q", ("type", "whence", "start", "length", "pid"))
+    if sys.platform == "linux"
+    else ("qqihh", ("start", "length", "pid", "type", "whence"))
+)
 
 LARGE_BUFFER_BYTES = 4 << 20  # Pieces are smaller than this, so their buffers are still reused.
 
@@ -164,6 +172,37 @@ def lock_file(path: Path) -> Callable[[], None]:
         if not os.fstat(file.fileno()).st_nlink:
             raise BlockingIOError(errno.EAGAIN, "the lock file has just been removed by its last owner")
         return held.pop_all().close
+
+
+def name_this_process(name: bytes) -> Callable[[], None]:
+    """Lets `find_named_process` find this process, until the returned function is called or the process ends.
+
+    This needs no room on any disk. It is a shared lock on one byte of the root folder, so the kernel says
+    who holds it, and nobody can pass off another's process. Closing any descriptor of that folder drops it.
+    """
+    with contextlib.ExitStack() as held:
+        held.callback(os.close, root := os.open("/", os.O_RDONLY))
+        fcntl.lockf(root, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, _offset_for(name))
+        return held.pop_all().close
+
+
+def find_named_process(name: bytes) -> int | None:
+    """Returns the id of another process that has taken this name, and that this user may signal."""
+    layout, fields = _FLOCK_LAYOUT
+    asked = {"type": fcntl.F_WRLCK, "whence": os.SEEK_SET, "start": _offset_for(name), "length": 1, "pid": 0}
+    with contextlib.suppress(OSError), contextlib.ExitStack() as opened:
+        opened.callback(os.close, root := os.open("/", os.O_RDONLY))
+        answer = fcntl.fcntl(root, fcntl.F_GETLK, struct.pack(layout, *(asked[field] for field in fields)))
+        lock = dict(zip(fields, struct.unpack(layout, answer), strict=True))
+        # A lock on a wider range is some other program's.
+        if lock["pid"] > 0 and (lock["start"], lock["length"]) == (asked["start"], 1):
+            os.kill(lock["pid"], 0)
+            return int(lock["pid"])
+    return None
+
+
+def _offset_for(name: bytes) -> int:
+    return int.from_bytes(hashlib.sha256(name).digest()[:7])
 
 
 def list_drive_roots() -> list[str]:

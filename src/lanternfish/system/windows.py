@@ -8,7 +8,9 @@ directly.
 import contextlib
 import ctypes
 import errno
+import hashlib
 import io
+import mmap
 import os
 import signal
 import stat
@@ -209,6 +211,26 @@ def lock_file(path: Path) -> Callable[[], None]:
         if not to_long_path_form(path).exists():
             raise BlockingIOError(errno.EAGAIN, "the lock file has just been removed by its last owner")
         return held.pop_all().close
+
+
+def name_this_process(name: bytes) -> Callable[[], None]:
+    memory = _memory_named(name)
+    if any(memory[:]):
+        memory.close()  # It must vanish with the process whose id it holds.
+    else:
+        memory[:] = os.getpid().to_bytes(len(memory))
+    return memory.close
+
+
+def find_named_process(name: bytes) -> int | None:
+    with contextlib.suppress(OSError), _memory_named(name) as memory:
+        return int.from_bytes(memory[:]) or None
+    return None
+
+
+def _memory_named(name: bytes) -> mmap.mmap:
+    """Opens or creates shared memory for a process id. It lasts while any process has it open."""
+    return mmap.mmap(-1, 4, f"Local\\lanternfish-{hashlib.sha256(name).hexdigest()}")
 
 
 def list_drive_roots() -> list[str]:

@@ -129,7 +129,7 @@ class DownloadTask(TransferTask):
         return self.has_read_ledger and self._next_check_at < math.inf
 
     async def run(self) -> None:
-        with await self.client.lock_seeding_roles(*seeding_roles_of(self.request)):
+        with await self.client.lock_seeding_roles(*seeding_roles_of(self.request), task=self):
             destination = await self._claim_destination()
             request, host = self.request, self.host
             files = [] if request.only else request.files

@@ -359,7 +359,7 @@ class MirrorTask(TransferTask):
             return LOCAL_DISK.resolve(folder)
 
         folder, subscriptions = Path(request.to), SubscriptionTable(client.library.database)
-        with await client.lock_seeding_roles(*seeding_roles_of(request)):
+        with await client.lock_seeding_roles(*seeding_roles_of(request), task=self):
             real_folder = await self.host.await_blocking_job(MIRROR_JOB_QUEUE, make_folder)
             if real_folder != self._real_folder:
                 self._real_folder, self._verdicts = real_folder, {}

@@ -51,7 +51,7 @@ class PublishTask(SeedingTask):
     async def run(self) -> None:
         client, self._has_looked_up = self.client, False
         with (
-            await client.lock_seeding_roles(*seeding_roles_of(self.request), tentatively=True),
+            await client.lock_seeding_roles(*seeding_roles_of(self.request), tentatively=True, task=self),
             self._watching_seeds(),
             TaskGroup(self.host) as group,
         ):

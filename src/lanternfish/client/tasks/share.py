@@ -20,7 +20,7 @@ from lanternfish.client.events import (
     WaitingEvent,
 )
 from lanternfish.client.seeds import Seed
-from lanternfish.client.task import TransferTask, user_message_for_error
+from lanternfish.client.task import DISK_RETRY_S, TransferTask, user_message_for_error
 from lanternfish.library import links
 from lanternfish.library.choices import LibrarySnapshot, ResumeData, Transfer
 from lanternfish.library.roles import seeding_roles_of
@@ -29,8 +29,6 @@ from lanternfish.store.selection import join_truncated
 
 if TYPE_CHECKING:
     from lanternfish.client.client import Client
-
-DISK_RETRY_S = 30
 
 
 class SeedingTask(TransferTask):
@@ -85,8 +83,10 @@ class SeedingTask(TransferTask):
             self.emit_event(HashingStarted(f"Reading {path}"))
             reading = partial(links.scan_path, self.client.library, self.id, transfer, path)
             # All hashing shares one job queue, because a disk is fastest when it is read sequentially.
-            readings[path] = await host.await_blocking_job("hashing", reading)
-        warning = await self._issue(transfer, readings)
+            readings[path] = await self.client.wait_out_full_disk(
+                partial(host.await_blocking_job, "hashing", reading), self
+            )
+        warning = await self.client.wait_out_full_disk(partial(self._issue, transfer, readings), self)
         # Issuing a link again repairs its stored record, so retry any link that could not be served.
         for root, link in self._main_links():
             self.client.seeds.retry_link(root, link, host.now)
@@ -228,7 +228,9 @@ class ShareTask(SeedingTask):
 
     async def run(self) -> None:
         with (
-            await self.client.lock_seeding_roles(*seeding_roles_of(self.transfer.request), tentatively=True),
+            await self.client.lock_seeding_roles(
+                *seeding_roles_of(self.transfer.request), tentatively=True, task=self
+            ),
             self._watching_seeds(),
         ):
             await self._prepare()

@@ -1,0 +1,59 @@
+"""Transfers whose home's disk fills up after their request has been accepted."""
+
+import errno
+
+import pytest
+
+from lanternfish import system
+from tests.client.test_reconciling import voices  # noqa: F401
+from tests.client.test_restored_homes import served
+
+# ruff: noqa: F811
+
+
+def waits(daemon):
+    return [event for event in daemon.events if event.get("stage") == "disk"]
+
+
+@pytest.mark.parametrize("method", ["share", "publish"])
+def test_a_link_that_cannot_be_stored_yet_is_issued_once_there_is_room(owner, voices, method):
+    params = {"path": voices} if method == "share" else {"paths": [voices], "title": "Voices"}
+    owner.machine.job_seconds = 1
+    id = owner.call(method, **params)["id"]
+    owner.full, owner.machine.job_seconds = True, 0.001
+    owner.sim.run(100)
+    assert owner.call("summary", id=id)["waiting"]["stage"] == "disk" and not served(owner)
+    owner.full = False
+    owner.follow(id)
+    assert not owner.call("summary", id=id)["waiting"]
+    assert not [event for event in owner.events if event["event"] == "failed"]
+
+
+def test_an_excluded_file_stays_withdrawn_while_its_new_link_waits_for_room(owner, voices):
+    owner.do("share", path=voices)
+    owner.machine.job_seconds = 1
+    id = owner.call("share", path=voices, exclude=["*.csv"])["id"]
+    owner.full, owner.machine.job_seconds = True, 0.001
+    for _ in range(2):
+        owner.sim.run(100)
+        assert waits(owner) and not served(owner)
+        owner.start()
+    owner.full = False
+    owner.follow(id)
+    assert served(owner) and "names.csv" not in served(owner)
+
+
+def test_a_restarted_share_waits_for_an_inode_for_its_lock(owner, voices, monkeypatch):
+    def lock_unless_new(path, lock=system.lock_file):
+        if not path.exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return lock(path)
+
+    id = owner.do("share", path=voices)["id"]
+    with monkeypatch.context() as patch:
+        patch.setattr(system, "lock_file", lock_unless_new)
+        owner.start()
+        owner.sim.run(100)
+        assert owner.call("summary", id=id)["waiting"]["stage"] == "disk"
+    owner.follow(id)
+    assert served(owner)

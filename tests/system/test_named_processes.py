@@ -1,0 +1,58 @@
+"""Finding a process by a name that takes no room on any disk."""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from lanternfish import system
+
+PROGRAM = """
+import os, sys
+from lanternfish import system
+drop = system.name_this_process(sys.argv[1].encode())
+print(os.getpid(), flush=True)
+input()
+drop()
+print(flush=True)
+input()
+"""
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_process_is_found_until_it_drops_its_name_or_ends(is_killed):
+    name = os.urandom(8).hex()
+    with subprocess.Popen(
+        [sys.executable, "-c", PROGRAM, name],
+        cwd=Path(system.__file__).parents[2],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as process:
+        pid = int(process.stdout.readline())
+        assert system.find_named_process(name.encode()) == pid
+        assert system.find_named_process(name.encode() + b"x") is None
+        if is_killed:
+            os.kill(pid, signal.SIGTERM)
+            process.wait()
+        else:
+            print(file=process.stdin, flush=True)
+            process.stdout.readline()
+        assert system.find_named_process(name.encode()) is None
+        process.kill()
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="Windows uses no lock")
+def test_a_program_that_locks_the_whole_root_folder_has_no_name(monkeypatch, tmp_path):
+    # Another folder stands in for the root, where such a lock would hide the names of parallel tests.
+    lock = "import fcntl, os; fcntl.lockf(os.open('.', 0), fcntl.LOCK_SH); print(flush=True); input()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", lock], cwd=tmp_path, **pipes) as process:
+        process.stdout.readline()
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "open", lambda _, flags, open=os.open: open(tmp_path, flags))
+            assert system.find_named_process(b"anything") is None
+        process.kill()
